@@ -1,0 +1,1 @@
+"""A fault-tolerant coordinator for many federated models on one shared fleet."""

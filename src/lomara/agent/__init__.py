@@ -1,0 +1,1 @@
+"""The box agent and the trainer interface."""

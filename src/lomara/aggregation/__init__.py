@@ -1,0 +1,1 @@
+"""Update validation, accumulation and server optimizers."""

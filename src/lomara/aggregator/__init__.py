@@ -1,0 +1,1 @@
+"""The aggregator worker: box connections, transfers and merges."""

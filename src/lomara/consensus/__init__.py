@@ -1,0 +1,1 @@
+"""The etcd client, the epoch-fenced log and the member supervisor."""

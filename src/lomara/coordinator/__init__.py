@@ -1,0 +1,1 @@
+"""The coordinator server: log driver, HTTP API and dashboard."""

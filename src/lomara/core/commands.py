@@ -1,0 +1,133 @@
+"""The commands of the replicated log."""
+
+from typing import Literal
+
+from lomara.core.state import AuditEntry, EnrolmentToken
+from lomara.protocol.link import Report, Tagged, WorkerInfo
+from lomara.protocol.tasks import ModelInfo, TaskSpec
+from lomara.protocol.values import Blob
+
+
+class AdvanceTime(Tagged):
+    time: float
+
+
+class StartEpoch(Tagged):
+    epoch: int
+    leader: str
+
+
+class StartSession(Tagged):
+    info: WorkerInfo
+    session: str
+
+
+class EndSession(Tagged):
+    worker: str
+
+
+class ApplyReports(Tagged):
+    worker: str
+    session: str
+    sequence: int
+    reports: list[Report]
+
+
+class GrantLease(Tagged):
+    """The scheduler's decision. The leader fills in upload_worker."""
+
+    box: str
+    job: str
+    slot_count: int
+    compute_units: float
+    uplink_mbps: float
+    deadline: float
+    work_fraction: float = 1.0
+    upload_worker: str = ""
+
+
+class PreemptLease(Tagged):
+    lease: str
+
+
+class ReconcileCopies(Tagged):
+    """The difference between a node's inventory and the state."""
+
+    node: str
+    lost: list[str]
+    found: list[str]
+
+
+# Administrative commands. The state machine raises LomaraError, and changes nothing, when one
+# is refused.
+
+
+class SubmitTask(Tagged):
+    """Repeating a submission with the same spec and model digest succeeds and changes nothing."""
+
+    spec: TaskSpec
+    info: ModelInfo
+    model: Blob
+
+
+class ChangeTask(Tagged):
+    task: str
+    action: Literal["pause", "resume", "cancel", "delete"]
+
+
+class SetWeight(Tagged):
+    kind: Literal["task", "tenant"]
+    name: str
+    weight: float
+
+
+class SplitJob(Tagged):
+    """Partition the merged job of groups[0][0]. One group ends the affinity measurement."""
+
+    groups: list[list[str]]
+
+
+class SetDraining(Tagged):
+    node: str
+    draining: bool
+
+
+class AddEnrolmentToken(Tagged):
+    token_digest: str
+    token: EnrolmentToken
+    wall_time: float  # Tokens that expired before this are dropped.
+
+
+class SetRevoked(Tagged):
+    kind: Literal["serial", "box", "site", "user"]
+    name: str
+    revoked: bool = True
+
+
+class RecordAudit(Tagged):
+    entry: AuditEntry
+
+
+class RestoreBackup(Tagged):
+    """The first command after a restore: ends every session and lease of the old cluster."""
+
+
+Command = (
+    AdvanceTime
+    | StartEpoch
+    | StartSession
+    | EndSession
+    | ApplyReports
+    | GrantLease
+    | PreemptLease
+    | ReconcileCopies
+    | SubmitTask
+    | ChangeTask
+    | SetWeight
+    | SplitJob
+    | SetDraining
+    | AddEnrolmentToken
+    | SetRevoked
+    | RecordAudit
+    | RestoreBackup
+)

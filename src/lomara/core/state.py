@@ -1,0 +1,223 @@
+"""The replicated state. Times are cluster seconds: monotonic, and continuous across leaders."""
+
+from typing import Literal
+
+from msgspec import Struct, field
+
+from lomara.protocol.box import Capacity
+from lomara.protocol.link import WorkerInfo
+from lomara.protocol.tasks import Member, ModelInfo, TaskSpec, TaskStatus
+from lomara.protocol.values import Record
+
+# Slices are floats, so their sum may exceed a capacity by this relative rounding error.
+CAPACITY_TOLERANCE = 1e-9
+
+
+class Lease(Record):
+    """A lease exists until it has released its capacity and its update is decided."""
+
+    id: str
+    box: str
+    job: str  # The job at grant time, which a split may have replaced since.
+    tasks: tuple[str, ...]
+    base_versions: tuple[int, ...]
+    model_id: str
+    slot_count: int
+    compute_units: float
+    uplink_mbps: float
+    work_fraction: float
+    start_time: float
+    deadline: float
+    upload_worker: str
+    upload_bytes: int
+    train: bool
+    evaluate: bool
+    measure_affinity: bool
+    holding: bool = True  # It holds capacity on the box until the box confirms a release.
+    running: bool = True  # It is holding, not revoked, and its box is online.
+    decision: Literal["open", "acknowledged", "rejected"] = "open"
+
+
+class Box(Record):
+    name: str
+    site: str
+    capacity: Capacity
+    worker: str | None  # None while offline.
+    connection: int
+    free_slot_count: int
+    free_compute_units: float
+    free_uplink_mbps: float
+    leases: dict[str, Lease] = {}
+    next_sequence: int = 1
+    # A finished lease was acknowledged if its sequence is above receipt_floor and not listed.
+    rejected_sequences: list[int] = []
+    receipt_floor: int = 0
+
+
+class ManifestEntry(Struct, gc=False):
+    """One update of a round. Its delta enters the mean with `weight`."""
+
+    lease: str
+    sample_count: int
+    staleness: int
+    weight: float
+
+
+class Sum(Record):
+    blob_id: str
+    start_index: int
+    end_index: int
+    scale: float
+    members: list[Member]
+
+
+class Mean(Record):
+    """A running weighted mean."""
+
+    total: float = 0.0
+    weight: float = 0.0
+
+
+class Round(Struct):
+    id: int
+    open_time: float
+    due_time: float | None = None
+    minimum_time: float | None = None  # When it reached min_updates.
+    sums: list[Sum] = []
+    entries: list[ManifestEntry] = []
+    boxes: set[str] = set()  # Distinct contributors. Never iterated: the order is not stable.
+    norms: list[float] = []
+    metrics: dict[str, dict[str, Mean]] = {}  # By task, then scalar.
+    affinity_total: list[list[float]] = []
+    affinity_count: int = 0
+
+
+class RoundSummary(Struct):
+    """What the split decision knows about one published round of a merged job."""
+
+    affinity: list[list[float]] | None  # The mean over boxes, [recipient][source].
+    affinity_count: int
+    losses: list[float | None]  # Mean training loss, per member.
+    update_norm: float  # The median over boxes.
+
+
+class Job(Struct):
+    """The unit of leasing and aggregation: one task, or several that share a trunk."""
+
+    name: str
+    members: list[Member]
+    tasks: tuple[str, ...]
+    tenants: tuple[str, ...]
+    spec: TaskSpec  # The strictest combination of the members' specs.
+    download_bytes: int
+    upload_bytes: int
+    model_id: str | None  # None until the merged model is composed.
+    model_norm: float
+    max_update_norm: float
+    max_sample_count: int
+    open_round: Round
+    sealed_round: Round | None = None
+    # "train" and "evaluate" say which leases the job wants now. "evaluate" follows max_versions.
+    demand: Literal["train", "evaluate", "none"] = "none"
+    # A box may be leased unless it is in `leases` or `contributors`.
+    leases: dict[str, str] = {}  # Lease ID by box name.
+    contributors: set[str] = set()  # Boxes that are done with the latest model. Never iterated.
+    evaluation_count: int = 0  # Evaluations of the latest model, leased or received.
+    optimizer_state_id: str | None = None
+    optimizer_members: list[Member] = []
+    measure_affinity: bool = False  # True until the family's split is decided.
+    summaries: list[RoundSummary] = []
+    pending_split: list[list[str]] | None = None  # Applied when the sealed round publishes.
+    abort_count: int = 0
+
+
+class Version(Struct):
+    number: int
+    digest: str
+    size: int
+    model_id: str | None  # None once the retention policy has deleted it.
+    manifest_id: str | None
+    update_count: int
+    due_time: float
+    publish_time: float
+    node: str
+    job: str
+    metrics: dict[str, Mean] = {}  # From the training of the updates in this version.
+    evaluation: dict[str, Mean] = {}  # From held-out data.
+    evaluation_count: int = 0
+
+
+class Task(Struct):
+    spec: TaskSpec
+    info: ModelInfo
+    status: TaskStatus
+    job: str
+    submit_time: float
+    versions: list[Version]  # The most recent records, in order.
+    running_count: int = 0
+    acknowledged_count: int = 0
+    site_update_counts: dict[str, int] = {}
+    error_counts: dict[str, int] = {}  # By exception class, refusal reason or error code.
+    last_rejection: str = ""
+
+
+class Family(Struct):
+    """The last affinity matrix that a merge family measured."""
+
+    tasks: list[str]
+    affinity: list[list[float]]
+
+
+class StoredBlob(Record):
+    id: str
+    digest: str
+    size: int
+    copies: dict[str, float]  # The commit time of each copy, by node.
+    reference_count: int
+
+
+class Worker(Struct):
+    """A live aggregator worker."""
+
+    info: WorkerInfo
+    session: str
+    last_sequence: int = 0
+    reserved_bytes: int = 0  # Uploads of undecided leases that are routed here.
+    boxes: dict[str, None] = {}
+
+
+class AuditEntry(Struct):
+    wall_time: str  # ISO 8601, UTC.
+    actor: str
+    action: str
+    target: str
+    detail: str = ""
+
+
+class EnrolmentToken(Struct):
+    site: str
+    expiry_wall_time: float  # Unix seconds.
+
+
+class ClusterState(Struct):
+    copy_count: int  # f+1
+    time_scale: float = 1.0
+    time: float = 0.0
+    epoch: int = 0
+    leader: str = ""
+    next_round_id: int = 1
+    # A range tombstone: a blob created before this time can gain no first reference.
+    blob_horizon: float = 0.0
+    tenant_weights: dict[str, float] = {}  # An unlisted tenant has weight 1.
+    tasks: dict[str, Task] = {}
+    jobs: dict[str, Job] = {}
+    families: dict[str, Family] = {}
+    boxes: dict[str, Box] = {}
+    workers: dict[str, Worker] = {}
+    blobs: dict[str, StoredBlob] = {}
+    draining_nodes: list[str] = []
+    enrolment_tokens: dict[str, EnrolmentToken] = {}  # By the token's SHA-256.
+    revoked: dict[str, list[str]] = field(
+        default_factory=lambda: {"serial": [], "box": [], "site": [], "user": []}
+    )
+    audit_log: list[AuditEntry] = []

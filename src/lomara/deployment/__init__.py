@@ -1,0 +1,1 @@
+"""Cluster configuration and node process management."""

@@ -1,0 +1,1 @@
+"""Task affinity and partition search. No I/O."""

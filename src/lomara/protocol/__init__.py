@@ -1,0 +1,1 @@
+"""Message types, error codes and the tensor format."""

@@ -1,0 +1,145 @@
+"""JSON messages on the control WebSocket between a box and an aggregator worker.
+
+Durations are in cluster seconds, which pass `time_scale` times faster than real seconds.
+Every string that a box sends is a constrained name: no message carries free text.
+"""
+
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct
+
+from lomara.protocol.errors import ErrorCode
+from lomara.protocol.tasks import Encoding, Member, TrainerConfig
+from lomara.protocol.values import (
+    LeaseId,
+    Name,
+    NonNegativeFloat,
+    PositiveFloat,
+    PositiveInt,
+    TaskScalars,
+)
+
+PROTOCOL_VERSION = 1
+
+Names = Annotated[tuple[Name, ...], Meta(max_length=256)]
+LeaseOutcome = Literal["uploaded", "evaluated", "revoked", "expired", "failed", "refused"]
+
+
+class Capacity(Struct, frozen=True, forbid_unknown_fields=True):
+    """What a box offers."""
+
+    slot_count: Annotated[int, Meta(ge=1, le=64)]
+    compute_units: PositiveFloat
+    uplink_mbps: PositiveFloat
+    downlink_mbps: PositiveFloat
+    datasets: Names
+    trainers: Names
+    tenants: Names | None = None  # None: every tenant.
+
+
+class Message(Struct, tag_field="type", gc=False):
+    """A control message. One WebSocket message holds one."""
+
+
+class Hello(Message, tag="hello", forbid_unknown_fields=True):
+    """The first message of every connection."""
+
+    protocol_version: int
+    box: Name
+    site: Name
+    capacity: Capacity
+    # Leases that hold capacity on the box now. The coordinator releases every other lease.
+    running: Annotated[list[LeaseId], Meta(max_length=64)]
+    # Leases that were uploaded completely and have neither receipt nor rejection yet.
+    uploaded: Annotated[list[LeaseId], Meta(max_length=1024)]
+
+
+class Heartbeat(Message, tag="heartbeat"):
+    """Sent by the box every heartbeat_seconds, and echoed by the worker."""
+
+
+class Release(Message, tag="release", forbid_unknown_fields=True):
+    """The lease's capacity is free. Sent once for every grant, also a refused one."""
+
+    lease: LeaseId
+    outcome: LeaseOutcome
+    error_type: Name | None = None  # An exception's class name or a refusal's reason.
+    download_seconds: NonNegativeFloat = 0.0
+    train_seconds: NonNegativeFloat = 0.0
+    upload_seconds: NonNegativeFloat = 0.0
+
+
+class Evaluation(Message, tag="evaluation", forbid_unknown_fields=True):
+    """Scalars of the lease's base version on held-out data. Sent before the Release."""
+
+    lease: LeaseId
+    sample_count: PositiveInt
+    scalars: TaskScalars
+
+
+class Resolve(Message, tag="resolve", forbid_unknown_fields=True):
+    """Ask for the lease's Receipt. Without one, abandon the update and get a Rejection."""
+
+    lease: LeaseId
+
+
+class Welcome(Message, tag="welcome"):
+    """The reply to Hello. The box stops every `revoked` lease before it reads further."""
+
+    revoked: list[str]
+    time_scale: float
+    heartbeat_seconds: float
+    bulk_address: str  # This worker's bulk port: the fallback when a grant's is unreachable.
+    control_addresses: list[str]  # Every live worker, for later reconnections.
+
+
+class Grant(Message, tag="grant"):
+    """A lease. It may be delivered twice; a box ignores a lease ID that it has seen."""
+
+    lease: str
+    node: str  # The coordinator that granted it.
+    members: list[Member]
+    base_versions: list[int]  # One per member.
+    tenants: list[str]
+    dataset: str
+    trainer: str
+    configs: list[TrainerConfig]  # One per member.
+    scalars: tuple[str, ...]  # The scalar names that the box may report.
+    encoding: Encoding
+    slot_count: int
+    compute_units: float
+    uplink_mbps: float
+    timeout_seconds: float  # From receipt of the grant to the end of the upload.
+    train_seconds: float  # Expected on a box of median speed, after work_fraction.
+    work_fraction: float
+    train: bool
+    evaluate: bool
+    measure_affinity: bool
+    model_digest: str
+    model_size: int
+    bulk_address: str  # host:port for the download and the upload.
+    ticket: str  # Opaque proof of this lease, presented with each bulk request.
+
+
+class Revoke(Message, tag="revoke"):
+    """Stop the lease, then send its Release."""
+
+    lease: str
+
+
+class Receipt(Message, tag="receipt"):
+    """The update is fsynced on f+1 nodes and its record is committed."""
+
+    lease: str
+
+
+class Rejection(Message, tag="rejection"):
+    """The update is in no round and never will be."""
+
+    lease: str
+    code: ErrorCode
+    message: str
+
+
+BoxMessage = Hello | Heartbeat | Release | Evaluation | Resolve
+WorkerMessage = Welcome | Heartbeat | Grant | Revoke | Receipt | Rejection

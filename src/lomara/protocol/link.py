@@ -1,0 +1,352 @@
+"""MessagePack frames on the WebSocket between an aggregator worker and the leader.
+
+Reports reach the state machine exactly once and in order within a session: the worker numbers
+its batches and resends those past `committed_sequence` after it reconnects. Orders are sent only
+after the log batch that caused them commits, and can be lost in a failover. The leader resends
+grants, revocations and merge orders; the worker repeats each SumStored that has no SumVerdict.
+"""
+
+from lomara.protocol.box import Evaluation, Hello, Receipt, Rejection, Release, Resolve
+from lomara.protocol.errors import ErrorCode
+from lomara.protocol.tasks import Encoding, Member, OptimizerSpec, TrainerConfig
+from lomara.protocol.values import Blob, Record
+
+LINK_PATH = "/v1/internal/link"
+# Real seconds. Each side sends a frame at least every LINK_HEARTBEAT_SECONDS, and a worker
+# looks for another leader after LINK_TIMEOUT_SECONDS of silence.
+LINK_HEARTBEAT_SECONDS = 0.1
+LINK_TIMEOUT_SECONDS = 1.0
+
+
+class Tagged(Record, tag=True):
+    """A member of a union, tagged with its class name."""
+
+
+class WorkerInfo(Record):
+    name: str  # "<node>/<index>"
+    node: str
+    control_address: str  # host:port, for boxes.
+    bulk_address: str  # host:port, for boxes.
+    peer_address: str  # host:port of the bulk port, for other nodes.
+    spool_bytes: int
+
+
+# Reports, from a worker to the leader.
+
+
+class BoxJoined(Tagged):
+    connection: int  # Unique among the worker session's box connections.
+    hello: Hello
+
+
+class BoxLeft(Tagged):
+    box: str
+    connection: int
+    silent_seconds: float  # Cluster seconds since the box's last message.
+
+
+class BoxSent(Tagged):
+    """A message whose lease the worker has checked to be the sending box's own."""
+
+    message: Release | Evaluation | Resolve
+
+
+class Update(Record):
+    """One validated update inside a sum."""
+
+    lease: str
+    sample_count: int
+    weight: float  # min(sample_count, max_sample_count): the factor of its delta in the sum.
+    norm: float
+    scalars: dict[str, dict[str, float]]
+    affinity: list[list[float]] | None = None  # [recipient][source], in member order.
+
+
+class SumStored(Tagged):
+    """The weighted sum of updates with one LeaseTerms.model is fsynced on blob.nodes."""
+
+    blob: Blob
+    updates: list[Update]
+
+
+class UpdateRejected(Tagged):
+    """The update failed validation."""
+
+    lease: str
+    code: ErrorCode
+    message: str
+
+
+class SumsCompacted(Tagged):
+    round_id: int
+    end_index: int
+    blob: Blob
+
+
+class RoundMerged(Tagged):
+    job: str
+    round_id: int
+    model: Blob
+    model_norm: float
+    member_models: list[Blob]  # One per member; empty when the job has one member.
+    manifest: Blob
+    optimizer_state: Blob | None
+
+
+class JobComposed(Tagged):
+    job: str
+    round_id: int
+    model: Blob
+
+
+class OrderFailed(Tagged):
+    """A CompactSums, MergeRound or ComposeJob order failed. The leader issues it again."""
+
+    round_id: int
+    message: str
+
+
+class CopyStored(Tagged):
+    blob_id: str
+
+
+class CopyLost(Tagged):
+    """This node's copy is missing or corrupt, and no file with that ID remains."""
+
+    blob_id: str
+
+
+class Inventory(Tagged):
+    """The reply to ListBlobs: every fsynced blob in the node's store, caches excluded."""
+
+    requested_time: float
+    blob_ids: list[str]
+
+
+class SpoolChanged(Tagged):
+    """The worker's usable spool changed. Zero stops new leases from being routed to it."""
+
+    spool_bytes: int
+
+
+Report = (
+    BoxJoined
+    | BoxLeft
+    | BoxSent
+    | SumStored
+    | UpdateRejected
+    | SumsCompacted
+    | RoundMerged
+    | JobComposed
+    | OrderFailed
+    | CopyStored
+    | CopyLost
+    | Inventory
+    | SpoolChanged
+)
+
+
+# Orders, from the leader to a worker.
+
+
+class Directory(Tagged):
+    """Sent first on every link, and whenever a field changes."""
+
+    workers: list[WorkerInfo]  # Live workers.
+    draining_nodes: list[str]  # Nodes that must receive no new copy and no new box.
+    copy_count: int  # f+1
+    revoked_serials: list[str]
+    revoked_boxes: list[str]
+    revoked_sites: list[str]
+
+
+class LeaseTerms(Record):
+    """What all leases of one job and base version share."""
+
+    job: str
+    members: list[Member]
+    base_versions: list[int]
+    tenants: list[str]
+    dataset: str
+    trainer: str
+    configs: list[TrainerConfig]
+    scalars: tuple[str, ...]
+    encoding: Encoding
+    train_seconds: float
+    model: Blob
+    max_update_norm: float
+    max_sample_count: int
+
+
+class LeaseOrder(Record):
+    lease: str
+    connection: int
+    slot_count: int
+    compute_units: float
+    uplink_mbps: float
+    deadline: float  # Cluster time.
+    work_fraction: float
+    train: bool
+    evaluate: bool
+    measure_affinity: bool
+    upload_worker: str
+
+
+class GrantLeases(Tagged):
+    """Send each box a Grant. Drop those whose box connection has been replaced or closed."""
+
+    node: str
+    terms: LeaseTerms
+    leases: list[LeaseOrder]
+
+
+class WelcomeBox(Tagged):
+    box: str
+    connection: int
+    revoked: list[str]
+
+
+class DisconnectBox(Tagged):
+    box: str
+    connection: int
+
+
+class RevokeLease(Tagged):
+    lease: str
+
+
+class AnswerBox(Tagged):
+    """The answer to a Resolve."""
+
+    answer: Receipt | Rejection
+
+
+class SumVerdict(Tagged):
+    """The committed decision on a SumStored.
+
+    An update in neither list is undecided: the sum was refused as a whole, and the worker stores
+    a new sum of the undecided updates. The leader orders the deletion of a refused sum's blob.
+    """
+
+    blob_id: str
+    acknowledged: list[str]
+    rejected: list[Rejection]
+
+
+class SumInput(Record):
+    """A stored sum, which stands for the round's sums with indices [start_index, end_index)."""
+
+    blob: Blob
+    start_index: int
+    end_index: int
+    scale: float  # The staleness factor to apply.
+    members: list[Member]  # Whose tensor names it uses: a superset of the job's members.
+
+
+class RoundInputs(Record):
+    """The sums of a round so far, which cover consecutive indices from 0."""
+
+    job: str
+    round_id: int  # Unique across jobs. One prefix of one round always has the same total.
+    members: list[Member]
+    model: Blob  # The job's latest model.
+    sums: list[SumInput]
+
+
+class AccumulateSums(Tagged):
+    """A hint to total these sums in memory now, so that less is left at the seal."""
+
+    inputs: RoundInputs
+
+
+class CompactSums(Tagged):
+    """Store the total of exactly these sums on f+1 nodes, and report SumsCompacted."""
+
+    inputs: RoundInputs
+
+
+class MergeRound(Tagged):
+    """Store the next model, optimizer state and manifest on f+1 nodes; report RoundMerged."""
+
+    inputs: RoundInputs
+    total_weight: float  # The mean delta is the total of the scaled sums over this.
+    optimizer: OptimizerSpec
+    optimizer_state: Blob | None
+    optimizer_members: list[Member]  # Whose tensor names optimizer_state uses.
+    manifest: bytes  # Stored as it is.
+
+
+class ComposeJob(Tagged):
+    """Store the first model's trunk with every member's head, and report JobComposed."""
+
+    job: str
+    round_id: int
+    members: list[Member]
+    models: list[Blob]  # One per member.
+
+
+class CopyBlob(Tagged):
+    """Fetch the blob into this node's store, and report CopyStored."""
+
+    blob: Blob
+
+
+class DeleteBlobs(Tagged):
+    """These blobs are tombstoned. Sent to every worker; delete stored and cached copies."""
+
+    blob_ids: list[str]
+
+
+class ListBlobs(Tagged):
+    """Report an Inventory. Sent to one worker of each node."""
+
+    requested_time: float
+
+
+Order = (
+    Directory
+    | GrantLeases
+    | WelcomeBox
+    | DisconnectBox
+    | RevokeLease
+    | AnswerBox
+    | SumVerdict
+    | AccumulateSums
+    | CompactSums
+    | MergeRound
+    | ComposeJob
+    | CopyBlob
+    | DeleteBlobs
+    | ListBlobs
+)
+
+
+# Frames. A coordinator that does not lead refuses the WebSocket upgrade with status 503.
+
+
+class LinkHello(Record):
+    """The worker's first frame."""
+
+    info: WorkerInfo
+    session: str | None  # None starts a new session.
+    last_time: float  # The time of the last OrderFrame that the worker processed.
+
+
+class ReportFrame(Record):
+    """Every later frame of the worker. A heartbeat has no reports and repeats the sequence."""
+
+    sequence: int  # From 1 in each session.
+    reports: list[Report]
+
+
+class OrderFrame(Record):
+    """Every frame of the leader.
+
+    When `session` differs from the worker's, the old session has ended: the worker closes its box
+    connections, drops its unconfirmed reports and restarts at sequence 1. Its uploads continue.
+    """
+
+    session: str
+    time: float  # Cluster time.
+    committed_sequence: int
+    orders: list[Order]

@@ -1,0 +1,49 @@
+"""Constrained value types and the base class of internal records."""
+
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+Name = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,63}\Z")]
+LeaseId = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,63}:[0-9]{1,18}\Z")]
+# The upper bounds also refuse infinity and NaN.
+PositiveFloat = Annotated[float, Meta(gt=0, le=1e15)]
+NonNegativeFloat = Annotated[float, Meta(ge=0, le=1e15)]
+FiniteFloat = Annotated[float, Meta(ge=-1e30, le=1e30)]
+PositiveInt = Annotated[int, Meta(ge=1, le=10**15)]
+NonNegativeInt = Annotated[int, Meta(ge=0, le=10**15)]
+Scalars = Annotated[dict[Name, FiniteFloat], Meta(max_length=32)]
+# Scalars by task name. A merged lease reports one entry per member task.
+TaskScalars = Annotated[dict[Name, Scalars], Meta(max_length=64)]
+
+
+class Record(Struct, array_like=True, gc=False):
+    """A positionally encoded record. Stored records may only gain trailing, defaulted fields."""
+
+
+class Blob(Record):
+    """An immutable file and the nodes that hold an fsynced copy."""
+
+    id: str  # From create_blob_id; never reused.
+    digest: str  # XXH3-128 of the bytes, in hexadecimal.
+    size: int
+    nodes: list[str]
+
+
+def create_blob_id(cluster_time: float, random_suffix: str) -> str:
+    """Embed the creation time, so that one committed horizon tombstones every older orphan."""
+    return f"{int(cluster_time)}-{random_suffix}"
+
+
+def get_blob_creation_time(blob_id: str) -> int:
+    return int(blob_id.partition("-")[0])
+
+
+def create_lease_id(box: str, sequence: int) -> str:
+    return f"{box}:{sequence}"
+
+
+def parse_lease_id(lease_id: str) -> tuple[str, int]:
+    """Return the box name and the per-box sequence number."""
+    box, _, sequence = lease_id.rpartition(":")
+    return box, int(sequence)

@@ -1,0 +1,1 @@
+"""Entitlement, dominant resource fairness, placement and preemption. No I/O."""

@@ -1,0 +1,1 @@
+"""Workloads, the simulated fleet, fault injection and virtual time."""

@@ -1,0 +1,1 @@
+"""The upload spool and the replicated blob store."""

@@ -1,0 +1,1 @@
+"""The bulk transfer protocol."""
