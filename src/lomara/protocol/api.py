@@ -1,0 +1,343 @@
+"""Request and response bodies of the coordinator's HTTP API. `protocol.routes` lists the routes.
+
+Fields named `*_time` are cluster seconds, and fields named `*_wall_time` are Unix seconds.
+"""
+
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct
+
+from lomara.protocol.errors import ErrorCode
+from lomara.protocol.tasks import ModelInfo, TaskSpec, TaskStatus
+from lomara.protocol.values import Name, NonNegativeInt, PositiveFloat
+
+MAX_JSON_BYTES = 256 * 1024  # A JSON request body, or the first line of a submission.
+MAX_PAGE_SIZE = 1000
+
+# Response headers. Every response names its coordinator; a model also has a version and a digest.
+NODE_HEADER = "Lomara-Node"
+VERSION_HEADER = "Lomara-Version"
+DIGEST_HEADER = "Lomara-Digest"
+
+HTTP_STATUS_BY_CODE: dict[ErrorCode, int] = {
+    "invalid": 400,
+    "unauthenticated": 401,
+    "forbidden": 403,
+    "not_found": 404,
+    "conflict": 409,
+    "stale": 409,
+    "lease_ended": 410,
+    "too_large": 413,
+    "overloaded": 429,
+    "corrupt": 502,
+    "no_quorum": 503,
+    "unavailable": 503,
+}
+
+PageSize = Annotated[int, Meta(ge=1, le=MAX_PAGE_SIZE)]
+CertificateRequestPem = Annotated[str, Meta(max_length=16384)]
+RevocationKind = Literal["serial", "box", "site", "user"]
+
+
+class Request(Struct, frozen=True, forbid_unknown_fields=True):
+    """A request body, or the query string of a GET request."""
+
+
+class Empty(Struct):
+    """The response of an action that has no result."""
+
+
+class ErrorResponse(Struct):
+    """The body of every response with a status of 400 or more."""
+
+    code: ErrorCode
+    message: str
+
+
+# Cluster.
+
+
+class Health(Struct):
+    node: str
+    leader: str | None
+
+
+class Endpoints(Struct):
+    control_addresses: list[str]
+
+
+class WorkerStatus(Struct):
+    name: str
+    node: str
+    control_address: str
+    box_count: int
+    reserved_bytes: int  # Unfinished uploads that are routed to this worker.
+    spool_bytes: int
+
+
+class NodeStatus(Struct):
+    name: str
+    # A coordinator is "unreachable" if it did not answer the node that produced this status.
+    role: Literal["leader", "follower", "no_quorum", "unreachable", "aggregator"]
+    draining: bool
+    worker_count: int  # Live workers.
+    blob_count: int
+    blob_bytes: int
+    advice: str = ""  # From the node's etcd supervisor.
+
+
+class ClusterStatus(Struct):
+    """Without a quorum, `leader` is null and the counts are the node's last known ones."""
+
+    node: str
+    leader: str | None
+    epoch: int
+    cluster_time: float
+    time_scale: float
+    copy_count: int
+    nodes: list[NodeStatus]
+    workers: list[WorkerStatus]
+    box_count: int
+    online_box_count: int
+    task_count: int
+    lease_count: int  # Running leases.
+    blob_count: int
+    under_replicated_blob_count: int
+    advice: list[str]  # What only an operator can resolve, with the command to run.
+
+
+class SiteStatus(Struct):
+    name: str
+    box_count: int
+    online_box_count: int
+    online_slot_count: int
+    busy_slot_count: int
+    update_counts: dict[str, int]  # Acknowledged updates, by task.
+
+
+class SiteList(Struct):
+    sites: list[SiteStatus]
+
+
+class DrainRequest(Request):
+    draining: bool = True
+
+
+# Tasks.
+
+
+class ShareStatus(Struct):
+    """A task's device time against its entitlement, over the scheduler's sliding window."""
+
+    running_slot_count: float  # Slots held now.
+    entitled_slot_count: float  # Slots owed now.
+    window_share: float | None  # Device time over entitlement. None while nothing is owed.
+    eligible_box_count: int
+    reason: str = ""  # Why the task gets no more leases, with required and available amounts.
+
+
+class RoundStatus(Struct):
+    open_time: float
+    due_time: float | None
+    update_count: int
+    box_count: int  # Distinct contributors, which min_updates counts.
+    merging: bool  # The previous round is sealed and not yet published.
+    abort_count: int
+
+
+class VersionInfo(Struct):
+    task: str
+    number: int
+    digest: str  # XXH3-128 of the model file, in hexadecimal.
+    size: int
+    retained: bool  # The model can still be pulled.
+    update_count: int
+    due_time: float
+    publish_time: float
+    node: str  # The coordinator that published it.
+    job: str
+    metrics: dict[str, float]  # Weighted means over the training of its updates.
+    evaluation: dict[str, float]  # Weighted means over held-out data.
+    evaluation_count: int
+
+
+class TaskSummary(Struct):
+    name: str
+    tenant: str
+    status: TaskStatus
+    weight: float
+    group: list[str]  # The tasks that train with it as one job, itself included.
+    running_count: int  # Running leases.
+    acknowledged_count: int
+    latest: VersionInfo
+    share: ShareStatus
+
+
+class TaskList(Struct):
+    cluster_time: float
+    tasks: list[TaskSummary]
+    tenant_weights: dict[str, float]
+
+
+class TaskDetail(TaskSummary):
+    cluster_time: float
+    spec: TaskSpec
+    info: ModelInfo
+    submit_time: float
+    open_round: RoundStatus
+    pending_count: int  # Acknowledged updates that are in no version yet.
+    site_update_counts: dict[str, int]
+    error_counts: dict[str, int]  # By exception class, refusal reason or error code.
+    last_rejection: str
+
+
+class SubmitResponse(Struct):
+    task: str
+    digest: str  # Of version 0.
+    warnings: list[str]  # Why the current fleet may be unable to run the task.
+
+
+class WeightRequest(Request):
+    weight: PositiveFloat
+
+
+class PendingLeases(Struct):
+    task: str
+    latest_version: int
+    leases: list[str]  # Acknowledged, stored, and in no version up to latest_version.
+
+
+class FamilyStatus(Struct):
+    name: str
+    groups: list[list[str]]
+    measuring: bool  # The split is not decided yet.
+    affinity_tasks: list[str]
+    affinity: list[list[float]]  # [recipient][source], in the order of affinity_tasks.
+
+
+class FamilyList(Struct):
+    families: list[FamilyStatus]
+
+
+class SplitRequest(Request):
+    """A partition of the tasks of one merged job."""
+
+    groups: Annotated[list[Annotated[list[Name], Meta(min_length=1)]], Meta(min_length=1)]
+
+
+class ShareHistoryQuery(Request):
+    point_count: Annotated[int, Meta(ge=2, le=720)] = 120
+
+
+class ShareSeries(Struct):
+    """One value for each of ShareHistory.times; null before the task's submission."""
+
+    task: str
+    running_slot_counts: list[float | None]
+    entitled_slot_counts: list[float | None]
+    window_shares: list[float | None]
+
+
+class ShareHistory(Struct):
+    times: list[float]
+    series: list[ShareSeries]
+
+
+# Versions.
+
+
+class VersionQuery(Request):
+    """Select the first `limit` versions with a number above `since`, or else the last `limit`."""
+
+    since: Annotated[int, Meta(ge=-1, le=10**15)] | None = None
+    limit: PageSize = MAX_PAGE_SIZE
+
+
+class RecentVersionQuery(Request):
+    """Select each task's latest version, and earlier ones published at or after `since_time`."""
+
+    since_time: Annotated[float, Meta(ge=0, le=1e15)] | None = None
+    limit: PageSize = MAX_PAGE_SIZE  # For each task; the newest are kept.
+
+
+class VersionList(Struct):
+    cluster_time: float
+    versions: list[VersionInfo]  # In increasing order within each task.
+
+
+class ManifestUpdate(Struct):
+    lease: str
+    sample_count: int
+    staleness: int
+    weight: float
+
+
+class Manifest(Struct):
+    format_version: int
+    updates: list[ManifestUpdate]
+
+
+# Credentials.
+
+
+class SiteTokenRequest(Request):
+    site: Name
+    valid_seconds: Annotated[float, Meta(gt=0, le=90 * 86400)] = 86400.0  # Real seconds.
+
+
+class SiteTokenResponse(Struct):
+    token: str  # Decoded by protocol.enrolment.decode_site_token.
+    site: str
+    expiry_wall_time: float
+
+
+class EnrolRequest(Request):
+    secret: Annotated[str, Meta(max_length=256)]  # SiteToken.secret
+    box: Name
+    certificate_request: CertificateRequestPem
+
+
+class RenewRequest(Request):
+    certificate_request: CertificateRequestPem
+
+
+class UserRequest(Request):
+    name: Name
+    role: Literal["operator", "member", "site_admin", "monitor"]
+    certificate_request: CertificateRequestPem
+    scope: Name | None = None  # A member's tenant, or a site administrator's site.
+
+
+class IssuedCertificate(Struct):
+    certificate: str  # PEM.
+    serial: str
+    expiry_wall_time: float
+
+
+class RevocationRequest(Request):
+    kind: RevocationKind
+    name: Name
+    revoked: bool = True  # False reinstates it.
+
+
+class RevocationList(Struct):
+    revoked: dict[str, list[str]]  # Names, by kind.
+
+
+class AuditQuery(Request):
+    """Select the `limit` entries that precede the newest `skip_count`."""
+
+    limit: PageSize = 100
+    skip_count: NonNegativeInt = 0
+
+
+class AuditRecord(Struct):
+    wall_time: str  # ISO 8601, UTC.
+    actor: str
+    action: str
+    target: str
+    detail: str
+
+
+class AuditLog(Struct):
+    entries: list[AuditRecord]  # Oldest first.

@@ -1,0 +1,31 @@
+"""The site token, with which a new box finds the cluster, authenticates it and enrols."""
+
+import base64
+
+import msgspec
+
+from lomara.protocol.errors import LomaraError
+
+TOKEN_PREFIX = "lomara1."
+
+
+class SiteToken(msgspec.Struct, frozen=True):
+    site: str
+    coordinators: list[str]  # host:port
+    authority: str  # The node CA's certificate in PEM: the only trust anchor for coordinators.
+    secret: str
+
+
+def encode_site_token(token: SiteToken) -> str:
+    return TOKEN_PREFIX + base64.urlsafe_b64encode(msgspec.json.encode(token)).decode()
+
+
+def decode_site_token(text: str) -> SiteToken:
+    text = text.strip()
+    if not text.startswith(TOKEN_PREFIX):
+        raise LomaraError("invalid", f"a site token starts with {TOKEN_PREFIX!r}")
+    try:
+        payload = base64.urlsafe_b64decode(text.removeprefix(TOKEN_PREFIX))
+        return msgspec.json.decode(payload, type=SiteToken)
+    except (ValueError, msgspec.DecodeError) as error:
+        raise LomaraError("invalid", "the site token is truncated or altered") from error

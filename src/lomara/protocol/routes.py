@@ -1,0 +1,160 @@
+"""The routes of the HTTP API: the one source of paths, roles, auditing and the OpenAPI document."""
+
+from dataclasses import dataclass
+from typing import Generic, Literal, TypeVar
+from urllib.parse import quote
+
+from lomara.protocol import api
+from lomara.protocol.tasks import TaskSpec
+
+ResponseT = TypeVar("ResponseT")
+
+ANONYMOUS = "anonymous"  # A caller without a client certificate.
+OPERATORS = frozenset({"operator"})
+RESEARCHERS = OPERATORS | {"member"}  # A member is confined to the tasks of its tenant.
+SITE_ADMINS = OPERATORS | {"site_admin"}  # A site administrator is confined to its site.
+MONITORS = OPERATORS | {"monitor"}
+TASK_READERS = RESEARCHERS | MONITORS
+USERS = TASK_READERS | SITE_ADMINS
+CLIENTS = USERS | {"box", "fleet"}
+EVERYONE = CLIENTS | {"node", ANONYMOUS}
+
+
+@dataclass(frozen=True)
+class Route(Generic[ResponseT]):
+    """`request` is the query string of a GET route, and the JSON body of any other route."""
+
+    name: str
+    method: Literal["GET", "POST", "PUT", "DELETE"]
+    path: str
+    roles: frozenset[str]
+    response: type[ResponseT]
+    summary: str
+    request: type | None = None
+
+    @property
+    def is_audited(self) -> bool:
+        return self.method != "GET"
+
+    def format_path(self, **parameters: str | int) -> str:
+        return self.path.format_map(
+            {name: quote(str(value), safe="") for name, value in parameters.items()}
+        )
+
+
+# fmt: off
+GET_HEALTH = Route(
+    "get_health", "GET", "/healthz", EVERYONE, api.Health,
+    "Answer while the coordinator process runs.")
+GET_READINESS = Route(
+    "get_readiness", "GET", "/readyz", EVERYONE, api.Health,
+    "Answer 200 if the coordinator reaches a leader with a quorum, and 503 otherwise.")
+GET_METRICS = Route(
+    "get_metrics", "GET", "/metrics", MONITORS, str,
+    "Get this coordinator's Prometheus metrics.")
+GET_OPENAPI = Route(
+    "get_openapi", "GET", "/v1/openapi.json", USERS, dict,
+    "Get the OpenAPI document.")
+GET_ENDPOINTS = Route(
+    "get_endpoints", "GET", "/v1/endpoints", CLIENTS, api.Endpoints,
+    "List the control addresses of the live aggregator workers.")
+GET_STATUS = Route(
+    "get_status", "GET", "/v1/status", USERS, api.ClusterStatus,
+    "Get the cluster's status, also without a quorum.")
+LIST_SITES = Route(
+    "list_sites", "GET", "/v1/sites", USERS, api.SiteList,
+    "List each site's boxes and participation.")
+DRAIN_NODE = Route(
+    "drain_node", "PUT", "/v1/nodes/{node}/drain", OPERATORS, api.Empty,
+    "Move boxes and blobs off a node, or stop doing so.", api.DrainRequest)
+
+SUBMIT_TASK = Route(
+    "submit_task", "POST", "/v1/tasks", RESEARCHERS, api.SubmitResponse,
+    "Submit a task. The body is the spec as one line of JSON, a line feed, then the initial "
+    "model in safetensors format. Content-Length is required.", TaskSpec)
+LIST_TASKS = Route(
+    "list_tasks", "GET", "/v1/tasks", TASK_READERS, api.TaskList,
+    "List the tasks with their shares and latest versions.")
+GET_TASK = Route(
+    "get_task", "GET", "/v1/tasks/{task}", TASK_READERS, api.TaskDetail,
+    "Get a task's spec, share, open round and errors.")
+PAUSE_TASK = Route(
+    "pause_task", "POST", "/v1/tasks/{task}/pause", RESEARCHERS, api.Empty,
+    "Stop leasing a task.")
+RESUME_TASK = Route(
+    "resume_task", "POST", "/v1/tasks/{task}/resume", RESEARCHERS, api.Empty,
+    "Lease a paused task again.")
+CANCEL_TASK = Route(
+    "cancel_task", "POST", "/v1/tasks/{task}/cancel", RESEARCHERS, api.Empty,
+    "End a task and keep its versions.")
+DELETE_TASK = Route(
+    "delete_task", "DELETE", "/v1/tasks/{task}", RESEARCHERS, api.Empty,
+    "Delete an ended task with its versions and pending updates.")
+SET_TASK_WEIGHT = Route(
+    "set_task_weight", "PUT", "/v1/tasks/{task}/weight", OPERATORS, api.Empty,
+    "Set a task's weight within its tenant.", api.WeightRequest)
+SET_TENANT_WEIGHT = Route(
+    "set_tenant_weight", "PUT", "/v1/tenants/{tenant}/weight", OPERATORS, api.Empty,
+    "Set a tenant's weight.", api.WeightRequest)
+LIST_PENDING_LEASES = Route(
+    "list_pending_leases", "GET", "/v1/tasks/{task}/pending", RESEARCHERS, api.PendingLeases,
+    "List the acknowledged updates that are in no version yet.")
+GET_SHARE_HISTORY = Route(
+    "get_share_history", "GET", "/v1/shares", TASK_READERS, api.ShareHistory,
+    "Get each task's recent slots and entitlement.", api.ShareHistoryQuery)
+LIST_FAMILIES = Route(
+    "list_families", "GET", "/v1/families", TASK_READERS, api.FamilyList,
+    "List the merge families with their groups and affinity matrices.")
+SPLIT_FAMILY = Route(
+    "split_family", "POST", "/v1/families/{family}/split", RESEARCHERS, api.Empty,
+    "Split a merged job into the given groups.", api.SplitRequest)
+
+LIST_RECENT_VERSIONS = Route(
+    "list_recent_versions", "GET", "/v1/versions", TASK_READERS, api.VersionList,
+    "List every task's latest version, or all since a cluster time.", api.RecentVersionQuery)
+LIST_VERSIONS = Route(
+    "list_versions", "GET", "/v1/tasks/{task}/versions", TASK_READERS, api.VersionList,
+    "List a task's versions.", api.VersionQuery)
+GET_VERSION = Route(
+    "get_version", "GET", "/v1/tasks/{task}/versions/{version}", TASK_READERS, api.VersionInfo,
+    "Get a version by number, or `latest`. The read is linearizable on every coordinator.")
+GET_MANIFEST = Route(
+    "get_manifest", "GET", "/v1/tasks/{task}/versions/{version}/manifest", RESEARCHERS,
+    api.Manifest, "List the updates in a version.")
+PULL_MODEL = Route(
+    "pull_model", "GET", "/v1/tasks/{task}/versions/{version}/model", RESEARCHERS, bytes,
+    "Download a version in safetensors format.")
+
+CREATE_SITE_TOKEN = Route(
+    "create_site_token", "POST", "/v1/tokens", SITE_ADMINS, api.SiteTokenResponse,
+    "Create an expiring token with which a site's boxes enrol.", api.SiteTokenRequest)
+ENROL_BOX = Route(
+    "enrol_box", "POST", "/v1/enrol", EVERYONE, api.IssuedCertificate,
+    "Exchange a site token's secret and a CSR for a box certificate.", api.EnrolRequest)
+RENEW_CERTIFICATE = Route(
+    "renew_certificate", "POST", "/v1/renew", CLIENTS, api.IssuedCertificate,
+    "Get a new certificate for the caller's identity.", api.RenewRequest)
+CREATE_USER = Route(
+    "create_user", "POST", "/v1/users", OPERATORS, api.IssuedCertificate,
+    "Sign a user's CSR.", api.UserRequest)
+SET_REVOCATION = Route(
+    "set_revocation", "PUT", "/v1/revocations", SITE_ADMINS, api.Empty,
+    "Revoke or reinstate a certificate serial, box, site or user.", api.RevocationRequest)
+LIST_REVOCATIONS = Route(
+    "list_revocations", "GET", "/v1/revocations", OPERATORS, api.RevocationList,
+    "List what is revoked.")
+GET_AUDIT_LOG = Route(
+    "get_audit_log", "GET", "/v1/audit", OPERATORS, api.AuditLog,
+    "List the latest administrative actions.", api.AuditQuery)
+
+CREATE_SNAPSHOT = Route(
+    "create_snapshot", "POST", "/v1/backup/snapshot", OPERATORS, bytes,
+    "Download a consistent snapshot of the replicated state.")
+DOWNLOAD_BLOB = Route(
+    "download_blob", "GET", "/v1/backup/blobs/{blob}", OPERATORS, bytes,
+    "Download a stored blob by ID.")
+# fmt: on
+
+ROUTES: tuple[Route[object], ...] = tuple(
+    value for value in list(globals().values()) if isinstance(value, Route)
+)
