@@ -18,6 +18,8 @@ MAX_PAGE_SIZE = 1000
 NODE_HEADER = "Lomara-Node"
 VERSION_HEADER = "Lomara-Version"
 DIGEST_HEADER = "Lomara-Digest"
+# A request header: an action that is repeated with the same key takes effect once.
+IDEMPOTENCY_HEADER = "Idempotency-Key"
 
 HTTP_STATUS_BY_CODE: dict[ErrorCode, int] = {
     "invalid": 400,
