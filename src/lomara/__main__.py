@@ -1,0 +1,5 @@
+"""`python -m lomara`."""
+
+from lomara.cli.main import main
+
+main()

@@ -1,0 +1,49 @@
+"""`lomara init`."""
+
+from typing import Annotated
+
+import typer
+
+from lomara.cli.options import DEFAULT_CLUSTER_DIRECTORY, ClusterDirectoryOption
+
+
+def initialize_cluster(
+    directory: ClusterDirectoryOption = DEFAULT_CLUSTER_DIRECTORY,
+    coordinators: Annotated[int, typer.Option(min=1, max=7, help="Usually 3 or 5.")] = 3,
+    aggregators: Annotated[
+        int | None,
+        typer.Option(min=1, max=1000, help="Default: one per host, or one per coordinator."),
+    ] = None,
+    workers: Annotated[int, typer.Option(help="Worker processes per aggregator.")] = 1,
+    host: Annotated[
+        list[str] | None,
+        typer.Option(help="A node's DNS name or IP address, once per node. Default: loopback."),
+    ] = None,
+    listen: Annotated[
+        str, typer.Option(help="The address to bind; 0.0.0.0 for every interface.")
+    ] = "127.0.0.1",
+    base_port: Annotated[int, typer.Option(help="The first port of a node's range.")] = 7400,
+    etcd: Annotated[str | None, typer.Option(help="The etcd binary on each node.")] = None,
+    time_scale: Annotated[float, typer.Option(help="Cluster seconds per real second.")] = 1.0,
+) -> None:
+    """Create a cluster's authorities, its node directories and the operator's profile."""
+    from lomara.deployment.config import NodeSettings
+    from lomara.deployment.initialize import create_cluster, plan_nodes
+    from lomara.protocol.addresses import is_loopback
+    from lomara.protocol.errors import LomaraError
+
+    nodes = plan_nodes(coordinators, aggregators, workers, base_port, host or ())
+    for node in nodes:
+        if is_loopback(listen) and not is_loopback(node.host):
+            raise LomaraError(
+                "invalid",
+                f"--host {node.host} is unreachable with --listen {listen}; "
+                "pass --listen 0.0.0.0 to accept connections from other machines",
+            )
+    settings = NodeSettings(listen_host=listen, etcd_binary=etcd)
+    cluster = create_cluster(directory, nodes, time_scale=time_scale, settings=settings)
+    for node in nodes:
+        roles = ", ".join(node.roles)
+        print(f"{node.get_public_address(0)} ({roles}): {cluster.get_node_directory(node.name)}")
+    print(f"Operator profile: {cluster.operator_directory}")
+    print("Copy each node directory to its machine and run `lomara node DIRECTORY` there.")

@@ -1,0 +1,22 @@
+"""Options that several commands share."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+DEFAULT_CLUSTER_DIRECTORY = Path(".lomara")
+DEFAULT_PROFILE_DIRECTORY = DEFAULT_CLUSTER_DIRECTORY / "operator"
+
+ClusterDirectoryOption = Annotated[
+    Path, typer.Option("--directory", envvar="LOMARA_DIRECTORY", help="The cluster directory.")
+]
+ProfileOption = Annotated[
+    Path | None,
+    typer.Option(
+        "--profile",
+        envvar="LOMARA_PROFILE",
+        help="A client profile directory. Default: the operator of the local cluster.",
+    ),
+]
+JsonOption = Annotated[bool, typer.Option("--json", help="Print JSON.")]

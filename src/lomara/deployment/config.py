@@ -1,0 +1,228 @@
+"""The configuration in a node directory.
+
+A node directory holds cluster.toml (the same on every node), node.toml, the node's credentials
+and the ticket secret. It contains no absolute path, so it can be copied to another machine.
+"""
+
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct
+
+from lomara.protocol.addresses import format_address, is_loopback
+from lomara.protocol.errors import LomaraError
+from lomara.protocol.files import load_toml
+from lomara.protocol.values import Name, PositiveFloat, PositiveInt
+from lomara.security.credentials import Credentials
+
+LOOPBACK_HOST = "127.0.0.1"
+DEFAULT_BASE_PORT = 7400
+CLUSTER_FILE_NAME = "cluster.toml"
+NODE_FILE_NAME = "node.toml"
+TICKET_SECRET_FILE_NAME = "ticket.secret"
+
+# Offsets from a node's base port.
+COORDINATOR_PORT = 0
+ETCD_CLIENT_PORT = 1
+ETCD_PEER_PORT = 2
+SUPERVISOR_PORT = 3
+_FIRST_WORKER_PORT = 10
+
+NodeRole = Literal["coordinator", "aggregator"]
+Host = Annotated[str, Meta(pattern=r"^[A-Za-z0-9:][A-Za-z0-9.:-]{0,252}\Z")]
+Port = Annotated[int, Meta(ge=1, le=65535)]
+
+
+def get_control_offset(worker_index: int) -> int:
+    return _FIRST_WORKER_PORT + 2 * worker_index
+
+
+def get_bulk_offset(worker_index: int) -> int:
+    return get_control_offset(worker_index) + 1
+
+
+def get_port_count(worker_count: int) -> int:
+    """Return the length of the port range of a node with worker_count workers."""
+    return get_control_offset(worker_count)
+
+
+class NodeSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """What every node knows about one node."""
+
+    name: Name
+    roles: Annotated[tuple[NodeRole, ...], Meta(min_length=1)] = ("coordinator", "aggregator")
+    worker_count: Annotated[int, Meta(ge=1, le=256)] = 1  # Ignored without the aggregator role.
+    host: Host = LOOPBACK_HOST  # With base_port, where boxes and users reach the node.
+    base_port: Port = DEFAULT_BASE_PORT
+    peer_host: Host | None = None  # Where other nodes reach it. None: host.
+    peer_base_port: Port | None = None  # None: base_port.
+
+    def __post_init__(self) -> None:
+        last_port = max(self.base_port, self.peer_base_port or 0) + self.port_count - 1
+        if last_port > 65535:
+            raise ValueError(f"Expected ports up to 65535, but {self.name!r} needs {last_port}")
+
+    @property
+    def is_coordinator(self) -> bool:
+        return "coordinator" in self.roles
+
+    @property
+    def is_aggregator(self) -> bool:
+        return "aggregator" in self.roles
+
+    @property
+    def worker_indexes(self) -> range:
+        return range(self.worker_count if self.is_aggregator else 0)
+
+    @property
+    def port_count(self) -> int:
+        return get_port_count(len(self.worker_indexes))
+
+    def get_public_address(self, offset: int) -> str:
+        return format_address(self.host, self.base_port + offset)
+
+    def get_peer_address(self, offset: int) -> str:
+        base_port = self.peer_base_port or self.base_port
+        return format_address(self.peer_host or self.host, base_port + offset)
+
+
+class ClusterConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """cluster.toml."""
+
+    format_version: Literal[1]
+    cluster_id: Name
+    copy_count: PositiveInt  # f+1, for 2f+1 coordinators.
+    time_scale: PositiveFloat = 1.0
+    # Drops TLS, and with it authentication, on worker ports. It is off because any local process
+    # can then act as any box; turn it on only to compare ingest with a system that has no TLS.
+    # Every address must be loopback. See journal/certificates.md.
+    insecure: bool = False
+    # Replicate one sum of several updates. False replicates each update, which is slower.
+    group_commit: bool = True
+    nodes: tuple[NodeSpec, ...]
+
+    def __post_init__(self) -> None:
+        names = [node.name for node in self.nodes]
+        if len(set(names)) != len(names):
+            raise ValueError(f"Expected distinct node names, got {names}")
+        if not self.coordinators:
+            raise ValueError("Expected at least one node with the role 'coordinator'")
+        if len(self.aggregators) < self.copy_count:
+            raise ValueError(
+                f"Expected at least copy_count={self.copy_count} nodes with the role "
+                f"'aggregator', got {len(self.aggregators)}"
+            )
+        for node in self.nodes if self.insecure else ():
+            for host in (node.host, node.peer_host or node.host):
+                if not is_loopback(host):
+                    raise ValueError(f"Expected loopback hosts with insecure=true, got {host!r}")
+
+    @property
+    def coordinators(self) -> list[NodeSpec]:
+        return [node for node in self.nodes if node.is_coordinator]
+
+    @property
+    def aggregators(self) -> list[NodeSpec]:
+        return [node for node in self.nodes if node.is_aggregator]
+
+    @property
+    def coordinator_addresses(self) -> tuple[str, ...]:
+        """The public HTTPS addresses."""
+        return tuple(node.get_public_address(COORDINATOR_PORT) for node in self.coordinators)
+
+    def get_node(self, name: str) -> NodeSpec:
+        for node in self.nodes:
+            if node.name == name:
+                return node
+        raise LomaraError("not_found", f"{CLUSTER_FILE_NAME} has no node named {name!r}")
+
+
+class NodeSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """node.toml. Relative paths start at the node directory."""
+
+    format_version: Literal[1] = 1
+    name: Name = "node"
+    listen_host: Host = LOOPBACK_HOST
+    listen_base_port: Port | None = None  # None: the node's public base_port.
+    data_directory: str = "data"  # etcd's files and the blobs.
+    spool_directory: str = "spool"  # Unacknowledged uploads; may be lost.
+    spool_budget_mb: PositiveInt = 20_000  # For the node, divided among its workers.
+    memory_budget_mb: PositiveInt = 2_000  # For each worker.
+    etcd_binary: str | None = None  # None: the one on PATH, or else a pinned download.
+
+
+@dataclass(frozen=True)
+class NodeConfig:
+    """Everything that the processes of one node need to start."""
+
+    directory: Path
+    settings: NodeSettings
+    cluster: ClusterConfig
+    spec: NodeSpec
+    ticket_secret: bytes = field(repr=False)
+
+    @property
+    def name(self) -> str:
+        return self.spec.name
+
+    @property
+    def credentials(self) -> Credentials:
+        return Credentials(self.directory)
+
+    @property
+    def data_directory(self) -> Path:
+        return self.directory / self.settings.data_directory
+
+    @property
+    def spool_directory(self) -> Path:
+        return self.directory / self.settings.spool_directory
+
+    @property
+    def worker_spool_bytes(self) -> int:
+        return self.settings.spool_budget_mb * 1_000_000 // self.spec.worker_count
+
+    @property
+    def worker_memory_bytes(self) -> int:
+        return self.settings.memory_budget_mb * 1_000_000
+
+    @property
+    def listen_host(self) -> str:
+        return self.settings.listen_host
+
+    def get_listen_port(self, offset: int) -> int:
+        return (self.settings.listen_base_port or self.spec.base_port) + offset
+
+    def get_local_address(self, offset: int) -> str:
+        """Return the address at which this node reaches its own processes."""
+        host = {"0.0.0.0": LOOPBACK_HOST, "::": "::1"}.get(self.listen_host, self.listen_host)
+        return format_address(host, self.get_listen_port(offset))
+
+    def get_address(self, node: NodeSpec, offset: int) -> str:
+        """Return the address at which this node reaches a port of `node`."""
+        if node.name == self.name:
+            return self.get_local_address(offset)
+        return node.get_peer_address(offset)
+
+
+def load_cluster_config(directory: Path) -> ClusterConfig:
+    """Load cluster.toml from a cluster directory or a node directory."""
+    return load_toml(directory / CLUSTER_FILE_NAME, ClusterConfig)
+
+
+def load_node_config(directory: Path) -> NodeConfig:
+    directory = directory.resolve()
+    settings = load_toml(directory / NODE_FILE_NAME, NodeSettings)
+    cluster = load_cluster_config(directory)
+    if cluster.insecure and not is_loopback(settings.listen_host):
+        raise LomaraError(
+            "invalid",
+            f"{directory / NODE_FILE_NAME}: expected a loopback listen_host with insecure=true, "
+            f"got {settings.listen_host!r}",
+        )
+    secret_path = directory / TICKET_SECRET_FILE_NAME
+    try:
+        ticket_secret = secret_path.read_bytes()
+    except OSError as error:
+        raise LomaraError("invalid", f"{secret_path}: {error.strerror}") from error
+    return NodeConfig(directory, settings, cluster, cluster.get_node(settings.name), ticket_secret)

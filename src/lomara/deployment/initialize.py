@@ -1,0 +1,188 @@
+"""Creation of a cluster directory: authorities, node directories and the first profiles."""
+
+import secrets
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+
+from lomara.deployment.config import (
+    CLUSTER_FILE_NAME,
+    DEFAULT_BASE_PORT,
+    LOOPBACK_HOST,
+    NODE_FILE_NAME,
+    TICKET_SECRET_FILE_NAME,
+    ClusterConfig,
+    NodeRole,
+    NodeSettings,
+    NodeSpec,
+    get_port_count,
+    load_cluster_config,
+)
+from lomara.protocol.errors import LomaraError
+from lomara.protocol.files import convert_table, save_toml, write_file_atomically
+from lomara.security.certificates import (
+    NODE_LIFETIME,
+    USER_LIFETIME,
+    Authority,
+    create_private_key,
+    encode_certificate,
+)
+from lomara.security.credentials import Credentials
+from lomara.security.identity import CLIENT_AUTHORITY_NAME, NODE_AUTHORITY_NAME, Identity
+from lomara.security.profile import Profile
+
+_DEFAULT_SETTINGS = NodeSettings()
+
+
+@dataclass(frozen=True)
+class ClusterDirectory:
+    """The operator's copy of a cluster's identity. Only it holds the node CA's key."""
+
+    path: Path
+
+    @property
+    def operator_directory(self) -> Path:
+        return self.path / "operator"
+
+    @property
+    def fleet_directory(self) -> Path:
+        return self.path / "fleet"
+
+    @property
+    def authority_directory(self) -> Path:
+        return self.path / "authority"
+
+    @property
+    def node_authority_path(self) -> Path:
+        return self.authority_directory / "node-ca.crt"
+
+    @property
+    def client_authority_path(self) -> Path:
+        return self.authority_directory / "client-ca.crt"
+
+    def get_node_directory(self, name: str) -> Path:
+        return self.path / "nodes" / name
+
+    def load_config(self) -> ClusterConfig:
+        return load_cluster_config(self.path)
+
+    def create_node_directory(self, name: str, settings: NodeSettings = _DEFAULT_SETTINGS) -> Path:
+        """Write or rewrite the configuration and credentials of a node in cluster.toml."""
+        cluster = self.load_config()
+        node = cluster.get_node(name)
+        credentials = Credentials(self.get_node_directory(name))
+        authority = Authority.load(self.node_authority_path)
+        key = create_private_key()
+        hosts = {node.host, node.peer_host or node.host, "localhost", LOOPBACK_HOST, "::1"}
+        hosts |= {settings.listen_host} - {"0.0.0.0", "::"}
+        certificate = authority.issue_certificate(
+            Identity("node", name), key.public_key(), NODE_LIFETIME, hosts
+        )
+        credentials.save(
+            encode_certificate(authority.certificate), encode_certificate(certificate), key
+        )
+        if node.is_coordinator:
+            Authority.load(self.client_authority_path).save(credentials.client_authority_path)
+        else:
+            content = self.client_authority_path.read_bytes()
+            write_file_atomically(credentials.client_authority_path, content)
+        directory = credentials.directory
+        ticket_secret = (self.authority_directory / TICKET_SECRET_FILE_NAME).read_bytes()
+        write_file_atomically(directory / TICKET_SECRET_FILE_NAME, ticket_secret, mode=0o600)
+        save_toml(directory / CLUSTER_FILE_NAME, cluster)
+        save_toml(directory / NODE_FILE_NAME, msgspec.structs.replace(settings, name=name))
+        return directory
+
+    def create_profile(self, directory: Path, identity: Identity) -> Profile:
+        """Issue a client profile without a running cluster."""
+        cluster = self.load_config()
+        key = create_private_key()
+        certificate = Authority.load(self.client_authority_path).issue_certificate(
+            identity, key.public_key(), USER_LIFETIME
+        )
+        profile = Profile(Credentials(directory), cluster.coordinator_addresses, cluster.insecure)
+        profile.credentials.save(
+            self.node_authority_path.read_text(), encode_certificate(certificate), key
+        )
+        profile.save()
+        return profile
+
+
+def plan_nodes(
+    coordinator_count: int = 3,
+    aggregator_count: int | None = None,
+    worker_count: int = 1,
+    base_port: int = DEFAULT_BASE_PORT,
+    hosts: Sequence[str] = (),
+) -> list[NodeSpec]:
+    """Name the nodes node0, node1, ... and give the first ones both roles.
+
+    With `hosts`, node i is at hosts[i] and base_port. Without, the nodes take consecutive port
+    ranges on loopback. aggregator_count defaults to one per host, or one per coordinator.
+    """
+    if aggregator_count is None:
+        aggregator_count = len(hosts) or coordinator_count
+    node_count = max(coordinator_count, aggregator_count)
+    if hosts and len(hosts) != node_count:
+        raise LomaraError("invalid", f"expected {node_count} hosts, got {len(hosts)}")
+    counts: dict[NodeRole, int] = {"coordinator": coordinator_count, "aggregator": aggregator_count}
+    all_hosts = list(hosts) or [LOOPBACK_HOST] * node_count
+    nodes = []
+    for index, host in enumerate(all_hosts):
+        table = {
+            "name": f"node{index}",
+            "roles": [role for role, count in counts.items() if index < count],
+            "worker_count": worker_count,
+            "host": host,
+            "base_port": base_port + all_hosts[:index].count(host) * get_port_count(worker_count),
+        }
+        nodes.append(convert_table(table, NodeSpec, f"node{index}"))
+    return nodes
+
+
+def create_cluster(
+    path: Path,
+    nodes: Sequence[NodeSpec],
+    *,
+    time_scale: float = 1.0,
+    insecure: bool = False,
+    group_commit: bool = True,
+    settings: NodeSettings = _DEFAULT_SETTINGS,
+) -> ClusterDirectory:
+    """Create a cluster in an empty or new directory. Every node gets a copy of `settings`."""
+    coordinator_count = sum(node.is_coordinator for node in nodes)
+    if coordinator_count % 2 == 0:
+        raise LomaraError(
+            "invalid", f"expected an odd number of coordinators, got {coordinator_count}"
+        )
+    table = {
+        "format_version": 1,
+        "cluster_id": secrets.token_hex(8),
+        "copy_count": coordinator_count // 2 + 1,
+        "time_scale": time_scale,
+        "insecure": insecure,
+        "group_commit": group_commit,
+        "nodes": msgspec.to_builtins(nodes),
+    }
+    cluster = convert_table(table, ClusterConfig, "cluster configuration")
+    settings = convert_table(msgspec.to_builtins(settings), NodeSettings, "node settings")
+    if path.exists() and any(path.iterdir()):
+        raise LomaraError("conflict", f"{path} is not empty; expected a new cluster directory")
+
+    directory = ClusterDirectory(path.resolve())
+    directory.authority_directory.mkdir(mode=0o700, parents=True)
+    Authority.create(NODE_AUTHORITY_NAME, cluster.cluster_id).save(directory.node_authority_path)
+    Authority.create(CLIENT_AUTHORITY_NAME, cluster.cluster_id).save(
+        directory.client_authority_path
+    )
+    write_file_atomically(
+        directory.authority_directory / TICKET_SECRET_FILE_NAME, secrets.token_bytes(32), mode=0o600
+    )
+    save_toml(directory.path / CLUSTER_FILE_NAME, cluster)
+    for node in nodes:
+        directory.create_node_directory(node.name, settings)
+    directory.create_profile(directory.operator_directory, Identity("operator", "operator"))
+    directory.create_profile(directory.fleet_directory, Identity("fleet", "fleet"))
+    return directory

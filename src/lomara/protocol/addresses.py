@@ -1,0 +1,29 @@
+"""Network addresses in the form host:port, with an IPv6 host in brackets."""
+
+import ipaddress
+
+from yarl import URL
+
+from lomara.protocol.errors import LomaraError
+
+
+def format_address(host: str, port: int) -> str:
+    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+
+
+def parse_address(address: str) -> tuple[str, int]:
+    """Return the host and the port."""
+    try:
+        url = URL.build(authority=address)
+        if url.raw_host and url.explicit_port:
+            return url.raw_host, url.explicit_port
+    except ValueError:
+        pass
+    raise LomaraError("invalid", f"expected an address of the form host:port, got {address!r}")
+
+
+def is_loopback(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"

@@ -1,0 +1,87 @@
+"""Typed TOML files and crash-safe writes."""
+
+import os
+import re
+import tempfile
+import tomllib
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Any, TypeVar
+
+import msgspec
+import tomli_w
+
+from lomara.protocol.errors import LomaraError
+
+T = TypeVar("T")
+
+MAX_TOML_BYTES = 16_000_000
+
+
+def read_toml(path: Path) -> dict[str, Any]:
+    """Parse a UTF-8 TOML file, with or without a byte-order mark."""
+    try:
+        with path.open("rb") as file:
+            content = file.read(MAX_TOML_BYTES + 1)
+    except OSError as error:
+        code = "not_found" if isinstance(error, FileNotFoundError) else "invalid"
+        raise LomaraError(code, f"{path}: {error.strerror}") from error  # type: ignore[arg-type]
+    if len(content) > MAX_TOML_BYTES:
+        raise LomaraError("too_large", f"{path}: expected at most {MAX_TOML_BYTES} bytes")
+    try:
+        return tomllib.loads(content.decode("utf-8-sig"))
+    except UnicodeDecodeError as error:
+        raise LomaraError("invalid", f"{path}: expected UTF-8 text: {error}") from error
+    except (ValueError, RecursionError) as error:
+        raise LomaraError("invalid", f"{path}: invalid TOML: {error}") from error
+
+
+def convert_table(table: Mapping[str, Any], target_type: type[T], source: Path | str) -> T:
+    """Validate parsed TOML. An error names `source`, the key and the expected value."""
+    try:
+        return msgspec.convert(table, target_type)
+    except msgspec.ValidationError as error:
+        message = re.sub(r" - at `\$\.?(.*)`$", r" at key `\1`", str(error))
+        raise LomaraError("invalid", f"{source}: {message}") from error
+
+
+def load_toml(path: Path, target_type: type[T]) -> T:
+    return convert_table(read_toml(path), target_type, path)
+
+
+def save_toml(path: Path, value: msgspec.Struct) -> None:
+    """Write a struct atomically. TOML has no null, so fields that are None are omitted."""
+    write_file_atomically(path, tomli_w.dumps(_drop_nulls(msgspec.to_builtins(value))).encode())
+
+
+def _drop_nulls(value: Any) -> Any:
+    if isinstance(value, dict):
+        return {key: _drop_nulls(item) for key, item in value.items() if item is not None}
+    if isinstance(value, list | tuple):
+        return [_drop_nulls(item) for item in value]
+    return value
+
+
+def write_file_atomically(path: Path, content: bytes | memoryview, mode: int = 0o644) -> None:
+    """Replace `path` durably: after a crash it has either its old or its new content."""
+    descriptor, temporary_path = tempfile.mkstemp(dir=path.parent, prefix=".incomplete-")
+    try:
+        with os.fdopen(descriptor, "wb") as file:
+            file.write(content)
+            file.flush()
+            os.fchmod(descriptor, mode)
+            os.fsync(descriptor)
+        os.replace(temporary_path, path)
+    except BaseException:
+        Path(temporary_path).unlink(missing_ok=True)
+        raise
+    sync_directory(path.parent)
+
+
+def sync_directory(directory: Path) -> None:
+    """Make the creation, renaming or deletion of the directory's entries durable."""
+    descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)

@@ -1,0 +1,65 @@
+"""The entry point of a long-running process."""
+
+import asyncio
+import contextlib
+import gc
+import logging
+import resource
+import signal
+from collections.abc import Callable, Coroutine
+from typing import Any
+
+import uvloop
+
+from lomara.protocol.errors import LomaraError
+from lomara.runtime.logs import configure_logging
+
+logger = logging.getLogger(__name__)
+
+_MAX_DESCRIPTOR_LIMIT = 1_048_576
+# A full collection pauses in proportion to the number of live objects, and a process holds many
+# thousands of connections, so collections are made rare.
+_GC_THRESHOLDS = (50_000, 20, 100)
+
+
+def tune_process() -> None:
+    """Raise the descriptor limit to the hard limit and make garbage collections rare."""
+    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    soft_limit = _MAX_DESCRIPTOR_LIMIT if hard_limit == resource.RLIM_INFINITY else hard_limit
+    resource.setrlimit(resource.RLIMIT_NOFILE, (soft_limit, hard_limit))
+    gc.set_threshold(*_GC_THRESHOLDS)
+    gc.freeze()
+
+
+def run_process(name: str, main: Callable[[], Coroutine[Any, Any, object]]) -> None:
+    """Run main() on uvloop with structured logs. SIGTERM and SIGINT cancel it.
+
+    If main() raises, the exception is logged and the process exits with status 1.
+    """
+    configure_logging(name)
+    tune_process()
+    try:
+        uvloop.run(_run_until_signal(main))
+    except LomaraError as error:
+        logger.error(error.message, extra={"code": error.code})
+        raise SystemExit(1) from error
+    except Exception as error:
+        logger.exception("the process failed")
+        raise SystemExit(1) from error
+
+
+async def _run_until_signal(main: Callable[[], Coroutine[Any, Any, object]]) -> None:
+    task = asyncio.create_task(main())
+    is_stopping = False
+
+    def request_stop() -> None:
+        # A second cancellation would interrupt the clean-up that the first one started.
+        nonlocal is_stopping
+        if not is_stopping:
+            is_stopping = True
+            task.cancel()
+
+    for signal_number in (signal.SIGTERM, signal.SIGINT):
+        asyncio.get_running_loop().add_signal_handler(signal_number, request_stop)
+    with contextlib.suppress(asyncio.CancelledError):
+        await task
