@@ -1,0 +1,185 @@
+"""A box's resumable downloads and uploads."""
+
+import asyncio
+import logging
+import random
+import ssl
+from collections.abc import Awaitable, Callable, Sequence
+from typing import TypeVar
+
+from lomara.protocol.box import Receipt, Rejection
+from lomara.protocol.errors import RETRYABLE_CODES, LomaraError
+from lomara.transport.connection import Connection, Consumer, Pacer
+from lomara.transport.messages import AnyReply, Body, Continue, Download, Query, Received, Upload
+from lomara.transport.pool import ConnectionPool, expect_reply, receive_reply
+
+logger = logging.getLogger(__name__)
+
+_MIN_RETRY_SECONDS = 0.02
+_MAX_RETRY_SECONDS = 2.0
+_MAX_QUERY_COUNT = 3
+
+_Result = TypeVar("_Result")
+# Returns bulk addresses in order of preference. Called before every attempt.
+AddressSource = Callable[[], Sequence[str]]
+
+
+class CompletedUpload:
+    """An update whose last byte is in. Call either wait_for_answer or abandon."""
+
+    def __init__(
+        self,
+        pool: ConnectionPool,
+        address: str,
+        ticket: str,
+        connection: Connection,
+        reply: AnyReply,
+    ) -> None:
+        self._pool = pool
+        self._address = address
+        self._ticket = ticket
+        self._connection = connection
+        self._reply = reply
+
+    async def wait_for_answer(self) -> Receipt | Rejection | None:
+        """Return the answer, or None if the worker cannot give one: the box then sends Resolve."""
+        for query_count in range(_MAX_QUERY_COUNT + 1):
+            try:
+                if query_count:
+                    self._connection, self._reply = await self._pool.send_request(
+                        self._address, Query(self._ticket)
+                    )
+                with self._pool.use(self._connection):
+                    if isinstance(self._reply, Received):
+                        self._reply = await receive_reply(self._connection)
+                    if isinstance(self._reply, Rejection):
+                        return self._reply
+                    return expect_reply(self._reply, Receipt)
+            except (OSError, LomaraError) as error:
+                logger.debug("no answer from %s: %r", self._address, error)
+                if isinstance(error, LomaraError | TimeoutError):
+                    break
+        return None
+
+    def abandon(self) -> None:
+        self._pool.discard(self._connection)
+
+
+class BoxTransferClient:
+    """The transfers of one box.
+
+    A transfer retries with backoff, resuming where it stopped, until it completes or its task
+    is cancelled, so the caller bounds it with the lease's deadline. It raises LomaraError when
+    a retry cannot succeed. timeout_seconds is the real time without progress that ends an
+    attempt. See ConnectionPool for the other parameters.
+    """
+
+    def __init__(
+        self,
+        ssl_context: ssl.SSLContext | None,
+        *,
+        timeout_seconds: float = 10.0,
+        max_idle_count: int = 2,
+        proxy: str | None = None,
+        local_host: str | None = None,
+    ) -> None:
+        self._pool = ConnectionPool(
+            ssl_context,
+            timeout_seconds=timeout_seconds,
+            max_idle_count=max_idle_count,
+            proxy=proxy,
+            local_host=local_host,
+        )
+
+    def set_ssl_context(self, ssl_context: ssl.SSLContext) -> None:
+        """Use a renewed certificate for new connections."""
+        self._pool.ssl_context = ssl_context
+
+    def close(self) -> None:
+        """Abort every connection. A transfer that is not cancelled reconnects."""
+        self._pool.close()
+
+    async def download(
+        self,
+        get_addresses: AddressSource,
+        ticket: str,
+        consume: Consumer,
+        pace: Pacer | None = None,
+    ) -> None:
+        """Pass each byte of the base model to `consume` once, in order.
+
+        The caller checks the digest. An OSError from `consume` becomes a LomaraError.
+        """
+        offset = 0
+
+        def consume_part(part: memoryview) -> None:
+            nonlocal offset
+            try:
+                consume(part)
+            except OSError as error:
+                raise LomaraError("invalid", f"cannot store the model: {error}") from error
+            offset += len(part)
+
+        async def attempt(address: str) -> None:
+            connection, reply = await self._pool.send_request(address, Download(ticket, offset))
+            with self._pool.use(connection):
+                end = offset + expect_reply(reply, Body).size
+                while offset < end:
+                    size = end - offset if pace is None else await pace(end - offset)
+                    await connection.receive_stream(size, consume_part)
+
+        await _retry_transfer(get_addresses, attempt, lambda: offset)
+
+    async def upload(
+        self,
+        get_addresses: AddressSource,
+        request: Upload,
+        body: Sequence[bytes | memoryview],
+        pace: Pacer | None = None,
+    ) -> CompletedUpload:
+        """Send the concatenation of `body`; return once a worker has it or has answered."""
+        parts = [memoryview(part).cast("B") for part in body]
+        body_count = 0
+
+        async def attempt(address: str) -> CompletedUpload:
+            nonlocal body_count
+            connection, reply = await self._pool.send_request(address, request)
+            with self._pool.abort_on_error(connection):
+                if isinstance(reply, Continue):
+                    body_count += 1
+                    skipped = reply.offset
+                    for part in parts:
+                        await connection.send_body(part[skipped:], pace)
+                        skipped = max(0, skipped - len(part))
+                    reply = await receive_reply(connection)
+            return CompletedUpload(self._pool, address, request.ticket, connection, reply)
+
+        return await _retry_transfer(get_addresses, attempt, lambda: body_count)
+
+
+async def _retry_transfer(
+    get_addresses: AddressSource,
+    attempt: Callable[[str], Awaitable[_Result]],
+    get_progress: Callable[[], int],
+) -> _Result:
+    """Stay with an address while attempts make progress, because it holds the partial upload."""
+    address_index = 0
+    retry_seconds = _MIN_RETRY_SECONDS
+    while True:
+        addresses = get_addresses()
+        address = addresses[address_index % len(addresses)]
+        progress = get_progress()
+        try:
+            return await attempt(address)
+        except ssl.SSLCertVerificationError as error:
+            raise LomaraError(
+                "unauthenticated", f"the certificate of {address} is not trusted: {error}"
+            ) from error
+        except (OSError, LomaraError) as error:
+            if isinstance(error, LomaraError) and error.code not in RETRYABLE_CODES:
+                raise
+            logger.debug("transfer with %s failed: %r", address, error)
+            if get_progress() == progress or isinstance(error, LomaraError):
+                address_index += 1
+        await asyncio.sleep(random.uniform(0.5, 1.0) * retry_seconds)
+        retry_seconds = min(2 * retry_seconds, _MAX_RETRY_SECONDS)

@@ -1,0 +1,107 @@
+"""The JSON headers of the bulk protocol, which docs/protocol.md specifies.
+
+A frame is a 4-byte big-endian length and a JSON header. Raw body bytes follow `Body`, and are
+sent by the client after it reads `Continue`.
+"""
+
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+from lomara.protocol.box import Receipt, Rejection
+from lomara.protocol.errors import ErrorCode
+from lomara.protocol.values import FiniteFloat, NonNegativeInt, PositiveInt, TaskScalars
+
+MAX_HEADER_BYTES = 512 * 1024
+# Real seconds between the `Pending` frames of a server that has no reply yet.
+PENDING_INTERVAL_SECONDS = 0.5
+# Real seconds after which a server closes a connection that makes no progress.
+SERVER_TIMEOUT_SECONDS = 120.0
+
+Digest = Annotated[str, Meta(pattern=r"^[0-9a-f]{32}\Z")]
+BlobId = Annotated[str, Meta(pattern=r"^[0-9]{1,18}-[A-Za-z0-9_-]{1,64}\Z")]
+Affinity = Annotated[list[Annotated[list[FiniteFloat], Meta(max_length=64)]], Meta(max_length=64)]
+
+
+class Request(Struct, tag_field="type", forbid_unknown_fields=True, gc=False):
+    """A client's header. A connection carries one request at a time."""
+
+
+class Download(Request, tag="download"):
+    """Read the lease's base model from `offset` to its end."""
+
+    ticket: str
+    offset: NonNegativeInt = 0
+
+
+class Upload(Request, tag="upload"):
+    """Start or resume the lease's update."""
+
+    ticket: str
+    size: PositiveInt
+    digest: Digest
+    sample_count: NonNegativeInt
+    scalars: TaskScalars = {}
+    affinity: Affinity | None = None  # [recipient][source], in member order.
+
+
+class Query(Request, tag="query"):
+    """Wait for the answer to an update that this worker has received completely."""
+
+    ticket: str
+
+
+class PutBlob(Request, tag="put_blob"):
+    """Nodes only: store and fsync a copy."""
+
+    id: BlobId
+    digest: Digest
+    size: NonNegativeInt
+
+
+class GetBlob(Request, tag="get_blob"):
+    """Nodes only: read a blob. A worker whose node lacks it first fetches it from fetch_nodes."""
+
+    id: BlobId
+    digest: Digest
+    size: NonNegativeInt
+    fetch_nodes: list[str] = []
+
+
+class Reply(Struct, tag_field="type", gc=False):
+    """A server's header."""
+
+
+class Pending(Reply, tag="pending"):
+    """The server is still working on the request. It may precede any other reply."""
+
+
+class Body(Reply, tag="body"):
+    """`size` raw bytes follow."""
+
+    size: int
+
+
+class Continue(Reply, tag="continue"):
+    """The client sends the raw bytes from `offset` to the end."""
+
+    offset: int
+
+
+class Received(Reply, tag="received"):
+    """The last byte is in and the digest matches. A Receipt, Rejection or Failure follows."""
+
+
+class Stored(Reply, tag="stored"):
+    """The copy is fsynced."""
+
+
+class Failure(Reply, tag="error"):
+    """The request failed. Unlike a Rejection, it decides nothing about the update."""
+
+    code: ErrorCode
+    message: str
+
+
+AnyRequest = Download | Upload | Query | PutBlob | GetBlob
+AnyReply = Pending | Body | Continue | Received | Stored | Failure | Receipt | Rejection

@@ -1,0 +1,49 @@
+"""Blob transfers from one node to a worker of another."""
+
+import ssl
+from collections.abc import AsyncIterator, Sequence
+from contextlib import asynccontextmanager
+
+from lomara.protocol.errors import LomaraError
+from lomara.protocol.values import Blob
+from lomara.transport.connection import Connection
+from lomara.transport.messages import Body, Continue, GetBlob, PutBlob, Stored
+from lomara.transport.pool import ConnectionPool, expect_reply, receive_reply
+
+# A working server sends Pending several times within this many real seconds.
+PEER_TIMEOUT_SECONDS = 2.0
+
+
+class NodeTransferClient:
+    """Each call is one attempt, which raises OSError or LomaraError. storage.peers retries."""
+
+    def __init__(self, ssl_context: ssl.SSLContext | None) -> None:
+        self._pool = ConnectionPool(
+            ssl_context, timeout_seconds=PEER_TIMEOUT_SECONDS, max_idle_count=256
+        )
+
+    def close(self) -> None:
+        self._pool.close()
+
+    async def put_blob(self, address: str, blob: Blob, data: memoryview) -> None:
+        """Return once the worker's node has checked the digest and fsynced its copy."""
+        request = PutBlob(blob.id, blob.digest, blob.size)
+        connection, reply = await self._pool.send_request(address, request)
+        with self._pool.use(connection):
+            if isinstance(reply, Continue):
+                await connection.send_body(data)
+                reply = await receive_reply(connection)
+            expect_reply(reply, Stored)
+
+    @asynccontextmanager
+    async def open_blob(
+        self, address: str, blob: Blob, fetch_nodes: Sequence[str] = ()
+    ) -> AsyncIterator[Connection]:
+        """Yield a connection from which the block reads all blob.size bytes."""
+        request = GetBlob(blob.id, blob.digest, blob.size, list(fetch_nodes))
+        connection, reply = await self._pool.send_request(address, request)
+        with self._pool.use(connection):
+            size = expect_reply(reply, Body).size
+            if size != blob.size:
+                raise LomaraError("corrupt", f"blob {blob.id} has {size} bytes, not {blob.size}")
+            yield connection

@@ -1,0 +1,114 @@
+"""The listening side of the bulk protocol: connection limits, request loop and error replies."""
+
+import asyncio
+import logging
+import ssl
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import contextmanager
+
+import aiofastnet
+import msgspec
+
+from lomara.protocol.errors import LomaraError
+from lomara.transport.connection import TLS_BUFFER_BYTES, Connection
+from lomara.transport.messages import (
+    PENDING_INTERVAL_SECONDS,
+    SERVER_TIMEOUT_SECONDS,
+    AnyRequest,
+    Failure,
+    Pending,
+)
+
+logger = logging.getLogger(__name__)
+
+HANDSHAKE_TIMEOUT_SECONDS = 20.0
+LISTEN_BACKLOG = 4096
+
+_request_decoder: msgspec.json.Decoder[AnyRequest] = msgspec.json.Decoder(AnyRequest)
+# Serves one request. It may raise LomaraError only while no body is partly transferred.
+RequestHandler = Callable[[AnyRequest], Awaitable[None]]
+
+
+@contextmanager
+def send_pending_frames(connection: Connection) -> Iterator[None]:
+    """Show the client that the server is alive while the block waits. The block sends nothing."""
+    loop = asyncio.get_running_loop()
+
+    def send_pending() -> None:
+        nonlocal timer
+        connection.send_header(Pending())
+        timer = loop.call_later(PENDING_INTERVAL_SECONDS, send_pending)
+
+    timer = loop.call_later(PENDING_INTERVAL_SECONDS, send_pending)
+    try:
+        yield
+    finally:
+        timer.cancel()
+
+
+class BulkServer:
+    """create_handler authenticates a new connection, or raises LomaraError."""
+
+    def __init__(
+        self, create_handler: Callable[[Connection], RequestHandler], max_connection_count: int
+    ) -> None:
+        self._create_handler = create_handler
+        self._max_connection_count = max_connection_count
+        self._tasks: dict[Connection, asyncio.Task[None]] = {}
+        self._servers: list[asyncio.Server] = []
+
+    async def listen(self, host: str, port: int, ssl_context: ssl.SSLContext | None) -> int:
+        """Start accepting connections, and return the bound port."""
+        server = await aiofastnet.create_server(
+            asyncio.get_running_loop(),
+            lambda: Connection(SERVER_TIMEOUT_SECONDS, self._accept),
+            host,
+            port,
+            backlog=LISTEN_BACKLOG,
+            ssl=ssl_context,
+            ssl_handshake_timeout=HANDSHAKE_TIMEOUT_SECONDS if ssl_context else None,
+            ssl_incoming_bio_size=TLS_BUFFER_BYTES if ssl_context else None,
+            ssl_outgoing_bio_size=TLS_BUFFER_BYTES if ssl_context else None,
+        )
+        self._servers.append(server)
+        return int(server.sockets[0].getsockname()[1])
+
+    async def close(self) -> None:
+        for server in self._servers:
+            server.close()
+        tasks = list(self._tasks.values())
+        for connection, task in self._tasks.items():
+            connection.abort()
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
+
+    def _accept(self, connection: Connection) -> None:
+        self._tasks[connection] = asyncio.create_task(self._serve(connection))
+
+    async def _serve(self, connection: Connection) -> None:
+        try:
+            # Reading the request first lets the client receive a refusal instead of a reset.
+            request = await connection.receive_header(_request_decoder)
+            if len(self._tasks) > self._max_connection_count:
+                raise LomaraError(
+                    "overloaded", f"the worker has {self._max_connection_count} bulk connections"
+                )
+            handle_request = self._create_handler(connection)
+            while True:
+                try:
+                    await handle_request(request)
+                except LomaraError as error:
+                    connection.send_header(Failure(error.code, error.message))
+                await connection.drain()
+                await asyncio.sleep(0)  # Pipelined requests must not starve other connections.
+                request = await connection.receive_header(_request_decoder)
+        except LomaraError as error:
+            connection.send_header(Failure(error.code, error.message))
+            connection.close()
+        except OSError as error:
+            logger.debug("bulk connection ended: %r", error)
+        except Exception:
+            logger.exception("bulk request failed")
+        finally:
+            connection.abort()
+            del self._tasks[connection]
