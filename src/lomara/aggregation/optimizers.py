@@ -1,0 +1,233 @@
+"""Server optimizers: from a round's sum of deltas to the next model and optimizer state."""
+
+import math
+import sys
+from collections.abc import Callable, Mapping, Sequence
+from functools import partial
+from typing import NamedTuple
+
+import ml_dtypes
+import numpy as np
+
+from lomara.aggregation.blocks import SUM_METADATA, check_format_version, map_ranges
+from lomara.protocol.tasks import Member, OptimizerSpec
+from lomara.protocol.tensors import (
+    Array,
+    Buffer,
+    Layout,
+    TensorType,
+    allocate_buffer,
+    create_layout,
+    parse_job_name,
+    parse_layout,
+    project_name,
+)
+from lomara.protocol.tensors.dtypes import get_sum_dtype, is_integer
+from lomara.protocol.tensors.layout import view_components, write_header
+from lomara.protocol.tensors.members import matches_any
+from lomara.protocol.tensors.norms import BLOCK_SIZE, sum_block_squares
+
+# Normalization statistics under their PyTorch, Keras and Flax names. They are estimates, not
+# trained parameters, so they take the mean delta without learning rate or momentum.
+VARIANCE_TENSORS = ("*running_var", "*moving_variance", "*moving_variance:0", "*batch_stats*var")
+MEAN_TENSORS = ("*running_mean", "*moving_mean", "*moving_mean:0", "*batch_stats*mean")
+
+_STATE_METADATA = {"format": "lomara-optimizer-state", "format_version": "1"}
+_MOMENT_NAMES = {"fedavg": (), "fedavgm": ("momentum",), "fedadam": ("momentum", "second_moment")}
+_DEFAULT_LEARNING_RATES = {"fedavg": 1.0, "fedavgm": 1.0, "fedadam": 0.01}
+_PLAIN_AVERAGE = OptimizerSpec()
+
+
+class MergeResult(NamedTuple):
+    model: Buffer  # It has the header of the previous model.
+    model_norm: float
+    optimizer_state: Buffer | None  # None for fedavg.
+
+
+class _TensorStep(NamedTuple):
+    """Flat views of one tensor's inputs and outputs."""
+
+    current: Array
+    total: Array
+    output: Array
+    moments: list[Array | None]  # None stands for zeros.
+    output_moments: list[Array]
+    optimizer: OptimizerSpec | None  # None for an integer tensor.
+    is_variance: bool
+
+
+def merge_round(
+    model: Buffer,
+    total: Buffer,
+    total_weight: float,
+    optimizer: OptimizerSpec = _PLAIN_AVERAGE,
+    optimizer_state: Buffer | None = None,
+    *,
+    members: Sequence[Member] = (),
+    optimizer_members: Sequence[Member] = (),
+    allocate: Callable[[int], Buffer] = allocate_buffer,
+    thread_count: int = 1,
+) -> MergeResult:
+    """Apply the mean delta, the sum `total` over total_weight, to the model.
+
+    optimizer_state uses the tensor names of optimizer_members (default: `members`). `allocate`
+    supplies the memory of the model and then of the state, given their sizes.
+    """
+    if not 0 < total_weight < math.inf:
+        raise ValueError(f"{total_weight=} must be positive and finite")
+    layout = parse_layout(model)
+    total_layout = parse_layout(total)
+    check_format_version(total_layout, SUM_METADATA)
+    optimizers = {
+        name: _choose_optimizer(parse_job_name(name, members)[1], entry.dtype, optimizer)
+        for name, entry in layout.tensors.items()
+    }
+    output = _allocate_file(layout, allocate)
+    output_state = None
+    if _MOMENT_NAMES[optimizer.name]:
+        output_state = _allocate_file(_create_state_layout(layout, optimizers, optimizer), allocate)
+    moments = _view_moments(optimizer_state, optimizer)
+    output_moments = _view_moments(output_state, optimizer)
+
+    blocks: list[tuple[_TensorStep, slice]] = []
+    for name, entry in layout.tensors.items():
+        state_name = project_name(name, members, optimizer_members or members)
+        moment_names = _get_moment_names(optimizers[name])
+        step = _TensorStep(
+            current=view_components(model, entry),
+            total=view_components(total, total_layout.tensors[name]),
+            output=view_components(output, entry),
+            moments=[moments.get(f"{moment}/{state_name}") for moment in moment_names],
+            output_moments=[output_moments[f"{moment}/{name}"] for moment in moment_names],
+            optimizer=optimizers[name],
+            is_variance=matches_any(parse_job_name(name, members)[1], VARIANCE_TENSORS),
+        )
+        starts = range(0, step.current.size, BLOCK_SIZE)
+        blocks.extend((step, slice(start, start + BLOCK_SIZE)) for start in starts)
+    squares = map_ranges(partial(_merge_blocks, total_weight), blocks, thread_count)
+    return MergeResult(output, math.sqrt(min(sum(squares), sys.float_info.max)), output_state)
+
+
+def _choose_optimizer(name: str, dtype: str, optimizer: OptimizerSpec) -> OptimizerSpec | None:
+    if is_integer(dtype):
+        return None
+    is_buffer = matches_any(name, (*VARIANCE_TENSORS, *MEAN_TENSORS))
+    return _PLAIN_AVERAGE if is_buffer else optimizer
+
+
+def _get_moment_names(optimizer: OptimizerSpec | None) -> tuple[str, ...]:
+    return _MOMENT_NAMES[optimizer.name] if optimizer else ()
+
+
+def _allocate_file(layout: Layout, allocate: Callable[[int], Buffer]) -> Buffer:
+    output = allocate(layout.size)
+    write_header(output, layout)
+    return output
+
+
+def _create_state_layout(
+    model_layout: Layout, optimizers: Mapping[str, OptimizerSpec | None], optimizer: OptimizerSpec
+) -> Layout:
+    types = {
+        f"{moment}/{name}": TensorType(get_sum_dtype(entry.dtype), entry.shape)
+        for name, entry in model_layout.tensors.items()
+        for moment in _get_moment_names(optimizers[name])
+    }
+    return create_layout(types, {**_STATE_METADATA, "optimizer": optimizer.name})
+
+
+def _view_moments(state: Buffer | None, optimizer: OptimizerSpec) -> dict[str, Array]:
+    """Return the state's tensors. Another optimizer's moments have another scale: none is used."""
+    if state is None:
+        return {}
+    layout = parse_layout(state)
+    check_format_version(layout, _STATE_METADATA)
+    if layout.metadata.get("optimizer") != optimizer.name:
+        return {}
+    return {name: view_components(state, entry) for name, entry in layout.tensors.items()}
+
+
+def _merge_blocks(total_weight: float, blocks: Sequence[tuple[_TensorStep, slice]]) -> float:
+    """Write the blocks, and return the sum of squares of the floating-point ones."""
+    squares = 0.0
+    with np.errstate(all="ignore"):
+        for step, indices in blocks:
+            current, output = step.current[indices], step.output[indices]
+            if step.optimizer is None:
+                output[:] = _add_rounded(current, step.total[indices] / total_weight)
+                continue
+            change = _compute_change(
+                step.optimizer,
+                step.total[indices] * (1 / total_weight),
+                [None if moment is None else moment[indices] for moment in step.moments],
+                [moment[indices] for moment in step.output_moments],
+            )
+            squares += _add_saturating(current, change, output, step.is_variance)
+    return squares
+
+
+def _compute_change(
+    optimizer: OptimizerSpec,
+    mean: Array,
+    moments: Sequence[Array | None],
+    output_moments: Sequence[Array],
+) -> Array:
+    """Write the next moments, and return the change of the parameters. Overwrites mean."""
+    learning_rate = optimizer.learning_rate or _DEFAULT_LEARNING_RATES[optimizer.name]
+    if optimizer.name == "fedavg":
+        if learning_rate != 1.0:
+            mean *= learning_rate
+        return mean
+    momentum = output_moments[0]
+    if optimizer.name == "fedavgm":
+        _update_moment(moments[0], optimizer.momentum, mean, momentum)
+        np.multiply(momentum, learning_rate, out=mean)
+        return mean
+    second_moment, decay = output_moments[1], optimizer.second_moment_decay
+    scratch = np.square(mean)
+    scratch *= 1 - decay
+    _update_moment(moments[1], decay, scratch, second_moment)
+    mean *= 1 - optimizer.momentum
+    _update_moment(moments[0], optimizer.momentum, mean, momentum)
+    np.sqrt(second_moment, out=scratch)
+    # An epsilon that rounds to zero would make the change of a constant parameter NaN.
+    scratch += max(optimizer.epsilon, float(np.finfo(scratch.dtype).tiny))
+    np.multiply(momentum, learning_rate, out=mean)
+    mean /= scratch
+    return mean
+
+
+def _update_moment(previous: Array | None, decay: float, increment: Array, output: Array) -> None:
+    if previous is None:
+        output[:] = increment
+    else:
+        np.multiply(previous, decay, out=output)
+        output += increment
+
+
+def _add_saturating(current: Array, change: Array, output: Array, is_variance: bool) -> float:
+    """Write current + change within the finite range of output's dtype; return its squares."""
+    is_narrow = output.dtype != change.dtype
+    result = change if is_narrow else output
+    np.add(current.astype(change.dtype, copy=False), change, out=result)
+    if is_variance:
+        # Stale deltas repeat a decrease that an earlier version has already applied.
+        np.copyto(result, current.astype(result.dtype, copy=False), where=result < 0)
+    if not is_narrow and math.isfinite(squares := sum_block_squares(result)):
+        return squares
+    limits = ml_dtypes.finfo(output.dtype)  # type: ignore[no-untyped-call]
+    output[:] = result.clip(float(limits.min), float(limits.max), out=result)
+    return sum_block_squares(result)
+
+
+def _add_rounded(current: Array, mean: Array) -> Array:
+    """Return current + mean rounded half to even: exact, and saturating at the dtype's range."""
+    low, high = 0, 1
+    if current.dtype != np.bool_:
+        low, high = np.iinfo(current.dtype).min, np.iinfo(current.dtype).max
+    change = np.rint(mean)
+    # Unsigned 64-bit arithmetic wraps, so it gives every distance within any dtype exactly.
+    value = current.astype(np.uint64)
+    distance = np.where(change > 0, np.uint64(high) - value, value - np.uint64(low % 2**64))
+    magnitude = np.minimum(np.abs(change).clip(max=2.0**63).astype(np.uint64), distance)
+    return np.where(change > 0, value + magnitude, value - magnitude).astype(current.dtype)

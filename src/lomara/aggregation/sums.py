@@ -1,0 +1,71 @@
+"""Weighted sums of updates and of other sums."""
+
+from collections.abc import Sequence
+from functools import partial
+from itertools import groupby
+from typing import NamedTuple
+
+import numpy as np
+
+from lomara.aggregation.blocks import (
+    Block,
+    allocate_scratch,
+    decode_block,
+    get_sum_layout,
+    map_ranges,
+    plan_blocks,
+)
+from lomara.protocol.tasks import Member
+from lomara.protocol.tensors import Buffer, Layout, parse_layout
+from lomara.protocol.tensors.layout import write_header
+
+
+class Term(NamedTuple):
+    """A validated update or a sum, and its factor."""
+
+    data: Buffer
+    factor: float
+    members: Sequence[Member] = ()  # Whose tensor names data uses. Empty: those of the output.
+
+
+def accumulate(
+    output: Buffer,
+    model_layout: Layout,
+    terms: Sequence[Term],
+    *,
+    members: Sequence[Member] = (),
+    add: bool = False,
+    thread_count: int = 1,
+) -> None:
+    """Write the sum of the terms to output, or with `add`, add it to the sum already there.
+
+    output has get_sum_layout(model_layout).size bytes and needs no initialization. `members`
+    are those of the model, and matter only if a term has others. Terms are added in order, so
+    the result is bit-identical for every thread_count and every division into calls.
+    """
+    sum_layout = get_sum_layout(model_layout)
+    write_header(output, sum_layout)
+    if not terms and not add:
+        np.frombuffer(output, np.uint8)[len(sum_layout.header) :] = 0
+    for (layout, source_members), group in groupby(
+        terms, key=lambda term: (parse_layout(term.data), tuple(term.members or members))
+    ):
+        blocks = plan_blocks(model_layout, layout, tuple(members), source_members)
+        map_ranges(partial(_accumulate_blocks, output, list(group), add), blocks, thread_count)
+        add = True
+
+
+def _accumulate_blocks(
+    output: Buffer, terms: Sequence[Term], add: bool, blocks: Sequence[Block]
+) -> None:
+    # Terms are the inner loop, so each output block is written to memory once for all of them.
+    scratch_memory = allocate_scratch()
+    for block in blocks:
+        total = np.frombuffer(output, block.sum_dtype, block.length, block.sum_offset)
+        scratch = np.frombuffer(scratch_memory, block.sum_dtype, block.length)
+        if not add:
+            values = decode_block(terms[0].data, block, terms[0].factor, total)
+            if values is not total:
+                total[:] = values
+        for term in terms if add else terms[1:]:
+            total += decode_block(term.data, block, term.factor, scratch)

@@ -1,0 +1,142 @@
+"""The checks that an update passes before it is added to anything."""
+
+import math
+from collections.abc import Iterable
+from typing import NamedTuple
+
+import numpy as np
+import xxhash
+
+from lomara.aggregation.blocks import Block, allocate_scratch, decode_block, plan_blocks
+from lomara.protocol.errors import LomaraError
+from lomara.protocol.tasks import Encoding
+from lomara.protocol.tensors import (
+    Buffer,
+    Layout,
+    compute_digest,
+    get_update_layout,
+    parse_layout,
+    view_tensor,
+)
+from lomara.protocol.tensors.dtypes import is_integer
+from lomara.protocol.tensors.layout import format_names, get_header_size, view_components
+from lomara.protocol.tensors.norms import sum_block_squares, sum_squares
+from lomara.protocol.tensors.updates import SCALES_TENSOR, get_scale_ranges
+
+# With weights of at most 1e15, a float32 sum of 1e8 updates of this norm is still finite.
+MAX_UPDATE_NORM = 1e15
+
+
+class ValidatedUpdate(NamedTuple):
+    digest: str
+    norm: float  # L2 norm of the decoded floating-point deltas.
+
+
+def get_max_update_size(model_layout: Layout, encoding: Encoding) -> int:
+    """Return the size of the largest valid update. Other writers may format a longer header."""
+    layout = get_update_layout(model_layout, encoding)
+    return layout.size + len(layout.header)
+
+
+def validate_update(
+    update: Buffer,
+    model_layout: Layout,
+    encoding: Encoding,
+    *,
+    max_norm: float = MAX_UPDATE_NORM,
+    expected_digest: str | None = None,
+) -> ValidatedUpdate:
+    """Check digest, names, shapes, dtypes, finiteness and norm in one pass over the update.
+
+    Raises LomaraError: "corrupt" for a wrong digest, else "invalid". A message names only the
+    model's tensors, and repeats no text from the update.
+    """
+    try:
+        layout = _parse_update_layout(update, get_update_layout(model_layout, encoding))
+    except LomaraError:
+        _check_digest(compute_digest(update), expected_digest)
+        raise
+    digest, norm = _compute_digest_and_norm(update, plan_blocks(model_layout, layout))
+    _check_digest(digest, expected_digest)
+    limit = min(max_norm, MAX_UPDATE_NORM)
+    if not norm <= limit:
+        name = _find_largest_tensor(update, layout, model_layout)
+        if not math.isfinite(norm):
+            raise LomaraError("invalid", f"tensor {name!r} of the update has NaN or infinity")
+        raise LomaraError(
+            "invalid",
+            f"the update's norm {norm:.6g} exceeds max_update_norm={limit:.6g}; "
+            f"its largest tensor is {name!r}",
+        )
+    return ValidatedUpdate(digest, norm)
+
+
+def _check_digest(digest: str, expected_digest: str | None) -> None:
+    if expected_digest is not None and digest != expected_digest:
+        raise LomaraError("corrupt", f"the update's digest {digest} differs from the declared one")
+
+
+def _parse_update_layout(update: Buffer, expected: Layout) -> Layout:
+    if len(update) == expected.size and bytes(update[: len(expected.header)]) == expected.header:
+        return expected
+    malformed = LomaraError(
+        "invalid",
+        f"the update ({len(update)} bytes) is not a safetensors file with the model's tensors "
+        f"(about {expected.size} bytes)",
+    )
+    if get_header_size(update) > 2 * len(expected.header):
+        raise malformed
+    try:
+        layout = parse_layout(update)
+    except LomaraError:
+        raise malformed from None
+    if missing := expected.tensors.keys() - layout.tensors.keys():
+        raise LomaraError("invalid", f"the update lacks tensor {format_names(missing)}")
+    if undeclared := layout.tensors.keys() - expected.tensors.keys():
+        raise LomaraError("invalid", f"the update has {len(undeclared)} undeclared tensors")
+    if layout.metadata:
+        raise LomaraError("invalid", "the update has metadata; only tensors are allowed")
+    for name, entry in expected.tensors.items():
+        actual = layout.tensors[name]
+        if (actual.dtype, actual.shape) != (entry.dtype, entry.shape):
+            raise LomaraError(
+                "invalid",
+                f"tensor {name!r} of the update is {actual.dtype} with shape {actual.shape}; "
+                f"expected {entry.dtype} with shape {entry.shape}",
+            )
+    return layout
+
+
+def _compute_digest_and_norm(update: Buffer, blocks: Iterable[Block]) -> tuple[str, float]:
+    hasher = xxhash.xxh3_128()
+    scratch_memory = allocate_scratch()
+    data = memoryview(update)
+    hashed_size = 0
+    total = 0.0
+    with np.errstate(all="ignore"):
+        for block in blocks:
+            if block.is_integer:
+                continue
+            # Hashing loads the block into the cache, where the norm is nearly free.
+            end = block.source_end
+            hasher.update(data[hashed_size:end])
+            hashed_size = end
+            scratch = np.frombuffer(scratch_memory, block.sum_dtype, block.length)
+            total += sum_block_squares(decode_block(data, block, 1.0, scratch))
+    hasher.update(data[hashed_size:])
+    return hasher.hexdigest(), math.sqrt(total)
+
+
+def _find_largest_tensor(update: Buffer, layout: Layout, model_layout: Layout) -> str:
+    """Return the tensor with the largest norm, judging a quantized tensor by its scales."""
+    values = {
+        name: view_components(update, entry)
+        for name, entry in layout.tensors.items()
+        if name != SCALES_TENSOR and not is_integer(entry.dtype)
+    }
+    if SCALES_TENSOR in layout.tensors:
+        scales = view_tensor(update, layout.tensors[SCALES_TENSOR])
+        for name, indices in get_scale_ranges(model_layout).items():
+            values[name] = scales[indices.start : indices.stop]
+    squares = {name: sum_squares(array) for name, array in values.items()}
+    return max(squares, key=lambda name: (math.isnan(squares[name]), squares[name]))

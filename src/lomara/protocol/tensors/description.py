@@ -1,0 +1,96 @@
+"""The checks and facts of an initial model at submission."""
+
+import math
+
+import msgspec
+
+from lomara.protocol.errors import LomaraError
+from lomara.protocol.tasks import ModelInfo, TaskSpec
+from lomara.protocol.tensors.dtypes import is_integer
+from lomara.protocol.tensors.layout import (
+    Buffer,
+    Layout,
+    TensorType,
+    compute_digest,
+    create_layout,
+    parse_layout,
+    view_components,
+)
+from lomara.protocol.tensors.members import matches_any
+from lomara.protocol.tensors.norms import sum_squares
+from lomara.protocol.tensors.updates import SCALES_TENSOR, get_update_layout
+
+MAX_MODEL_BYTES = 2 << 30
+# These leave room for the longer names and headers of merged models and optimizer state.
+MAX_MODEL_HEADER_BYTES = 4 << 20
+MAX_MODEL_NAME_LENGTH = 512
+
+
+def describe_model(model: Buffer, spec: TaskSpec) -> ModelInfo:
+    """Check a task's initial model, a safetensors file, and return the facts about it."""
+    _check_limit("the model", len(model), MAX_MODEL_BYTES, "bytes")
+    layout = parse_layout(model)
+    _check_limit("the model's header", len(layout.header), MAX_MODEL_HEADER_BYTES, "bytes")
+    for name in layout.tensors:
+        _check_limit(f"tensor name {name[:40]!r}", len(name), MAX_MODEL_NAME_LENGTH, "characters")
+    if SCALES_TENSOR in layout.tensors:
+        raise LomaraError("invalid", f"tensor name {SCALES_TENSOR!r} is reserved")
+    parameter_count = sum(entry.element_count for entry in layout.tensors.values())
+    if parameter_count == 0:
+        raise LomaraError("invalid", "the model has no parameters")
+    info = ModelInfo(
+        update_bytes=get_update_layout(layout, spec.encoding).size,
+        parameter_count=parameter_count,
+        norm=compute_model_norm(model),
+    )
+    if spec.merge_family is not None:
+        trunk = _get_trunk_types(layout, spec)
+        info.trunk_update_bytes = get_update_layout(create_layout(trunk), spec.encoding).size
+        info.trunk_signature = compute_digest(msgspec.json.encode(sorted(trunk.items())))
+    return info
+
+
+def compute_model_norm(model: Buffer) -> float:
+    """Return the L2 norm of the floating-point tensors, which must be finite."""
+    total = 0.0
+    for name, entry in parse_layout(model).tensors.items():
+        if not is_integer(entry.dtype):
+            total += sum_squares(view_components(model, entry))
+            if not math.isfinite(total):
+                raise LomaraError(
+                    "invalid", f"tensor {name!r} has NaN, infinity or a magnitude above 1e150"
+                )
+    return math.sqrt(total)
+
+
+def _check_limit(subject: str, value: int, limit: int, unit: str) -> None:
+    if value > limit:
+        raise LomaraError("too_large", f"{subject} has {value} {unit}; the limit is {limit}")
+
+
+def _get_trunk_types(layout: Layout, spec: TaskSpec) -> dict[str, TensorType]:
+    if not spec.head_tensors:
+        raise LomaraError(
+            "invalid", f"merge_family={spec.merge_family!r} needs at least one head_tensors pattern"
+        )
+    for pattern in spec.head_tensors:
+        if not any(matches_any(name, [pattern]) for name in layout.tensors):
+            raise LomaraError("invalid", f"head_tensors pattern {pattern!r} matches no tensor")
+    trunk = {
+        name: TensorType(entry.dtype, entry.shape)
+        for name, entry in layout.tensors.items()
+        if not matches_any(name, spec.head_tensors)
+    }
+    if not trunk:
+        raise LomaraError(
+            "invalid", f"head_tensors={spec.head_tensors} matches every tensor: no trunk is left"
+        )
+    for name in trunk:
+        task, separator, remainder = name.partition("/")
+        if separator and task == spec.name and matches_any(remainder, spec.head_tensors):
+            raise LomaraError(
+                "invalid",
+                f"trunk tensor {name!r} has the merged name of a head tensor of task {task!r}; "
+                "rename the tensor or the task",
+            )
+    return trunk

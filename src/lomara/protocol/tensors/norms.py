@@ -1,0 +1,33 @@
+"""L2 norms, computed in blocks that stay in the CPU cache."""
+
+import math
+
+import numpy as np
+
+from lomara.protocol.tensors.dtypes import Array
+
+# Elements in a block. Its float32 source, temporary and destination fit a 1 MiB L2 cache.
+BLOCK_SIZE = 1 << 16
+
+
+def sum_block_squares(block: Array) -> float:
+    """Return the sum of squares of a flat floating-point block. NaN and infinity propagate.
+
+    The caller suppresses NumPy's overflow and invalid-value warnings.
+    """
+    if block.dtype != np.float64:
+        block = block.astype(np.float32, copy=False)
+        total = float(np.dot(block, block))
+        if total != math.inf:
+            return total
+    # Unlike np.dot on float64, einsum starts no BLAS threads.
+    return float(np.einsum("i,i", block, block, dtype=np.float64))
+
+
+def sum_squares(values: Array) -> float:
+    """Return the sum of squares of a flat floating-point array. NaN and infinity propagate."""
+    with np.errstate(all="ignore"):
+        return sum(
+            sum_block_squares(values[start : start + BLOCK_SIZE])
+            for start in range(0, values.size, BLOCK_SIZE)
+        )

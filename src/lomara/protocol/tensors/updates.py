@@ -1,0 +1,155 @@
+"""The update format: a safetensors file with the delta of every model tensor, and no metadata.
+
+With the int8 encoding, the float32 tensor SCALES_TENSOR holds one scale for each group of
+QUANTIZATION_GROUP_SIZE consecutive elements of each quantized tensor, in order of tensor name.
+"""
+
+from collections.abc import Mapping
+from functools import lru_cache
+from typing import NamedTuple
+
+import numpy as np
+
+from lomara.protocol.errors import LomaraError
+from lomara.protocol.tasks import Encoding
+from lomara.protocol.tensors.dtypes import (
+    DTYPES,
+    Array,
+    get_delta_dtype,
+    get_sum_dtype,
+    is_integer,
+)
+from lomara.protocol.tensors.layout import (
+    LAYOUT_CACHE_SIZE,
+    Buffer,
+    Layout,
+    TensorEntry,
+    TensorType,
+    allocate_file,
+    create_layout,
+    format_names,
+    get_tensor_type,
+    parse_layout,
+    view_tensor,
+)
+
+SCALES_TENSOR = "__scales__"
+QUANTIZATION_GROUP_SIZE = 1024
+_INT8_LIMIT = 127
+
+
+class EncodedUpdate(NamedTuple):
+    data: memoryview
+    # What a lossy encoding dropped. Once the update is acknowledged, pass it to the next
+    # encode_update of the same job; otherwise keep the previous residual. Empty for "native".
+    residual: dict[str, Array]
+
+
+@lru_cache(maxsize=LAYOUT_CACHE_SIZE)
+def get_scale_ranges(model_layout: Layout) -> dict[str, range]:
+    """Return the indices in SCALES_TENSOR of each tensor that the int8 encoding quantizes."""
+    ranges = {}
+    start = 0
+    for name, entry in sorted(model_layout.tensors.items()):
+        if not is_integer(entry.dtype) and entry.dtype != "C64":
+            group_count = -(-entry.element_count // QUANTIZATION_GROUP_SIZE)
+            ranges[name] = range(start, start + group_count)
+            start += group_count
+    return ranges
+
+
+@lru_cache(maxsize=LAYOUT_CACHE_SIZE)
+def get_update_layout(model_layout: Layout, encoding: Encoding) -> Layout:
+    """Return the layout that encode_update writes. Its size is the update's size on the wire."""
+    types = {
+        name: TensorType(get_delta_dtype(entry.dtype, encoding), entry.shape)
+        for name, entry in model_layout.tensors.items()
+    }
+    if encoding == "int8":
+        scale_count = sum(map(len, get_scale_ranges(model_layout).values()))
+        types[SCALES_TENSOR] = TensorType("F32", (scale_count,))
+    return create_layout(types)
+
+
+def encode_update(
+    model: Buffer,
+    trained: Mapping[str, Array],
+    encoding: Encoding = "native",
+    residual: Mapping[str, Array] | None = None,
+) -> EncodedUpdate:
+    """Encode `trained` minus the safetensors file `model`, plus the residual of a lossy encoding.
+
+    `trained` must have exactly the model's tensor names and shapes, and finite values.
+    """
+    model_layout = parse_layout(model)
+    _check_trained_tensors(model_layout, trained)
+    layout = get_update_layout(model_layout, encoding)
+    output = allocate_file(layout)
+    next_residual = {}
+    with np.errstate(all="ignore"):
+        for name, entry in model_layout.tensors.items():
+            delta = _subtract(trained[name], view_tensor(model, entry), entry.dtype)
+            encoded = view_tensor(output, layout.tensors[name]).reshape(-1)
+            if is_integer(entry.dtype):
+                encoded[:] = delta
+                continue
+            is_lossy = encoding != "native" and entry.dtype != "C64"
+            if is_lossy and residual and name in residual and residual[name].size == delta.size:
+                delta += residual[name].reshape(-1)
+            if is_lossy and encoding == "int8":
+                indices = get_scale_ranges(model_layout)[name]
+                scales = view_tensor(output, layout.tensors[SCALES_TENSOR])
+                decoded = _quantize(delta, encoded, scales[indices.start : indices.stop])
+            else:
+                encoded[:] = delta
+                decoded = encoded
+            if not np.isfinite(decoded).all():
+                raise LomaraError("invalid", f"the delta of tensor {name!r} has NaN or infinity")
+            if is_lossy:
+                next_residual[name] = delta - decoded.astype(delta.dtype, copy=False)
+    return EncodedUpdate(output, next_residual)
+
+
+def _check_trained_tensors(model_layout: Layout, trained: Mapping[str, Array]) -> None:
+    if undeclared := trained.keys() - model_layout.tensors.keys():
+        raise LomaraError("invalid", f"the model has no tensor {format_names(undeclared)}")
+    if missing := model_layout.tensors.keys() - trained.keys():
+        raise LomaraError("invalid", f"the trained model lacks tensor {format_names(missing)}")
+    for name, entry in model_layout.tensors.items():
+        dtype, shape = get_tensor_type(name, trained[name])
+        if shape != entry.shape:
+            raise LomaraError(
+                "invalid", f"trained tensor {name!r} has shape {shape}; expected {entry.shape}"
+            )
+        if not _is_compatible(dtype, entry):
+            raise LomaraError(
+                "invalid", f"trained tensor {name!r} has dtype {dtype}; expected {entry.dtype}"
+            )
+
+
+def _is_compatible(dtype: str, entry: TensorEntry) -> bool:
+    """A trainer may compute a real floating-point tensor in another precision."""
+    return dtype == entry.dtype or not any(
+        is_integer(candidate) or candidate == "C64" for candidate in (dtype, entry.dtype)
+    )
+
+
+def _subtract(trained: Array, base: Array, dtype: str) -> Array:
+    work_dtype = DTYPES["I64" if is_integer(dtype) else get_sum_dtype(dtype)]
+    delta = trained.astype(work_dtype, order="C").reshape(-1)
+    delta -= base.reshape(-1).astype(work_dtype, copy=False)
+    return delta
+
+
+def _quantize(delta: Array, encoded: Array, scales: Array) -> Array:
+    """Fill encoded and scales from the flat delta, and return the values that they decode to."""
+    if delta.size == 0:
+        return delta
+    starts = np.arange(0, delta.size, QUANTIZATION_GROUP_SIZE)
+    scales[:] = np.maximum.reduceat(np.abs(delta), starts) / _INT8_LIMIT
+    element_scales = np.repeat(scales, QUANTIZATION_GROUP_SIZE)[: delta.size]
+    levels = np.divide(delta, element_scales, out=np.zeros_like(delta), where=element_scales > 0)
+    # A subnormal scale is inexact enough for a level to exceed the limit.
+    encoded[:] = np.rint(levels).clip(-_INT8_LIMIT, _INT8_LIMIT)
+    decoded: Array = encoded * element_scales
+    return decoded
