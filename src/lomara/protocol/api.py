@@ -41,7 +41,7 @@ CertificateRequestPem = Annotated[str, Meta(max_length=16384)]
 RevocationKind = Literal["serial", "box", "site", "user"]
 
 
-class Request(Struct, frozen=True, forbid_unknown_fields=True):
+class Request(Struct, forbid_unknown_fields=True):
     """A request body, or the query string of a GET request."""
 
 

@@ -1,4 +1,4 @@
-"""The routes of the HTTP API: the one source of paths, roles, auditing and the OpenAPI document."""
+"""The routes of the HTTP API: the one source of paths, roles and the OpenAPI document."""
 
 from dataclasses import dataclass
 from typing import Generic, Literal, TypeVar
@@ -31,10 +31,6 @@ class Route(Generic[ResponseT]):
     response: type[ResponseT]
     summary: str
     request: type | None = None
-
-    @property
-    def is_audited(self) -> bool:
-        return self.method != "GET"
 
     def format_path(self, **parameters: str | int) -> str:
         return self.path.format_map(
@@ -128,6 +124,9 @@ PULL_MODEL = Route(
 CREATE_SITE_TOKEN = Route(
     "create_site_token", "POST", "/v1/tokens", SITE_ADMINS, api.SiteTokenResponse,
     "Create an expiring token with which a site's boxes enrol.", api.SiteTokenRequest)
+DELETE_SITE_TOKENS = Route(
+    "delete_site_tokens", "DELETE", "/v1/sites/{site}/tokens", SITE_ADMINS, api.Empty,
+    "Invalidate every token of a site. Enrolled boxes are unaffected.")
 ENROL_BOX = Route(
     "enrol_box", "POST", "/v1/enrol", EVERYONE, api.IssuedCertificate,
     "Exchange a site token's secret and a CSR for a box certificate.", api.EnrolRequest)
