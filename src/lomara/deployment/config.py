@@ -21,6 +21,8 @@ DEFAULT_BASE_PORT = 7400
 CLUSTER_FILE_NAME = "cluster.toml"
 NODE_FILE_NAME = "node.toml"
 TICKET_SECRET_FILE_NAME = "ticket.secret"
+# In the data directory of a new cluster's coordinators: the only permission to bootstrap etcd.
+BOOTSTRAP_FILE_NAME = "bootstrap"
 
 # Offsets from a node's base port.
 COORDINATOR_PORT = 0

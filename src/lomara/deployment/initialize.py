@@ -8,6 +8,7 @@ from pathlib import Path
 import msgspec
 
 from lomara.deployment.config import (
+    BOOTSTRAP_FILE_NAME,
     CLUSTER_FILE_NAME,
     DEFAULT_BASE_PORT,
     LOOPBACK_HOST,
@@ -182,7 +183,11 @@ def create_cluster(
     )
     save_toml(directory.path / CLUSTER_FILE_NAME, cluster)
     for node in nodes:
-        directory.create_node_directory(node.name, settings)
+        node_directory = directory.create_node_directory(node.name, settings)
+        if node.is_coordinator:
+            data_directory = node_directory / settings.data_directory
+            data_directory.mkdir(parents=True)
+            write_file_atomically(data_directory / BOOTSTRAP_FILE_NAME, b"")
     directory.create_profile(directory.operator_directory, Identity("operator", "operator"))
     directory.create_profile(directory.fleet_directory, Identity("fleet", "fleet"))
     return directory

@@ -10,7 +10,7 @@ from msgspec import Struct
 
 from lomara.protocol.errors import LomaraError
 
-Role = Literal["node", "operator", "member", "site_admin", "box", "fleet"]
+Role = Literal["node", "operator", "monitor", "member", "site_admin", "box", "fleet"]
 
 NODE_AUTHORITY_NAME = "Lomara node CA"
 CLIENT_AUTHORITY_NAME = "Lomara client CA"
