@@ -1,0 +1,216 @@
+"""The history of a run: JSON Lines of what boxes, readers and the fault injector observed.
+
+`time` is in workload seconds. A field with a default is an extension that other writers may omit.
+"""
+
+import itertools
+from collections.abc import Callable, Iterable, Iterator
+from operator import attrgetter
+from pathlib import Path
+from types import TracebackType
+from typing import Literal, Self
+
+import msgspec
+from msgspec import Struct
+
+from lomara.protocol.errors import LomaraError
+from lomara.protocol.values import NonNegativeFloat, NonNegativeInt, PositiveFloat, PositiveInt
+
+Outcome = Literal["uploaded", "revoked", "expired", "vanished", "failed"]
+
+
+class Line(Struct, tag_field="type", gc=False):
+    time: float
+
+
+class BoxUp(Line, tag="box_up"):
+    box: str
+    site: str
+    slot_count: NonNegativeInt
+    compute_units: NonNegativeFloat
+    uplink_mbps: PositiveFloat
+    downlink_mbps: PositiveFloat
+    datasets: tuple[str, ...]
+
+
+class BoxDown(Line, tag="box_down"):
+    box: str
+
+
+class TaskStart(Line, tag="task_start"):
+    """Construct it as `TaskStart(time, task.name, tenant_weight, **asdict(task))`."""
+
+    task: str
+    tenant_weight: PositiveFloat
+    tenant: str
+    dataset: str
+    update_mb: NonNegativeFloat
+    compute_units: NonNegativeFloat
+    train_seconds: NonNegativeFloat
+    round_seconds: PositiveFloat
+    min_updates: NonNegativeInt
+    weight: PositiveFloat = 1.0
+    uplink_mbps: PositiveFloat | None = None
+    max_staleness: NonNegativeInt = 2
+    max_leases: NonNegativeInt | None = None
+    name: str = ""
+    model: str = ""
+    start_seconds: float | None = 0.0
+    stop_seconds: float | None = None
+    merge_family: str | None = None
+    true_cluster: str | None = None
+    min_work_fraction: float = 1.0
+
+
+class TaskStop(Line, tag="task_stop"):
+    task: str
+
+
+class WeightSet(Line, tag="set_weight"):
+    name: str
+    weight: PositiveFloat
+
+
+class LeaseStart(Line, tag="lease_start", omit_defaults=True):
+    lease: str
+    box: str
+    tasks: tuple[str, ...]
+    slot_count: PositiveInt
+    compute_units: NonNegativeFloat
+    uplink_mbps: NonNegativeFloat
+    node: str
+    base_versions: tuple[int, ...] | None = None  # One per task.
+
+
+class LeaseEnd(Line, tag="lease_end", omit_defaults=True):
+    lease: str
+    outcome: Outcome
+    sample_count: int | None = None  # Of the uploaded update.
+    sketch: list[float] | None = None  # A linear digest of the update, to recompute models from.
+
+
+class LeaseRefused(Line, tag="lease_refused"):
+    lease: str
+    box: str
+    reason: str
+
+
+class Ack(Line, tag="ack"):
+    lease: str
+
+
+class VersionPublished(Line, tag="version"):
+    task: str
+    version: int
+    leases: list[str]
+    due_time: float
+    digest: str
+    node: str
+
+
+class VersionRead(Line, tag="read"):
+    reader: str
+    task: str
+    version: int
+    digest: str
+    start_time: float
+    node: str
+
+
+class FaultStart(Line, tag="fault_start"):
+    action: str
+    nodes: tuple[str, ...]
+
+
+class FaultEnd(Line, tag="fault_end"):
+    action: str
+    nodes: tuple[str, ...]
+
+
+class End(Line, tag="end"):
+    fleet_scale: PositiveFloat = 1.0
+    size_scale: PositiveFloat = 1.0  # Sizes and link rates in the history are multiplied by it.
+    time_scale: PositiveFloat = 1.0
+
+
+class Pending(Line, tag="pending"):
+    task: str
+    leases: list[str]
+
+
+Event = (
+    BoxUp
+    | BoxDown
+    | TaskStart
+    | TaskStop
+    | WeightSet
+    | LeaseStart
+    | LeaseEnd
+    | LeaseRefused
+    | Ack
+    | VersionPublished
+    | VersionRead
+    | FaultStart
+    | FaultEnd
+    | End
+    | Pending
+)
+# `list.append` for a history in memory, `HistoryWriter.record` for one in a file.
+Recorder = Callable[[Event], None]
+
+_ENCODER = msgspec.json.Encoder()
+_DECODER: msgspec.json.Decoder[Event] = msgspec.json.Decoder(Event)
+
+
+class HistoryWriter:
+    """Appends events to a buffered file."""
+
+    def __init__(self, path: Path) -> None:
+        try:
+            self._file = path.open("wb", buffering=1 << 16)
+        except OSError as error:
+            raise LomaraError("invalid", f"cannot write {path}: {error.strerror}") from None
+
+    def record(self, event: Event) -> None:
+        self._file.write(_ENCODER.encode(event) + b"\n")
+
+    def close(self) -> None:
+        self._file.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(
+        self,
+        error_type: type[BaseException] | None,
+        error: BaseException | None,
+        traceback: TracebackType | None,
+    ) -> None:
+        self.close()
+
+
+def write_history(path: Path, events: Iterable[Event]) -> None:
+    with HistoryWriter(path) as writer:
+        for event in events:
+            writer.record(event)
+
+
+def read_history(path: Path) -> Iterator[Event]:
+    """Yield the events of one file, in file order."""
+    try:
+        file = path.open("rb")
+    except OSError as error:
+        raise LomaraError("not_found", f"cannot read {path}: {error.strerror}") from None
+    with file:
+        for line_number, line in enumerate(file, 1):
+            if line.isspace():
+                continue
+            try:
+                yield _DECODER.decode(line.removeprefix(b"\xef\xbb\xbf"))
+            except (msgspec.DecodeError, UnicodeDecodeError) as error:
+                raise LomaraError("invalid", f"{path}, line {line_number}: {error}") from None
+
+
+def merge_histories(shards: Iterable[Iterable[Event]]) -> list[Event]:
+    """Order the events of several writers by time. Ties keep shard order, then line order."""
+    return sorted(itertools.chain.from_iterable(shards), key=attrgetter("time"))
