@@ -1,0 +1,93 @@
+"""Recomputation of a published FedAvg version from its manifest, without the uploads.
+
+The padding is recomputed in full from the lease IDs. The trained tensors are checked through
+sketches: a few random projections of each delta, which aggregate exactly as the deltas do.
+"""
+
+from collections.abc import Sequence
+from functools import cache
+from typing import NamedTuple
+
+import numpy as np
+
+from lomara.protocol.tensors import Array, Buffer, view_tensors
+from lomara.simulation.models.network import HEAD_TENSOR, TRUNK_TENSOR
+from lomara.simulation.models.padding import AMPLITUDE, PADDING_TENSOR, PERIOD, sum_padding_periods
+
+SKETCH_SIZE = 4
+# Bounds on float32 rounding: of a stored value, and of a long sum relative to its terms' norm.
+_VALUE_TOLERANCE = 4e-7
+_SUM_TOLERANCE = 3e-5
+_COMPARISON_LENGTH = 32 * PERIOD
+
+
+class Contribution(NamedTuple):
+    lease: str
+    weight: float
+    sketch: Sequence[float]  # SimulatedUpdate.sketches[task]
+
+
+@cache
+def _get_projection(size: int) -> Array:
+    return np.random.default_rng(size).normal(0, size**-0.5, (SKETCH_SIZE, size))
+
+
+def compute_sketch(trunk: Array, head: Array) -> Array:
+    values = np.concatenate((trunk, head), axis=None, dtype=np.float64)
+    sketch: Array = _get_projection(len(values)) @ values
+    return sketch
+
+
+def check_version(
+    previous: Buffer,
+    published: Buffer,
+    contributions: Sequence[Contribution],
+    total_weight: float | None = None,
+) -> str | None:
+    """Return how `published` differs from `previous` plus the weighted mean delta, or None.
+
+    Both are one task's own models. total_weight defaults to the sum of the weights.
+    """
+    before, after = view_tensors(previous), view_tensors(published)
+    if _describe_tensors(before) != _describe_tensors(after):
+        return f"the tensors are {_describe_tensors(after)}; expected {_describe_tensors(before)}"
+    if not contributions:
+        return "the manifest is empty"
+    weights = np.array([contribution.weight for contribution in contributions], np.float64)
+    weights /= total_weight or weights.sum()
+    if PADDING_TENSOR in before:
+        leases = [contribution.lease for contribution in contributions]
+        if difference := _check_padding(
+            before[PADDING_TENSOR], after[PADDING_TENSOR], leases, weights
+        ):
+            return difference
+    sketches = np.array([contribution.sketch for contribution in contributions])
+    expected = compute_sketch(before[TRUNK_TENSOR], before[HEAD_TENSOR]) + weights @ sketches
+    actual = compute_sketch(after[TRUNK_TENSOR], after[HEAD_TENSOR])
+    magnitude = max(np.abs(after[name]).max() for name in (TRUNK_TENSOR, HEAD_TENSOR))
+    tolerance = _VALUE_TOLERANCE * magnitude + _SUM_TOLERANCE * (weights @ np.abs(sketches)).max()
+    if not np.abs(actual - expected).max() <= tolerance:
+        return f"the trained tensors' sketch is {actual.tolist()}; expected {expected.tolist()}"
+    return None
+
+
+def _describe_tensors(tensors: dict[str, Array]) -> dict[str, str]:
+    return {name: f"{array.dtype}{list(array.shape)}" for name, array in tensors.items()}
+
+
+def _check_padding(before: Array, after: Array, leases: list[str], weights: Array) -> str | None:
+    period = sum_padding_periods(zip(leases, weights, strict=True), len(before))
+    magnitude = np.abs(before[:PERIOD]).max() + AMPLITUDE
+    tolerance = _VALUE_TOLERANCE * magnitude + _SUM_TOLERANCE * AMPLITUDE * np.linalg.norm(weights)
+    delta = np.resize(period, min(len(before), _COMPARISON_LENGTH))
+    for start in range(0, len(before), _COMPARISON_LENGTH):
+        actual = after[start : start + _COMPARISON_LENGTH]
+        expected = before[start : start + _COMPARISON_LENGTH] + delta[: len(actual)]
+        is_close = np.abs(actual - expected) <= tolerance
+        if not is_close.all():
+            index = int(is_close.argmin())
+            return (
+                f"{PADDING_TENSOR}[{start + index}] is {actual[index]:.7g}; "
+                f"expected {expected[index]:.7g}"
+            )
+    return None
