@@ -17,6 +17,10 @@ class StartEpoch(Tagged):
     leader: str
 
 
+class SetCopyCount(Tagged):
+    copy_count: int
+
+
 class StartSession(Tagged):
     info: WorkerInfo
     session: str
@@ -48,6 +52,10 @@ class GrantLease(Tagged):
 
 class PreemptLease(Tagged):
     lease: str
+
+
+class ExpireLeases(Tagged):
+    leases: list[str]
 
 
 class ReconcileCopies(Tagged):
@@ -98,6 +106,11 @@ class AddEnrolmentToken(Tagged):
     wall_time: float  # Tokens that expired before this are dropped.
 
 
+class EnrolBox(Tagged):
+    box: str
+    site: str
+
+
 class SetRevoked(Tagged):
     kind: Literal["serial", "box", "site", "user"]
     name: str
@@ -115,11 +128,13 @@ class RestoreBackup(Tagged):
 Command = (
     AdvanceTime
     | StartEpoch
+    | SetCopyCount
     | StartSession
     | EndSession
     | ApplyReports
     | GrantLease
     | PreemptLease
+    | ExpireLeases
     | ReconcileCopies
     | SubmitTask
     | ChangeTask
@@ -127,6 +142,7 @@ Command = (
     | SplitJob
     | SetDraining
     | AddEnrolmentToken
+    | EnrolBox
     | SetRevoked
     | RecordAudit
     | RestoreBackup

@@ -5,6 +5,7 @@ from typing import Literal
 from msgspec import Struct, field
 
 from lomara.protocol.box import Capacity
+from lomara.protocol.errors import ErrorCode
 from lomara.protocol.link import WorkerInfo
 from lomara.protocol.tasks import Member, ModelInfo, TaskSpec, TaskStatus
 from lomara.protocol.values import Record
@@ -50,7 +51,7 @@ class Box(Record):
     leases: dict[str, Lease] = {}
     next_sequence: int = 1
     # A finished lease was acknowledged if its sequence is above receipt_floor and not listed.
-    rejected_sequences: list[int] = []
+    rejections: dict[int, ErrorCode] = {}
     receipt_floor: int = 0
 
 
@@ -192,6 +193,7 @@ class AuditEntry(Struct):
     action: str
     target: str
     detail: str = ""
+    request_id: str = ""  # The idempotency key of the request.
 
 
 class EnrolmentToken(Struct):
@@ -216,6 +218,7 @@ class ClusterState(Struct):
     workers: dict[str, Worker] = {}
     blobs: dict[str, StoredBlob] = {}
     draining_nodes: list[str] = []
+    enrolled_boxes: dict[str, str] = {}  # The site of each box name.
     enrolment_tokens: dict[str, EnrolmentToken] = {}  # By the token's SHA-256.
     revoked: dict[str, list[str]] = field(
         default_factory=lambda: {"serial": [], "box": [], "site": [], "user": []}

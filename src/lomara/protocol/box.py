@@ -122,7 +122,7 @@ class Grant(Message, tag="grant"):
 
 
 class Revoke(Message, tag="revoke"):
-    """Stop the lease, then send its Release."""
+    """Stop the lease, then send its Release, also if its Grant never arrived."""
 
     lease: str
 

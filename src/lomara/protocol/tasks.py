@@ -61,6 +61,9 @@ class TaskSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     scalars: Annotated[tuple[Name, ...], Meta(max_length=30)] = ()
     config: TrainerConfig = {}  # Passed to the trainer.
     merge_family: Name | None = None
+    # The family gets no lease until this many members are submitted. A member submitted after
+    # the family's first acknowledged update trains apart from it.
+    merge_size: Annotated[int, Meta(ge=1, le=64)] = 1
     # fnmatch patterns of this task's own tensors. Every other tensor is the shared trunk.
     head_tensors: tuple[str, ...] = ()
     # The other tenants with which this task consents to share a trunk.

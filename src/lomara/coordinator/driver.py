@@ -1,0 +1,148 @@
+"""Drives one replica: follow the log, take over from a silent leader, and lead."""
+
+import asyncio
+import logging
+import time
+from collections.abc import Callable
+from functools import partial
+from typing import TypeVar
+
+from lomara.consensus.log import LeadershipLost, LogCompacted, LogTail, ReplicatedLog
+from lomara.coordinator.snapshots import SnapshotWriter
+from lomara.coordinator.term import Term
+from lomara.core.commands import Command
+from lomara.core.state import ClusterState
+from lomara.deployment.config import NodeConfig
+from lomara.leadership.controller import Controller
+from lomara.leadership.formats import decode_batch
+from lomara.protocol.errors import LomaraError
+
+# Real seconds.
+POLL_INTERVAL_SECONDS = 0.08
+TAKEOVER_SECONDS = 0.5
+# A larger state makes a healthy leader's longest step, and a needless takeover, more costly.
+TAKEOVER_SECONDS_PER_BOX = 1e-5
+# After an etcd election, a healthy leader needs this long to append again.
+QUORUM_RECOVERY_SECONDS = 0.2
+
+Result = TypeVar("Result")
+logger = logging.getLogger(__name__)
+
+
+class Driver:
+    def __init__(self, config: NodeConfig, log: ReplicatedLog) -> None:
+        self._config = config
+        self._log = log
+        self._snapshots = SnapshotWriter(config, log)
+        self._index = 0  # Of the last applied batch.
+        self._term: Term | None = None
+        self.controller = self._create_controller()
+        self.leader: str | None = None  # None while there is no quorum.
+
+    def _create_controller(self) -> Controller:
+        cluster = self._config.cluster
+        return Controller(ClusterState(cluster.copy_count, cluster.time_scale))
+
+    @property
+    def is_leader(self) -> bool:
+        return self._term is not None and self._term.is_active
+
+    def get_term(self) -> Term:
+        if self._term is None or not self._term.is_active:
+            raise LomaraError("no_quorum", f"no quorum: {self._config.name} does not lead")
+        return self._term
+
+    async def execute(self, *commands: Command) -> None:
+        """Commit the commands in one batch, up to the first one that is refused."""
+        term = self.get_term()
+        try:
+            for command in commands:
+                term.submit(partial(Controller.apply, command=command))
+        finally:
+            # A refusal also reveals the state, so it too waits for the commit.
+            await term.wait_for_commit()
+
+    async def read(self, function: Callable[[Controller], Result]) -> Result:
+        """Return function(controller) once the state that it saw is committed.
+
+        The commit also proves that this node still led, so the read is linearizable. The result
+        must not share mutable objects with the state.
+        """
+        term = self.get_term()
+        try:
+            return function(self.controller)
+        finally:
+            await term.wait_for_commit()
+
+    async def run(self) -> None:
+        while True:
+            try:
+                await self._load()
+                epoch, clock_origin = await self._follow()
+            except LogCompacted:
+                continue
+            logger.info("leading", extra={"epoch": epoch, "index": self._index})
+            self._term = Term(
+                self._config, self._log, self.controller, self._snapshots, clock_origin
+            )
+            self.leader = self._config.name
+            try:
+                await self._term.run(epoch, self._index)
+            except LeadershipLost as error:
+                logger.warning("leadership lost: %s", error)
+            self.leader = self._term = None
+
+    async def _load(self) -> None:
+        while True:
+            try:
+                snapshot, self._index = await self._log.load()
+            except LomaraError:
+                self.leader = None
+                await asyncio.sleep(POLL_INTERVAL_SECONDS)
+            else:
+                self.controller = (
+                    Controller.load(snapshot) if snapshot else self._create_controller()
+                )
+                return
+
+    async def _follow(self) -> tuple[int, float]:
+        """Apply the log until this node acquires an epoch.
+
+        Return that epoch, and the monotonic time at which the last batch was seen.
+        """
+        position = (-1, -1)
+        progress_time = quorum_time = time.monotonic()
+        while True:
+            read_time = time.monotonic()
+            try:
+                tail = await self._log.read(self._index)
+                self.leader = tail.leader if tail.leader not in ("", self._config.name) else None
+                if position != (tail.epoch, tail.head_index):
+                    position, progress_time = (tail.epoch, tail.head_index), time.monotonic()
+                await self._apply_tail(tail)
+                if self._index < tail.head_index:
+                    continue
+                box_count = len(self.controller.state.boxes)
+                timeout = TAKEOVER_SECONDS + TAKEOVER_SECONDS_PER_BOX * box_count
+                if read_time > max(
+                    progress_time + timeout, quorum_time + QUORUM_RECOVERY_SECONDS
+                ) and await self._log.acquire(tail.epoch, tail.head_index):
+                    return tail.epoch + 1, progress_time
+            except LogCompacted:
+                raise
+            except LomaraError:
+                self.leader, quorum_time = None, time.monotonic()
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+
+    async def _apply_tail(self, tail: LogTail) -> None:
+        for batch in tail.batches:
+            try:
+                self.controller.replay(decode_batch(batch))
+            except LomaraError as error:
+                raise RuntimeError(f"cannot replay batch {self._index + 1}: {error}") from error
+            self._index += 1
+            await asyncio.sleep(0)
+        if tail.batches and self._index == tail.head_index:
+            snapshot = self._snapshots.encode_if_due(self.controller)
+            if snapshot:
+                self._snapshots.start_saving(self._index, snapshot)

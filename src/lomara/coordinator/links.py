@@ -1,0 +1,43 @@
+"""The leader's end of its WebSocket links to aggregator workers."""
+
+import asyncio
+import contextlib
+import time
+
+import msgspec
+from aiohttp import web
+
+from lomara.protocol.link import LINK_HEARTBEAT_SECONDS, Order, OrderFrame
+
+# A worker that stops reading loses its link, and catches up when it reconnects.
+MAX_QUEUED_FRAME_COUNT = 1000
+
+_encoder = msgspec.msgpack.Encoder()
+
+
+class WorkerLink:
+    """Queues frames, so that one slow worker never delays the log."""
+
+    def __init__(self, socket: web.WebSocketResponse, session: str) -> None:
+        self.session = session
+        self._socket = socket
+        self._frames: asyncio.Queue[bytes] = asyncio.Queue()
+        self._last_send_time = 0.0
+        self.sender = asyncio.create_task(self._send_frames())
+
+    def send_frame(self, cluster_time: float, committed_sequence: int, orders: list[Order]) -> None:
+        now = time.monotonic()
+        if self._frames.qsize() > MAX_QUEUED_FRAME_COUNT:
+            self.close()
+        elif orders or now - self._last_send_time >= LINK_HEARTBEAT_SECONDS / 2:
+            self._last_send_time = now
+            frame = OrderFrame(self.session, cluster_time, committed_sequence, orders)
+            self._frames.put_nowait(_encoder.encode(frame))
+
+    def close(self) -> None:
+        self.sender.cancel()
+
+    async def _send_frames(self) -> None:
+        with contextlib.suppress(ConnectionError):
+            while True:
+                await self._socket.send_bytes(await self._frames.get())

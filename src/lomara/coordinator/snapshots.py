@@ -1,0 +1,42 @@
+"""Periodic snapshots, which bound the log."""
+
+import asyncio
+import logging
+
+from lomara.consensus.log import ReplicatedLog
+from lomara.deployment.config import NodeConfig
+from lomara.leadership.controller import Controller
+from lomara.protocol.errors import LomaraError
+
+SNAPSHOT_INTERVAL_SECONDS = 20.0  # Real seconds.
+
+logger = logging.getLogger(__name__)
+
+
+class SnapshotWriter:
+    """Coordinators take the intervals of cluster time in rotation, so they need no agreement."""
+
+    def __init__(self, config: NodeConfig, log: ReplicatedLog) -> None:
+        self._config = config
+        self._log = log
+        self._last_interval = 0
+        self._task: asyncio.Task[None] | None = None
+
+    def encode_if_due(self, controller: Controller) -> bytes | None:
+        state = controller.state
+        interval = int(state.time / state.time_scale / SNAPSHOT_INTERVAL_SECONDS)
+        if interval == self._last_interval or (self._task and not self._task.done()):
+            return None
+        self._last_interval = interval
+        coordinators = self._config.cluster.coordinators
+        is_own_interval = coordinators[interval % len(coordinators)].name == self._config.name
+        return controller.save() if is_own_interval else None
+
+    def start_saving(self, index: int, snapshot: bytes) -> None:
+        self._task = asyncio.create_task(self._save(index, snapshot))
+
+    async def _save(self, index: int, snapshot: bytes) -> None:
+        try:
+            await self._log.save_snapshot(index, snapshot)
+        except LomaraError as error:
+            logger.warning("snapshot at index %d failed: %s", index, error)

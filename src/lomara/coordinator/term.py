@@ -1,0 +1,139 @@
+"""One term of leadership: plan, append to the log, then release the batch's effects."""
+
+import asyncio
+import contextlib
+import logging
+import time
+from collections.abc import Callable
+from typing import TypeVar
+
+from lomara.consensus.log import ReplicatedLog
+from lomara.coordinator.links import WorkerLink
+from lomara.coordinator.snapshots import SnapshotWriter
+from lomara.core.commands import SetCopyCount
+from lomara.deployment.config import NodeConfig
+from lomara.leadership.controller import Controller
+from lomara.leadership.formats import encode_batch
+from lomara.protocol.errors import LomaraError
+
+# An idle leader appends this often, which is its heartbeat to followers and workers.
+BATCH_INTERVAL_SECONDS = 0.1
+# Advancing cluster time visits every job, so it happens at most this often.
+CLOCK_RESOLUTION_SECONDS = 0.004
+
+Result = TypeVar("Result")
+logger = logging.getLogger(__name__)
+
+
+class Term:
+    def __init__(
+        self,
+        config: NodeConfig,
+        log: ReplicatedLog,
+        controller: Controller,
+        snapshots: SnapshotWriter,
+        clock_origin: float,
+    ) -> None:
+        """`clock_origin` is the monotonic time at which cluster time was controller.state.time."""
+        self._config = config
+        self._log = log
+        self._controller = controller
+        self._snapshots = snapshots
+        self._time_offset = controller.state.time - clock_origin * controller.state.time_scale
+        self._wakeup = asyncio.Event()
+        self._commit_waiters: list[asyncio.Future[bool]] = []
+        self._failure: Exception | None = None
+        self.links: dict[str, WorkerLink] = {}
+        self.is_active = True
+
+    def submit(self, function: Callable[[Controller], Result], *, wake: bool = True) -> Result:
+        """Run `function` on the controller. What it changes enters the next batch."""
+        if not self.is_active:
+            raise LomaraError("no_quorum", f"no quorum: {self._config.name} no longer leads")
+        try:
+            self._advance_time()
+            return function(self._controller)
+        except LomaraError:
+            raise
+        except Exception as error:
+            # The state may be half changed, so it must never reach the log or a reader.
+            self._failure, self.is_active = error, False
+            raise
+        finally:
+            if wake or not self.is_active:
+                self._wakeup.set()
+
+    async def wait_for_commit(self) -> None:
+        """Return once everything that the controller has applied so far is committed."""
+        if self.is_active:
+            waiter = asyncio.get_running_loop().create_future()
+            self._commit_waiters.append(waiter)
+            self._wakeup.set()
+            if await waiter:
+                return
+        raise LomaraError(
+            "no_quorum", f"no quorum: {self._config.name} lost leadership; the outcome is unknown"
+        )
+
+    def _advance_time(self) -> None:
+        state = self._controller.state
+        now = self._time_offset + time.monotonic() * state.time_scale
+        if now >= state.time + CLOCK_RESOLUTION_SECONDS * state.time_scale:
+            self._controller.advance(now)
+
+    async def run(self, epoch: int, index: int) -> None:
+        """Lead until the log refuses an append. `index` is that of the last applied batch."""
+        self._controller.start_epoch(epoch, self._config.name)
+        try:
+            while self._failure is None:
+                index += 1
+                deadline = asyncio.get_running_loop().time() + BATCH_INTERVAL_SECONDS
+                await self._commit_batch(epoch, index)
+                if not self._controller.has_more_decisions:
+                    with contextlib.suppress(TimeoutError):
+                        async with asyncio.timeout_at(deadline):
+                            await self._wakeup.wait()
+            raise self._failure
+        finally:
+            self.is_active = False
+            _resolve_waiters(self._commit_waiters, committed=False)
+            for link in self.links.values():
+                link.close()
+
+    async def _commit_batch(self, epoch: int, index: int) -> None:
+        controller, state = self._controller, self._controller.state
+        self._wakeup.clear()
+        self._advance_time()
+        if state.copy_count != self._config.cluster.copy_count:
+            controller.apply(SetCopyCount(self._config.cluster.copy_count))
+        try:
+            controller.plan()
+        except LomaraError:
+            logger.exception("the state machine refused a decision")
+        commands, orders = controller.take_output()
+        batch_time, waiter_count = state.time, len(self._commit_waiters)
+        deliveries = []
+        for name, link in self.links.items():
+            worker = state.workers.get(name)
+            if worker is not None and worker.session == link.session:
+                deliveries.append((link, worker.last_sequence, orders.get(name, [])))
+            else:
+                link.close()
+        # Followers write the snapshots when there are any, so that the leader never stalls.
+        has_followers = len(self._config.cluster.coordinators) > 1
+        snapshot = None if has_followers else self._snapshots.encode_if_due(controller)
+
+        await self._log.append(epoch, index, encode_batch(commands))
+
+        for link, committed_sequence, link_orders in deliveries:
+            link.send_frame(batch_time, committed_sequence, link_orders)
+        _resolve_waiters(self._commit_waiters[:waiter_count], committed=True)
+        del self._commit_waiters[:waiter_count]
+        if snapshot:
+            self._snapshots.start_saving(index, snapshot)
+
+
+def _resolve_waiters(waiters: list[asyncio.Future[bool]], *, committed: bool) -> None:
+    for waiter in waiters:
+        if not waiter.done():
+            waiter.set_result(committed)

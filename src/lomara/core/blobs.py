@@ -1,0 +1,64 @@
+"""Reference counts and copy locations of blobs."""
+
+from collections.abc import Iterable
+
+from lomara.core.context import Context
+from lomara.core.state import ClusterState, StoredBlob
+from lomara.protocol.values import Blob, get_blob_creation_time
+
+# Real seconds within which a stored blob must gain its first reference.
+BLOB_HORIZON_SECONDS = 300.0
+
+
+def is_referenceable(state: ClusterState, blob: Blob) -> bool:
+    """Whether a new blob has f+1 copies and is not behind the range tombstone."""
+    return (
+        len(set(blob.nodes)) >= state.copy_count
+        and get_blob_creation_time(blob.id) >= state.blob_horizon
+    )
+
+
+def add_blob(state: ClusterState, blob: Blob) -> str:
+    """Take one reference to a blob, recording it if it is new, and return its ID."""
+    if blob.id not in state.blobs:
+        copies = dict.fromkeys(blob.nodes, state.time)
+        state.blobs[blob.id] = StoredBlob(blob.id, blob.digest, blob.size, copies, 0)
+    retain_blob(state, blob.id)
+    return blob.id
+
+
+def retain_blob(state: ClusterState, blob_id: str | None) -> None:
+    if blob_id is not None:
+        state.blobs[blob_id].reference_count += 1
+
+
+def release_blob(context: Context, blob_id: str | None) -> None:
+    if blob_id is None:
+        return
+    stored = context.state.blobs[blob_id]
+    stored.reference_count -= 1
+    if stored.reference_count == 0:
+        del context.state.blobs[blob_id]
+        context.deleted_blob_ids.append(blob_id)
+
+
+def discard_blobs(context: Context, blobs: Iterable[Blob]) -> None:
+    """Delete the blobs of a refused report.
+
+    Every reason for a refusal is permanent, so a repeated report cannot reference them later.
+    """
+    context.deleted_blob_ids += [blob.id for blob in blobs if blob.id not in context.state.blobs]
+
+
+def reconcile_copies(state: ClusterState, node: str, lost: list[str], found: list[str]) -> None:
+    for blob_id in lost:
+        if stored := state.blobs.get(blob_id):
+            stored.copies.pop(node, None)
+    for blob_id in found:
+        if stored := state.blobs.get(blob_id):
+            stored.copies[node] = state.time
+
+
+def get_blob(state: ClusterState, blob_id: str) -> Blob:
+    stored = state.blobs[blob_id]
+    return Blob(stored.id, stored.digest, stored.size, list(stored.copies))

@@ -1,0 +1,96 @@
+"""Worker sessions and the box connections that they carry."""
+
+from lomara.core.context import Context
+from lomara.core.leases import (
+    recompute_free_capacity,
+    release_lease,
+    revoke_lease,
+    start_lease,
+    stop_lease,
+)
+from lomara.core.state import Box, Worker
+from lomara.protocol.box import Release
+from lomara.protocol.link import BoxJoined, BoxLeft, DisconnectBox, WelcomeBox, WorkerInfo
+
+# After a restore, lease IDs restart above any that the lost part of the log can have granted.
+RESTORED_SEQUENCE_GAP = 10**9
+
+
+def start_session(context: Context, info: WorkerInfo, session: str) -> None:
+    end_session(context, info.name)
+    reserved_bytes = sum(
+        lease.upload_bytes
+        for box in context.state.boxes.values()
+        for lease in box.leases.values()
+        if lease.upload_worker == info.name and lease.decision == "open"
+    )
+    context.state.workers[info.name] = Worker(info, session, reserved_bytes=reserved_bytes)
+
+
+def end_session(context: Context, worker_name: str) -> None:
+    state = context.state
+    if worker := state.workers.get(worker_name):
+        for box_name in list(worker.boxes):
+            _set_offline(context, state.boxes[box_name], state.time)
+        del state.workers[worker_name]
+
+
+def join_box(context: Context, worker: Worker, report: BoxJoined) -> None:
+    """Adopt the box's own list of leases, which covers every message that was lost."""
+    state, hello = context.state, report.hello
+    box = state.boxes.get(hello.box)
+    if box is None:
+        box = state.boxes[hello.box] = Box(hello.box, hello.site, hello.capacity, None, 0, 0, 0, 0)
+    elif box.worker is not None:
+        # Joins through two workers can arrive in either order. Closing the displaced connection
+        # makes a box whose newer connection lost the race join again.
+        context.send_to_box(box, DisconnectBox(box.name, box.connection))
+        del state.workers[box.worker].boxes[box.name]
+        box.worker = None
+
+    for lease in list(box.leases.values()):
+        if lease.id in hello.uploaded:
+            release_lease(context, lease, Release(lease.id, "uploaded"))
+        elif lease.id not in hello.running or lease.decision == "rejected":
+            stop_lease(context, lease, "vanished", state.time)
+            release_lease(context, lease, Release(lease.id, "revoked"))
+        elif lease.holding and not lease.running:
+            start_lease(context, lease)
+
+    box.site, box.capacity = hello.site, hello.capacity
+    box.worker, box.connection = worker.info.name, report.connection
+    worker.boxes[box.name] = None
+    recompute_free_capacity(box)
+    held_ids = {lease.id for lease in box.leases.values() if lease.holding}
+    revoked = [lease_id for lease_id in hello.running if lease_id not in held_ids]
+    context.send_to_box(box, WelcomeBox(box.name, box.connection, revoked))
+    context.observer.on_box_changed(box)
+
+
+def leave_box(context: Context, worker: Worker, report: BoxLeft) -> None:
+    box = context.state.boxes.get(report.box)
+    if box and box.worker == worker.info.name and box.connection == report.connection:
+        _set_offline(context, box, context.state.time - report.silent_seconds)
+
+
+def _set_offline(context: Context, box: Box, last_seen_time: float) -> None:
+    """The box's leases stop counting at once, and resume if it returns before their deadline."""
+    assert box.worker is not None
+    del context.state.workers[box.worker].boxes[box.name]
+    box.worker = None
+    for lease in box.leases.values():
+        stop_lease(context, lease, "vanished", max(last_seen_time, lease.start_time))
+    context.observer.on_box_changed(box)
+
+
+def reset_after_restore(context: Context) -> None:
+    state = context.state
+    for worker_name in list(state.workers):
+        end_session(context, worker_name)
+    for box in state.boxes.values():
+        for lease in list(box.leases.values()):
+            revoke_lease(context, lease)
+            release_lease(context, lease, Release(lease.id, "revoked"))
+        box.next_sequence += RESTORED_SEQUENCE_GAP
+        box.receipt_floor = box.next_sequence - 1
+        box.rejections.clear()

@@ -1,0 +1,40 @@
+"""Which leases a job wants now."""
+
+from typing import Literal
+
+from lomara.core.context import Context
+from lomara.core.state import ClusterState, Job
+
+
+def get_open_version(state: ClusterState, job: Job) -> int:
+    """Return the version number that the job's open round will publish."""
+    return state.tasks[job.tasks[0]].versions[-1].number + (2 if job.sealed_round else 1)
+
+
+def is_accepting_updates(state: ClusterState, job: Job) -> bool:
+    max_versions = job.spec.max_versions
+    return (max_versions is None or get_open_version(state, job) <= max_versions) and any(
+        state.tasks[task].status in ("running", "paused") for task in job.tasks
+    )
+
+
+def compute_demand(state: ClusterState, job: Job) -> Literal["train", "evaluate", "none"]:
+    statuses = {state.tasks[task].status for task in job.tasks}
+    if job.model_id is None:
+        return "none"
+    if statuses == {"finished"}:
+        return "evaluate" if job.evaluation_count < job.spec.evaluation_box_count else "none"
+    if statuses != {"running"} or not is_accepting_updates(state, job):
+        return "none"
+    if job.measure_affinity and len(job.tasks) < job.spec.merge_size:
+        return "none"
+    # The latest model is already one version behind the open round while a round is sealed.
+    return "none" if job.sealed_round and job.spec.max_staleness == 0 else "train"
+
+
+def refresh_demand(context: Context, job: Job, *, changed: bool = False) -> None:
+    """Recompute job.demand, and notify the observer if it differs or `changed` is set."""
+    demand = compute_demand(context.state, job)
+    if changed or demand != job.demand:
+        job.demand = demand
+        context.observer.on_job_changed(job)

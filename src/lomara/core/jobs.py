@@ -1,0 +1,153 @@
+"""Creating, composing, splitting and removing jobs."""
+
+import copy
+from collections.abc import Iterable, Sequence
+from typing import TypeVar
+
+from msgspec.structs import replace
+
+from lomara.core.blobs import add_blob, discard_blobs, is_referenceable, release_blob, retain_blob
+from lomara.core.bounds import INITIAL_MAX_SAMPLE_COUNT, get_initial_max_norm
+from lomara.core.context import Context
+from lomara.core.demand import refresh_demand
+from lomara.core.rounds import advance_round, create_round, revoke_unusable_leases
+from lomara.core.state import ClusterState, Job
+from lomara.protocol.link import JobComposed
+from lomara.protocol.tasks import Member, TaskSpec
+
+Limit = TypeVar("Limit", int, float)
+
+
+def _get_least_limit(limits: Iterable[Limit | None]) -> Limit | None:
+    return min((limit for limit in limits if limit is not None), default=None)
+
+
+def _get_greatest_limit(limits: Sequence[Limit | None]) -> Limit | None:
+    """None means no limit, so it is the greatest."""
+    return None if None in limits else max(limit for limit in limits if limit is not None)
+
+
+def combine_specs(specs: Sequence[TaskSpec]) -> TaskSpec:
+    """Return the spec of a job: a round that satisfies it satisfies every member."""
+    return replace(
+        specs[0],
+        name="+".join(spec.name for spec in specs),
+        train_seconds=max(spec.train_seconds for spec in specs),
+        round_seconds=max(spec.round_seconds for spec in specs),
+        min_updates=max(spec.min_updates for spec in specs),
+        compute_units=max(spec.compute_units for spec in specs),
+        uplink_mbps=_get_least_limit(spec.uplink_mbps for spec in specs),
+        max_staleness=min(spec.max_staleness for spec in specs),
+        max_leases=_get_least_limit(spec.max_leases for spec in specs),
+        target_updates=_get_greatest_limit([spec.target_updates for spec in specs]),
+        abort_seconds=_get_greatest_limit([spec.abort_seconds for spec in specs]),
+        min_work_fraction=max(spec.min_work_fraction for spec in specs),
+        evaluation_box_count=max(spec.evaluation_box_count for spec in specs),
+        max_update_norm=_get_least_limit(spec.max_update_norm for spec in specs),
+        max_sample_count=_get_least_limit(spec.max_sample_count for spec in specs),
+        scalars=tuple(dict.fromkeys(name for spec in specs for name in spec.scalars)),
+        merge_size=max(spec.merge_size for spec in specs),
+    )
+
+
+def create_job(state: ClusterState, task_names: Sequence[str]) -> Job:
+    """Register a job of these tasks. The caller completes it, then calls refresh_demand."""
+    tasks = [state.tasks[name] for name in task_names]
+    spec = combine_specs([task.spec for task in tasks])
+    shared_bytes = (len(tasks) - 1) * tasks[0].info.trunk_update_bytes
+    upload_bytes = sum(task.info.update_bytes for task in tasks) - shared_bytes
+    model_bytes_per_update_byte = tasks[0].versions[-1].size / tasks[0].info.update_bytes
+    model_norm = max(task.info.norm for task in tasks)
+    parameter_count = sum(task.info.parameter_count for task in tasks)
+    job = state.jobs[spec.name] = Job(
+        name=spec.name,
+        members=[Member(task.spec.name, task.spec.head_tensors) for task in tasks],
+        tasks=tuple(task_names),
+        tenants=tuple(dict.fromkeys(task.spec.tenant for task in tasks)),
+        spec=spec,
+        download_bytes=round(upload_bytes * model_bytes_per_update_byte),
+        upload_bytes=upload_bytes,
+        model_id=tasks[0].versions[-1].model_id if len(tasks) == 1 else None,
+        model_norm=model_norm,
+        max_update_norm=spec.max_update_norm or get_initial_max_norm(model_norm, parameter_count),
+        max_sample_count=spec.max_sample_count or INITIAL_MAX_SAMPLE_COUNT,
+        open_round=create_round(state),
+    )
+    retain_blob(state, job.model_id)
+    for task in tasks:
+        task.job = job.name
+    return job
+
+
+def remove_job(context: Context, job: Job) -> None:
+    assert job.sealed_round is None
+    del context.state.jobs[job.name]
+    sum_ids = [item.blob_id for item in job.open_round.sums]
+    for blob_id in (job.model_id, job.optimizer_state_id, *sum_ids):
+        release_blob(context, blob_id)
+    context.observer.on_job_removed(job)
+
+
+def set_composed_model(context: Context, report: JobComposed) -> None:
+    job = context.state.jobs.get(report.job)
+    if (
+        job is None
+        or job.model_id is not None
+        or job.open_round.id != report.round_id
+        or not is_referenceable(context.state, report.model)
+    ):
+        discard_blobs(context, [report.model])
+        return
+    job.model_id = add_blob(context.state, report.model)
+    job.download_bytes = report.model.size
+    refresh_demand(context, job, changed=True)
+    advance_round(context, job)
+
+
+def split_job(context: Context, job: Job, groups: list[list[str]]) -> None:
+    """Replace the job with one job per group, now or when its sealed round publishes.
+
+    Each group inherits the open round and the running leases, and takes the trunk and its own
+    heads from their updates. No acknowledged update and no work in progress is lost.
+    """
+    if job.sealed_round is not None:
+        job.pending_split = groups
+        refresh_demand(context, job)
+        return
+    children = [_create_child(context.state, job, group) for group in groups]
+    remove_job(context, job)
+    for child in children:
+        refresh_demand(context, child, changed=True)
+    for child in children:
+        revoke_unusable_leases(context, child)
+        advance_round(context, child)
+
+
+def _create_child(state: ClusterState, parent: Job, group: list[str]) -> Job:
+    child = create_job(state, group)
+    inherited = parent.open_round
+    child.open_round = replace(
+        inherited,
+        id=child.open_round.id,
+        sums=list(inherited.sums),
+        entries=list(inherited.entries),
+        boxes=set(inherited.boxes),
+        norms=list(inherited.norms),
+        metrics={name: copy.deepcopy(inherited.metrics.get(name, {})) for name in group},
+        affinity_total=[],
+        affinity_count=0,
+    )
+    child.leases = dict(parent.leases)
+    child.contributors = set(parent.contributors)
+    child.evaluation_count = parent.evaluation_count
+    child.model_norm = parent.model_norm
+    child.max_update_norm = child.spec.max_update_norm or parent.max_update_norm
+    child.max_sample_count = child.spec.max_sample_count or parent.max_sample_count
+    child.optimizer_state_id = parent.optimizer_state_id
+    child.optimizer_members = parent.optimizer_members
+    for blob_id in (child.optimizer_state_id, *(item.blob_id for item in inherited.sums)):
+        retain_blob(state, blob_id)
+    # A group that only lost a paused or cancelled member still has its split ahead of it.
+    child.measure_affinity = parent.measure_affinity and len(group) > 1
+    child.spec = replace(child.spec, merge_size=1)
+    return child

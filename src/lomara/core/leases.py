@@ -1,0 +1,256 @@
+"""The life cycle of a lease.
+
+Two things end independently: the capacity that a lease holds, which only its box releases, and
+the decision on its update, which only the state machine makes. The lease is removed after both.
+"""
+
+from lomara.core.blobs import release_blob, retain_blob
+from lomara.core.commands import GrantLease
+from lomara.core.context import Context
+from lomara.core.demand import refresh_demand
+from lomara.core.observer import StopReason
+from lomara.core.state import CAPACITY_TOLERANCE, Box, ClusterState, Job, Lease, Task
+from lomara.protocol.box import Receipt, Rejection, Release
+from lomara.protocol.errors import ErrorCode, LomaraError
+from lomara.protocol.link import DisconnectBox, RevokeLease
+from lomara.protocol.values import create_lease_id, parse_lease_id
+
+# A box's receipts stay derivable until this many of its later leases have been rejected.
+REJECTION_HISTORY_LENGTH = 64
+# Boxes choose the names of error types, so a task counts only this many apart.
+MAX_ERROR_TYPE_COUNT = 32
+
+
+def find_lease(state: ClusterState, lease_id: str) -> Lease | None:
+    box = state.boxes.get(lease_id.rpartition(":")[0])
+    return box.leases.get(lease_id) if box else None
+
+
+def get_lease_jobs(state: ClusterState, lease: Lease) -> list[Job]:
+    """Return the lease's job, or the jobs that it was split into."""
+    job = state.jobs.get(lease.job)
+    if job is not None:
+        return [job] if job.leases.get(lease.box) == lease.id else []
+    names = dict.fromkeys(state.tasks[task].job for task in lease.tasks if task in state.tasks)
+    jobs = (state.jobs[name] for name in names)
+    return [job for job in jobs if job.leases.get(lease.box) == lease.id]
+
+
+def get_job_leases(state: ClusterState, job: Job) -> list[Lease]:
+    return [state.boxes[box].leases[lease_id] for box, lease_id in job.leases.items()]
+
+
+def get_base_version(lease: Lease, job: Job) -> int:
+    return lease.base_versions[lease.tasks.index(job.tasks[0])]
+
+
+def get_latest_version(state: ClusterState, job: Job) -> int:
+    """The members of a job start together and publish together, so they share one number."""
+    return state.tasks[job.tasks[0]].versions[-1].number
+
+
+def get_answer(state: ClusterState, lease_id: str) -> Receipt | Rejection | None:
+    """Return the decision on a lease's update, or None while it is open."""
+    box_name, sequence = parse_lease_id(lease_id)
+    box = state.boxes.get(box_name)
+    lease = box.leases.get(lease_id) if box else None
+    if lease is not None and lease.decision != "rejected":
+        return Receipt(lease_id) if lease.decision == "acknowledged" else None
+    if box is None or not box.receipt_floor < sequence < box.next_sequence:
+        return Rejection(lease_id, "not_found", f"lease {lease_id} is unknown or too old")
+    code = box.rejections.get(sequence)
+    if code is None:
+        return Receipt(lease_id)
+    if code == "stale":
+        return Rejection(lease_id, code, "the base version lags by more than max_staleness")
+    return Rejection(lease_id, code, f"lease {lease_id} ended without an accepted update")
+
+
+def grant_lease(context: Context, grant: GrantLease) -> Lease:
+    state = context.state
+    box, job = state.boxes[grant.box], state.jobs[grant.job]
+    _validate_grant(box, job, grant)
+    assert job.model_id is not None
+    train = job.demand == "train"
+    lease = Lease(
+        id=create_lease_id(box.name, box.next_sequence),
+        box=box.name,
+        job=job.name,
+        tasks=job.tasks,
+        base_versions=(get_latest_version(state, job),) * len(job.tasks),
+        model_id=job.model_id,
+        slot_count=grant.slot_count,
+        compute_units=grant.compute_units,
+        uplink_mbps=grant.uplink_mbps,
+        work_fraction=grant.work_fraction,
+        start_time=state.time,
+        deadline=grant.deadline,
+        upload_worker=grant.upload_worker,
+        upload_bytes=job.upload_bytes if train else 0,
+        train=train,
+        evaluate=job.evaluation_count < job.spec.evaluation_box_count,
+        measure_affinity=train and job.measure_affinity and len(job.tasks) > 1,
+    )
+    box.next_sequence += 1
+    box.leases[lease.id] = lease
+    box.free_slot_count -= lease.slot_count
+    box.free_compute_units -= lease.compute_units
+    box.free_uplink_mbps -= lease.uplink_mbps
+    job.leases[box.name] = lease.id
+    retain_blob(state, lease.model_id)
+    state.workers[lease.upload_worker].reserved_bytes += lease.upload_bytes
+    start_lease(context, lease)
+    if lease.evaluate:
+        job.evaluation_count += 1
+        refresh_demand(context, job)
+    return lease
+
+
+def _validate_grant(box: Box, job: Job, grant: GrantLease) -> None:
+    capacity = box.capacity
+    if box.worker is None:
+        reason = "the box is offline"
+    elif job.demand == "none":
+        reason = "the job wants no lease"
+    elif box.name in job.leases or box.name in job.contributors:
+        reason = "the box holds a lease of this job or has contributed to its latest version"
+    elif (
+        job.spec.dataset not in capacity.datasets
+        or job.spec.trainer not in capacity.trainers
+        or not (capacity.tenants is None or all(name in capacity.tenants for name in job.tenants))
+    ):
+        reason = "the box lacks the dataset or the trainer, or excludes the tenant"
+    elif (
+        grant.slot_count > box.free_slot_count
+        or grant.compute_units - box.free_compute_units
+        > CAPACITY_TOLERANCE * capacity.compute_units
+        or grant.uplink_mbps - box.free_uplink_mbps > CAPACITY_TOLERANCE * capacity.uplink_mbps
+    ):
+        reason = "the slice exceeds the box's free capacity"
+    else:
+        return
+    raise LomaraError("conflict", f"cannot apply {grant}: {reason}")
+
+
+def recompute_free_capacity(box: Box) -> None:
+    """Start from the declared capacity, so that rounding errors never accumulate."""
+    capacity = box.capacity
+    slots, compute, uplink = capacity.slot_count, capacity.compute_units, capacity.uplink_mbps
+    for lease in box.leases.values():
+        if lease.holding:
+            slots -= lease.slot_count
+            compute -= lease.compute_units
+            uplink -= lease.uplink_mbps
+    box.free_slot_count, box.free_compute_units, box.free_uplink_mbps = slots, compute, uplink
+
+
+def start_lease(context: Context, lease: Lease) -> None:
+    lease.running = True
+    _add_running_count(context.state, lease, 1)
+    context.observer.on_lease_started(lease)
+
+
+def stop_lease(
+    context: Context, lease: Lease, reason: StopReason, time: float, release: Release | None = None
+) -> None:
+    if lease.running:
+        lease.running = False
+        _add_running_count(context.state, lease, -1)
+        context.observer.on_lease_stopped(lease, reason, time, release)
+
+
+def _add_running_count(state: ClusterState, lease: Lease, increment: int) -> None:
+    for job in get_lease_jobs(state, lease):
+        for task in job.tasks:
+            state.tasks[task].running_count += increment
+
+
+def release_lease(context: Context, lease: Lease, release: Release) -> None:
+    """Free the lease's capacity, on its box's confirmation."""
+    if not lease.holding:
+        return
+    state = context.state
+    lease.holding = False
+    recompute_free_capacity(state.boxes[lease.box])
+    stop_lease(context, lease, release.outcome, state.time, release)
+    if lease.decision == "open" and release.outcome != "uploaded":
+        if release.outcome in ("failed", "refused", "expired"):
+            count_error(state, lease, release.error_type or release.outcome)
+        decide_lease(context, lease, "lease_ended")
+    elif lease.decision != "open":
+        _remove_lease(context, lease)
+    else:
+        context.observer.on_box_changed(state.boxes[lease.box])
+
+
+def decide_lease(context: Context, lease: Lease, rejection_code: ErrorCode | None) -> None:
+    """Acknowledge the open lease's update, or reject it with `rejection_code`."""
+    assert lease.decision == "open"
+    state = context.state
+    if rejection_code is None:
+        lease.decision = "acknowledged"
+    else:
+        lease.decision = "rejected"
+        box = state.boxes[lease.box]
+        box.rejections[parse_lease_id(lease.id)[1]] = rejection_code
+        if len(box.rejections) > REJECTION_HISTORY_LENGTH:
+            oldest_sequence = min(box.rejections)
+            del box.rejections[oldest_sequence]
+            box.receipt_floor = max(box.receipt_floor, oldest_sequence)
+    if worker := state.workers.get(lease.upload_worker):
+        worker.reserved_bytes -= lease.upload_bytes
+    context.observer.on_lease_decided(lease)
+    if not lease.holding:
+        _remove_lease(context, lease)
+
+
+def revoke_lease(
+    context: Context, lease: Lease, code: ErrorCode = "lease_ended", reason: StopReason = "revoked"
+) -> None:
+    """Reject the lease's update if it is open, and ask the box to release its capacity."""
+    if lease.running:
+        stop_lease(context, lease, reason, context.state.time)
+        context.send_to_box(context.state.boxes[lease.box], RevokeLease(lease.id))
+    if lease.decision == "open":
+        decide_lease(context, lease, code)
+
+
+def expire_lease(context: Context, lease: Lease) -> None:
+    """End a lease that is past its deadline. Each call escalates by one step."""
+    box = context.state.boxes[lease.box]
+    if lease.holding and box.worker is None:
+        # Safe without a confirmation: an offline box gets nothing before its next Hello.
+        release_lease(context, lease, Release(lease.id, "revoked"))
+    elif lease.running or lease.decision == "open":
+        count_error(context.state, lease, "expired")
+        revoke_lease(context, lease, reason="expired")
+    else:
+        context.send_to_box(box, DisconnectBox(box.name, box.connection))
+
+
+def _remove_lease(context: Context, lease: Lease) -> None:
+    state = context.state
+    jobs = get_lease_jobs(state, lease)
+    box = state.boxes[lease.box]
+    del box.leases[lease.id]
+    release_blob(context, lease.model_id)
+    for job in jobs:
+        del job.leases[lease.box]
+        if not lease.train:
+            job.contributors.add(lease.box)
+        # lease.evaluate is still set when no evaluation arrived.
+        if lease.evaluate and get_base_version(lease, job) == get_latest_version(state, job):
+            job.evaluation_count -= 1
+            refresh_demand(context, job)
+    context.observer.on_box_changed(box)
+
+
+def get_lease_tasks(state: ClusterState, lease: Lease) -> list[Task]:
+    return [state.tasks[task] for job in get_lease_jobs(state, lease) for task in job.tasks]
+
+
+def count_error(state: ClusterState, lease: Lease, error_type: str) -> None:
+    for task in get_lease_tasks(state, lease):
+        counts = task.error_counts
+        key = error_type if error_type in counts or len(counts) < MAX_ERROR_TYPE_COUNT else "other"
+        counts[key] = counts.get(key, 0) + 1

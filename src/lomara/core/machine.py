@@ -1,0 +1,126 @@
+"""The deterministic state machine: commands in, orders out."""
+
+from typing import assert_never
+
+from msgspec.structs import replace
+
+from lomara.core import blobs, boxes, commands, jobs, leases, publication, rounds, tasks, updates
+from lomara.core.context import Context
+from lomara.core.state import Worker
+from lomara.protocol import link
+from lomara.protocol.box import Evaluation, Release
+from lomara.protocol.errors import LomaraError
+
+MAX_AUDIT_ENTRY_COUNT = 10_000
+
+
+def apply_command(context: Context, command: commands.Command) -> None:
+    """Apply one command. A LomaraError means that it was refused and changed nothing."""
+    state = context.state
+    match command:
+        case commands.GrantLease():
+            leases.grant_lease(context, command)
+        case commands.ApplyReports():
+            _apply_reports(context, command)
+        case commands.AdvanceTime(time):
+            state.time = max(state.time, time)
+            state.blob_horizon = state.time - blobs.BLOB_HORIZON_SECONDS * state.time_scale
+            for job in state.jobs.values():
+                rounds.advance_round(context, job)
+        case commands.StartEpoch(epoch, leader):
+            state.epoch, state.leader = epoch, leader
+        case commands.SetCopyCount(copy_count):
+            state.copy_count = copy_count
+        case commands.StartSession(info, session):
+            boxes.start_session(context, info, session)
+        case commands.EndSession(worker):
+            boxes.end_session(context, worker)
+        case commands.PreemptLease(lease_id):
+            lease = leases.find_lease(state, lease_id)
+            if lease and lease.running:
+                leases.revoke_lease(context, lease)
+        case commands.ExpireLeases(lease_ids):
+            for lease_id in lease_ids:
+                if lease := leases.find_lease(state, lease_id):
+                    leases.expire_lease(context, lease)
+        case commands.ReconcileCopies(node, lost, found):
+            blobs.reconcile_copies(state, node, lost, found)
+        case commands.SubmitTask():
+            tasks.submit_task(context, command)
+        case commands.ChangeTask():
+            tasks.change_task(context, command)
+        case commands.SetWeight():
+            tasks.set_weight(context, command)
+        case commands.SplitJob(groups):
+            tasks.request_split(context, groups)
+        case commands.SetDraining(node, draining):
+            state.draining_nodes = _set_membership(state.draining_nodes, node, draining)
+        case commands.SetRevoked(kind, name, revoked):
+            state.revoked[kind] = _set_membership(state.revoked[kind], name, revoked)
+        case commands.AddEnrolmentToken(token_digest, token, wall_time):
+            state.enrolment_tokens = {
+                digest: other
+                for digest, other in state.enrolment_tokens.items()
+                if other.expiry_wall_time > wall_time
+            } | {token_digest: token}
+        case commands.EnrolBox(box, site):
+            if state.enrolled_boxes.setdefault(box, site) != site:
+                raise LomaraError("conflict", f"box name {box!r} belongs to another site")
+        case commands.RecordAudit(entry):
+            state.audit_log.append(entry)
+            del state.audit_log[:-MAX_AUDIT_ENTRY_COUNT]
+        case commands.RestoreBackup():
+            boxes.reset_after_restore(context)
+        case _:
+            assert_never(command)
+
+
+def _set_membership(names: list[str], name: str, is_member: bool) -> list[str]:
+    return [other for other in names if other != name] + ([name] if is_member else [])
+
+
+def _apply_reports(context: Context, command: commands.ApplyReports) -> None:
+    worker = context.state.workers.get(command.worker)
+    if worker and worker.session == command.session and command.sequence > worker.last_sequence:
+        worker.last_sequence = command.sequence
+        for report in command.reports:
+            _apply_report(context, worker, report)
+
+
+def _apply_report(context: Context, worker: Worker, report: link.Report) -> None:
+    state = context.state
+    match report:
+        case link.BoxSent(message):
+            if isinstance(message, Release):
+                if lease := leases.find_lease(state, message.lease):
+                    leases.release_lease(context, lease, message)
+            elif isinstance(message, Evaluation):
+                updates.record_evaluation(state, message)
+            else:
+                answer = updates.resolve_update(context, message.lease)
+                context.orders[worker.info.name].append(link.AnswerBox(answer))
+        case link.SumStored():
+            verdict = updates.commit_sum(context, report)
+            context.orders[worker.info.name].append(verdict)
+        case link.BoxJoined():
+            boxes.join_box(context, worker, report)
+        case link.BoxLeft():
+            boxes.leave_box(context, worker, report)
+        case link.UpdateRejected():
+            updates.reject_update(context, report)
+        case link.SumsCompacted():
+            rounds.compact_sums(context, report)
+        case link.RoundMerged():
+            publication.publish_round(context, report)
+        case link.JobComposed():
+            jobs.set_composed_model(context, report)
+        case link.CopyStored(blob_id):
+            blobs.reconcile_copies(state, worker.info.node, lost=[], found=[blob_id])
+        case link.CopyLost(blob_id):
+            blobs.reconcile_copies(state, worker.info.node, lost=[blob_id], found=[])
+        case link.SpoolChanged(spool_bytes):
+            worker.info = replace(worker.info, spool_bytes=spool_bytes)
+        case link.Inventory() | link.OrderFailed():
+            pass  # These concern only the leader's soft state.
+        case _:
+            assert_never(report)

@@ -1,0 +1,99 @@
+"""Publication of a sealed round as the next version of each member task."""
+
+from statistics import median_low
+
+from lomara.core.blobs import add_blob, discard_blobs, is_referenceable, release_blob
+from lomara.core.bounds import update_bounds
+from lomara.core.context import Context
+from lomara.core.demand import refresh_demand
+from lomara.core.jobs import split_job
+from lomara.core.rounds import advance_round
+from lomara.core.state import ClusterState, Family, Job, Round, RoundSummary, Task, Version
+from lomara.protocol.link import RoundMerged
+
+MAX_VERSION_RECORD_COUNT = 1000
+MAX_SUMMARY_COUNT = 200
+
+
+def publish_round(context: Context, report: RoundMerged) -> None:
+    """Publish the first valid result for the sealed round, and discard any other."""
+    state = context.state
+    job = state.jobs.get(report.job)
+    sealed = job.sealed_round if job else None
+    blobs = [report.model, report.manifest, *report.member_models]
+    if report.optimizer_state:
+        blobs.append(report.optimizer_state)
+    if (
+        job is None
+        or sealed is None
+        or sealed.id != report.round_id
+        or not all(is_referenceable(state, blob) for blob in blobs)
+    ):
+        discard_blobs(context, blobs)
+        return
+
+    assert sealed.due_time is not None
+    for name, model in zip(job.tasks, report.member_models or [report.model], strict=True):
+        task = state.tasks[name]
+        version = Version(
+            number=task.versions[-1].number + 1,
+            digest=model.digest,
+            size=model.size,
+            model_id=add_blob(state, model),
+            manifest_id=add_blob(state, report.manifest),
+            update_count=len(sealed.entries),
+            due_time=sealed.due_time,
+            publish_time=state.time,
+            node=state.leader,
+            job=job.name,
+            metrics=sealed.metrics.get(name, {}),
+        )
+        task.versions.append(version)
+        _apply_retention(context, task)
+        if version.number == task.spec.max_versions and task.status != "cancelled":
+            task.status = "finished"
+
+    replaced_ids = [job.model_id, job.optimizer_state_id, *(item.blob_id for item in sealed.sums)]
+    job.model_id, job.model_norm = add_blob(state, report.model), report.model_norm
+    job.optimizer_state_id = report.optimizer_state and add_blob(state, report.optimizer_state)
+    job.optimizer_members = job.members
+    for blob_id in replaced_ids:
+        release_blob(context, blob_id)
+    job.sealed_round = None
+    job.contributors = set()
+    job.evaluation_count = 0
+    update_bounds(job, sealed)
+    if job.measure_affinity and len(job.tasks) > 1:
+        _record_summary(state, job, sealed)
+
+    if job.pending_split:
+        split_job(context, job, job.pending_split)
+    else:
+        refresh_demand(context, job, changed=True)
+        advance_round(context, job)
+
+
+def release_version(context: Context, version: Version) -> None:
+    release_blob(context, version.model_id)
+    release_blob(context, version.manifest_id)
+    version.model_id = version.manifest_id = None
+
+
+def _apply_retention(context: Context, task: Task) -> None:
+    if len(task.versions) > task.spec.retain_versions:
+        release_version(context, task.versions[-task.spec.retain_versions - 1])
+    del task.versions[:-MAX_VERSION_RECORD_COUNT]
+
+
+def _record_summary(state: ClusterState, job: Job, sealed: Round) -> None:
+    affinity = None
+    if sealed.affinity_count:
+        affinity = [[cell / sealed.affinity_count for cell in row] for row in sealed.affinity_total]
+        assert job.spec.merge_family is not None
+        state.families[job.spec.merge_family] = Family(list(job.tasks), affinity)
+    means = [sealed.metrics.get(name, {}).get("loss") for name in job.tasks]
+    losses = [mean.total / mean.weight if mean else None for mean in means]
+    summary = RoundSummary(affinity, sealed.affinity_count, losses, median_low(sealed.norms))
+    job.summaries.append(summary)
+    # The first summary stays: it is the reference for training progress.
+    del job.summaries[1:-MAX_SUMMARY_COUNT]

@@ -1,0 +1,91 @@
+"""Sealing, aborting and compacting rounds."""
+
+from lomara.core.blobs import add_blob, discard_blobs, is_referenceable, release_blob
+from lomara.core.context import Context
+from lomara.core.demand import get_open_version, is_accepting_updates, refresh_demand
+from lomara.core.leases import get_base_version, get_job_leases, get_lease_jobs, revoke_lease
+from lomara.core.state import ClusterState, Job, Round, Sum
+from lomara.protocol.link import SumsCompacted
+
+
+def create_round(state: ClusterState) -> Round:
+    state.next_round_id += 1
+    return Round(id=state.next_round_id - 1, open_time=state.time)
+
+
+def advance_round(context: Context, job: Job) -> None:
+    """Seal the open round if it is due, or abort it if it has been thin for abort_seconds."""
+    state, spec, current = context.state, job.spec, job.open_round
+    box_count = len(current.boxes)
+    if box_count < spec.min_updates:
+        if spec.abort_seconds and state.time >= current.open_time + spec.abort_seconds:
+            _abort_round(context, job)
+        return
+    if current.minimum_time is None:
+        current.minimum_time = state.time
+    if current.due_time is None:
+        end_time = current.open_time + spec.round_seconds
+        if state.time >= end_time:
+            current.due_time = max(end_time, current.minimum_time)
+        elif (spec.target_updates and box_count >= spec.target_updates) or (
+            len(job.tasks) == 1 and state.tasks[job.tasks[0]].status == "cancelled"
+        ):
+            current.due_time = state.time
+        else:
+            return
+    within_limit = spec.max_versions is None or get_open_version(state, job) <= spec.max_versions
+    if job.sealed_round is None and job.model_id is not None and within_limit:
+        job.sealed_round, job.open_round = current, create_round(state)
+        revoke_unusable_leases(context, job)
+        refresh_demand(context, job, changed=True)
+
+
+def revoke_unusable_leases(context: Context, job: Job) -> None:
+    """Revoke the job's training leases whose update no round could accept any more."""
+    state = context.state
+    oldest_base_version = get_open_version(state, job) - 1 - job.spec.max_staleness
+    accepting = is_accepting_updates(state, job)
+    for lease in get_job_leases(state, job):
+        if lease.decision != "open" or not lease.train:
+            continue
+        if accepting:
+            if get_base_version(lease, job) < oldest_base_version:
+                revoke_lease(context, lease, "stale")
+        # A lease granted before a split continues while any of its tasks can use it.
+        elif not any(is_accepting_updates(state, other) for other in get_lease_jobs(state, lease)):
+            revoke_lease(context, lease)
+
+
+def _abort_round(context: Context, job: Job) -> None:
+    """Release the round's leases. Its acknowledged updates wait for the round that publishes."""
+    job.open_round.open_time = context.state.time
+    if job.demand != "train":
+        return
+    job.abort_count += 1
+    for lease in get_job_leases(context.state, job):
+        if lease.holding and lease.decision == "open":
+            revoke_lease(context, lease)
+    context.observer.on_job_changed(job)
+
+
+def compact_sums(context: Context, report: SumsCompacted) -> None:
+    """Replace a prefix of an open round's sums with their total.
+
+    A sealed round is left alone, because a merge may be reading its sums.
+    """
+    state = context.state
+    job = next((job for job in state.jobs.values() if job.open_round.id == report.round_id), None)
+    sums = job.open_round.sums if job else []
+    replaced = [item for item in sums if item.end_index <= report.end_index]
+    if (
+        job is None
+        or len(replaced) < 2
+        or replaced[-1].end_index != report.end_index
+        or not is_referenceable(state, report.blob)
+    ):
+        discard_blobs(context, [report.blob])
+        return
+    total = Sum(add_blob(state, report.blob), 0, report.end_index, 1.0, job.members)
+    sums[: len(replaced)] = [total]
+    for item in replaced:
+        release_blob(context, item.blob_id)

@@ -1,0 +1,156 @@
+"""Administrative commands on tasks. Each validates first, so a refusal changes nothing."""
+
+from msgspec.structs import replace
+
+from lomara.core.blobs import add_blob, discard_blobs, is_referenceable
+from lomara.core.commands import ChangeTask, SetWeight, SubmitTask
+from lomara.core.context import Context
+from lomara.core.demand import refresh_demand
+from lomara.core.families import find_joinable_job, validate_family_member
+from lomara.core.jobs import create_job, remove_job, split_job
+from lomara.core.leases import get_job_leases, revoke_lease
+from lomara.core.publication import release_version
+from lomara.core.rounds import advance_round, revoke_unusable_leases
+from lomara.core.state import ClusterState, Job, Task, Version
+from lomara.protocol.errors import LomaraError
+from lomara.protocol.tasks import TaskStatus
+
+MAX_TASK_COUNT = 2000
+_STATUS_BY_ACTION: dict[str, TaskStatus] = {
+    "pause": "paused",
+    "resume": "running",
+    "cancel": "cancelled",
+}
+
+
+def get_task(state: ClusterState, name: str) -> Task:
+    if name not in state.tasks:
+        raise LomaraError("not_found", f"task {name!r} does not exist")
+    return state.tasks[name]
+
+
+def submit_task(context: Context, command: SubmitTask) -> None:
+    state, spec, model = context.state, command.spec, command.model
+    if existing := state.tasks.get(spec.name):
+        first = existing.versions[0]
+        is_repeat = existing.spec == spec and (first.number, first.digest) == (0, model.digest)
+        if not is_repeat or existing.status in ("cancelled", "finished"):
+            raise LomaraError(
+                "conflict",
+                f"task {spec.name!r} exists and is {existing.status}; "
+                "choose another name, or cancel and delete it",
+            )
+        discard_blobs(context, [model])
+        return
+    if len(state.tasks) >= MAX_TASK_COUNT:
+        raise LomaraError("too_large", f"the cluster has {MAX_TASK_COUNT} tasks; delete some")
+    if not is_referenceable(state, model):
+        raise LomaraError(
+            "unavailable", f"the initial model was not stored on {state.copy_count} nodes in time"
+        )
+    validate_family_member(state, spec, command.info)
+
+    incumbent = find_joinable_job(state, spec)
+    initial_version = Version(
+        number=0,
+        digest=model.digest,
+        size=model.size,
+        model_id=add_blob(state, model),
+        manifest_id=None,
+        update_count=0,
+        due_time=state.time,
+        publish_time=state.time,
+        node=state.leader,
+        job=spec.name,
+    )
+    state.tasks[spec.name] = Task(spec, command.info, "running", "", state.time, [initial_version])
+    if incumbent:
+        _revoke_leases(context, incumbent)
+    job = create_job(state, (*(incumbent.tasks if incumbent else ()), spec.name))
+    job.measure_affinity = spec.merge_family is not None
+    if incumbent:
+        # A box gets no second lease of a task before it has released the revoked one.
+        job.leases = dict(incumbent.leases)
+        remove_job(context, incumbent)
+    refresh_demand(context, job, changed=True)
+
+
+def _revoke_leases(context: Context, job: Job) -> None:
+    for lease in get_job_leases(context.state, job):
+        lease.evaluate = False
+        revoke_lease(context, lease)
+
+
+def change_task(context: Context, command: ChangeTask) -> None:
+    task = get_task(context.state, command.task)
+    if command.action == "delete":
+        _delete_task(context, task)
+        return
+    status = _STATUS_BY_ACTION[command.action]
+    if task.status == status:
+        return
+    if task.status in ("cancelled", "finished"):
+        raise LomaraError(
+            "conflict", f"cannot {command.action} task {command.task!r}: it is {task.status}"
+        )
+    task.status = status
+    job = context.state.jobs[task.job]
+    if len(job.tasks) > 1 and status != "running":
+        split_job(context, job, _isolate_task(job.pending_split or [list(job.tasks)], command.task))
+    else:
+        revoke_unusable_leases(context, job)
+        refresh_demand(context, job, changed=True)
+        advance_round(context, job)
+
+
+def _isolate_task(groups: list[list[str]], name: str) -> list[list[str]]:
+    others = [[task for task in group if task != name] for group in groups]
+    return [group for group in others if group] + [[name]]
+
+
+def _delete_task(context: Context, task: Task) -> None:
+    state, name = context.state, task.spec.name
+    if task.status not in ("cancelled", "finished"):
+        raise LomaraError("conflict", f"task {name!r} is {task.status}; cancel it first")
+    if state.jobs[task.job].sealed_round is not None:
+        raise LomaraError("unavailable", f"task {name!r} is publishing its last version")
+    if len(state.jobs[task.job].tasks) > 1:
+        job = state.jobs[task.job]
+        split_job(context, job, _isolate_task([list(job.tasks)], name))
+    job = state.jobs[task.job]
+    for lease in get_job_leases(state, job):
+        if lease.tasks == job.tasks:
+            revoke_lease(context, lease)
+    remove_job(context, job)
+    for version in task.versions:
+        release_version(context, version)
+    del state.tasks[name]
+    family = task.spec.merge_family
+    if family and all(other.spec.merge_family != family for other in state.tasks.values()):
+        state.families.pop(family, None)
+
+
+def set_weight(context: Context, command: SetWeight) -> None:
+    if command.kind == "tenant":
+        context.state.tenant_weights[command.name] = command.weight
+    else:
+        task = get_task(context.state, command.name)
+        task.spec = replace(task.spec, weight=command.weight)
+    context.observer.on_weights_changed()
+
+
+def request_split(context: Context, groups: list[list[str]]) -> None:
+    state = context.state
+    if not groups or not all(groups):
+        raise LomaraError("invalid", f"{groups=} must be a list of non-empty groups")
+    job = state.jobs[get_task(state, groups[0][0]).job]
+    if sorted(task for group in groups for task in group) != sorted(job.tasks):
+        raise LomaraError("invalid", f"{groups=} must name each of {list(job.tasks)} exactly once")
+    if job.pending_split:
+        raise LomaraError("unavailable", f"job {job.name!r} is already splitting")
+    job.measure_affinity = False
+    job.summaries = []
+    if len(groups) > 1:
+        split_job(context, job, groups)
+    else:
+        refresh_demand(context, job)

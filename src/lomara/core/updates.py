@@ -1,0 +1,157 @@
+"""Commit of updates and evaluations."""
+
+from lomara.core.blobs import add_blob, discard_blobs, is_referenceable
+from lomara.core.context import Context
+from lomara.core.demand import get_open_version
+from lomara.core.leases import (
+    count_error,
+    decide_lease,
+    find_lease,
+    get_answer,
+    get_base_version,
+    get_latest_version,
+    get_lease_jobs,
+    get_lease_tasks,
+    revoke_lease,
+)
+from lomara.core.rounds import advance_round
+from lomara.core.state import ClusterState, Job, Lease, ManifestEntry, Mean, Round, Sum
+from lomara.protocol.box import Evaluation, Receipt, Rejection
+from lomara.protocol.link import SumStored, SumVerdict, Update, UpdateRejected
+from lomara.protocol.tasks import Member
+
+STALENESS_EXPONENT = 0.5
+# Boxes choose the names of scalars, so a version averages only this many.
+MAX_SCALAR_COUNT = 32
+
+
+def commit_sum(context: Context, report: SumStored) -> SumVerdict:
+    """Acknowledge every update of the sum, or none of them."""
+    state = context.state
+    verdict = SumVerdict(report.blob.id, [], [])
+    open_leases: dict[str, Lease] = {}
+    for update in report.updates:
+        lease = find_lease(state, update.lease)
+        if lease is not None and lease.decision == "open":
+            if lease.train and update.sample_count > 0 and update.weight > 0:
+                open_leases[lease.id] = lease
+                continue
+            decide_lease(context, lease, "invalid")
+        answer = get_answer(state, update.lease)
+        if isinstance(answer, Rejection):
+            verdict.rejected.append(answer)
+        else:
+            verdict.acknowledged.append(update.lease)
+
+    leases = list(open_leases.values())
+    if (
+        len(leases) < len(report.updates)
+        or len({(lease.model_id, lease.tasks, lease.base_versions) for lease in leases}) != 1
+        or not is_referenceable(state, report.blob)
+    ):
+        discard_blobs(context, [report.blob])
+        return verdict
+
+    jobs = get_lease_jobs(state, leases[0])
+    for job in jobs:
+        _add_sum(state, job, report, leases)
+    for lease in leases:
+        decide_lease(context, lease, None)
+    for job in jobs:
+        advance_round(context, job)
+    verdict.acknowledged = list(open_leases)
+    return verdict
+
+
+def _add_sum(state: ClusterState, job: Job, report: SumStored, leases: list[Lease]) -> None:
+    """A seal rejects the leases that it makes stale, so every open lease is fresh enough."""
+    current = job.open_round
+    base_version = get_base_version(leases[0], job)
+    staleness = get_open_version(state, job) - 1 - base_version
+    scale = (1.0 + staleness) ** -STALENESS_EXPONENT
+    index = current.sums[-1].end_index if current.sums else 0
+    members = _get_source_members(job, leases[0])
+    current.sums.append(Sum(add_blob(state, report.blob), index, index + 1, scale, members))
+    is_latest = base_version == get_latest_version(state, job)
+    tasks = [state.tasks[name] for name in job.tasks]
+    for update, lease in zip(report.updates, leases, strict=True):
+        entry = ManifestEntry(lease.id, update.sample_count, staleness, update.weight * scale)
+        current.entries.append(entry)
+        current.boxes.add(lease.box)
+        current.norms.append(update.norm)
+        if is_latest:
+            job.contributors.add(lease.box)
+        site = state.boxes[lease.box].site
+        for task in tasks:
+            task.acknowledged_count += 1
+            task.site_update_counts[site] = task.site_update_counts.get(site, 0) + 1
+            if scalars := update.scalars.get(task.spec.name):
+                _add_scalars(current.metrics.setdefault(task.spec.name, {}), scalars, update.weight)
+        if job.measure_affinity and lease.tasks == job.tasks:
+            _add_affinity(current, update, len(job.tasks))
+
+
+def _get_source_members(job: Job, lease: Lease) -> list[Member]:
+    """Return the members of the job that the lease was granted for, which name its tensors."""
+    if lease.tasks == job.tasks:
+        return job.members
+    own_members = {member.task: member for member in job.members}
+    return [own_members.get(task) or Member(task) for task in lease.tasks]
+
+
+def _add_scalars(means: dict[str, Mean], scalars: dict[str, float], weight: float) -> None:
+    for name, value in scalars.items():
+        mean = means.get(name)
+        if mean is None:
+            if len(means) >= MAX_SCALAR_COUNT:
+                continue
+            mean = means[name] = Mean()
+        mean.total += value * weight
+        mean.weight += weight
+
+
+def _add_affinity(current: Round, update: Update, size: int) -> None:
+    matrix = update.affinity
+    if matrix is None or len(matrix) != size or any(len(row) != size for row in matrix):
+        return
+    if not current.affinity_total:
+        current.affinity_total = [[0.0] * size for _ in range(size)]
+    for total_row, row in zip(current.affinity_total, matrix, strict=True):
+        for column, value in enumerate(row):
+            # Bounding each entry bounds the influence of one box.
+            total_row[column] += min(1.0, max(-1.0, value))
+    current.affinity_count += 1
+
+
+def reject_update(context: Context, report: UpdateRejected) -> None:
+    lease = find_lease(context.state, report.lease)
+    if lease is None or lease.decision != "open":
+        return
+    count_error(context.state, lease, report.code)
+    for task in get_lease_tasks(context.state, lease):
+        task.last_rejection = report.message
+    decide_lease(context, lease, report.code)
+
+
+def resolve_update(context: Context, lease_id: str) -> Receipt | Rejection:
+    lease = find_lease(context.state, lease_id)
+    if lease is not None and lease.decision == "open":
+        revoke_lease(context, lease)
+    answer = get_answer(context.state, lease_id)
+    assert answer is not None
+    return answer
+
+
+def record_evaluation(state: ClusterState, evaluation: Evaluation) -> None:
+    lease = find_lease(state, evaluation.lease)
+    if lease is None or not lease.evaluate:
+        return
+    lease.evaluate = False
+    for job in get_lease_jobs(state, lease):
+        weight = min(evaluation.sample_count, job.max_sample_count)
+        for name in job.tasks:
+            versions = state.tasks[name].versions
+            index = get_base_version(lease, job) - versions[0].number
+            if index >= 0 and name in evaluation.scalars:
+                _add_scalars(versions[index].evaluation, evaluation.scalars[name], weight)
+                versions[index].evaluation_count += 1

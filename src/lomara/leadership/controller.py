@@ -1,0 +1,196 @@
+"""One replica: the state machine, and the decisions that it makes while it leads."""
+
+from collections.abc import Iterable
+from itertools import islice
+
+from lomara.core.commands import (
+    AdvanceTime,
+    ApplyReports,
+    Command,
+    EndSession,
+    ExpireLeases,
+    GrantLease,
+    SplitJob,
+    StartEpoch,
+    StartSession,
+)
+from lomara.core.context import Context
+from lomara.core.machine import apply_command
+from lomara.core.state import ClusterState, Lease
+from lomara.grouping.decision import decide_split
+from lomara.leadership.expiry import ExpiryQueue
+from lomara.leadership.formats import decode_snapshot, encode_snapshot
+from lomara.leadership.grants import create_grant_orders, create_repeated_orders
+from lomara.leadership.merging import MergeDispatcher
+from lomara.leadership.repair import Repairer
+from lomara.leadership.routing import UploadRouter
+from lomara.leadership.sessions import SessionMonitor, create_directory
+from lomara.protocol.link import (
+    DeleteBlobs,
+    Directory,
+    Inventory,
+    LinkHello,
+    Order,
+    OrderFailed,
+    ReportFrame,
+)
+from lomara.scheduling.scheduler import Scheduler
+
+# Bounds the time of one plan() and the size of one log batch.
+MAX_DECISIONS_PER_PLAN = 2000
+
+
+class Controller:
+    """A follower calls only `replay`. A leader calls the rest, then commits `take_output`.
+
+    A leader applies each command before it commits, so after losing leadership its state may be
+    ahead of the log, and it must be discarded.
+    """
+
+    def __init__(self, state: ClusterState, saved_scheduler: bytes | None = None) -> None:
+        self.state = state
+        self.scheduler = Scheduler(state, saved_scheduler)
+        self._context = Context(state, self.scheduler)
+        self._commands: list[Command] = []
+        self._granted: list[Lease] = []
+        self._directory: Directory | None = None
+        self._evaluated_splits: dict[str, int] = {}  # The round ID last judged, by job.
+        self._expiry = ExpiryQueue(state)
+        self._router = UploadRouter(state)
+        self.sessions = SessionMonitor(state)
+        self._merger = MergeDispatcher(state, self._context.orders)
+        self._repairer = Repairer(self._context)
+        self._deletion_time = 0.0
+        self.has_more_decisions = False
+
+    @classmethod
+    def load(cls, snapshot: bytes) -> "Controller":
+        return cls(*decode_snapshot(snapshot))
+
+    def save(self) -> bytes:
+        return encode_snapshot(self.state, self.scheduler.save())
+
+    def replay(self, commands: Iterable[Command]) -> None:
+        """Apply a committed batch, without its orders."""
+        for command in commands:
+            apply_command(self._context, command)
+        self._context.orders.clear()
+        self._context.deleted_blob_ids.clear()
+
+    def start_epoch(self, epoch: int, leader: str) -> None:
+        self.apply(StartEpoch(epoch, leader))
+        for box in self.state.boxes.values():
+            for lease in box.leases.values():
+                self._expiry.add(lease)
+
+    def apply(self, command: Command) -> None:
+        """Raise LomaraError, and log nothing, if the state machine refuses the command."""
+        apply_command(self._context, command)
+        self._commands.append(command)
+
+    def advance(self, now: float) -> None:
+        if now > self.state.time:
+            self.sessions.discount_stall(now - self.state.time)
+            self.apply(AdvanceTime(now))
+
+    def hold_deletions(self, real_seconds: float) -> None:
+        """Postpone the deletion of tombstoned blobs, so that a backup can copy them."""
+        self._deletion_time = self.state.time + real_seconds * self.state.time_scale
+
+    def connect(self, hello: LinkHello) -> str:
+        """Resume or start the worker's session, and return its ID."""
+        state, name = self.state, hello.info.name
+        orders = self._context.orders
+        worker = state.workers.get(name)
+        if worker is None or worker.session != hello.session:
+            # The time keeps IDs distinct when a restore from a backup repeats an epoch.
+            session = f"{state.epoch}-{state.time!r}-{len(self._commands)}"
+            self.apply(StartSession(hello.info, session))
+            orders.pop(name, None)
+        else:
+            orders[name] += create_repeated_orders(state, worker, hello.last_time)
+        orders[name].insert(0, create_directory(state))
+        self.sessions.record_frame(name)
+        self._merger.reissue_orders(name)
+        self._repairer.request_inventory(hello.info.node)
+        return state.workers[name].session
+
+    def receive(self, worker_name: str, session: str, frame: ReportFrame) -> None:
+        worker = self.state.workers.get(worker_name)
+        if worker is None or worker.session != session:
+            return
+        self.sessions.record_frame(worker_name)
+        if frame.sequence <= worker.last_sequence:
+            return
+        inventories = [report for report in frame.reports if isinstance(report, Inventory)]
+        reports = frame.reports
+        if inventories:
+            reports = [report for report in reports if not isinstance(report, Inventory)]
+        self.apply(ApplyReports(worker_name, session, frame.sequence, reports))
+        for inventory in inventories:
+            if command := self._repairer.compare_inventory(worker.info, inventory):
+                self.apply(command)
+        for report in reports:
+            if isinstance(report, OrderFailed):
+                self._merger.record_failure(worker_name, report)
+
+    def plan(self) -> None:
+        """Make every decision that is due at the current cluster time."""
+        for worker_name in self.sessions.find_expired():
+            self.apply(EndSession(worker_name))
+        if lease_ids := self._expiry.take_expired():
+            self.apply(ExpireLeases(lease_ids))
+        self._plan_splits()
+        responsive_workers = self.sessions.get_responsive_workers()
+        self._merger.plan(responsive_workers)
+        self._repairer.plan(responsive_workers)
+        self._plan_leases()
+
+    def _plan_splits(self) -> None:
+        for job in [job for job in self.state.jobs.values() if job.summaries]:
+            round_id = job.open_round.id
+            if job.sealed_round or self._evaluated_splits.get(job.name) == round_id:
+                continue
+            self._evaluated_splits[job.name] = round_id
+            if groups := decide_split(list(job.tasks), job.summaries):
+                self.apply(SplitJob(groups))
+
+    def _plan_leases(self) -> None:
+        state = self.state
+        decision_count = 0
+        for decision in islice(self.scheduler.plan(), MAX_DECISIONS_PER_PLAN):
+            decision_count += 1
+            if not isinstance(decision, GrantLease):
+                self.apply(decision)
+                continue
+            job = state.jobs[decision.job]
+            upload_worker = self._router.choose_worker(job)
+            if upload_worker is None:
+                self.scheduler.defer_job(job)
+                continue
+            decision.upload_worker = upload_worker
+            self.apply(decision)
+            lease = state.boxes[decision.box].leases[job.leases[decision.box]]
+            self._granted.append(lease)
+            self._expiry.add(lease)
+        self.has_more_decisions = decision_count == MAX_DECISIONS_PER_PLAN
+
+    def take_output(self) -> tuple[list[Command], dict[str, list[Order]]]:
+        """Return the commands to commit, and the orders to send only after they commit."""
+        context = self._context
+        for worker_name, order in create_grant_orders(self.state, self._granted):
+            context.orders[worker_name].append(order)
+        self._granted.clear()
+        directory = create_directory(self.state)
+        if directory != self._directory:
+            self._directory = directory
+            for worker_name in self.state.workers:
+                context.orders[worker_name].insert(0, directory)
+        if context.deleted_blob_ids and self.state.time >= self._deletion_time:
+            deletion, context.deleted_blob_ids = DeleteBlobs(context.deleted_blob_ids), []
+            for worker_name in self.state.workers:
+                context.orders[worker_name].append(deletion)
+        commands, self._commands = self._commands, []
+        orders = dict(context.orders)
+        context.orders.clear()
+        return commands, orders

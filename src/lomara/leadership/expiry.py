@@ -1,0 +1,42 @@
+"""Finding leases that are past their deadline."""
+
+import heapq
+import math
+
+from lomara.core.state import ClusterState, Lease
+
+# A box ends its own lease at the deadline. These real seconds let its Release arrive first.
+RELEASE_GRACE_SECONDS = 3.0
+# Real seconds for a complete upload to be committed, and for a revocation to be confirmed.
+DECISION_GRACE_SECONDS = 120.0
+
+
+class ExpiryQueue:
+    """Leases in buckets of one cluster second. A finished lease is dropped with its bucket."""
+
+    def __init__(self, state: ClusterState) -> None:
+        self._state = state
+        self._buckets: dict[int, list[Lease]] = {}
+        self._bucket_times: list[int] = []
+
+    def add(self, lease: Lease) -> None:
+        self._push(lease, lease.deadline + RELEASE_GRACE_SECONDS * self._state.time_scale)
+
+    def _push(self, lease: Lease, time: float) -> None:
+        bucket_time = math.ceil(time)
+        if bucket_time not in self._buckets:
+            self._buckets[bucket_time] = []
+            heapq.heappush(self._bucket_times, bucket_time)
+        self._buckets[bucket_time].append(lease)
+
+    def take_expired(self) -> list[str]:
+        state = self._state
+        grace_seconds = DECISION_GRACE_SECONDS * state.time_scale
+        expired = []
+        while self._bucket_times and self._bucket_times[0] <= state.time:
+            for lease in self._buckets.pop(heapq.heappop(self._bucket_times)):
+                if lease.holding or lease.decision == "open":
+                    if lease.holding or state.time >= lease.deadline + grace_seconds:
+                        expired.append(lease.id)
+                    self._push(lease, state.time + grace_seconds)
+        return expired

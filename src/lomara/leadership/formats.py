@@ -1,0 +1,42 @@
+"""The stored formats of log batches and snapshots: one version byte, then MessagePack."""
+
+import msgspec
+
+from lomara.core.commands import Command
+from lomara.core.state import ClusterState
+from lomara.protocol.errors import LomaraError
+
+FORMAT_VERSION = 1
+
+_encoder = msgspec.msgpack.Encoder()
+_batch_decoder = msgspec.msgpack.Decoder(list[Command])
+_snapshot_decoder = msgspec.msgpack.Decoder(tuple[ClusterState, bytes])
+
+
+def _encode(value: object) -> bytes:
+    return bytes([FORMAT_VERSION]) + _encoder.encode(value)
+
+
+def _get_payload(data: bytes) -> memoryview:
+    if data[0] != FORMAT_VERSION:
+        raise LomaraError(
+            "invalid",
+            f"the stored state has format version {data[0]}; this release reads {FORMAT_VERSION}",
+        )
+    return memoryview(data)[1:]
+
+
+def encode_batch(commands: list[Command]) -> bytes:
+    return _encode(commands)
+
+
+def decode_batch(data: bytes) -> list[Command]:
+    return _batch_decoder.decode(_get_payload(data))
+
+
+def encode_snapshot(state: ClusterState, saved_scheduler: bytes) -> bytes:
+    return _encode((state, saved_scheduler))
+
+
+def decode_snapshot(data: bytes) -> tuple[ClusterState, bytes]:
+    return _snapshot_decoder.decode(_get_payload(data))

@@ -1,0 +1,78 @@
+"""The orders that deliver leases to boxes."""
+
+from collections.abc import Iterable, Iterator
+
+from lomara.core.blobs import get_blob
+from lomara.core.leases import get_lease_jobs
+from lomara.core.state import ClusterState, Lease, Worker
+from lomara.protocol.link import GrantLeases, LeaseOrder, LeaseTerms, Order, RevokeLease
+from lomara.protocol.tasks import Member
+
+
+def _create_terms(state: ClusterState, lease: Lease) -> LeaseTerms:
+    specs = [state.tasks[task].spec for task in lease.tasks]
+    job = get_lease_jobs(state, lease)[0]
+    return LeaseTerms(
+        job=lease.job,
+        members=[Member(spec.name, spec.head_tensors) for spec in specs],
+        base_versions=list(lease.base_versions),
+        tenants=list(dict.fromkeys(spec.tenant for spec in specs)),
+        dataset=job.spec.dataset,
+        trainer=job.spec.trainer,
+        configs=[spec.config for spec in specs],
+        scalars=job.spec.scalars,
+        encoding=job.spec.encoding,
+        train_seconds=job.spec.train_seconds,
+        model=get_blob(state, lease.model_id),
+        max_update_norm=job.max_update_norm,
+        max_sample_count=job.max_sample_count,
+    )
+
+
+def create_grant_orders(
+    state: ClusterState, leases: Iterable[Lease]
+) -> Iterator[tuple[str, GrantLeases]]:
+    """Yield one (worker name, order) for each worker, job and base version."""
+    terms: dict[tuple[str, str], LeaseTerms] = {}
+    orders: dict[tuple[str, tuple[str, str]], GrantLeases] = {}
+    for lease in leases:
+        box = state.boxes[lease.box]
+        if not lease.running or box.worker is None:
+            continue
+        key = (lease.job, lease.model_id)
+        order = orders.get((box.worker, key))
+        if order is None:
+            if key not in terms:
+                terms[key] = _create_terms(state, lease)
+            order = orders[box.worker, key] = GrantLeases(state.leader, terms[key], [])
+        order.leases.append(
+            LeaseOrder(
+                lease.id,
+                box.connection,
+                lease.slot_count,
+                lease.compute_units,
+                lease.uplink_mbps,
+                lease.deadline,
+                lease.work_fraction,
+                lease.train,
+                lease.evaluate,
+                lease.measure_affinity,
+                lease.upload_worker,
+            )
+        )
+    for (worker_name, _), order in orders.items():
+        yield worker_name, order
+
+
+def create_repeated_orders(state: ClusterState, worker: Worker, last_time: float) -> list[Order]:
+    """Return the grants and revocations that the worker may have missed since `last_time`."""
+    leases = [lease for box in worker.boxes for lease in state.boxes[box].leases.values()]
+    recent = (
+        lease
+        for lease in leases
+        if lease.start_time >= last_time and all(task in state.tasks for task in lease.tasks)
+    )
+    return [
+        *(RevokeLease(lease.id) for lease in leases if lease.holding and not lease.running),
+        *(order for _, order in create_grant_orders(state, recent)),
+    ]

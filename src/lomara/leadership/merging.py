@@ -1,0 +1,181 @@
+"""Assigning each job's accumulation, compaction and merge to a worker."""
+
+import logging
+from collections import Counter, defaultdict
+from dataclasses import dataclass, field
+
+import msgspec
+
+from lomara.core.blobs import get_blob
+from lomara.core.state import ClusterState, Job, Round, Worker
+from lomara.protocol.link import (
+    AccumulateSums,
+    CompactSums,
+    ComposeJob,
+    MergeRound,
+    Order,
+    OrderFailed,
+    RoundInputs,
+    SumInput,
+)
+
+MANIFEST_FORMAT_VERSION = 1
+# A round is compacted at this many bytes of sums, which bounds the work of redoing its merge.
+COMPACTION_BYTES = 2 * 10**9
+MIN_COMPACTION_SUM_COUNT = 8
+MAX_COMPACTION_SUM_COUNT = 64
+# Real seconds.
+RETRY_DELAY_SECONDS = 0.2
+ORDER_TIMEOUT_SECONDS = 60.0
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass
+class Assignment:
+    """What the job's worker has been told. Rounds are identified by their IDs."""
+
+    worker: str
+    start_time: float  # No order is sent earlier.
+    # The MergeRound or ComposeJob in progress.
+    final_round_id: int = 0
+    final_order_time: float = 0.0
+    hinted: tuple[int, int] = (0, 0)  # (round ID, end index)
+    compacting: tuple[int, int] = (0, 0)
+    compaction_order_time: float = 0.0
+    failed_workers: set[str] = field(default_factory=set)
+
+
+class MergeDispatcher:
+    def __init__(self, state: ClusterState, orders: defaultdict[str, list[Order]]) -> None:
+        self._state = state
+        self._orders = orders
+        self._assignments: dict[str, Assignment] = {}
+
+    def reissue_orders(self, worker_name: str) -> None:
+        """The worker reconnected, so orders that were sent to it may be lost."""
+        for job_name, assignment in self._assignments.items():
+            if assignment.worker == worker_name:
+                self._assignments[job_name] = Assignment(worker_name, self._state.time)
+
+    def record_failure(self, worker_name: str, report: OrderFailed) -> None:
+        for job_name, assignment in self._assignments.items():
+            round_ids = (assignment.final_round_id, assignment.compacting[0])
+            if assignment.worker == worker_name and report.round_id in round_ids:
+                logger.warning("job %s failed on %s: %s", job_name, worker_name, report.message)
+                assignment.failed_workers.add(worker_name)
+
+    def plan(self, workers: dict[str, Worker]) -> None:
+        state = self._state
+        if not workers:
+            return
+        for job_name in self._assignments.keys() - state.jobs.keys():
+            del self._assignments[job_name]
+        for job in state.jobs.values():
+            if job.model_id is None or job.sealed_round or job.open_round.sums:
+                assignment = self._get_assignment(job, workers)
+                if state.time >= assignment.start_time and (
+                    order := self._create_order(job, assignment)
+                ):
+                    self._orders[assignment.worker].append(order)
+
+    def _get_assignment(self, job: Job, workers: dict[str, Worker]) -> Assignment:
+        """A job stays with its worker, which has its model and running total in memory."""
+        state = self._state
+        current = self._assignments.get(job.name)
+        failed = current.failed_workers if current else set()
+        if current and (job.sealed_round or job.model_id is None):
+            timeout_time = current.final_order_time + ORDER_TIMEOUT_SECONDS * state.time_scale
+            round_id = (job.sealed_round or job.open_round).id
+            if current.final_round_id == round_id and state.time > timeout_time:
+                failed.add(current.worker)
+        if current and current.worker in workers and current.worker not in failed:
+            return current
+        if failed >= workers.keys():
+            failed = set()
+        delay_seconds = RETRY_DELAY_SECONDS * state.time_scale if current else 0.0
+        worker_name = self._choose_worker(job, [workers[name] for name in workers.keys() - failed])
+        assignment = Assignment(worker_name, state.time + delay_seconds, failed_workers=failed)
+        self._assignments[job.name] = assignment
+        return assignment
+
+    def _choose_worker(self, job: Job, workers: list[Worker]) -> str:
+        """Prefer the least loaded worker, then the node that holds the most of the job's sums."""
+        state = self._state
+        assigned_bytes: Counter[str] = Counter()
+        for job_name, assignment in self._assignments.items():
+            if job_name != job.name:
+                assigned_bytes[assignment.worker] += state.jobs[job_name].download_bytes
+        sums = (job.sealed_round or job.open_round).sums
+        local_counts = Counter(node for item in sums for node in state.blobs[item.blob_id].copies)
+        return min(
+            (
+                worker.info.node in state.draining_nodes,
+                assigned_bytes[worker.info.name],
+                -local_counts[worker.info.node],
+                worker.info.name,
+            )
+            for worker in workers
+        )[-1]
+
+    def _create_order(self, job: Job, assignment: Assignment) -> Order | None:
+        state = self._state
+        if job.model_id is None or job.sealed_round:
+            round_id = (job.sealed_round or job.open_round).id
+            if assignment.final_round_id == round_id:
+                return None
+            assignment.final_round_id, assignment.final_order_time = round_id, state.time
+            return self._create_merge(job) if job.sealed_round else self._create_composition(job)
+
+        current = job.open_round
+        position = (current.id, current.sums[-1].end_index)
+        threshold = min(
+            MAX_COMPACTION_SUM_COUNT,
+            max(MIN_COMPACTION_SUM_COUNT, COMPACTION_BYTES // job.download_bytes),
+        )
+        is_compacting = assignment.compacting > (current.id, current.sums[0].end_index) and (
+            state.time < assignment.compaction_order_time + ORDER_TIMEOUT_SECONDS * state.time_scale
+        )
+        if is_compacting:
+            return None
+        if len(current.sums) >= threshold:
+            assignment.compacting = assignment.hinted = position
+            assignment.compaction_order_time = state.time
+            return CompactSums(self._create_inputs(job, current))
+        if assignment.hinted != position:
+            assignment.hinted = position
+            return AccumulateSums(self._create_inputs(job, current))
+        return None
+
+    def _create_inputs(self, job: Job, source: Round) -> RoundInputs:
+        assert job.model_id is not None
+        sums = [
+            SumInput(
+                get_blob(self._state, item.blob_id),
+                item.start_index,
+                item.end_index,
+                item.scale,
+                item.members,
+            )
+            for item in source.sums
+        ]
+        model = get_blob(self._state, job.model_id)
+        return RoundInputs(job.name, source.id, job.members, model, sums)
+
+    def _create_merge(self, job: Job) -> MergeRound:
+        sealed, state_id = job.sealed_round, job.optimizer_state_id
+        assert sealed is not None
+        manifest = {"format_version": MANIFEST_FORMAT_VERSION, "updates": sealed.entries}
+        return MergeRound(
+            inputs=self._create_inputs(job, sealed),
+            total_weight=sum(entry.weight for entry in sealed.entries),
+            optimizer=job.spec.optimizer,
+            optimizer_state=get_blob(self._state, state_id) if state_id else None,
+            optimizer_members=job.optimizer_members,
+            manifest=msgspec.json.encode(manifest),
+        )
+
+    def _create_composition(self, job: Job) -> ComposeJob:
+        model_ids = [self._state.tasks[task].versions[-1].model_id for task in job.tasks]
+        models = [get_blob(self._state, model_id) for model_id in model_ids if model_id]
+        return ComposeJob(job.name, job.open_round.id, job.members, models)

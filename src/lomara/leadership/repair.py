@@ -1,0 +1,118 @@
+"""Auditing each node's blobs, restoring lost copies and deleting orphans."""
+
+from collections import Counter, defaultdict
+
+from lomara.core.blobs import get_blob
+from lomara.core.commands import ReconcileCopies
+from lomara.core.context import Context
+from lomara.core.state import ClusterState, StoredBlob, Worker
+from lomara.protocol.link import CopyBlob, Inventory, ListBlobs, WorkerInfo
+from lomara.protocol.values import get_blob_creation_time
+
+# Real seconds.
+SCAN_INTERVAL_SECONDS = 0.5
+INVENTORY_INTERVAL_SECONDS = 30.0
+# A copy that a node confirmed just before it lost its disk can be committed after the node's
+# first inventory, so a second one follows soon.
+SECOND_INVENTORY_DELAY_SECONDS = 3.0
+COPY_TIMEOUT_SECONDS = 10.0
+# Repair traffic in flight to one node.
+MAX_COPY_BYTES = 500 * 10**6
+MAX_COPY_COUNT = 128
+
+
+def find_under_replicated(state: ClusterState) -> list[StoredBlob]:
+    """Return the blobs with fewer than f+1 copies on live nodes that are not draining."""
+    nodes = {worker.info.node for worker in state.workers.values()} - set(state.draining_nodes)
+    return [
+        blob for blob in state.blobs.values() if len(blob.copies.keys() & nodes) < state.copy_count
+    ]
+
+
+class Repairer:
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self._state = context.state
+        self._orders = context.orders
+        self._next_scan_time = 0.0
+        self._inventory_times: dict[str, list[float]] = {}  # By node, in order.
+        self._copies: dict[str, tuple[str, float]] = {}  # (target node, timeout time) by blob ID.
+        self._order_count = 0
+
+    def request_inventory(self, node: str) -> None:
+        state = self._state
+        second_time = state.time + SECOND_INVENTORY_DELAY_SECONDS * state.time_scale
+        self._inventory_times[node] = [state.time, second_time]
+
+    def compare_inventory(self, worker: WorkerInfo, inventory: Inventory) -> ReconcileCopies | None:
+        state, node = self._state, worker.node
+        present = set(inventory.blob_ids)
+        lost, found = [], []
+        for blob in state.blobs.values():
+            if node not in blob.copies:
+                if blob.id in present:
+                    found.append(blob.id)
+            # A copy committed after the request may have been written after the listing.
+            elif blob.id not in present and blob.copies[node] < inventory.requested_time:
+                lost.append(blob.id)
+        self._context.deleted_blob_ids += [
+            blob_id
+            for blob_id in inventory.blob_ids
+            if blob_id not in state.blobs and get_blob_creation_time(blob_id) < state.blob_horizon
+        ]
+        return ReconcileCopies(node, lost, found) if lost or found else None
+
+    def plan(self, workers: dict[str, Worker]) -> None:
+        state = self._state
+        if state.time < self._next_scan_time:
+            return
+        self._next_scan_time = state.time + SCAN_INTERVAL_SECONDS * state.time_scale
+        workers_by_node: defaultdict[str, list[str]] = defaultdict(list)
+        for name, worker in workers.items():
+            workers_by_node[worker.info.node].append(name)
+        for node, names in workers_by_node.items():
+            times = self._inventory_times.get(node) or [state.time]
+            if times[0] <= state.time:
+                self._orders[names[0]].append(ListBlobs(state.time))
+                next_time = state.time + INVENTORY_INTERVAL_SECONDS * state.time_scale
+                self._inventory_times[node] = times[1:] or [next_time]
+        self._plan_copies(workers_by_node)
+
+    def _plan_copies(self, workers_by_node: dict[str, list[str]]) -> None:
+        state = self._state
+        self._copies = {
+            blob_id: (node, timeout_time)
+            for blob_id, (node, timeout_time) in self._copies.items()
+            if blob_id in state.blobs
+            and node not in state.blobs[blob_id].copies
+            and node in workers_by_node
+            and state.time < timeout_time
+        }
+        copy_counts: Counter[str] = Counter()
+        copy_bytes: Counter[str] = Counter()
+        for blob_id, (node, _) in self._copies.items():
+            copy_counts[node] += 1
+            copy_bytes[node] += state.blobs[blob_id].size
+        # Newest first: unpublished sums and latest models matter more than old versions.
+        for blob in reversed(find_under_replicated(state)):
+            if blob.id in self._copies or not blob.copies.keys() & workers_by_node.keys():
+                continue
+            targets = [
+                node
+                for node in workers_by_node
+                if node not in blob.copies
+                and node not in state.draining_nodes
+                and copy_counts[node] < MAX_COPY_COUNT
+                and copy_bytes[node] < MAX_COPY_BYTES
+            ]
+            if not targets:
+                continue
+            # Rotating spreads the copies, and moves a retry off a node whose disk is full.
+            self._order_count += 1
+            node = targets[self._order_count % len(targets)]
+            names = workers_by_node[node]
+            worker_name = names[self._order_count // len(targets) % len(names)]
+            self._orders[worker_name].append(CopyBlob(get_blob(state, blob.id)))
+            self._copies[blob.id] = (node, state.time + COPY_TIMEOUT_SECONDS * state.time_scale)
+            copy_counts[node] += 1
+            copy_bytes[node] += blob.size

@@ -1,0 +1,52 @@
+"""Failure detection for aggregator workers."""
+
+from lomara.core.state import ClusterState, Worker
+from lomara.protocol.link import Directory
+
+# Real seconds of silence. Moving a merge is cheap, so it happens early. Ending a session makes
+# all of the worker's boxes reconnect, so it happens late.
+UNRESPONSIVE_SECONDS = 1.5
+SESSION_TIMEOUT_SECONDS = 5.0
+# A longer step of the leader's own clock is a stall of the leader, not silence of a worker.
+STALL_SECONDS = 0.5
+
+
+class SessionMonitor:
+    def __init__(self, state: ClusterState) -> None:
+        self._state = state
+        self._last_frame_times: dict[str, float] = {}
+
+    def record_frame(self, worker_name: str) -> None:
+        self._last_frame_times[worker_name] = self._state.time
+
+    def discount_stall(self, step_seconds: float) -> None:
+        if step_seconds > STALL_SECONDS * self._state.time_scale:
+            for worker_name in self._last_frame_times:
+                self._last_frame_times[worker_name] += step_seconds
+
+    def _get_silent_seconds(self, worker_name: str) -> float:
+        """A new leader counts from its own start."""
+        now = self._state.time
+        return (now - self._last_frame_times.setdefault(worker_name, now)) / self._state.time_scale
+
+    def find_expired(self) -> list[str]:
+        names = self._state.workers
+        return [name for name in names if self._get_silent_seconds(name) > SESSION_TIMEOUT_SECONDS]
+
+    def get_responsive_workers(self) -> dict[str, Worker]:
+        return {
+            name: worker
+            for name, worker in self._state.workers.items()
+            if self._get_silent_seconds(name) <= UNRESPONSIVE_SECONDS
+        }
+
+
+def create_directory(state: ClusterState) -> Directory:
+    return Directory(
+        workers=[worker.info for worker in state.workers.values()],
+        draining_nodes=state.draining_nodes,
+        copy_count=state.copy_count,
+        revoked_serials=state.revoked["serial"],
+        revoked_boxes=state.revoked["box"],
+        revoked_sites=state.revoked["site"],
+    )
