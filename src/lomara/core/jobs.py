@@ -2,6 +2,7 @@
 
 import copy
 from collections.abc import Iterable, Sequence
+from itertools import chain
 from typing import TypeVar
 
 from msgspec.structs import replace
@@ -13,7 +14,7 @@ from lomara.core.demand import refresh_demand
 from lomara.core.rounds import advance_round, create_round, revoke_unusable_leases
 from lomara.core.state import ClusterState, Job
 from lomara.protocol.link import JobComposed
-from lomara.protocol.tasks import Member, TaskSpec
+from lomara.protocol.tasks import STANDARD_SCALARS, Member, TaskSpec
 
 Limit = TypeVar("Limit", int, float)
 
@@ -45,7 +46,7 @@ def combine_specs(specs: Sequence[TaskSpec]) -> TaskSpec:
         evaluation_box_count=max(spec.evaluation_box_count for spec in specs),
         max_update_norm=_get_least_limit(spec.max_update_norm for spec in specs),
         max_sample_count=_get_least_limit(spec.max_sample_count for spec in specs),
-        scalars=tuple(dict.fromkeys(name for spec in specs for name in spec.scalars)),
+        scalars=tuple(dict.fromkeys(chain(STANDARD_SCALARS, *(spec.scalars for spec in specs)))),
         merge_size=max(spec.merge_size for spec in specs),
     )
 

@@ -55,7 +55,8 @@ def publish_round(context: Context, report: RoundMerged) -> None:
 
     replaced_ids = [job.model_id, job.optimizer_state_id, *(item.blob_id for item in sealed.sums)]
     job.model_id, job.model_norm = add_blob(state, report.model), report.model_norm
-    job.optimizer_state_id = report.optimizer_state and add_blob(state, report.optimizer_state)
+    optimizer_state = report.optimizer_state
+    job.optimizer_state_id = add_blob(state, optimizer_state) if optimizer_state else None
     job.optimizer_members = job.members
     for blob_id in replaced_ids:
         release_blob(context, blob_id)

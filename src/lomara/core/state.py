@@ -48,10 +48,10 @@ class Box(Record):
     free_slot_count: int
     free_compute_units: float
     free_uplink_mbps: float
-    leases: dict[str, Lease] = {}
+    leases: dict[str, Lease] = field(default_factory=dict)
     next_sequence: int = 1
     # A finished lease was acknowledged if its sequence is above receipt_floor and not listed.
-    rejections: dict[int, ErrorCode] = {}
+    rejections: dict[int, ErrorCode] = field(default_factory=dict)
     receipt_floor: int = 0
 
 

@@ -21,8 +21,6 @@ from lomara.protocol.link import SumStored, SumVerdict, Update, UpdateRejected
 from lomara.protocol.tasks import Member
 
 STALENESS_EXPONENT = 0.5
-# Boxes choose the names of scalars, so a version averages only this many.
-MAX_SCALAR_COUNT = 32
 
 
 def commit_sum(context: Context, report: SumStored) -> SumVerdict:
@@ -86,7 +84,8 @@ def _add_sum(state: ClusterState, job: Job, report: SumStored, leases: list[Leas
             task.acknowledged_count += 1
             task.site_update_counts[site] = task.site_update_counts.get(site, 0) + 1
             if scalars := update.scalars.get(task.spec.name):
-                _add_scalars(current.metrics.setdefault(task.spec.name, {}), scalars, update.weight)
+                means = current.metrics.setdefault(task.spec.name, {})
+                _add_scalars(job, means, scalars, update.weight)
         if job.measure_affinity and lease.tasks == job.tasks:
             _add_affinity(current, update, len(job.tasks))
 
@@ -99,15 +98,15 @@ def _get_source_members(job: Job, lease: Lease) -> list[Member]:
     return [own_members.get(task) or Member(task) for task in lease.tasks]
 
 
-def _add_scalars(means: dict[str, Mean], scalars: dict[str, float], weight: float) -> None:
-    for name, value in scalars.items():
-        mean = means.get(name)
-        if mean is None:
-            if len(means) >= MAX_SCALAR_COUNT:
-                continue
-            mean = means[name] = Mean()
-        mean.total += value * weight
-        mean.weight += weight
+def _add_scalars(
+    job: Job, means: dict[str, Mean], scalars: dict[str, float], weight: float
+) -> None:
+    """Only the scalars that the job declares are kept."""
+    for name in job.spec.scalars:
+        if name in scalars:
+            mean = means.get(name) or means.setdefault(name, Mean())
+            mean.total += scalars[name] * weight
+            mean.weight += weight
 
 
 def _add_affinity(current: Round, update: Update, size: int) -> None:
@@ -153,5 +152,5 @@ def record_evaluation(state: ClusterState, evaluation: Evaluation) -> None:
             versions = state.tasks[name].versions
             index = get_base_version(lease, job) - versions[0].number
             if index >= 0 and name in evaluation.scalars:
-                _add_scalars(versions[index].evaluation, evaluation.scalars[name], weight)
+                _add_scalars(job, versions[index].evaluation, evaluation.scalars[name], weight)
                 versions[index].evaluation_count += 1

@@ -144,6 +144,7 @@ class Controller:
         responsive_workers = self.sessions.get_responsive_workers()
         self._merger.plan(responsive_workers)
         self._repairer.plan(responsive_workers)
+        self._router.plan(responsive_workers)
         self._plan_leases()
 
     def _plan_splits(self) -> None:

@@ -16,6 +16,7 @@ from lomara.protocol.values import (
 Encoding = Literal["native", "bfloat16", "int8"]
 TaskStatus = Literal["running", "paused", "cancelled", "finished"]
 TrainerConfig = dict[str, bool | int | float | str]
+STANDARD_SCALARS = ("loss", "accuracy")  # Every task accepts these.
 
 
 class OptimizerSpec(Struct, frozen=True, forbid_unknown_fields=True):
