@@ -1,1 +1,1 @@
-"""The box agent and the trainer interface."""
+"""The box agent: the protocol client, and the runtime for site-installed trainers."""

@@ -10,7 +10,7 @@ from typing import Annotated
 
 import typer
 
-from lomara.cli import init
+from lomara.cli import fleet, init
 from lomara.protocol.errors import LomaraError
 
 _SERVER_MODULES = frozenset({"prometheus_client", "psutil", "rattler", "scipy"})
@@ -19,6 +19,7 @@ app = typer.Typer(no_args_is_help=True, pretty_exceptions_enable=False, rich_mar
 bench_app = typer.Typer(no_args_is_help=True, help="Run a benchmark on this machine.")
 
 app.command("init")(init.initialize_cluster)
+app.command("fleet")(fleet.run_fleet)
 app.add_typer(bench_app, name="bench")
 
 

@@ -1,0 +1,326 @@
+"""The box side of the protocol, shared by the real agent and the simulated fleet."""
+
+import asyncio
+import contextlib
+import logging
+import random
+from collections import deque
+from dataclasses import dataclass
+
+import aiohttp
+
+from lomara.agent.connector import Connector, describe_error
+from lomara.agent.control import ControlConnection, encode_message
+from lomara.agent.lease import Lease, LeaseContext
+from lomara.agent.pacing import Link
+from lomara.agent.work import BoxHost, Work
+from lomara.protocol.box import (
+    PROTOCOL_VERSION,
+    BoxMessage,
+    Capacity,
+    Evaluation,
+    Grant,
+    Hello,
+    Receipt,
+    Rejection,
+    Release,
+    Resolve,
+    Revoke,
+    Welcome,
+)
+from lomara.protocol.errors import LomaraError
+from lomara.transport.box_client import CompletedUpload
+
+logger = logging.getLogger(__name__)
+
+# Real seconds. The delay before an attempt and the attempt's timeout double with each failure.
+_MIN_RETRY_SECONDS = 0.05
+_MAX_RETRY_SECONDS = 5.0
+_MIN_CONNECT_TIMEOUT_SECONDS = 3.0
+_MAX_CONNECT_TIMEOUT_SECONDS = 20.0
+_RESOLVE_INTERVAL_SECONDS = 2.0
+
+_MAX_UNANSWERED_COUNT = 1024  # The limit of Hello.uploaded.
+_RECENT_LEASE_COUNT = 16
+_CAPACITY_TOLERANCE = 1e-6  # Relative rounding error of a sum of slices.
+_CONNECTION_ERRORS = (OSError, aiohttp.ClientError, LomaraError)
+
+
+@dataclass(slots=True)
+class _UnansweredUpdate:
+    work: Work
+    waiter: asyncio.Task[None] | None = None
+
+
+class Box:
+    """Keeps a control connection and runs leases, which outlive any one connection.
+
+    chunk_seconds is the real time that one burst of a paced transfer stands for.
+    """
+
+    def __init__(
+        self,
+        name: str,
+        site: str,
+        capacity: Capacity,
+        host: BoxHost,
+        connector: Connector,
+        chunk_seconds: float = 0.05,
+    ) -> None:
+        self.name = name
+        self.site = site
+        self.capacity = capacity
+        self.connected = asyncio.Event()  # Set from a Welcome until its connection ends.
+        self.disconnect_reason = ""
+        self.uplink = Link(capacity.uplink_mbps, chunk_seconds)
+        self.transfers = connector.create_transfer_client(capacity.slot_count)
+        self._host = host
+        self._connector = connector
+        downlink = Link(capacity.downlink_mbps, chunk_seconds)
+        self._context = LeaseContext(
+            host, self.transfers, self.uplink, downlink, self._send_evaluation
+        )
+        self._connection: ControlConnection | None = None
+        self._deferred_messages: list[BoxMessage] = []  # Produced between Hello and Welcome.
+        self._leases: dict[str, Lease] = {}
+        self._unanswered: dict[str, _UnansweredUpdate] = {}
+        self._recent_lease_ids: deque[str] = deque(maxlen=_RECENT_LEASE_COUNT)
+        self._is_running = False
+        self._is_draining = False
+
+    @property
+    def time_scale(self) -> float:
+        return self._context.time_scale
+
+    async def run(self) -> None:
+        """Serve until cancelled. A later call asks again about the unanswered updates."""
+        self._is_running = True
+        for lease_id in self._unanswered:
+            self._start_waiter(lease_id, None)
+        try:
+            await self._maintain_connection()
+        finally:
+            self._is_running = False
+            for update in self._unanswered.values():
+                if update.waiter is not None:
+                    update.waiter.cancel()
+            self.transfers.close()
+            await self._abandon_leases()
+
+    async def drain(self) -> None:
+        """Abandon the running leases, start no other, and wait for the outstanding answers."""
+        self._is_draining = True
+        await self._abandon_leases()
+        while waiters := [
+            update.waiter
+            for update in self._unanswered.values()
+            if update.waiter is not None and not update.waiter.done()
+        ]:
+            await asyncio.wait(waiters)
+
+    def restore_update(self, lease_id: str, work: Work) -> None:
+        """Before `run`, register an update that an earlier process left without an answer."""
+        self._unanswered[lease_id] = _UnansweredUpdate(work)
+
+    def reconnect(self) -> None:
+        if self._connection is not None:
+            self._connection.abort()
+
+    def list_transports(self) -> list[asyncio.Transport]:
+        control = self._connection.socket.transport if self._connection else None
+        return [*self.transfers.list_transports(), *([control] if control else [])]
+
+    # The control connection.
+
+    async def _maintain_connection(self) -> None:
+        candidates: list[str] = []
+        address = ""
+        failure_count = 0
+        while True:
+            backoff = 2 ** min(failure_count, 10)
+            try:
+                candidates = candidates or await self._list_candidates(address, failure_count)
+                address = candidates.pop()
+                await self._serve_connection(
+                    address,
+                    min(_MIN_CONNECT_TIMEOUT_SECONDS * backoff**0.5, _MAX_CONNECT_TIMEOUT_SECONDS),
+                )
+            except _CONNECTION_ERRORS as error:
+                if (reason := describe_error(error)) != self.disconnect_reason:
+                    logger.warning("disconnected: %s", reason, extra={"worker": address})
+                self.disconnect_reason = reason
+            finally:
+                was_welcomed = self.connected.is_set()
+                self.connected.clear()
+                self.reconnect()
+                self._connection = None
+                self._deferred_messages.clear()
+            failure_count += 1
+            if was_welcomed:
+                candidates, failure_count, backoff = [], 0, 1
+            max_delay = min(_MIN_RETRY_SECONDS * backoff, _MAX_RETRY_SECONDS)
+            await asyncio.sleep(random.uniform(0, max_delay))
+
+    async def _list_candidates(self, failed_address: str, failure_count: int) -> list[str]:
+        """Return the workers in random order, with failed_address first, to be popped last."""
+        connector = self._connector
+        if not connector.control_addresses:
+            await connector.refresh_control_addresses()
+        elif failure_count:
+            with contextlib.suppress(LomaraError):  # The known workers may still be alive.
+                await connector.refresh_control_addresses()
+        if not connector.control_addresses:
+            raise LomaraError("unavailable", "no aggregator worker is known")
+        return sorted(
+            connector.control_addresses,
+            key=lambda address: -1 if address == failed_address else random.random(),
+        )
+
+    async def _serve_connection(self, address: str, timeout_seconds: float) -> None:
+        async with asyncio.timeout(timeout_seconds):
+            connection = ControlConnection(await self._connector.open_control_socket(address))
+            self._connection = connection
+            uploaded = list(self._unanswered)[:_MAX_UNANSWERED_COUNT]
+            hello = Hello(
+                PROTOCOL_VERSION, self.name, self.site, self.capacity, list(self._leases), uploaded
+            )
+            self._write_message(connection, hello)
+            while not isinstance(welcome := await connection.receive_message(), Welcome):
+                pass
+        connection.start_heartbeats(welcome.heartbeat_seconds / welcome.time_scale)
+        self._connector.control_addresses = welcome.control_addresses or [address]
+        self._context.time_scale = welcome.time_scale
+        self._context.home_bulk_address = welcome.bulk_address
+        self.connected.set()
+        self.disconnect_reason = ""
+        logger.info("connected", extra={"worker": address})
+        for deferred_message in self._deferred_messages:
+            self._write_message(connection, deferred_message)
+        if revoked := [self._leases[key] for key in welcome.revoked if key in self._leases]:
+            for lease in revoked:
+                lease.stop("revoked")
+            await asyncio.wait([lease.task for lease in revoked])
+        while True:
+            message = await connection.receive_message()
+            if isinstance(message, Grant):
+                self._handle_grant(message)
+            elif isinstance(message, Revoke):
+                self._handle_revocation(message.lease)
+            elif isinstance(message, Receipt | Rejection):
+                self._handle_answer(message)
+
+    def _send_message(self, message: BoxMessage) -> None:
+        """Drop the message while there is no connection: the next Hello supersedes it."""
+        if self._connection is None:
+            return
+        if self.connected.is_set():
+            self._write_message(self._connection, message)
+        else:
+            self._deferred_messages.append(message)
+
+    def _write_message(self, connection: ControlConnection, message: BoxMessage) -> None:
+        encoded_message = encode_message(message)
+        self._host.record_message(encoded_message)
+        connection.send_message(encoded_message)
+
+    async def _send_evaluation(self, evaluation: Evaluation) -> None:
+        await self.connected.wait()
+        self._send_message(evaluation)
+
+    # Leases.
+
+    def _handle_grant(self, grant: Grant) -> None:
+        lease_id = grant.lease
+        if self._is_draining or self._is_lease_known(lease_id):
+            return
+        if reason := self._find_refusal(grant) or self._host.find_refusal(grant):
+            self._recent_lease_ids.append(lease_id)
+            self._host.record_refusal(grant, reason)
+            self._send_message(Release(lease_id, "refused", reason))
+            return
+        self._host.record_lease_start(grant)
+        self._leases[lease_id] = Lease(grant, self._context, self._release_lease)
+
+    def _handle_revocation(self, lease_id: str) -> None:
+        if lease_id in self._leases:
+            self._leases[lease_id].stop("revoked")
+        elif not self._is_lease_known(lease_id):  # Its Grant was lost.
+            self._recent_lease_ids.append(lease_id)
+            self._send_message(Release(lease_id, "revoked"))
+
+    def _is_lease_known(self, lease_id: str) -> bool:
+        return (
+            lease_id in self._leases
+            or lease_id in self._unanswered
+            or lease_id in self._recent_lease_ids
+        )
+
+    def _find_refusal(self, grant: Grant) -> str | None:
+        capacity = self.capacity
+        if grant.dataset not in capacity.datasets:
+            return "dataset"
+        if grant.trainer not in capacity.trainers:
+            return "trainer"
+        if capacity.tenants is not None and not (
+            grant.tenants and set(grant.tenants).issubset(capacity.tenants)
+        ):
+            return "tenant"
+        if min(grant.slot_count, grant.compute_units, grant.uplink_mbps) <= 0:
+            return "slice"
+        grants = [grant, *(lease.grant for lease in self._leases.values())]
+        utilization = max(
+            sum(other.slot_count for other in grants) / capacity.slot_count,
+            sum(other.compute_units for other in grants) / capacity.compute_units,
+            sum(other.uplink_mbps for other in grants) / capacity.uplink_mbps,
+        )
+        return "capacity" if utilization > 1 + _CAPACITY_TOLERANCE else None
+
+    def _release_lease(self, lease: Lease) -> None:
+        lease_id = lease.grant.lease
+        del self._leases[lease_id]
+        self._recent_lease_ids.append(lease_id)
+        self._host.record_lease_end(lease.grant, lease.outcome, lease.error_type)
+        if lease.outcome != "vanished":
+            seconds = (round(value, 3) for value in lease.phase_seconds)
+            self._send_message(Release(lease_id, lease.outcome, lease.error_type, *seconds))
+        if lease.work is None:
+            return
+        if lease.outcome != "uploaded":
+            lease.work.close(is_acknowledged=False)
+            return
+        self._unanswered[lease_id] = _UnansweredUpdate(lease.work)
+        if self._is_running:
+            self._start_waiter(lease_id, lease.upload)
+
+    async def _abandon_leases(self) -> None:
+        if leases := list(self._leases.values()):
+            for lease in leases:
+                lease.stop("vanished")
+            await asyncio.wait([lease.task for lease in leases])
+
+    # Answers to updates.
+
+    def _start_waiter(self, lease_id: str, upload: CompletedUpload | None) -> None:
+        self._unanswered[lease_id].waiter = asyncio.create_task(
+            self._wait_for_answer(lease_id, upload)
+        )
+
+    async def _wait_for_answer(self, lease_id: str, upload: CompletedUpload | None) -> None:
+        if upload is not None and (answer := await upload.wait_for_answer()) is not None:
+            self._unanswered[lease_id].waiter = None
+            self._handle_answer(answer)
+            return
+        # A failover can lose an answer, so the question is repeated until one cancels this task.
+        while True:
+            await self.connected.wait()
+            self._send_message(Resolve(lease_id))
+            await asyncio.sleep(_RESOLVE_INTERVAL_SECONDS)
+
+    def _handle_answer(self, answer: Receipt | Rejection) -> None:
+        update = self._unanswered.pop(answer.lease, None)
+        if update is None:
+            return
+        if update.waiter is not None:
+            update.waiter.cancel()
+        self._host.record_answer(answer)
+        update.work.close(is_acknowledged=isinstance(answer, Receipt))

@@ -1,0 +1,128 @@
+"""A box's way to the cluster: credentials, coordinator requests and control connections."""
+
+import asyncio
+import random
+import ssl
+import time
+from collections.abc import Sequence
+from typing import Self, TypeVar
+
+import aiohttp
+import msgspec
+
+from lomara.agent.control import ControlSocket
+from lomara.protocol.api import ErrorResponse
+from lomara.protocol.errors import RETRYABLE_CODES, LomaraError
+from lomara.protocol.routes import GET_ENDPOINTS, Route
+from lomara.security.credentials import describe_tls_error
+from lomara.transport.box_client import BoxTransferClient
+
+CONTROL_PATH = "/v1/control"
+
+# Real seconds.
+_REQUEST_TIMEOUT_SECONDS = 5.0
+_MIN_REFRESH_INTERVAL_SECONDS = 1.0
+_TRANSFER_TIMEOUT_SECONDS = 5.0
+
+_Response = TypeVar("_Response")
+
+
+def describe_error(error: BaseException) -> str:
+    return describe_tls_error(error) or str(error) or type(error).__name__
+
+
+class Connector:
+    """Makes outbound connections only. The simulated boxes of a process share one.
+
+    `insecure` omits TLS on worker ports. `proxy` is the URL of an HTTP CONNECT proxy, and
+    local_host the source address of direct connections.
+    """
+
+    def __init__(
+        self,
+        coordinators: Sequence[str],
+        ssl_context: ssl.SSLContext,
+        *,
+        insecure: bool = False,
+        proxy: str | None = None,
+        local_host: str | None = None,
+    ) -> None:
+        self.ssl_context = ssl_context  # Replaced when the certificate is renewed.
+        self.control_addresses: list[str] = []
+        self._coordinators = coordinators
+        self._insecure = insecure
+        self._proxy = proxy
+        self._local_host = local_host
+        self._refresh_lock = asyncio.Lock()
+        self._next_refresh_time = 0.0
+        self._session = aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(
+                limit=0, force_close=True, local_addr=(local_host, 0) if local_host else None
+            ),
+            timeout=aiohttp.ClientTimeout(),
+            cookie_jar=aiohttp.DummyCookieJar(),
+            proxy=proxy,
+            ws_response_class=ControlSocket,  # type: ignore[arg-type]
+        )
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *exception_info: object) -> None:
+        await self._session.close()
+
+    def create_transfer_client(self, slot_count: int) -> BoxTransferClient:
+        return BoxTransferClient(
+            None if self._insecure else self.ssl_context,
+            timeout_seconds=_TRANSFER_TIMEOUT_SECONDS,
+            max_idle_count=slot_count,
+            proxy=self._proxy,
+            local_host=self._local_host,
+        )
+
+    async def open_control_socket(self, address: str) -> ControlSocket:
+        scheme = "http" if self._insecure else "https"
+        socket = await self._session.ws_connect(
+            f"{scheme}://{address}{CONTROL_PATH}", ssl=self.ssl_context, decode_text=False
+        )
+        assert isinstance(socket, ControlSocket)
+        return socket
+
+    async def refresh_control_addresses(self) -> None:
+        """Ask a coordinator for the live workers. Concurrent callers share one request."""
+        request_time = time.monotonic()
+        async with self._refresh_lock:
+            if request_time < self._next_refresh_time:
+                return
+            try:
+                endpoints = await self.send_request(GET_ENDPOINTS)
+            finally:
+                self._next_refresh_time = time.monotonic() + _MIN_REFRESH_INTERVAL_SECONDS
+            self.control_addresses = endpoints.control_addresses or self.control_addresses
+
+    async def send_request(
+        self, route: Route[_Response], body: msgspec.Struct | None = None
+    ) -> _Response:
+        """Try each coordinator once, in random order."""
+        failures = []
+        for address in random.sample(self._coordinators, len(self._coordinators)):
+            try:
+                async with self._session.request(
+                    route.method,
+                    f"https://{address}{route.path}",
+                    data=None if body is None else msgspec.json.encode(body),
+                    headers={"Content-Type": "application/json"},
+                    ssl=self.ssl_context,
+                    timeout=aiohttp.ClientTimeout(_REQUEST_TIMEOUT_SECONDS),
+                ) as response:
+                    content = await response.read()
+                if response.ok:
+                    return msgspec.json.decode(content, type=route.response)
+                refusal = msgspec.json.decode(content, type=ErrorResponse)
+            except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
+                failures.append(f"{address}: {describe_error(error)}")
+                continue
+            if refusal.code not in RETRYABLE_CODES:
+                raise LomaraError(refusal.code, refusal.message)
+            failures.append(f"{address}: {refusal.message}")
+        raise LomaraError("unavailable", f"no coordinator answered ({'; '.join(failures)})")

@@ -1,0 +1,174 @@
+"""One lease on a box: download, local work and upload, within the lease's deadline."""
+
+import asyncio
+import logging
+import time
+from collections.abc import Awaitable, Callable, Collection
+from dataclasses import dataclass
+
+import xxhash
+
+from lomara.agent.pacing import BYTES_PER_MEGABIT, DeadlineUnreachableError, Link, Pacer
+from lomara.agent.work import BoxHost, Outcome, ScalarsByTask, Update, Work, WorkError
+from lomara.protocol.box import Evaluation, Grant, Rejection
+from lomara.protocol.errors import LomaraError
+from lomara.transport.box_client import BoxTransferClient, CompletedUpload
+from lomara.transport.messages import Upload
+
+logger = logging.getLogger(__name__)
+
+MAX_SCALAR_MAGNITUDE = 1e30
+# A lower bound on an update's size over its model's size.
+_MIN_UPDATE_FRACTIONS = {"native": 0.9, "bfloat16": 0.2, "int8": 0.1}
+
+
+@dataclass(slots=True)
+class LeaseContext:
+    """What the leases of one box share."""
+
+    host: BoxHost
+    transfers: BoxTransferClient
+    uplink: Link
+    downlink: Link
+    send_evaluation: Callable[[Evaluation], Awaitable[None]]
+    time_scale: float = 1.0
+    home_bulk_address: str = ""
+
+
+def select_scalars(scalars: ScalarsByTask, names: Collection[str]) -> ScalarsByTask:
+    """Keep the finite scalars that have one of `names`."""
+    return {
+        task: {
+            name: value
+            for name, value in values.items()
+            if name in names and abs(value) <= MAX_SCALAR_MAGNITUDE
+        }
+        for task, values in scalars.items()
+    }
+
+
+class Lease:
+    """Runs from construction, and calls on_end once its slice of the box is free again."""
+
+    def __init__(
+        self, grant: Grant, context: LeaseContext, on_end: Callable[["Lease"], None]
+    ) -> None:
+        self.grant = grant
+        self.outcome: Outcome = "failed"
+        self.error_type: str | None = None
+        self.work: Work | None = None
+        self.upload: CompletedUpload | None = None
+        self.phase_seconds: list[float] = []  # Download, training and upload, in cluster seconds.
+        self._context = context
+        self._on_end = on_end
+        self._is_stopping = False
+        self._is_body_sent = False
+        self._phase_start_time = time.monotonic()
+        self._deadline = self._phase_start_time + grant.timeout_seconds / context.time_scale
+        min_upload_bytes = grant.model_size * _MIN_UPDATE_FRACTIONS[grant.encoding] * grant.train
+        uplink_rate = grant.uplink_mbps * BYTES_PER_MEGABIT * context.time_scale
+        self._work_deadline = self._deadline - (min_upload_bytes and min_upload_bytes / uplink_rate)
+        self._timer = self._schedule_expiry(self._work_deadline)
+        self.task = asyncio.create_task(self._run_phases())
+        self.task.add_done_callback(self._finish)
+
+    def stop(self, outcome: Outcome) -> None:
+        # A second cancellation would interrupt the wait for the trainer's exit.
+        if not self._is_stopping and self.task.cancel():
+            self._is_stopping = True
+            self.outcome = outcome
+
+    def _schedule_expiry(self, deadline: float) -> asyncio.TimerHandle:
+        delay = deadline - time.monotonic()
+        return asyncio.get_running_loop().call_later(delay, self.stop, "expired")
+
+    def _finish(self, task: asyncio.Task[Outcome]) -> None:
+        self._timer.cancel()
+        self._end_phase()
+        try:
+            self.outcome = task.result()
+        except asyncio.CancelledError:
+            pass
+        except DeadlineUnreachableError:
+            self.outcome = "expired"
+        except WorkError as error:
+            self.error_type = error.error_type
+        except LomaraError as error:
+            logger.warning(error.message, extra={"lease": self.grant.lease, "code": error.code})
+            self.error_type = error.code
+        except Exception:
+            logger.exception("the lease failed", extra={"lease": self.grant.lease})
+            self.error_type = "agent_error"
+        if self._is_body_sent and self.outcome in ("expired", "vanished"):
+            self.outcome = "uploaded"  # A worker may have the update, so the box asks about it.
+        self._on_end(self)
+
+    def _end_phase(self) -> None:
+        now = time.monotonic()
+        self.phase_seconds.append((now - self._phase_start_time) * self._context.time_scale)
+        self._phase_start_time = now
+
+    async def _run_phases(self) -> Outcome:
+        grant = self.grant
+        self.work = self._context.host.create_work(grant)
+        await self._download_model(self.work)
+        self._end_phase()
+        result = await self.work.compute_result()
+        self._end_phase()
+        self._timer.cancel()
+        self._timer = self._schedule_expiry(self._deadline)
+        if result.metrics is not None and result.metrics.sample_count > 0:
+            scalars = select_scalars(result.metrics.scalars, grant.scalars)
+            evaluation = Evaluation(grant.lease, result.metrics.sample_count, scalars)
+            await self._context.send_evaluation(evaluation)
+        if result.update is None:
+            return "evaluated"
+        if result.update.sample_count <= 0:
+            raise WorkError("no_samples")
+        await self._upload_update(result.update)
+        return "uploaded"
+
+    def _get_bulk_addresses(self) -> tuple[str, str]:
+        return self.grant.bulk_address, self._context.home_bulk_address
+
+    async def _download_model(self, work: Work) -> None:
+        grant, context = self.grant, self._context
+        hasher = xxhash.xxh3_128()
+
+        def consume_part(part: memoryview) -> None:
+            hasher.update(part)
+            work.consume_model(part)
+
+        link = context.downlink
+        with Pacer(
+            link, link.mbps, grant.model_size, self._work_deadline, context.time_scale
+        ) as pacer:
+            await context.transfers.download(
+                self._get_bulk_addresses, grant.ticket, consume_part, pacer.acquire
+            )
+        if hasher.hexdigest() != grant.model_digest:
+            raise LomaraError(
+                "corrupt",
+                f"the base model has digest {hasher.hexdigest()}; expected {grant.model_digest}",
+            )
+
+    async def _upload_update(self, update: Update) -> None:
+        grant, context, size = self.grant, self._context, update.size
+        update.scalars = select_scalars(update.scalars, grant.scalars)
+        request = Upload(
+            grant.ticket, size, update.digest, update.sample_count, update.scalars, update.affinity
+        )
+        context.host.record_upload_start(grant, update)
+        pacer = Pacer(context.uplink, grant.uplink_mbps, size, self._deadline, context.time_scale)
+        try:
+            with pacer:
+                upload = await context.transfers.upload(
+                    self._get_bulk_addresses, request, update.body, pacer.acquire
+                )
+        finally:
+            self._is_body_sent = pacer.moved_bytes >= size
+        if self._is_body_sent:
+            self.upload = upload
+            return
+        answer = await upload.wait_for_answer()  # The worker answered before the body.
+        raise WorkError(answer.code if isinstance(answer, Rejection) else "conflict")

@@ -1,0 +1,86 @@
+"""The interface between the protocol client and the local work of a real or simulated box."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from typing import Literal, Protocol
+
+from lomara.protocol.box import Grant, LeaseOutcome, Receipt, Rejection
+
+ScalarsByTask = dict[str, dict[str, float]]
+# "vanished": the box stopped with the lease running, so no Release is sent.
+Outcome = LeaseOutcome | Literal["vanished"]
+
+
+class WorkError(Exception):
+    """The local work failed. Only error_type, a constrained name, leaves the box."""
+
+    def __init__(self, error_type: str) -> None:
+        super().__init__(error_type)
+        self.error_type = error_type
+
+
+@dataclass(slots=True)
+class Update:
+    body: Sequence[bytes | memoryview]  # Consecutive parts of a safetensors file.
+    digest: str
+    sample_count: int
+    scalars: ScalarsByTask = field(default_factory=dict)
+    affinity: list[list[float]] | None = None
+
+    @property
+    def size(self) -> int:
+        return sum(map(len, self.body))
+
+
+@dataclass(slots=True)
+class HeldOutMetrics:
+    sample_count: int
+    scalars: ScalarsByTask
+
+
+@dataclass(slots=True)
+class WorkResult:
+    update: Update | None = None
+    metrics: HeldOutMetrics | None = None
+
+
+class Work(Protocol):
+    """The local work of one lease."""
+
+    def consume_model(self, part: memoryview) -> None:
+        """Take the next part of the base model. `part` is valid only during the call."""
+
+    async def compute_result(self) -> WorkResult:
+        """Train or evaluate. When cancelled, return only after the computation has stopped."""
+
+    def close(self, is_acknowledged: bool) -> None:
+        """Free the lease's data. Called once, after the update's answer if there is one."""
+
+
+class BoxHost:
+    """Supplies a box's local work and observes its leases."""
+
+    def find_refusal(self, grant: Grant) -> str | None:
+        """Return the reason for which local policy refuses the grant, or None."""
+        return None
+
+    def create_work(self, grant: Grant) -> Work:
+        raise NotImplementedError
+
+    def record_refusal(self, grant: Grant, reason: str) -> None:
+        pass
+
+    def record_lease_start(self, grant: Grant) -> None:
+        pass
+
+    def record_upload_start(self, grant: Grant, update: Update) -> None:
+        pass
+
+    def record_lease_end(self, grant: Grant, outcome: Outcome, error_type: str | None) -> None:
+        pass
+
+    def record_answer(self, answer: Receipt | Rejection) -> None:
+        pass
+
+    def record_message(self, encoded_message: bytes) -> None:
+        """Observe a control message, other than a heartbeat, before it is sent."""

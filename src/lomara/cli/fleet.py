@@ -1,0 +1,61 @@
+"""`lomara fleet`."""
+
+import os
+import re
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from lomara.cli.options import DEFAULT_CLUSTER_DIRECTORY
+from lomara.protocol.errors import LomaraError
+
+
+def run_fleet(
+    workload: Annotated[str, typer.Argument(help="A workload file or a built-in workload.")],
+    shard: Annotated[str, typer.Option(help="I/N: run part I of N, counted from 0.")] = "0/1",
+    profile: Annotated[
+        Path, typer.Option(help="The cluster's fleet profile directory.")
+    ] = DEFAULT_CLUSTER_DIRECTORY / "fleet",
+    history: Annotated[
+        Path | None, typer.Option(help="Write this shard's history to a file.")
+    ] = None,
+    start_time: Annotated[
+        str,
+        typer.Option(
+            help="The Unix time of workload time 0, equal on all shards; `now` for when the boxes "
+            "are connected; or `-` to read it from stdin after printing `ready`."
+        ),
+    ] = "now",
+    source_address: Annotated[
+        str | None, typer.Option(help="The local IP address of every connection.")
+    ] = None,
+    fleet_scale: Annotated[float, typer.Option(help="Multiply the box count.")] = 1.0,
+    size_scale: Annotated[float, typer.Option(help="Multiply sizes and link rates.")] = 1.0,
+    time_scale: Annotated[float, typer.Option(help="The cluster's time scale.")] = 1.0,
+) -> None:
+    """Run simulated boxes against a running cluster, over real throttled connections."""
+    # A BLAS thread pool in every shard costs more than it saves on models this small.
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+
+    from lomara.runtime.process import run_process
+    from lomara.security.profile import load_profile
+    from lomara.simulation.fleet.shard import ShardOptions, run_shard
+    from lomara.simulation.workload import Scale, load_workload
+
+    match = re.fullmatch(r"(\d{1,9})/(\d{1,9})", shard)
+    if match is None or int(match[1]) >= int(match[2]):
+        raise LomaraError("invalid", f"--shard is {shard!r}; expected I/N with 0 <= I < N")
+    options = ShardOptions(
+        index=int(match[1]),
+        count=int(match[2]),
+        time_scale=time_scale,
+        history_path=history or Path(os.devnull),
+        start_time=start_time,
+        source_host=source_address,
+    )
+    scaled_workload = load_workload(workload, Scale(fleet_scale, size_scale, time_scale))
+    fleet_profile = load_profile(profile)
+    run_process(
+        f"fleet/{options.index}", lambda: run_shard(scaled_workload, fleet_profile, options)
+    )

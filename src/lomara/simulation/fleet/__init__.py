@@ -1,0 +1,1 @@
+"""Simulated boxes that run the agent's protocol code over their own throttled connections."""

@@ -1,0 +1,149 @@
+"""One simulated box: its outages, its throttled uplink and its history lines."""
+
+import asyncio
+import contextlib
+import math
+import socket
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from lomara.agent.box import Box
+from lomara.agent.connector import Connector
+from lomara.agent.work import BoxHost, Outcome, Update, Work
+from lomara.protocol.box import Grant, Receipt, Rejection
+from lomara.simulation.clock import WorkloadClock
+from lomara.simulation.fleet.work import SimulatedWork, SketchedUpdate
+from lomara.simulation.models import ModelCatalog
+from lomara.simulation.population import SimulatedBox
+from lomara.verification import history
+
+# One burst of a paced transfer stands for this much traffic, whichever is less.
+_CHUNK_REAL_SECONDS = 2.0
+_CHUNK_WORKLOAD_SECONDS = 5.0
+
+
+@dataclass
+class ShardContext:
+    """What the boxes of one process share."""
+
+    connector: Connector
+    catalog: ModelCatalog
+    record: history.Recorder
+    clock: WorkloadClock  # Stays at 0 until the shard is given its start time.
+
+
+class FleetBox(BoxHost):
+    def __init__(self, spec: SimulatedBox, context: ShardContext) -> None:
+        self._spec = spec
+        self._context = context
+        chunk_seconds = min(_CHUNK_REAL_SECONDS, _CHUNK_WORKLOAD_SECONDS / context.clock.time_scale)
+        self.box = Box(spec.name, spec.site, spec.capacity, self, context.connector, chunk_seconds)
+        self._runner: asyncio.Task[None] | None = None
+        self._uploads: dict[str, SketchedUpdate] = {}  # By lease.
+
+    def start(self) -> None:
+        spec, capacity = self._spec, self._spec.capacity
+        self._context.record(
+            history.BoxUp(
+                self._get_time(),
+                spec.name,
+                spec.site,
+                capacity.slot_count,
+                capacity.compute_units,
+                capacity.uplink_mbps,
+                capacity.downlink_mbps,
+                capacity.datasets,
+            )
+        )
+        self._runner = asyncio.create_task(self.box.run())
+
+    async def stop(self) -> None:
+        """Stop the box. Raise the error of a box that had already failed."""
+        if (runner := self._runner) is not None:
+            runner.cancel()
+            await asyncio.wait([runner])
+            self._runner = None
+            if not runner.cancelled():
+                runner.result()
+
+    async def run_outages(self) -> None:
+        for start_time, end_time in self._spec.outages:
+            await self._context.clock.sleep_until(start_time)
+            with self._suppress_disconnection():
+                await self.stop()
+                self._context.record(history.BoxDown(self._get_time(), self._spec.name))
+                if end_time == math.inf:
+                    await asyncio.Future()
+                await self._context.clock.sleep_until(end_time)
+            self.start()
+
+    async def run_throttles(self) -> None:
+        spec = self._spec
+        change_times = {time for start, end, _ in spec.throttles for time in (start, end)}
+        for time in sorted(change_times - {math.inf}):
+            await self._context.clock.sleep_until(time)
+            self.box.uplink.mbps = spec.capacity.uplink_mbps * spec.get_uplink_factor(time)
+
+    @contextlib.contextmanager
+    def _suppress_disconnection(self) -> Iterator[None]:
+        """Hold a duplicate of every socket, so that closing the original sends no FIN or RST."""
+        duplicates: list[socket.socket] = [
+            transport.get_extra_info("socket").dup()
+            for transport in self.box.list_transports()
+            if not transport.is_closing()
+        ]
+        try:
+            yield
+        finally:
+            for duplicate in duplicates:
+                duplicate.close()
+
+    def _get_time(self) -> float:
+        return self._context.clock.get_time()
+
+    # BoxHost
+
+    def create_work(self, grant: Grant) -> Work:
+        return SimulatedWork(
+            self._context.catalog, self._spec, grant, self._context.clock.time_scale
+        )
+
+    def record_refusal(self, grant: Grant, reason: str) -> None:
+        self._context.record(
+            history.LeaseRefused(self._get_time(), grant.lease, self._spec.name, reason)
+        )
+
+    def record_lease_start(self, grant: Grant) -> None:
+        self._context.record(
+            history.LeaseStart(
+                self._get_time(),
+                grant.lease,
+                self._spec.name,
+                tuple(member.task for member in grant.members),
+                grant.slot_count,
+                grant.compute_units,
+                grant.uplink_mbps,
+                grant.node,
+                tuple(grant.base_versions),
+            )
+        )
+
+    def record_upload_start(self, grant: Grant, update: Update) -> None:
+        assert isinstance(update, SketchedUpdate)
+        self._uploads[grant.lease] = update
+
+    def record_lease_end(self, grant: Grant, outcome: Outcome, error_type: str | None) -> None:
+        update = self._uploads.pop(grant.lease, None)
+        self._context.record(
+            history.LeaseEnd(
+                self._get_time(),
+                grant.lease,
+                "failed" if outcome in ("evaluated", "refused") else outcome,
+                update.sample_count if update else None,
+                update.sketches if update else None,
+            )
+        )
+
+    def record_answer(self, answer: Receipt | Rejection) -> None:
+        if isinstance(answer, Receipt):
+            self._context.record(history.Ack(self._get_time(), answer.lease))

@@ -1,0 +1,123 @@
+"""One process's share of a simulated fleet."""
+
+import asyncio
+import contextlib
+import logging
+import math
+import re
+import sys
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+from lomara.agent.connector import Connector
+from lomara.protocol.errors import LomaraError
+from lomara.security.profile import Profile
+from lomara.simulation.clock import WorkloadClock
+from lomara.simulation.fleet.box import FleetBox, ShardContext
+from lomara.simulation.models import ModelCatalog
+from lomara.simulation.population import Population
+from lomara.simulation.workload import Workload
+from lomara.verification.history import HistoryWriter
+
+READY_LINE = "ready"
+
+# Real seconds.
+_DRAIN_TIMEOUT_SECONDS = 15.0
+_CONNECT_TIMEOUT_SECONDS = 60.0
+_MAX_CONNECTING_COUNT = 64  # During start-up only: a later reconnection is not coordinated.
+
+
+@dataclass(frozen=True)
+class ShardOptions:
+    index: int
+    count: int
+    time_scale: float
+    history_path: Path
+    start_time: str = "now"  # Unix seconds of workload time 0, "now", or "-" for a line of stdin.
+    source_host: str | None = None
+
+
+async def run_shard(workload: Workload, profile: Profile, options: ShardOptions) -> None:
+    """Connect the boxes, print READY_LINE, and run them to the workload's end."""
+    # Thousands of boxes would each log every reconnection.
+    logging.getLogger("lomara.agent.box").setLevel(logging.ERROR)
+    catalog = ModelCatalog(workload)
+    catalog.generate_datasets()
+    async with contextlib.AsyncExitStack() as stack:
+        writer = stack.enter_context(HistoryWriter(options.history_path))
+        connector = await stack.enter_async_context(
+            Connector(
+                profile.coordinators,
+                profile.credentials.create_client_context(),
+                insecure=profile.insecure,
+                local_host=options.source_host,
+            )
+        )
+        context = ShardContext(
+            connector,
+            catalog,
+            writer.record,
+            WorkloadClock(math.inf, options.time_scale),
+        )
+        specs = Population(workload).create_boxes(options.index, options.count)
+        boxes = [FleetBox(spec, context) for spec in specs]
+        stack.push_async_callback(_stop_boxes, boxes)
+        await _connect_boxes(boxes, options.time_scale)
+        print(READY_LINE, flush=True)
+        start_time = await _get_start_time(options.start_time)
+        context.clock = WorkloadClock(start_time, options.time_scale)
+        async with asyncio.TaskGroup() as group:
+            tasks = [group.create_task(box.run_outages()) for box in boxes]
+            tasks += [group.create_task(box.run_throttles()) for box in boxes]
+            await context.clock.sleep_until(workload.duration_seconds)
+            for task in tasks:
+                task.cancel()
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_DRAIN_TIMEOUT_SECONDS):
+                await asyncio.gather(*(box.box.drain() for box in boxes))
+
+
+async def _connect_boxes(boxes: list[FleetBox], time_scale: float) -> None:
+    remaining_boxes = iter(boxes)
+
+    async def connect_remaining_boxes() -> None:
+        for box in remaining_boxes:
+            box.start()
+            await asyncio.wait_for(box.box.connected.wait(), _CONNECT_TIMEOUT_SECONDS)
+            if box.box.time_scale != time_scale:
+                raise LomaraError(
+                    "invalid",
+                    f"--time-scale is {time_scale:g}; the cluster's is {box.box.time_scale:g}",
+                )
+
+    tasks = [asyncio.create_task(connect_remaining_boxes()) for _ in range(_MAX_CONNECTING_COUNT)]
+    try:
+        await asyncio.gather(*tasks)
+    except TimeoutError:
+        reason = next(filter(None, (box.box.disconnect_reason for box in boxes)), "no reply")
+        raise LomaraError(
+            "unavailable", f"a box did not connect in {_CONNECT_TIMEOUT_SECONDS:g} s: {reason}"
+        ) from None
+    finally:
+        for task in tasks:
+            task.cancel()
+
+
+async def _stop_boxes(boxes: list[FleetBox]) -> None:
+    await asyncio.gather(*(box.stop() for box in boxes))
+
+
+async def _get_start_time(text: str) -> float:
+    if text == "now":
+        return time.time()
+    if text == "-":
+        reader = asyncio.StreamReader()
+        transport, _ = await asyncio.get_running_loop().connect_read_pipe(
+            lambda: asyncio.StreamReaderProtocol(reader), sys.stdin
+        )
+        text = (await reader.readline()).decode(errors="replace").strip()
+        transport.close()
+    if not re.fullmatch(r"\d+(\.\d*)?", text):
+        raise LomaraError("invalid", f"the start time is {text!r}; expected Unix seconds")
+    return float(text)

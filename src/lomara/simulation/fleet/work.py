@@ -1,0 +1,62 @@
+"""The local work of a simulated box: real training of a tiny model, stretched to its duration."""
+
+import asyncio
+import time
+from dataclasses import dataclass, field
+
+from lomara.agent.work import HeldOutMetrics, Update, WorkResult
+from lomara.protocol.box import Grant
+from lomara.simulation.models import ModelCatalog
+from lomara.simulation.population import SimulatedBox
+
+
+@dataclass(slots=True)
+class SketchedUpdate(Update):
+    sketches: dict[str, list[float]] = field(default_factory=dict)  # By task.
+
+
+class SimulatedWork:
+    """Keeps only the trained tensors of the base model. Its padding is hashed and discarded."""
+
+    def __init__(
+        self, catalog: ModelCatalog, box: SimulatedBox, grant: Grant, time_scale: float
+    ) -> None:
+        self._job = catalog.get_job([member.task for member in grant.members])
+        self._box = box
+        self._grant = grant
+        self._duration_seconds = grant.train_seconds / box.speed / time_scale
+        self._model_prefix = bytearray()
+
+    def consume_model(self, part: memoryview) -> None:
+        if (missing_size := self._job.prefix_size - len(self._model_prefix)) > 0:
+            self._model_prefix += part[:missing_size]
+
+    async def compute_result(self) -> WorkResult:
+        grant, box, model = self._grant, self._box, self._model_prefix
+        end_time = time.monotonic() + self._duration_seconds
+        result = WorkResult()
+        if grant.evaluate:
+            scalars = self._job.evaluate_on_box(model, box.index, box.sample_count)
+            result.metrics = HeldOutMetrics(box.sample_count, scalars)
+        if grant.train:
+            update = self._job.train(
+                model,
+                box.index,
+                box.sample_count,
+                grant.lease,
+                grant.work_fraction,
+                grant.measure_affinity,
+            )
+            result.update = SketchedUpdate(
+                update.parts,
+                update.digest,
+                box.sample_count,
+                update.scalars,
+                update.affinity,
+                update.sketches,
+            )
+        await asyncio.sleep(max(0.0, end_time - time.monotonic()))
+        return result
+
+    def close(self, is_acknowledged: bool) -> None:
+        pass
