@@ -5,9 +5,8 @@ import socket
 import struct
 import threading
 from collections.abc import Awaitable, Callable
-from typing import Any, BinaryIO, TypeVar, cast
+from typing import TypeVar, cast
 
-import aiofastnet
 import msgspec
 
 from lomara.protocol.errors import LomaraError
@@ -114,20 +113,6 @@ class Connection(asyncio.BufferedProtocol):
                 await self.drain()
             elif offset < allowed_end:
                 await asyncio.sleep(0)  # A fast receiver must not starve other connections.
-
-    async def send_file(self, file: BinaryIO, data: memoryview, offset: int) -> None:
-        """Send data[offset:], where `data` maps `file`: with sendfile unless TLS is in use."""
-        if self._transport.get_extra_info("sslcontext") or len(data) - offset <= CHUNK_BYTES:
-            await self.send_body(data[offset:])
-            return
-        self._check_open()
-        sending = asyncio.ensure_future(
-            aiofastnet.sendfile(self._loop, self._transport, file, offset, len(data) - offset)
-        )
-        sending.add_done_callback(self._finish_sendfile)
-        while not sending.done():
-            await self._wait()
-        self._check_open()
 
     async def drain(self) -> None:
         """Wait until the output buffer is under its limit."""
@@ -258,11 +243,6 @@ class Connection(asyncio.BufferedProtocol):
         if self._reading_paused and self._error is None and self._input_size < len(self._input):
             self._reading_paused = False
             self._transport.resume_reading()
-
-    def _finish_sendfile(self, sending: asyncio.Future[Any]) -> None:
-        if sending.cancelled() or sending.exception() is not None:
-            self.abort(ConnectionResetError("the connection was lost during sendfile"))
-        self._wake()
 
     def _check_open(self) -> None:
         if self._error is not None:

@@ -89,7 +89,7 @@ class Continue(Reply, tag="continue"):
 
 
 class Received(Reply, tag="received"):
-    """The last byte is in and the digest matches. A Receipt, Rejection or Failure follows."""
+    """The last byte is in. A Receipt, Rejection or Failure follows."""
 
 
 class Stored(Reply, tag="stored"):

@@ -33,6 +33,7 @@ RequestHandler = Callable[[AnyRequest], Awaitable[None]]
 def send_pending_frames(connection: Connection) -> Iterator[None]:
     """Show the client that the server is alive while the block waits. The block sends nothing."""
     loop = asyncio.get_running_loop()
+    timer: asyncio.TimerHandle
 
     def send_pending() -> None:
         nonlocal timer

@@ -1,0 +1,174 @@
+"""A directory of immutable, checksummed files that several processes share.
+
+A file is named by its blob ID and holds the blob's bytes, then a trailer with the format version,
+the size and the digest. See journal/blob-store.md.
+"""
+
+import contextlib
+import errno
+import fcntl
+import mmap
+import os
+import re
+import shutil
+import struct
+import tempfile
+import time
+from collections.abc import Callable, Iterable
+from pathlib import Path
+
+import numpy as np
+
+from lomara.protocol.errors import LomaraError
+from lomara.protocol.files import sync_directory
+from lomara.protocol.tensors import allocate_buffer, compute_digest
+from lomara.protocol.values import Blob
+
+BLOB_DIRECTORY_NAME = "blobs"
+FORMAT_VERSION = 1
+# Writes stop while the disk has less free space, which is left to etcd and the logs.
+RESERVED_DISK_BYTES = 256 * 10**6
+
+_MAGIC = b"LOMARABL"
+_TRAILER = struct.Struct("<16sQI8s")  # Digest, size, format version, magic.
+_BLOB_ID = re.compile(r"[0-9]+-[A-Za-z0-9_-]+")
+_TEMPORARY_PREFIX = ".incomplete-"
+_MIN_DIRECT_BYTES = 256 * 1024
+_O_DIRECT: int = getattr(os, "O_DIRECT", 0)
+
+
+def get_usable_disk_bytes(directory: Path) -> int:
+    return max(0, shutil.disk_usage(directory).free - RESERVED_DISK_BYTES)
+
+
+class BlobStore:
+    """Every method blocks and is thread-safe. With durable=False nothing is fsynced."""
+
+    def __init__(self, directory: Path, *, durable: bool = True) -> None:
+        self.directory = directory
+        self._durable = durable
+        directory.mkdir(parents=True, exist_ok=True)
+        if durable:
+            sync_directory(directory.parent)
+            sync_directory(directory.parent.parent)
+
+    def get_path(self, blob_id: str) -> Path:
+        if not _BLOB_ID.fullmatch(blob_id):
+            raise LomaraError("invalid", f"{blob_id[:100]!r} is not a blob ID")
+        return self.directory / blob_id
+
+    def write(self, blob: Blob, data: memoryview) -> None:
+        """Return once the file and its name survive a power loss. `data` has blob.digest."""
+        path = self.get_path(blob.id)
+        if get_usable_disk_bytes(self.directory) < blob.size:
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC), str(self.directory))
+        trailer = _TRAILER.pack(bytes.fromhex(blob.digest), blob.size, FORMAT_VERSION, _MAGIC)
+        descriptor, temporary_path = tempfile.mkstemp(dir=self.directory, prefix=_TEMPORARY_PREFIX)
+        try:
+            _transfer_file(os.pwritev, descriptor, data)
+            transfer_range(os.pwritev, descriptor, memoryview(trailer), blob.size)
+            if self._durable:
+                os.fsync(descriptor)
+            os.replace(temporary_path, path)
+        except BaseException:
+            Path(temporary_path).unlink(missing_ok=True)
+            raise
+        finally:
+            os.close(descriptor)
+        if self._durable:
+            sync_directory(self.directory)
+
+    def read(
+        self,
+        blob_id: str,
+        expected_digest: str | None = None,
+        allocate: Callable[[int], memoryview] = allocate_buffer,
+    ) -> memoryview:
+        """Return the checked bytes, or raise "not_found" or "corrupt".
+
+        A file of a later format version raises "invalid", so that it is not deleted as corrupt.
+        """
+        try:
+            with self.get_path(blob_id).open("rb", buffering=0) as file:
+                digest, size = _read_trailer(file.fileno(), blob_id)
+                data = allocate(size)
+                _transfer_file(os.preadv, file.fileno(), data)
+        except FileNotFoundError:
+            raise LomaraError("not_found", f"blob {blob_id} is not stored") from None
+        except OSError as error:
+            if error.errno != errno.EIO:
+                raise
+            raise LomaraError("corrupt", f"blob {blob_id} is unreadable: {error}") from error
+        if compute_digest(data) != (expected_digest or digest):
+            raise LomaraError("corrupt", f"blob {blob_id} does not match its digest")
+        return data
+
+    def list_ids(self, min_age_seconds: float = 0.0) -> list[str]:
+        """Return the blobs that were written at least min_age_seconds ago."""
+        names = self._list_names(min_age_seconds)
+        if self._durable:
+            sync_directory(self.directory)  # A listed name may have been renamed just now.
+        return [name for name in names if _BLOB_ID.fullmatch(name)]
+
+    def delete(self, blob_ids: Iterable[str]) -> None:
+        for blob_id in blob_ids:
+            self.get_path(blob_id).unlink(missing_ok=True)
+
+    def delete_temporary_files(self, min_age_seconds: float) -> None:
+        """Delete what crashed processes left: every old file whose name starts with a dot."""
+        for name in self._list_names(min_age_seconds):
+            if name.startswith("."):
+                (self.directory / name).unlink(missing_ok=True)
+
+    def _list_names(self, min_age_seconds: float) -> list[str]:
+        if not min_age_seconds:
+            return os.listdir(self.directory)
+        names = []
+        for entry in list(os.scandir(self.directory)):
+            with contextlib.suppress(FileNotFoundError):
+                # The absolute value keeps a backward clock jump from making files young forever.
+                if abs(time.time() - entry.stat().st_mtime) >= min_age_seconds:
+                    names.append(entry.name)
+        return names
+
+
+def _read_trailer(descriptor: int, blob_id: str) -> tuple[str, int]:
+    offset = os.fstat(descriptor).st_size - _TRAILER.size
+    if offset >= 0:
+        digest, size, version, magic = _TRAILER.unpack(os.pread(descriptor, _TRAILER.size, offset))
+        if magic == _MAGIC and version > FORMAT_VERSION:
+            raise LomaraError(
+                "invalid", f"blob {blob_id} has format version {version}; expected {FORMAT_VERSION}"
+            )
+        if magic == _MAGIC and size == offset:
+            return digest.hex(), size
+    raise LomaraError("corrupt", f"blob {blob_id} has no valid trailer")
+
+
+_Transfer = Callable[[int, list[memoryview], int], int]
+
+
+def transfer_range(transfer: _Transfer, descriptor: int, data: memoryview, offset: int) -> None:
+    """Repeat os.preadv or os.pwritev until all of `data` is transferred."""
+    while data:
+        byte_count = transfer(descriptor, [data], offset)
+        if byte_count == 0:
+            raise OSError(errno.EIO, "unexpected end of file")
+        data, offset = data[byte_count:], offset + byte_count
+
+
+def _transfer_file(transfer: _Transfer, descriptor: int, data: memoryview) -> None:
+    """Bypass the page cache for the whole pages of aligned memory, which saves most CPU time."""
+    direct_size = 0
+    is_aligned = np.frombuffer(data, np.uint8).ctypes.data % mmap.PAGESIZE == 0
+    if _O_DIRECT and is_aligned and len(data) >= _MIN_DIRECT_BYTES:
+        try:
+            fcntl.fcntl(descriptor, fcntl.F_SETFL, _O_DIRECT)
+            page_bytes = len(data) - len(data) % mmap.PAGESIZE
+            transfer_range(transfer, descriptor, data[:page_bytes], 0)
+            direct_size = page_bytes
+        except OSError as error:
+            if error.errno != errno.EINVAL:  # EINVAL: the file system has no direct I/O.
+                raise
+        fcntl.fcntl(descriptor, fcntl.F_SETFL, 0)
+    transfer_range(transfer, descriptor, data[direct_size:], direct_size)

@@ -1,0 +1,201 @@
+"""Storing a blob on f+1 nodes and fetching it from any, around slow, full and dead workers."""
+
+import asyncio
+import secrets
+import time
+from collections.abc import Awaitable, Callable, Collection, Sequence
+
+import xxhash
+from msgspec.structs import replace
+
+from lomara.deployment.config import NodeConfig, get_bulk_offset
+from lomara.protocol.errors import LomaraError
+from lomara.protocol.link import WorkerInfo
+from lomara.protocol.values import Blob, create_blob_id
+from lomara.storage.placement import rank_workers
+from lomara.transport.connection import Connection
+from lomara.transport.node_client import NodeTransferClient
+
+# Real seconds.
+PENALTY_SECONDS = 5.0
+MIN_HEDGE_SECONDS = 0.25
+MIN_TRANSFER_TIMEOUT_SECONDS = 30.0
+# A copy that takes this many times the recent mean is also started on a spare node.
+HEDGE_FACTOR = 4.0
+# Transfers slower than this, beyond MIN_TRANSFER_TIMEOUT_SECONDS, fail.
+MIN_BYTES_PER_SECOND = 2e6
+# The fixed cost of a copy, as the number of bytes that take equally long.
+_COPY_OVERHEAD_BYTES = 2e6
+_INITIAL_SECONDS_PER_BYTE = 1 / 400e6
+_SMOOTHING = 0.2
+
+LocalWriter = Callable[[Blob, memoryview], Awaitable[None]]
+
+
+def create_blob(cluster_time: float, digest: str, size: int) -> Blob:
+    """Name a new blob, which has no copies yet."""
+    return Blob(create_blob_id(cluster_time, secrets.token_hex(12)), digest, size, [])
+
+
+async def receive_blob(connection: Connection, blob: Blob, destination: memoryview) -> None:
+    hasher = xxhash.xxh3_128()
+    await connection.receive_into(destination, hasher.update)
+    if hasher.hexdigest() != blob.digest:
+        raise LomaraError("corrupt", f"the received bytes of blob {blob.id} have another digest")
+
+
+class BlobPeers:
+    """One process's access to the blob stores of all nodes."""
+
+    def __init__(self, config: NodeConfig) -> None:
+        self._config = config
+        insecure = config.cluster.insecure
+        self.client = NodeTransferClient(
+            None if insecure else config.credentials.create_client_context()
+        )
+        self._penalty_end_times: dict[str, float] = {}  # By worker name.
+        self._seconds_per_byte = _INITIAL_SECONDS_PER_BYTE
+
+    def close(self) -> None:
+        self.client.close()
+
+    def get_address(self, worker: WorkerInfo) -> str:
+        if worker.node != self._config.name:
+            return worker.peer_address
+        return self._config.get_local_address(get_bulk_offset(int(worker.name.partition("/")[2])))
+
+    def order_workers(self, key: str, workers: Collection[WorkerInfo]) -> list[WorkerInfo]:
+        """Order by: no recent failure, one worker per node, this node, then rank for `key`."""
+        by_name = {worker.name: worker for worker in workers}
+        ranked = [by_name[name] for name in rank_workers(key, by_name)]
+        now = time.monotonic()
+        penalized = {name for name, end_time in self._penalty_end_times.items() if end_time > now}
+        first_by_node = {
+            worker.node: worker for worker in reversed(ranked) if worker.name not in penalized
+        }
+        return sorted(
+            ranked,
+            key=lambda worker: (
+                worker.name in penalized,
+                worker is not first_by_node.get(worker.node),
+                worker.node != self._config.name,
+            ),
+        )
+
+    def record_failure(self, worker: WorkerInfo) -> None:
+        self._penalty_end_times[worker.name] = time.monotonic() + PENALTY_SECONDS
+
+    async def store(
+        self,
+        blob: Blob,
+        data: memoryview,
+        workers: Collection[WorkerInfo],
+        copy_count: int,
+        key: str,
+        write_local: LocalWriter | None = None,
+    ) -> Blob:
+        """Return the blob with copy_count distinct nodes that fsynced it, or raise "unavailable".
+
+        `key` is the name of the job. write_local, if given, writes this node's copy.
+        """
+        candidates = self.order_workers(key, workers)
+        first_choices = candidates[:copy_count]
+        running: dict[asyncio.Task[None], WorkerInfo] = {}
+        nodes: list[str] = []
+        errors: list[str] = []
+        cost_bytes = blob.size + _COPY_OVERHEAD_BYTES
+        spare_count = 0
+        try:
+            while len(nodes) < copy_count:
+                while len(nodes) + len(running) < copy_count + spare_count:
+                    busy_nodes = {*nodes, *(worker.node for worker in running.values())}
+                    worker = next(
+                        (item for item in candidates if item.node not in busy_nodes), None
+                    )
+                    if worker is None:
+                        break
+                    candidates.remove(worker)
+                    running[asyncio.create_task(self._copy(worker, blob, data, write_local))] = (
+                        worker
+                    )
+                if len(nodes) + len(running) < copy_count:
+                    raise LomaraError(
+                        "unavailable",
+                        f"fewer than copy_count={copy_count} nodes can store a blob: "
+                        + ("; ".join(errors) or "too few are live"),
+                    )
+                finished, _ = await asyncio.wait(
+                    running,
+                    timeout=MIN_HEDGE_SECONDS + HEDGE_FACTOR * cost_bytes * self._seconds_per_byte,
+                    return_when=asyncio.FIRST_COMPLETED,
+                )
+                spare_count += not finished
+                for task in finished:
+                    worker = running.pop(task)
+                    try:
+                        task.result()
+                        nodes.append(worker.node)
+                    except (OSError, LomaraError) as error:
+                        self.record_failure(worker)
+                        errors.append(f"{worker.name}: {error!r}")
+            for worker in running.values():
+                if worker in first_choices:  # A spare overtook it.
+                    self.record_failure(worker)
+        finally:
+            for task in running:
+                task.cancel()
+            await asyncio.gather(*running, return_exceptions=True)
+        return replace(blob, nodes=nodes)
+
+    async def fetch(
+        self,
+        blob: Blob,
+        destination: memoryview,
+        workers: Collection[WorkerInfo],
+        key: str,
+        fetch_nodes: Sequence[str] = (),
+    ) -> None:
+        """Fill `destination` with the checked bytes from the first of `workers` that has them.
+
+        Raises "not_found" if every node in blob.nodes denied having it, else "unavailable".
+        """
+        nodes_without_copy = {self._config.name}
+        errors = []
+        for worker in self.order_workers(key, workers):
+            if worker.node in nodes_without_copy:
+                continue
+            try:
+                async with (
+                    asyncio.timeout(_get_timeout(blob)),
+                    self.client.open_blob(self.get_address(worker), blob, fetch_nodes) as source,
+                ):
+                    await receive_blob(source, blob, destination)
+                return
+            except (OSError, LomaraError) as error:
+                errors.append(f"{worker.name}: {error!r}")
+                if isinstance(error, LomaraError) and error.code == "not_found":
+                    nodes_without_copy.add(worker.node)
+                else:
+                    self.record_failure(worker)
+        raise LomaraError(
+            "not_found" if nodes_without_copy.issuperset(blob.nodes) else "unavailable",
+            f"cannot fetch blob {blob.id}: " + ("; ".join(errors) or "no other live node has it"),
+        )
+
+    async def _copy(
+        self, worker: WorkerInfo, blob: Blob, data: memoryview, write_local: LocalWriter | None
+    ) -> None:
+        start_time = time.monotonic()
+        async with asyncio.timeout(_get_timeout(blob)):
+            if write_local is not None and worker.node == self._config.name:
+                await write_local(blob, data)
+                return
+            await self.client.put_blob(self.get_address(worker), blob, data)
+        seconds_per_byte = (time.monotonic() - start_time) / (blob.size + _COPY_OVERHEAD_BYTES)
+        # The cap keeps one stall from delaying the spare copies of many later blobs.
+        seconds_per_byte = min(seconds_per_byte, HEDGE_FACTOR * self._seconds_per_byte)
+        self._seconds_per_byte += _SMOOTHING * (seconds_per_byte - self._seconds_per_byte)
+
+
+def _get_timeout(blob: Blob) -> float:
+    return MIN_TRANSFER_TIMEOUT_SECONDS + blob.size / MIN_BYTES_PER_SECOND
