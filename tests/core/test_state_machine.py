@@ -1,0 +1,311 @@
+"""Scenarios on the state machine alone. The invariants are checked after every command."""
+
+import itertools
+
+import pytest
+
+from deterministic.invariants import validate_state
+from lomara.core import commands
+from lomara.core.context import Context
+from lomara.core.leases import get_answer
+from lomara.core.machine import apply_command
+from lomara.core.observer import StateObserver
+from lomara.core.state import ClusterState
+from lomara.leadership.formats import decode_snapshot, encode_snapshot
+from lomara.protocol import link
+from lomara.protocol.box import Capacity, Evaluation, Hello, Receipt, Release, Resolve
+from lomara.protocol.errors import LomaraError
+from lomara.protocol.tasks import ModelInfo, TaskSpec
+from lomara.protocol.values import Blob, create_blob_id
+
+WORKER = "node0/0"
+FAMILY = {"merge_family": "chest", "head_tensors": ("head.*",)}
+
+
+class Scenario:
+    def __init__(self):
+        self.state = ClusterState(copy_count=2)
+        self.context = Context(self.state, StateObserver())
+        self.counter = itertools.count(1)
+        info = link.WorkerInfo(WORKER, "node0", "", "", "", 10**9)
+        self.apply(commands.StartSession(info, "session"))
+        for box in "abc":
+            self.join(box)
+
+    def apply(self, command):
+        self.context.orders.clear()
+        apply_command(self.context, command)
+        validate_state(self.state)
+        return self.context.orders[WORKER]
+
+    def report(self, report):
+        return self.apply(commands.ApplyReports(WORKER, "session", next(self.counter), [report]))
+
+    def advance(self, seconds):
+        return self.apply(commands.AdvanceTime(self.state.time + seconds))
+
+    def create_blob(self, nodes=("node0", "node1")):
+        suffix = str(next(self.counter))
+        return Blob(create_blob_id(self.state.time, suffix), suffix, 100, list(nodes))
+
+    def join(self, box, running=(), uploaded=()):
+        capacity = Capacity(2, 4.0, 10.0, 50.0, ("data",), ("trainer",))
+        hello = Hello(1, box, "site", capacity, list(running), list(uploaded))
+        return self.report(link.BoxJoined(1, hello))
+
+    def submit(self, name="task", trunk_signature="trunk", **keys):
+        defaults = {"tenant": "tenant", "dataset": "data", "trainer": "trainer", "min_updates": 1}
+        spec = TaskSpec(name=name, train_seconds=10, round_seconds=60, **defaults | keys)
+        info = ModelInfo(100, 25, 1.0, 80, trunk_signature)
+        self.apply(commands.SubmitTask(spec, info, self.create_blob()))
+
+    def get_job(self, task="task"):
+        return self.state.jobs[self.state.tasks[task].job]
+
+    def grant(self, box, task="task", uplink_mbps=5.0):
+        job, deadline = self.get_job(task), self.state.time + 180
+        self.apply(commands.GrantLease(box, job.name, 1, 1.0, uplink_mbps, deadline, 1.0, WORKER))
+        return job.leases[box]
+
+    def store_sum(self, *leases, blob=None, sample_count=10):
+        updates = [link.Update(lease, sample_count, sample_count, 1.0, {}) for lease in leases]
+        orders = self.report(link.SumStored(blob or self.create_blob(), updates))
+        return next(order for order in orders if isinstance(order, link.SumVerdict))
+
+    def upload(self, lease):
+        self.report(link.BoxSent(Release(lease, "uploaded")))
+        return self.store_sum(lease)
+
+    def compose(self, task):
+        job = self.get_job(task)
+        self.report(link.JobComposed(job.name, job.open_round.id, self.create_blob()))
+
+    def create_merge_report(self, task="task"):
+        job = self.get_job(task)
+        members = [self.create_blob() for _ in job.tasks] if len(job.tasks) > 1 else []
+        model, manifest = self.create_blob(), self.create_blob()
+        return link.RoundMerged(job.name, job.sealed_round.id, model, 1.0, members, manifest, None)
+
+    def publish(self, task="task"):
+        """Close the open round, publish it and return its manifest's lease IDs."""
+        self.advance(60)
+        entries = self.get_job(task).sealed_round.entries
+        self.report(self.create_merge_report(task))
+        return [entry.lease for entry in entries]
+
+
+@pytest.fixture
+def scenario():
+    return Scenario()
+
+
+def test_repeated_sum_counts_once_also_after_publication(scenario):
+    scenario.submit()
+    lease = scenario.grant("a")
+    assert scenario.upload(lease).acknowledged == [lease]
+    assert scenario.store_sum(lease).acknowledged == [lease]
+    assert scenario.publish() == [lease]
+    assert scenario.store_sum(lease).acknowledged == [lease]
+    assert scenario.report(link.BoxSent(Resolve(lease))) == [link.AnswerBox(Receipt(lease))]
+    assert scenario.get_job().open_round.entries == []
+
+
+def test_sum_with_a_decided_member_is_refused_whole(scenario):
+    scenario.submit()
+    committed, revoked, fresh = (scenario.grant(box) for box in "abc")
+    scenario.upload(committed)
+    scenario.apply(commands.PreemptLease(revoked))
+    blob = scenario.create_blob()
+
+    verdict = scenario.store_sum(committed, revoked, fresh, blob=blob)
+
+    assert verdict.acknowledged == [committed]
+    assert [rejection.lease for rejection in verdict.rejected] == [revoked]
+    assert get_answer(scenario.state, fresh) is None
+    assert blob.id in scenario.context.deleted_blob_ids
+
+
+def test_sum_needs_copies_on_distinct_nodes_and_a_live_blob_id(scenario):
+    scenario.submit()
+    lease, old_blob = scenario.grant("a"), scenario.create_blob()
+    single_node_blob = scenario.create_blob(nodes=("node0", "node0"))
+    assert scenario.store_sum(lease, blob=single_node_blob).acknowledged == []
+    scenario.advance(301)
+    assert scenario.store_sum(lease, blob=old_blob).acknowledged == []
+    assert scenario.store_sum(lease).acknowledged == [lease]
+
+
+def test_resolved_lease_can_never_be_acknowledged(scenario):
+    scenario.submit()
+    lease = scenario.grant("a")
+    scenario.report(link.BoxSent(Release(lease, "uploaded")))
+    [order] = scenario.report(link.BoxSent(Resolve(lease)))
+    assert scenario.store_sum(lease).rejected == [order.answer]
+
+
+def test_zero_samples_do_not_count_toward_the_minimum(scenario):
+    scenario.submit()
+    assert scenario.store_sum(scenario.grant("a"), sample_count=0).rejected[0].code == "invalid"
+    scenario.advance(600)
+    assert scenario.get_job().sealed_round is None
+
+
+def test_aborted_round_keeps_updates_and_version_number(scenario):
+    scenario.submit(min_updates=2, abort_seconds=100)
+    first, stalled = scenario.grant("a"), scenario.grant("b")
+    scenario.upload(first)
+    assert scenario.advance(100) == [link.RevokeLease(stalled)]
+    second = scenario.grant("c")
+    scenario.upload(second)
+    assert scenario.publish() == [first, second]
+    assert scenario.state.tasks["task"].versions[-1].number == 1
+
+
+def test_minimum_counts_distinct_boxes(scenario):
+    scenario.submit(min_updates=2)
+    late = scenario.grant("a")
+    for box in "bc":
+        scenario.upload(scenario.grant(box))
+    scenario.publish()
+    scenario.upload(late)
+    scenario.upload(scenario.grant("a"))
+    scenario.advance(600)
+    assert scenario.get_job().sealed_round is None
+    assert [entry.weight for entry in scenario.get_job().open_round.entries] == [10 * 2**-0.5, 10]
+
+
+def test_update_past_max_staleness_is_rejected_as_stale(scenario):
+    scenario.submit(max_staleness=0)
+    late = scenario.grant("a")
+    scenario.upload(scenario.grant("b"))
+    scenario.publish()
+    assert scenario.upload(late).rejected[0].code == "stale"
+
+
+def test_only_one_merge_result_publishes(scenario):
+    scenario.submit()
+    scenario.upload(scenario.grant("a"))
+    scenario.advance(60)
+    first, second = scenario.create_merge_report(), scenario.create_merge_report()
+    for report in (first, second, first):
+        scenario.report(report)
+    assert [v.digest for v in scenario.state.tasks["task"].versions[1:]] == [first.model.digest]
+    assert second.model.id in scenario.context.deleted_blob_ids
+    assert first.model.id not in scenario.context.deleted_blob_ids
+
+
+def test_revoked_capacity_is_reused_only_after_the_release(scenario):
+    scenario.submit()
+    scenario.submit("other")
+    lease = scenario.grant("a", uplink_mbps=10.0)
+    scenario.apply(commands.PreemptLease(lease))
+    with pytest.raises(LomaraError, match="free capacity"):
+        scenario.grant("a", "other")
+    scenario.report(link.BoxSent(Release(lease, "revoked")))
+    assert scenario.grant("a", "other") == "a:2"
+
+
+def test_reconnected_box_keeps_its_lease_and_restarted_box_frees_it(scenario):
+    scenario.submit()
+    lease = scenario.grant("a")
+    scenario.report(link.BoxLeft("a", 1, 0.0))
+    assert scenario.state.tasks["task"].running_count == 0
+    assert scenario.join("a", running=[lease, "a:99"]) == [link.WelcomeBox("a", 1, ["a:99"])]
+    assert scenario.state.tasks["task"].running_count == 1
+    scenario.join("a")
+    assert scenario.state.boxes["a"].free_slot_count == 2
+
+
+@pytest.mark.parametrize(("min_updates", "is_published"), [(1, True), (2, False)])
+def test_cancelled_task_publishes_only_with_its_minimum(scenario, min_updates, is_published):
+    scenario.submit(min_updates=min_updates)
+    scenario.upload(scenario.grant("a"))
+    scenario.apply(commands.ChangeTask("task", "cancel"))
+    assert (scenario.get_job().sealed_round is not None) == is_published
+    assert len(scenario.get_job().open_round.entries) == (0 if is_published else 1)
+
+
+def test_retention_and_deletion_free_every_blob(scenario):
+    scenario.submit(retain_versions=2, max_versions=5)
+    for _ in range(5):
+        scenario.upload(scenario.grant("a"))
+        scenario.publish()
+    assert scenario.state.tasks["task"].status == "finished"
+    assert len(scenario.state.blobs) == 4  # Two models and two manifests.
+    scenario.apply(commands.ChangeTask("task", "delete"))
+    assert scenario.state.blobs == {}
+
+
+def test_final_version_is_evaluated(scenario):
+    scenario.submit(max_versions=1, evaluation_box_count=1)
+    scenario.upload(scenario.grant("a"))
+    scenario.publish()
+    lease = scenario.grant("b")
+    scalars = {"task": {"loss": 0.5, "undeclared": 1.0}}
+    scenario.report(link.BoxSent(Evaluation(lease, 4, scalars)))
+    scenario.report(link.BoxSent(Release(lease, "evaluated")))
+    evaluation = scenario.state.tasks["task"].versions[-1].evaluation
+    assert {name: mean.total / mean.weight for name, mean in evaluation.items()} == {"loss": 0.5}
+    assert scenario.get_job().demand == "none"
+
+
+def test_split_gives_each_member_every_merged_update_once(scenario):
+    for name in ("x", "y"):
+        scenario.submit(name, **FAMILY)
+    scenario.compose("x")
+    published, waiting, running = (scenario.grant(box, "x") for box in "abc")
+    scenario.upload(published)
+    scenario.advance(60)
+    scenario.upload(waiting)
+    scenario.apply(commands.SplitJob([["x"], ["y"]]))
+    scenario.report(scenario.create_merge_report("x"))
+    scenario.upload(running)
+
+    assert list(scenario.state.jobs) == ["x", "y"]
+    for name in ("x", "y"):
+        assert scenario.publish(name) == [waiting, running]
+        assert [version.number for version in scenario.state.tasks[name].versions] == [0, 1, 2]
+
+
+def test_cancelled_member_leaves_the_others_their_leases(scenario):
+    for name in ("x", "y", "z"):
+        scenario.submit(name, **FAMILY)
+    scenario.compose("x")
+    lease = scenario.grant("a", "x")
+    scenario.apply(commands.ChangeTask("z", "cancel"))
+    scenario.compose("x")
+    assert scenario.upload(lease).acknowledged == [lease]
+    assert scenario.get_job("x").tasks == ("x", "y")
+    assert scenario.publish("x") == [lease]
+
+
+def test_late_member_trains_apart(scenario):
+    scenario.submit("x", **FAMILY)
+    scenario.upload(scenario.grant("a", "x"))
+    scenario.submit("y", **FAMILY)
+    assert list(scenario.state.jobs) == ["x", "y"]
+
+
+@pytest.mark.parametrize(
+    ("keys", "reason"),
+    [
+        ({"dataset": "other"}, "its dataset is 'other'"),
+        ({"trunk_signature": "other"}, "trunk"),
+        ({"tenant": "other", "merge_tenants": ("tenant",)}, "'tenant' has not listed 'other'"),
+    ],
+)
+def test_incompatible_member_is_refused_with_the_reason(scenario, keys, reason):
+    scenario.submit("x", **FAMILY)
+    with pytest.raises(LomaraError, match=reason):
+        scenario.submit("y", **FAMILY | keys)
+    assert list(scenario.state.tasks) == ["x"]
+
+
+def test_snapshot_round_trips_and_names_an_unknown_format(scenario):
+    scenario.submit()
+    scenario.upload(scenario.grant("a"))
+    scenario.grant("b")
+    snapshot = encode_snapshot(scenario.state, b"scheduler")
+    assert decode_snapshot(snapshot) == (scenario.state, b"scheduler")
+    with pytest.raises(LomaraError, match="format version 9"):
+        decode_snapshot(b"\x09" + snapshot[1:])

@@ -1,0 +1,1 @@
+"""The production coordinator under seeded faults, in virtual time."""

@@ -1,0 +1,70 @@
+"""Invariants of the replicated state, each recomputed from first principles."""
+
+from collections import Counter
+
+from lomara.core.demand import compute_demand
+from lomara.core.state import ClusterState
+
+
+def validate_state(state: ClusterState) -> None:
+    _validate_boxes(state)
+    _validate_jobs(state)
+    _validate_references(state)
+
+
+def _validate_boxes(state: ClusterState) -> None:
+    reserved_bytes = Counter()
+    for box in state.boxes.values():
+        held = [lease for lease in box.leases.values() if lease.holding]
+        capacity = box.capacity
+        assert box.free_slot_count == capacity.slot_count - sum(x.slot_count for x in held) >= 0
+        assert sum(x.compute_units for x in held) <= capacity.compute_units * (1 + 1e-8)
+        assert sum(x.uplink_mbps for x in held) <= capacity.uplink_mbps * (1 + 1e-8)
+        tasks = [task for lease in held for task in lease.tasks]
+        assert len(tasks) == len(set(tasks)), f"{box.name} holds two leases of one task"
+        assert box.worker is None or box.name in state.workers[box.worker].boxes
+        for lease in box.leases.values():
+            assert lease.holding or lease.decision == "open"
+            assert not lease.running or (lease.holding and box.worker is not None)
+            if lease.decision == "open":
+                reserved_bytes[lease.upload_worker] += lease.upload_bytes
+    for name, worker in state.workers.items():
+        assert worker.reserved_bytes == reserved_bytes[name]
+        assert all(state.boxes[box].worker == name for box in worker.boxes)
+
+
+def _validate_jobs(state: ClusterState) -> None:
+    for name, task in state.tasks.items():
+        assert name in state.jobs[task.job].tasks
+        numbers = [version.number for version in task.versions]
+        assert numbers == list(range(numbers[0], numbers[-1] + 1))
+        assert all(v.update_count >= task.spec.min_updates for v in task.versions if v.number)
+        assert task.versions[-1].model_id is not None
+    for job in state.jobs.values():
+        assert job.demand == compute_demand(state, job)
+        assert len({state.tasks[name].versions[-1].number for name in job.tasks}) == 1
+        leases = [state.boxes[box].leases[lease_id] for box, lease_id in job.leases.items()]
+        for name in job.tasks:
+            assert state.tasks[name].job == job.name
+            assert state.tasks[name].running_count == sum(lease.running for lease in leases)
+        for current in filter(None, (job.open_round, job.sealed_round)):
+            assert current.boxes == {entry.lease.partition(":")[0] for entry in current.entries}
+            ends = [0, *(item.end_index for item in current.sums)]
+            assert [item.start_index for item in current.sums] == ends[:-1]
+        if job.sealed_round:
+            assert len(job.sealed_round.boxes) >= job.spec.min_updates
+
+
+def _validate_references(state: ClusterState) -> None:
+    expected = Counter()
+    for box in state.boxes.values():
+        expected.update(lease.model_id for lease in box.leases.values())
+    for task in state.tasks.values():
+        for version in task.versions:
+            expected.update((version.model_id, version.manifest_id))
+    for job in state.jobs.values():
+        expected.update((job.model_id, job.optimizer_state_id))
+        for current in filter(None, (job.open_round, job.sealed_round)):
+            expected.update(item.blob_id for item in current.sums)
+    del expected[None]
+    assert {blob.id: blob.reference_count for blob in state.blobs.values()} == dict(expected)
