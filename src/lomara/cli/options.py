@@ -6,7 +6,6 @@ from typing import Annotated
 import typer
 
 DEFAULT_CLUSTER_DIRECTORY = Path(".lomara")
-DEFAULT_PROFILE_DIRECTORY = DEFAULT_CLUSTER_DIRECTORY / "operator"
 
 ClusterDirectoryOption = Annotated[
     Path, typer.Option("--directory", envvar="LOMARA_DIRECTORY", help="The cluster directory.")

@@ -38,6 +38,7 @@ HTTP_STATUS_BY_CODE: dict[ErrorCode, int] = {
 
 PageSize = Annotated[int, Meta(ge=1, le=MAX_PAGE_SIZE)]
 CertificateRequestPem = Annotated[str, Meta(max_length=16384)]
+UserRole = Literal["operator", "member", "site_admin", "monitor"]
 RevocationKind = Literal["serial", "box", "site", "user"]
 
 
@@ -305,7 +306,7 @@ class RenewRequest(Request):
 
 class UserRequest(Request):
     name: Name
-    role: Literal["operator", "member", "site_admin", "monitor"]
+    role: UserRole
     certificate_request: CertificateRequestPem
     scope: Name | None = None  # A member's tenant, or a site administrator's site.
 
@@ -324,6 +325,13 @@ class RevocationRequest(Request):
 
 class RevocationList(Struct):
     revoked: dict[str, list[str]]  # Names, by kind.
+
+
+class BlobQuery(Request):
+    """A blob's digest and size, from the snapshot that references it."""
+
+    digest: Annotated[str, Meta(pattern=r"^[0-9a-f]{32}\Z")]
+    size: NonNegativeInt
 
 
 class AuditQuery(Request):

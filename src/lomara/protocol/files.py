@@ -11,7 +11,7 @@ from typing import Any, TypeVar
 import msgspec
 import tomli_w
 
-from lomara.protocol.errors import LomaraError
+from lomara.protocol.errors import ErrorCode, LomaraError
 
 T = TypeVar("T")
 
@@ -24,8 +24,8 @@ def read_toml(path: Path) -> dict[str, Any]:
         with path.open("rb") as file:
             content = file.read(MAX_TOML_BYTES + 1)
     except OSError as error:
-        code = "not_found" if isinstance(error, FileNotFoundError) else "invalid"
-        raise LomaraError(code, f"{path}: {error.strerror}") from error  # type: ignore[arg-type]
+        code: ErrorCode = "not_found" if isinstance(error, FileNotFoundError) else "invalid"
+        raise LomaraError(code, f"{path}: {error.strerror}") from error
     if len(content) > MAX_TOML_BYTES:
         raise LomaraError("too_large", f"{path}: expected at most {MAX_TOML_BYTES} bytes")
     try:

@@ -106,7 +106,7 @@ def describe_tls_error(error: BaseException) -> str | None:
         if reason and "ALERT" in reason:
             alert = reason.partition("ALERT_")[2].replace("_", " ").lower()
             return f"the server refused this client's certificate: {alert}"
-        cause = cause.__cause__
+        cause = cause.__cause__ or cause.__context__
     return None
 
 

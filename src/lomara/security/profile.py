@@ -1,5 +1,6 @@
 """A client profile: a directory with credentials and the coordinators' addresses."""
 
+import os
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Annotated, Literal
@@ -31,6 +32,13 @@ class Profile:
             self.credentials.directory / PROFILE_FILE_NAME,
             _ProfileFile(format_version=1, coordinators=self.coordinators, insecure=self.insecure),
         )
+
+
+def find_profile_directory() -> Path:
+    """Return LOMARA_PROFILE, or else the operator's profile in the local cluster directory."""
+    if directory := os.environ.get("LOMARA_PROFILE"):
+        return Path(directory)
+    return Path(os.environ.get("LOMARA_DIRECTORY", ".lomara")) / "operator"
 
 
 def load_profile(directory: Path) -> Profile:

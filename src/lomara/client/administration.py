@@ -1,0 +1,76 @@
+"""The calls of operators and site administrators, available as `Client.admin`."""
+
+import os
+from pathlib import Path
+
+from lomara.client.session import Session
+from lomara.protocol import api, routes
+from lomara.protocol.errors import LomaraError
+from lomara.security.certificates import (
+    create_private_key,
+    create_signing_request,
+    load_private_key,
+)
+from lomara.security.credentials import Credentials
+from lomara.security.profile import Profile
+
+
+class Administration:
+    def __init__(self, session: Session, profile: Profile) -> None:
+        self._session = session
+        self._profile = profile
+
+    def set_task_weight(self, task: str, weight: float) -> None:
+        self._session.call(routes.SET_TASK_WEIGHT, api.WeightRequest(weight), task=task)
+
+    def set_tenant_weight(self, tenant: str, weight: float) -> None:
+        self._session.call(routes.SET_TENANT_WEIGHT, api.WeightRequest(weight), tenant=tenant)
+
+    def drain_node(self, node: str, draining: bool = True) -> None:
+        self._session.call(routes.DRAIN_NODE, api.DrainRequest(draining), node=node)
+
+    def create_site_token(self, site: str, valid_seconds: float = 86400) -> api.SiteTokenResponse:
+        request = api.SiteTokenRequest(site, valid_seconds)
+        return self._session.call(routes.CREATE_SITE_TOKEN, request)
+
+    def delete_site_tokens(self, site: str) -> None:
+        self._session.call(routes.DELETE_SITE_TOKENS, site=site)
+
+    def create_user(
+        self,
+        name: str,
+        role: api.UserRole,
+        output_directory: str | os.PathLike[str],
+        scope: str | None = None,
+    ) -> api.IssuedCertificate:
+        """Write a new profile. `scope` is a member's tenant or a site administrator's site."""
+        credentials = Credentials(Path(output_directory))
+        if credentials.directory.exists() and any(credentials.directory.iterdir()):
+            raise LomaraError(
+                "conflict", f"{output_directory} is not empty; expected a new profile directory"
+            )
+        key = create_private_key()
+        request = api.UserRequest(name, role, create_signing_request(key), scope)
+        issued = self._session.call(routes.CREATE_USER, request)
+        authority_pem = self._profile.credentials.authority_path.read_text()
+        credentials.save(authority_pem, issued.certificate, key)
+        Profile(credentials, self._profile.coordinators, self._profile.insecure).save()
+        return issued
+
+    def renew_certificate(self) -> api.IssuedCertificate:
+        """Replace this profile's certificate. Clients that are created afterwards use it."""
+        credentials = self._profile.credentials
+        request = api.RenewRequest(create_signing_request(load_private_key(credentials.key_path)))
+        issued = self._session.call(routes.RENEW_CERTIFICATE, request)
+        credentials.save_certificate(issued.certificate)
+        return issued
+
+    def set_revocation(self, kind: api.RevocationKind, name: str, revoked: bool = True) -> None:
+        self._session.call(routes.SET_REVOCATION, api.RevocationRequest(kind, name, revoked))
+
+    def list_revocations(self) -> dict[str, list[str]]:
+        return self._session.call(routes.LIST_REVOCATIONS).revoked
+
+    def get_audit_log(self, limit: int = 100, skip_count: int = 0) -> list[api.AuditRecord]:
+        """Return the `limit` entries before the newest `skip_count`, oldest first."""
+        return self._session.call(routes.GET_AUDIT_LOG, api.AuditQuery(limit, skip_count)).entries

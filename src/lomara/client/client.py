@@ -1,0 +1,223 @@
+"""The SDK's entry point: tasks, versions and the cluster's status."""
+
+import os
+import time
+from collections import Counter
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from typing import TYPE_CHECKING, Literal, Self
+
+import msgspec
+
+from lomara.client.administration import Administration
+from lomara.client.session import Response, Session, decode_reply
+from lomara.protocol import api, routes
+from lomara.protocol.errors import LomaraError
+from lomara.protocol.files import load_toml
+from lomara.protocol.tasks import TaskSpec
+from lomara.security.profile import find_profile_directory, load_profile
+
+if TYPE_CHECKING:
+    from lomara.client.models import Model, ModelSource
+
+SpecSource = TaskSpec | str | os.PathLike[str]
+VersionSelector = int | Literal["latest"]
+
+_DOWNLOAD_CHUNK_BYTES = 1 << 20
+
+
+class Client:
+    """A connection to a cluster. Every method raises LomaraError on failure.
+
+    `profile` is a profile directory; the default is LOMARA_PROFILE, or else the operator of the
+    local cluster. `coordinators` overrides the profile's addresses. A call fails over between
+    coordinators for up to `retry_seconds`. Threads may share a client.
+    """
+
+    def __init__(
+        self,
+        profile: str | os.PathLike[str] | None = None,
+        *,
+        coordinators: Sequence[str] = (),
+        retry_seconds: float = 30.0,
+    ) -> None:
+        self.profile = load_profile(find_profile_directory() if profile is None else Path(profile))
+        self.session = Session(
+            self.profile.credentials, coordinators or self.profile.coordinators, retry_seconds
+        )
+        self.admin = Administration(self.session, self.profile)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self.session.close()
+
+    def get_status(self) -> api.ClusterStatus:
+        return self.session.call(routes.GET_STATUS)
+
+    def list_sites(self) -> list[api.SiteStatus]:
+        return self.session.call(routes.LIST_SITES).sites
+
+    def submit_task(
+        self, spec: SpecSource, model: "ModelSource"
+    ) -> api.SubmitResponse:
+        """Submit a spec, or a task file, with `model` as version 0.
+
+        Submitting the same spec and model again succeeds and changes nothing.
+        """
+        # NumPy is imported on demand, so that the commands without tensors start quickly.
+        from lomara.client.models import encode_model
+
+        spec = _load_spec(spec)
+        route = routes.SUBMIT_TASK
+        body: list[bytes | memoryview] = [msgspec.json.encode(spec) + b"\n", encode_model(model)]
+        return self.session.send(
+            route.method,
+            route.path,
+            lambda reply: decode_reply(reply, route),
+            body,
+            is_transfer=True,
+        )
+
+    def submit_tasks(
+        self, submissions: Sequence[tuple[SpecSource, "ModelSource"]]
+    ) -> list[api.SubmitResponse]:
+        """Submit (spec, model) pairs. The members of a merge family start training together."""
+        from lomara.client.models import encode_model
+
+        specs = [_load_spec(spec) for spec, _ in submissions]
+        # A malformed model is refused before any member of its family waits for it.
+        models = [encode_model(model) for _, model in submissions]
+        family_sizes = Counter(spec.merge_family for spec in specs)
+        responses = []
+        for spec, model in zip(specs, models, strict=True):
+            family_size = family_sizes[spec.merge_family]
+            if spec.merge_family and family_size > 1 and spec.merge_size is None:
+                spec = msgspec.structs.replace(spec, merge_size=family_size)
+            responses.append(self.submit_task(spec, model))
+        return responses
+
+    def list_tasks(self) -> list[api.TaskSummary]:
+        return self.session.call(routes.LIST_TASKS).tasks
+
+    def get_task(self, task: str) -> api.TaskDetail:
+        return self.session.call(routes.GET_TASK, task=task)
+
+    def pause_task(self, task: str) -> None:
+        self.session.call(routes.PAUSE_TASK, task=task)
+
+    def resume_task(self, task: str) -> None:
+        self.session.call(routes.RESUME_TASK, task=task)
+
+    def cancel_task(self, task: str) -> None:
+        self.session.call(routes.CANCEL_TASK, task=task)
+
+    def delete_task(self, task: str) -> None:
+        """Delete a cancelled or finished task with its versions and pending updates."""
+        self.session.call(routes.DELETE_TASK, task=task)
+
+    def list_pending_leases(self, task: str) -> api.PendingLeases:
+        """List the acknowledged updates that are in no version yet."""
+        return self.session.call(routes.LIST_PENDING_LEASES, task=task)
+
+    def list_families(self) -> list[api.FamilyStatus]:
+        return self.session.call(routes.LIST_FAMILIES).families
+
+    def split_family(self, family: str, groups: Sequence[Sequence[str]]) -> None:
+        """Partition the tasks of one merged job into `groups`."""
+        request = api.SplitRequest([list(group) for group in groups])
+        self.session.call(routes.SPLIT_FAMILY, request, family=family)
+
+    def get_version(self, task: str, version: SpecSource = TaskSpec | str | os.PathLike[str]
+VersionSelector = "latest") -> api.VersionInfo:
+        """Get a version's digest and metrics. "latest" is a linearizable read."""
+        return self.session.call(routes.GET_VERSION, task=task, version=version)
+
+    def list_versions(self, task: str, since: int = -1) -> list[api.VersionInfo]:
+        """List the recorded versions with a number above `since`, in increasing order."""
+        versions: list[api.VersionInfo] = []
+        while True:
+            query = api.VersionQuery(since=versions[-1].number if versions else since)
+            page = self.session.call(routes.LIST_VERSIONS, query, task=task).versions
+            versions += page
+            if len(page) < query.limit:
+                return versions
+
+    def list_recent_versions(self, since_time: float | None = None) -> api.VersionList:
+        """List each task's latest version, and those published since a cluster time."""
+        return self.session.call(routes.LIST_RECENT_VERSIONS, api.RecentVersionQuery(since_time))
+
+    def get_manifest(self, task: str, version: SpecSource = TaskSpec | str | os.PathLike[str]
+VersionSelector = "latest") -> api.Manifest:
+        return self.session.call(routes.GET_MANIFEST, task=task, version=version)
+
+    def watch_task(
+        self,
+        task: str,
+        since: int = 0,
+        *,
+        timeout_seconds: float | None = None,
+        poll_seconds: float = 0.25,
+    ) -> Iterator[api.VersionInfo]:
+        """Yield each version above `since` once, in order, until the task has ended.
+
+        Raises TimeoutError if the task has not ended after timeout_seconds.
+        """
+        start_time = time.monotonic()
+        while True:
+            detail = self.get_task(task)
+            if detail.latest.number > since:
+                for version in self.list_versions(task, since):
+                    since = version.number
+                    yield version
+            if _has_ended(detail):
+                return
+            if timeout_seconds is not None and time.monotonic() - start_time > timeout_seconds:
+                reason = detail.share.reason or f"{detail.running_count} leases are running"
+                raise TimeoutError(
+                    f"task {task!r} is at version {since} after {timeout_seconds=}: {reason}"
+                )
+            time.sleep(poll_seconds)
+
+    def pull_model(self, task: str, version: SpecSource = TaskSpec | str | os.PathLike[str]
+VersionSelector = "latest") -> "Model":
+        """Download a retained version and check its digest."""
+        route = routes.PULL_MODEL
+        path = route.format_path(task=task, version=version)
+        return self.session.send(
+            route.method, path, lambda reply: _read_model(task, reply), is_transfer=True
+        )
+
+
+def _load_spec(source: SpecSource) -> TaskSpec:
+    return source if isinstance(source, TaskSpec) else load_toml(Path(source), TaskSpec)
+
+
+def _has_ended(detail: api.TaskDetail) -> bool:
+    """Return whether no further version can be published."""
+    if detail.status == "finished":
+        return True
+    # A cancelled task still publishes its waiting updates if they meet the minimum.
+    open_round = detail.open_round
+    return (
+        detail.status == "cancelled"
+        and not open_round.merging
+        and open_round.box_count < detail.spec.min_updates
+    )
+
+
+def _read_model(task: str, response: Response) -> "Model":
+    from lomara.client.models import Model
+    from lomara.protocol.tensors import compute_digest
+
+    content = bytearray()
+    for chunk in response.stream(_DOWNLOAD_CHUNK_BYTES):
+        content += chunk
+    digest, expected_digest = compute_digest(content), response.headers[api.DIGEST_HEADER]
+    if digest != expected_digest:
+        raise LomaraError("corrupt", f"the model has digest {digest}; expected {expected_digest}")
+    return Model(task, int(response.headers[api.VERSION_HEADER]), digest, memoryview(content))

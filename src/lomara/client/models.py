@@ -1,0 +1,97 @@
+"""Models as the SDK accepts and returns them."""
+
+import mmap
+import os
+import sys
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+import numpy as np
+
+from lomara.protocol.errors import LomaraError
+from lomara.protocol.files import write_file_atomically
+from lomara.protocol.tensors import (
+    MAX_MODEL_BYTES,
+    Array,
+    parse_layout,
+    serialize_tensors,
+    view_tensors,
+)
+
+if TYPE_CHECKING:
+    import torch
+
+# NumPy arrays or PyTorch tensors by name; a safetensors file's path; or its content.
+ModelSource = Mapping[str, object] | str | os.PathLike[str] | bytes | bytearray | memoryview
+
+
+@dataclass(frozen=True)
+class Model:
+    """One published version."""
+
+    task: str
+    version: int
+    digest: str
+    content: memoryview = field(repr=False)  # A safetensors file.
+
+    def to_numpy(self) -> dict[str, Array]:
+        """Return the tensors as views of `content`."""
+        return view_tensors(self.content)
+
+    def to_state_dict(self) -> "dict[str, torch.Tensor]":
+        """Return the tensors for `torch.nn.Module.load_state_dict`."""
+        from lomara.protocol.pytorch import convert_to_state_dict
+
+        return convert_to_state_dict(self.to_numpy())
+
+    def save(self, path: str | os.PathLike[str]) -> None:
+        write_file_atomically(Path(path), self.content)
+
+
+def encode_model(source: ModelSource) -> memoryview:
+    """Return `source` as a safetensors file, refusing a malformed or oversized one locally."""
+    if isinstance(source, str | os.PathLike):
+        try:
+            return encode_model(_map_file(Path(source)))
+        except LomaraError as error:
+            raise LomaraError(error.code, f"{source}: {error.message}") from error
+    if isinstance(source, Mapping):
+        content = serialize_tensors({name: _convert_tensor(name, source[name]) for name in source})
+    elif isinstance(source, bytes | bytearray | memoryview):
+        content = memoryview(source)
+    else:
+        raise LomaraError(
+            "invalid",
+            f"the model is a {type(source).__name__}; expected a state_dict, a dictionary of "
+            "NumPy arrays or a safetensors file",
+        )
+    if len(content) > MAX_MODEL_BYTES:
+        raise LomaraError(
+            "too_large", f"the model has {len(content)} bytes; the limit is {MAX_MODEL_BYTES}"
+        )
+    parse_layout(content)
+    return content
+
+
+def _map_file(path: Path) -> memoryview:
+    try:
+        with path.open("rb") as file:
+            return memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
+    except OSError as error:
+        raise LomaraError("invalid", error.strerror or str(error)) from error
+    except ValueError as error:
+        raise LomaraError("invalid", "the file is empty; expected safetensors") from error
+
+
+def _convert_tensor(name: object, tensor: object) -> Array:
+    if not isinstance(name, str):
+        raise LomaraError("invalid", f"tensor name {name!r} is not a string")
+    if isinstance(tensor, np.ndarray | np.generic):
+        return np.asarray(tensor)
+    if "torch" not in sys.modules:
+        raise LomaraError("invalid", f"{name!r} is a {type(tensor).__name__}; expected a tensor")
+    from lomara.protocol.pytorch import convert_to_array
+
+    return convert_to_array(name, tensor)

@@ -1,0 +1,182 @@
+"""HTTPS requests that fail over between coordinators."""
+
+import contextlib
+import secrets
+import time
+import urllib.request
+from collections.abc import Callable, Sequence
+from typing import TypeVar
+from urllib.parse import urlencode
+
+import msgspec
+import urllib3
+
+from lomara.protocol import api
+from lomara.protocol.addresses import is_loopback, parse_address
+from lomara.protocol.errors import RETRYABLE_CODES, ErrorCode, LomaraError
+from lomara.protocol.routes import Route
+from lomara.security.credentials import Credentials, describe_tls_error
+
+T = TypeVar("T")
+Response = urllib3.BaseHTTPResponse
+
+CONNECT_TIMEOUT_SECONDS = 2.0
+READ_TIMEOUT_SECONDS = 5.0
+# A coordinator answers a submission only after it has validated and replicated the model.
+TRANSFER_TIMEOUT_SECONDS = 120.0
+_RETRY_INTERVAL_SECONDS = 0.2
+_MAX_IDLE_CONNECTIONS = 16
+
+
+class Session:
+    """Sends each request to the last coordinator that answered. Threads may share a session."""
+
+    def __init__(
+        self, credentials: Credentials, coordinators: Sequence[str], retry_seconds: float
+    ) -> None:
+        self._retry_seconds = retry_seconds
+        self._addresses = tuple(coordinators)
+        self._pools = [_create_pool(address, credentials) for address in coordinators]
+        self._preferred_index = 0
+
+    def close(self) -> None:
+        for pool in self._pools:
+            pool.clear()
+
+    def call(
+        self, route: Route[T], request: msgspec.Struct | None = None, **parameters: str | int
+    ) -> T:
+        """Call a JSON route. `parameters` fill in the route's path."""
+        path = route.format_path(**parameters)
+        body = []
+        if route.method == "GET" and request is not None:
+            fields = msgspec.structs.asdict(request).items()
+            path += "?" + urlencode({key: value for key, value in fields if value is not None})
+        elif request is not None:
+            body = [msgspec.json.encode(request)]
+        return self.send(route.method, path, lambda reply: decode_reply(reply, route), body)
+
+    def send(
+        self,
+        method: str,
+        path: str,
+        read: Callable[[Response], T],
+        body: Sequence[bytes | memoryview] = (),
+        *,
+        is_transfer: bool = False,
+    ) -> T:
+        """Return read(response). After a failure `read` is called again with a new response.
+
+        Every coordinator is tried at least once, and then again until retry_seconds have passed.
+        All attempts carry one idempotency key, so an action takes effect once.
+        """
+        headers = {}
+        if method != "GET":
+            headers = {
+                api.IDEMPOTENCY_HEADER: secrets.token_hex(16),
+                "Content-Length": str(sum(map(len, body))),
+                "Content-Type": "application/octet-stream" if is_transfer else "application/json",
+            }
+        timeout = urllib3.Timeout(
+            connect=CONNECT_TIMEOUT_SECONDS,
+            read=TRANSFER_TIMEOUT_SECONDS if is_transfer else READ_TIMEOUT_SECONDS,
+        )
+        deadline = time.monotonic() + self._retry_seconds
+        while True:
+            errors: dict[str, LomaraError] = {}
+            first_index = self._preferred_index
+            for step in range(len(self._pools)):
+                index = (first_index + step) % len(self._pools)
+                try:
+                    result = self._send_once(index, method, path, headers, body, timeout, read)
+                except LomaraError as error:
+                    if error.code not in RETRYABLE_CODES and error.code != "corrupt":
+                        raise
+                    errors[self._addresses[index]] = error
+                except urllib3.exceptions.HTTPError as error:
+                    errors[self._addresses[index]] = _convert_connection_error(error)
+                else:
+                    self._preferred_index = index
+                    return result
+            is_permanent = all(error.code == "unauthenticated" for error in errors.values())
+            if is_permanent or time.monotonic() >= deadline:
+                raise _combine_errors(errors)
+            time.sleep(_RETRY_INTERVAL_SECONDS)
+
+    def _send_once(
+        self,
+        index: int,
+        method: str,
+        path: str,
+        headers: dict[str, str],
+        body: Sequence[bytes | memoryview],
+        timeout: urllib3.Timeout,
+        read: Callable[[Response], T],
+    ) -> T:
+        response = self._pools[index].urlopen(
+            method,
+            f"https://{self._addresses[index]}{path}",
+            body=_split_body(body) if body else None,
+            headers=headers,
+            timeout=timeout,
+            retries=False,
+            redirect=False,
+            preload_content=False,
+        )
+        # A fully read response has already returned its connection to the pool.
+        with contextlib.closing(response):
+            if response.status >= 300:
+                raise _decode_error(response)
+            return read(response)
+
+
+def decode_reply(response: Response, route: Route[T]) -> T:
+    try:
+        return msgspec.json.decode(response.read(), type=route.response)
+    except msgspec.DecodeError as error:
+        raise LomaraError("invalid", f"unexpected response to {route.name}: {error}") from error
+
+
+def _split_body(body: Sequence[bytes | memoryview], chunk_size: int = 1 << 14) -> list[memoryview]:
+    """Return small chunks, because the socket's timeout applies to each whole write."""
+    views = [memoryview(part) for part in body]
+    return [view[i : i + chunk_size] for view in views for i in range(0, len(view), chunk_size)]
+
+
+def _create_pool(address: str, credentials: Credentials) -> urllib3.PoolManager:
+    host, _ = parse_address(address)
+    context = credentials.create_client_context()
+    proxy_url = urllib.request.getproxies().get("https")
+    if proxy_url is None or is_loopback(host) or urllib.request.proxy_bypass(host):
+        return urllib3.PoolManager(ssl_context=context, maxsize=_MAX_IDLE_CONNECTIONS)
+    return urllib3.ProxyManager(
+        proxy_url,
+        proxy_headers=urllib3.make_headers(proxy_basic_auth=urllib3.util.parse_url(proxy_url).auth),
+        ssl_context=context,
+        maxsize=_MAX_IDLE_CONNECTIONS,
+    )
+
+
+def _decode_error(response: Response) -> LomaraError:
+    try:
+        body = msgspec.json.decode(response.read(), type=api.ErrorResponse)
+    except msgspec.DecodeError:
+        code: ErrorCode = "unavailable" if response.status >= 500 else "invalid"
+        return LomaraError(code, f"HTTP status {response.status}")
+    return LomaraError(body.code, body.message)
+
+
+def _convert_connection_error(error: urllib3.exceptions.HTTPError) -> LomaraError:
+    if description := describe_tls_error(error):
+        return LomaraError("unauthenticated", description)
+    cause = error.__cause__ or error.__context__ or error
+    return LomaraError("unavailable", getattr(cause, "strerror", None) or str(cause))
+
+
+def _combine_errors(errors: dict[str, LomaraError]) -> LomaraError:
+    """Report every coordinator's error, under the most specific code."""
+    codes = [error.code for error in errors.values() if error.code != "unavailable"]
+    details = "; ".join(f"{address}: {error.message}" for address, error in errors.items())
+    return LomaraError(
+        codes[0] if codes else "unavailable", f"no coordinator served the request ({details})"
+    )
