@@ -10,16 +10,27 @@ from typing import Annotated
 
 import typer
 
-from lomara.cli import fleet, init
+from lomara.cli import access, family, fleet, init, model, status, task, weight
+from lomara.cli.output import escape_controls
 from lomara.protocol.errors import LomaraError
 
-_SERVER_MODULES = frozenset({"prometheus_client", "psutil", "rattler", "scipy"})
+_SERVER_MODULES = frozenset({"highspy", "prometheus_client", "psutil", "rattler", "scipy"})
 
-app = typer.Typer(no_args_is_help=True, pretty_exceptions_enable=False, rich_markup_mode=None)
+app = typer.Typer(no_args_is_help=True, pretty_exceptions_enable=False)
 bench_app = typer.Typer(no_args_is_help=True, help="Run a benchmark on this machine.")
 
 app.command("init")(init.initialize_cluster)
 app.command("fleet")(fleet.run_fleet)
+app.command("status")(status.show_status)
+app.command("sites")(status.list_sites)
+app.command("audit")(access.show_audit_log)
+app.add_typer(task.app, name="task")
+app.add_typer(model.app, name="model")
+app.add_typer(family.app, name="family")
+app.add_typer(weight.app, name="weight")
+app.add_typer(access.token_app, name="token")
+app.add_typer(access.user_app, name="user")
+app.add_typer(access.revocation_app, name="revocation")
 app.add_typer(bench_app, name="bench")
 
 
@@ -45,7 +56,7 @@ def main() -> None:
     try:
         app(prog_name="lomara")
     except (LomaraError, OSError) as error:
-        sys.exit(f"error: {error}")
+        sys.exit("error: " + "\n".join(map(escape_controls, str(error).splitlines())))
     except ModuleNotFoundError as error:
         if error.name not in _SERVER_MODULES:
             raise

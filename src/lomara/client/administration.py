@@ -20,6 +20,14 @@ class Administration:
         self._session = session
         self._profile = profile
 
+    def list_weights(self) -> dict[str, dict[str, float]]:
+        """Return the weights by name, under the keys "tenant" and "task"."""
+        listing = self._session.call(routes.LIST_TASKS)
+        return {
+            "tenant": {task.tenant: 1.0 for task in listing.tasks} | listing.tenant_weights,
+            "task": {task.name: task.weight for task in listing.tasks},
+        }
+
     def set_task_weight(self, task: str, weight: float) -> None:
         self._session.call(routes.SET_TASK_WEIGHT, api.WeightRequest(weight), task=task)
 

@@ -62,9 +62,7 @@ class Client:
     def list_sites(self) -> list[api.SiteStatus]:
         return self.session.call(routes.LIST_SITES).sites
 
-    def submit_task(
-        self, spec: SpecSource, model: "ModelSource"
-    ) -> api.SubmitResponse:
+    def submit_task(self, spec: SpecSource, model: "ModelSource") -> api.SubmitResponse:
         """Submit a spec, or a task file, with `model` as version 0.
 
         Submitting the same spec and model again succeeds and changes nothing.
@@ -96,7 +94,7 @@ class Client:
         responses = []
         for spec, model in zip(specs, models, strict=True):
             family_size = family_sizes[spec.merge_family]
-            if spec.merge_family and family_size > 1 and spec.merge_size is None:
+            if spec.merge_family and spec.merge_size < family_size:
                 spec = msgspec.structs.replace(spec, merge_size=family_size)
             responses.append(self.submit_task(spec, model))
         return responses
@@ -132,8 +130,7 @@ class Client:
         request = api.SplitRequest([list(group) for group in groups])
         self.session.call(routes.SPLIT_FAMILY, request, family=family)
 
-    def get_version(self, task: str, version: SpecSource = TaskSpec | str | os.PathLike[str]
-VersionSelector = "latest") -> api.VersionInfo:
+    def get_version(self, task: str, version: VersionSelector = "latest") -> api.VersionInfo:
         """Get a version's digest and metrics. "latest" is a linearizable read."""
         return self.session.call(routes.GET_VERSION, task=task, version=version)
 
@@ -151,8 +148,7 @@ VersionSelector = "latest") -> api.VersionInfo:
         """List each task's latest version, and those published since a cluster time."""
         return self.session.call(routes.LIST_RECENT_VERSIONS, api.RecentVersionQuery(since_time))
 
-    def get_manifest(self, task: str, version: SpecSource = TaskSpec | str | os.PathLike[str]
-VersionSelector = "latest") -> api.Manifest:
+    def get_manifest(self, task: str, version: VersionSelector = "latest") -> api.Manifest:
         return self.session.call(routes.GET_MANIFEST, task=task, version=version)
 
     def watch_task(
@@ -183,8 +179,7 @@ VersionSelector = "latest") -> api.Manifest:
                 )
             time.sleep(poll_seconds)
 
-    def pull_model(self, task: str, version: SpecSource = TaskSpec | str | os.PathLike[str]
-VersionSelector = "latest") -> "Model":
+    def pull_model(self, task: str, version: VersionSelector = "latest") -> "Model":
         """Download a retained version and check its digest."""
         route = routes.PULL_MODEL
         path = route.format_path(task=task, version=version)

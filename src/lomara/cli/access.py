@@ -1,0 +1,128 @@
+"""`lomara token`, `lomara user`, `lomara revocation` and `lomara audit`."""
+
+import sys
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from lomara.cli.options import JsonOption, ProfileOption
+from lomara.cli.output import connect, print_json, print_result, print_table
+from lomara.protocol.api import MAX_PAGE_SIZE, RevocationKind, UserRole
+from lomara.protocol.errors import LomaraError
+
+token_app = typer.Typer(no_args_is_help=True, help="Manage the tokens with which boxes enrol.")
+user_app = typer.Typer(no_args_is_help=True, help="Create and renew user profiles.")
+revocation_app = typer.Typer(no_args_is_help=True, help="Revoke and reinstate access.")
+
+KindArgument = Annotated[RevocationKind, typer.Argument(metavar="box|site|user|serial")]
+
+
+def _format_wall_time(wall_time: float) -> str:
+    return datetime.fromtimestamp(wall_time, UTC).isoformat(timespec="seconds")
+
+
+@token_app.command("create")
+def create_token(
+    site: str,
+    hours: Annotated[float, typer.Option(help="How long the token is valid.")] = 24,
+    profile: ProfileOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Print a token with which any number of the site's boxes can enrol until it expires."""
+    response = connect(profile).admin.create_site_token(site, hours * 3600)
+    print_result(as_json, response, response.token)
+    if not as_json:
+        print(f"Valid until {_format_wall_time(response.expiry_wall_time)}.", file=sys.stderr)
+
+
+@token_app.command("delete")
+def delete_tokens(site: str, profile: ProfileOption = None, as_json: JsonOption = False) -> None:
+    """Invalidate every token of a site. Enrolled boxes are unaffected."""
+    connect(profile).admin.delete_site_tokens(site)
+    print_result(as_json, {"site": site}, f"Deleted the tokens of {site}.")
+
+
+@user_app.command("create")
+def create_user(
+    name: str,
+    role: Annotated[UserRole, typer.Option()] = "member",
+    tenant: Annotated[str | None, typer.Option(help="The tenant of a member.")] = None,
+    site: Annotated[str | None, typer.Option(help="The site of a site_admin.")] = None,
+    output: Annotated[
+        Path | None, typer.Option("--output", "-o", help="The new profile. Default: ./NAME.")
+    ] = None,
+    profile: ProfileOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Write a profile directory for a user. It contains a private key."""
+    for option, value, scoped_role in (
+        ("--tenant", tenant, "member"),
+        ("--site", site, "site_admin"),
+    ):
+        if (role == scoped_role) != (value is not None):
+            rule = "requires" if value is None else "does not take"
+            raise LomaraError("invalid", f"--role {role} {rule} {option}")
+    directory = output or Path(name)
+    issued = connect(profile).admin.create_user(name, role, directory, tenant or site)
+    result = {
+        "profile": str(directory),
+        "serial": issued.serial,
+        "expiry_wall_time": issued.expiry_wall_time,
+    }
+    expiry = _format_wall_time(issued.expiry_wall_time)
+    print_result(as_json, result, f"Wrote the profile {directory}, valid until {expiry}.")
+
+
+@user_app.command("renew")
+def renew_certificate(profile: ProfileOption = None, as_json: JsonOption = False) -> None:
+    """Replace your profile's certificate before it expires."""
+    issued = connect(profile).admin.renew_certificate()
+    print_result(as_json, issued, f"Valid until {_format_wall_time(issued.expiry_wall_time)}.")
+
+
+@revocation_app.command("add")
+def add_revocation(
+    kind: KindArgument, name: str, profile: ProfileOption = None, as_json: JsonOption = False
+) -> None:
+    """Revoke a box, a whole site, a user or one certificate, with immediate effect."""
+    connect(profile).admin.set_revocation(kind, name)
+    print_result(as_json, {"kind": kind, "name": name, "revoked": True}, f"Revoked {kind} {name}.")
+
+
+@revocation_app.command("remove")
+def remove_revocation(
+    kind: KindArgument, name: str, profile: ProfileOption = None, as_json: JsonOption = False
+) -> None:
+    """Reinstate what was revoked."""
+    connect(profile).admin.set_revocation(kind, name, revoked=False)
+    result = {"kind": kind, "name": name, "revoked": False}
+    print_result(as_json, result, f"Reinstated {kind} {name}.")
+
+
+@revocation_app.command("list")
+def list_revocations(profile: ProfileOption = None, as_json: JsonOption = False) -> None:
+    """List what is revoked."""
+    revoked = connect(profile).admin.list_revocations()
+    if as_json:
+        print_json(revoked)
+    else:
+        print_table(("kind", "name"), [(kind, name) for kind in revoked for name in revoked[kind]])
+
+
+def show_audit_log(
+    limit: Annotated[int, typer.Option(min=1, max=MAX_PAGE_SIZE)] = 100,
+    skip: Annotated[int, typer.Option(min=0, help="Skip this many of the newest entries.")] = 0,
+    profile: ProfileOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """List the latest administrative actions, oldest first."""
+    entries = connect(profile).admin.get_audit_log(limit, skip)
+    if as_json:
+        print_json(entries)
+        return
+    print_table(
+        ("time", "actor", "action", "target", "detail"),
+        [(item.wall_time, item.actor, item.action, item.target, item.detail) for item in entries],
+    )

@@ -1,0 +1,52 @@
+"""`lomara family`."""
+
+from typing import Annotated
+
+import typer
+
+from lomara.cli.options import JsonOption, ProfileOption
+from lomara.cli.output import connect, print_json, print_table
+from lomara.protocol.errors import LomaraError
+
+app = typer.Typer(no_args_is_help=True, help="Inspect merge families.")
+
+
+@app.command("list")
+def list_families(profile: ProfileOption = None, as_json: JsonOption = False) -> None:
+    """List the merge families and the groups that train together."""
+    families = connect(profile).list_families()
+    if as_json:
+        print_json(families)
+        return
+    print_table(
+        ("family", "split", "groups"),
+        [
+            (
+                family.name,
+                "measuring" if family.measuring else "decided",
+                [",".join(group) for group in family.groups],
+            )
+            for family in families
+        ],
+    )
+
+
+@app.command("matrix")
+def show_matrix(
+    name: Annotated[str, typer.Argument(metavar="FAMILY")],
+    profile: ProfileOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Show the affinity matrix: how much each column's task helps each row's task."""
+    families = {family.name: family for family in connect(profile).list_families()}
+    if name not in families:
+        raise LomaraError("not_found", f"no family {name!r}; the families are {sorted(families)}")
+    family = families[name]
+    if as_json:
+        print_json(family)
+    elif not family.affinity:
+        print(f"{name} has not measured its affinities yet.")
+    else:
+        rows = zip(family.affinity_tasks, family.affinity, strict=True)
+        header = ("", *family.affinity_tasks)
+        print_table((), [header, *((task, *(f"{x:+.3f}" for x in row)) for task, row in rows)])

@@ -1,0 +1,76 @@
+"""`lomara status` and `lomara sites`."""
+
+import typer
+
+from lomara.cli.options import JsonOption, ProfileOption
+from lomara.cli.output import (
+    connect,
+    format_size,
+    print_fields,
+    print_json,
+    print_table,
+    print_warning,
+)
+from lomara.protocol.api import ClusterStatus
+
+
+def show_status(profile: ProfileOption = None, as_json: JsonOption = False) -> None:
+    """Show the cluster's nodes and load. The exit status is 1 without a quorum."""
+    status = connect(profile).get_status()
+    if as_json:
+        print_json(status)
+    else:
+        _print_status(status)
+    if status.leader is None:
+        raise typer.Exit(1)
+
+
+def _print_status(status: ClusterStatus) -> None:
+    print_fields(
+        {
+            "leader": f"{status.leader} (epoch {status.epoch})" if status.leader else "no quorum",
+            "boxes": f"{status.online_box_count} online of {status.box_count}",
+            "tasks": f"{status.task_count}, with {status.lease_count} running leases",
+            "blobs": f"{status.blob_count}, {status.under_replicated_blob_count} with fewer than "
+            f"{status.copy_count} copies",
+        }
+    )
+    print()
+    print_table(
+        ("node", "role", "workers", "boxes", "blobs", "stored"),
+        [
+            (
+                node.name,
+                node.role + (" (draining)" if node.draining else ""),
+                node.worker_count,
+                sum(worker.box_count for worker in status.workers if worker.node == node.name),
+                node.blob_count,
+                format_size(node.blob_bytes),
+            )
+            for node in status.nodes
+        ],
+    )
+    for advice in status.advice:
+        print_warning(advice)
+
+
+def list_sites(profile: ProfileOption = None, as_json: JsonOption = False) -> None:
+    """List each site's boxes, busy slots and acknowledged updates."""
+    sites = connect(profile).list_sites()
+    if as_json:
+        print_json(sites)
+        return
+    print_table(
+        ("site", "boxes", "online", "slots", "busy", "updates"),
+        [
+            (
+                site.name,
+                site.box_count,
+                site.online_box_count,
+                site.online_slot_count,
+                site.busy_slot_count,
+                sum(site.update_counts.values()),
+            )
+            for site in sites
+        ],
+    )

@@ -1,0 +1,177 @@
+"""`lomara task`."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from lomara.cli.options import JsonOption, ProfileOption, TaskArgument
+from lomara.cli.output import (
+    connect,
+    format_size,
+    format_value,
+    print_fields,
+    print_json,
+    print_result,
+    print_table,
+    print_warning,
+)
+from lomara.protocol.api import TaskDetail
+from lomara.protocol.errors import LomaraError
+
+app = typer.Typer(no_args_is_help=True, help="Submit, inspect and control tasks.")
+
+
+@app.command("submit")
+def submit_tasks(
+    files: Annotated[
+        list[Path],
+        typer.Argument(
+            metavar="TASK_FILE MODEL_FILE...",
+            help="A TOML task file and its initial safetensors model. Repeat the pair for each "
+            "member of a merge family.",
+        ),
+    ],
+    profile: ProfileOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Submit tasks. Repeating a submission changes nothing."""
+    if len(files) % 2:
+        raise LomaraError("invalid", f"expected a model file after the task file {files[-1]}")
+    responses = connect(profile).submit_tasks(list(zip(files[::2], files[1::2], strict=True)))
+    for response in responses:
+        print_result(as_json, response, f"Submitted {response.task}.")
+        for warning in response.warnings:
+            print_warning(f"{response.task}: {warning}")
+
+
+@app.command("list")
+def list_tasks(profile: ProfileOption = None, as_json: JsonOption = False) -> None:
+    """List tasks. SHARE is device time over entitlement in the sliding window."""
+    tasks = connect(profile).list_tasks()
+    if as_json:
+        print_json(tasks)
+        return
+    print_table(
+        ("task", "tenant", "status", "weight", "version", "leases", "updates", "share", "metrics"),
+        [
+            (
+                task.name,
+                task.tenant,
+                task.status,
+                task.weight,
+                task.latest.number,
+                task.running_count,
+                task.acknowledged_count,
+                task.share.window_share,
+                task.latest.metrics,
+            )
+            for task in tasks
+        ],
+    )
+
+
+@app.command("status")
+def show_task(
+    task: TaskArgument, profile: ProfileOption = None, as_json: JsonOption = False
+) -> None:
+    """Show a task's round, share and errors, and why it gets no more leases."""
+    detail = connect(profile).get_task(task)
+    if as_json:
+        print_json(detail)
+    else:
+        print_fields(_describe_task(detail))
+
+
+def _describe_task(task: TaskDetail) -> dict[str, object]:
+    open_round, share = task.open_round, task.share
+    return {
+        "task": task.name,
+        "tenant": task.tenant,
+        "status": task.status,
+        "weight": task.weight,
+        "merged with": [name for name in task.group if name != task.name],
+        "version": f"{task.latest.number} ({format_size(task.latest.size)})",
+        "training metrics": task.latest.metrics,
+        "evaluation": task.latest.evaluation,
+        "round": f"{open_round.box_count} boxes (minimum {task.spec.min_updates}), "
+        f"open for {task.cluster_time - open_round.open_time:.0f} s of "
+        f"{task.spec.round_seconds:g} s, {open_round.abort_count} aborted",
+        "updates": f"{task.acknowledged_count} acknowledged, {task.pending_count} pending",
+        "slots": f"{share.running_slot_count:.1f} held, {share.entitled_slot_count:.1f} entitled, "
+        f"{share.eligible_box_count} eligible boxes",
+        "window share": share.window_share,
+        "limited by": share.reason,
+        "errors": task.error_counts,
+        "last rejection": task.last_rejection,
+    }
+
+
+@app.command("watch")
+def watch_task(
+    task: TaskArgument,
+    since: Annotated[int, typer.Option(min=0, help="Skip versions up to this number.")] = 0,
+    profile: ProfileOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Print one line per version until the task has ended."""
+    for version in connect(profile).watch_task(task, since):
+        metrics = format_value(version.metrics)
+        message = f"version {version.number}: {version.update_count} updates, {metrics}"
+        print_result(as_json, version, message)
+
+
+@app.command("pause")
+def pause_task(
+    task: TaskArgument, profile: ProfileOption = None, as_json: JsonOption = False
+) -> None:
+    """Stop leasing a task."""
+    connect(profile).pause_task(task)
+    print_result(as_json, {"task": task, "action": "pause"}, f"Paused {task}.")
+
+
+@app.command("resume")
+def resume_task(
+    task: TaskArgument, profile: ProfileOption = None, as_json: JsonOption = False
+) -> None:
+    """Lease a paused task again."""
+    connect(profile).resume_task(task)
+    print_result(as_json, {"task": task, "action": "resume"}, f"Resumed {task}.")
+
+
+@app.command("cancel")
+def cancel_task(
+    task: TaskArgument, profile: ProfileOption = None, as_json: JsonOption = False
+) -> None:
+    """End a task and keep its versions."""
+    connect(profile).cancel_task(task)
+    print_result(as_json, {"task": task, "action": "cancel"}, f"Cancelled {task}.")
+
+
+@app.command("delete")
+def delete_task(
+    task: TaskArgument, profile: ProfileOption = None, as_json: JsonOption = False
+) -> None:
+    """Delete a cancelled or finished task with its versions and pending updates."""
+    connect(profile).delete_task(task)
+    print_result(as_json, {"task": task, "action": "delete"}, f"Deleted {task}.")
+
+
+@app.command("split")
+def split_tasks(
+    groups: Annotated[
+        list[str],
+        typer.Argument(metavar="GROUP...", help="Comma-separated tasks, such as: a,b c"),
+    ],
+    profile: ProfileOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Split a merged job into groups that train apart."""
+    partition = [group.split(",") for group in groups]
+    client = connect(profile)
+    family = client.get_task(partition[0][0]).spec.merge_family
+    if family is None:
+        raise LomaraError("conflict", f"task {partition[0][0]!r} has no merge_family")
+    client.split_family(family, partition)
+    message = f"Split {family} into {' | '.join(groups)}."
+    print_result(as_json, {"family": family, "groups": partition}, message)
