@@ -1,0 +1,47 @@
+PYTHON ?= python3
+VENV ?= .venv
+BIN := $(VENV)/bin
+PIP_INSTALL := $(BIN)/python -m pip install --quiet --disable-pip-version-check -c constraints.txt
+
+.PHONY: install install-dev install-all demo test lint constraints
+
+# The servers, the CLI and etcd.
+install: $(VENV)/.server-installed
+
+# The same with the test tools.
+install-dev: $(VENV)/.dev-installed
+
+# The same with PyTorch and Flower, whose tests are otherwise skipped.
+install-all: $(VENV)/.all-installed
+
+demo: install
+	$(BIN)/lomara demo
+
+test: install-dev
+	$(BIN)/pytest $(PYTEST_ARGS)
+
+lint: install-all
+	$(BIN)/ruff check
+	$(BIN)/ruff format --check
+	$(BIN)/mypy
+
+# Needs uv. Flower's narrow version ranges decide the pins of the packages that both use.
+constraints:
+	uv pip compile pyproject.toml --extra server --extra dev --extra flower --universal \
+		--python-version 3.11 --no-header --no-annotate --quiet --output-file constraints.txt
+
+$(BIN)/python:
+	$(PYTHON) -c 'import sys; sys.exit(sys.version_info < (3, 11) and "Python 3.11+ is required")'
+	$(PYTHON) -m venv $(VENV)
+
+$(VENV)/.server-installed: pyproject.toml constraints.txt | $(BIN)/python
+	$(PIP_INSTALL) -e '.[server]'
+	touch $@
+
+$(VENV)/.dev-installed: $(VENV)/.server-installed
+	$(PIP_INSTALL) -e '.[server,dev]'
+	touch $@
+
+$(VENV)/.all-installed: $(VENV)/.dev-installed
+	$(PIP_INSTALL) -e '.[server,dev,flower,torch]' torch==2.13.0
+	touch $@
