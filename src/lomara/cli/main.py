@@ -10,7 +10,7 @@ from typing import Annotated
 
 import typer
 
-from lomara.cli import access, family, fleet, init, model, status, task, weight
+from lomara.cli import access, dashboard, family, fleet, init, model, status, task, weight
 from lomara.cli.output import escape_controls
 from lomara.protocol.errors import LomaraError
 
@@ -23,6 +23,7 @@ app.command("init")(init.initialize_cluster)
 app.command("fleet")(fleet.run_fleet)
 app.command("status")(status.show_status)
 app.command("sites")(status.list_sites)
+app.command("dashboard")(dashboard.run_dashboard)
 app.command("audit")(access.show_audit_log)
 app.add_typer(task.app, name="task")
 app.add_typer(model.app, name="model")

@@ -7,7 +7,7 @@ from urllib.parse import quote
 from lomara.protocol import api
 from lomara.protocol.tasks import TaskSpec
 
-ResponseT = TypeVar("ResponseT")
+ResponseT_co = TypeVar("ResponseT_co", covariant=True)
 
 ANONYMOUS = "anonymous"  # A caller without a client certificate.
 OPERATORS = frozenset({"operator"})
@@ -21,14 +21,14 @@ EVERYONE = CLIENTS | {"node", ANONYMOUS}
 
 
 @dataclass(frozen=True)
-class Route(Generic[ResponseT]):
+class Route(Generic[ResponseT_co]):
     """`request` is the query string of a GET route, and the JSON body of any other route."""
 
     name: str
     method: Literal["GET", "POST", "PUT", "DELETE"]
     path: str
     roles: frozenset[str]
-    response: type[ResponseT]
+    response: type[ResponseT_co]
     summary: str
     request: type | None = None
 
@@ -151,7 +151,8 @@ CREATE_SNAPSHOT = Route(
     "Download a consistent snapshot of the replicated state.")
 DOWNLOAD_BLOB = Route(
     "download_blob", "GET", "/v1/backup/blobs/{blob}", OPERATORS, bytes,
-    "Download a stored blob by ID.")
+    "Download a blob of a snapshot. Each backup request postpones deletions for 120 s.",
+    api.BlobQuery)
 # fmt: on
 
 ROUTES: tuple[Route[object], ...] = tuple(

@@ -1,0 +1,1 @@
+"""The HTTP API. `routes.add_routes` is the entry point."""

@@ -1,0 +1,99 @@
+"""The leader's part of the requests that transfer blobs. It handles only their metadata."""
+
+import msgspec
+
+from lomara.coordinator.api.calls import Action, Call, Change, Query
+from lomara.coordinator.api.version_operations import select_version
+from lomara.core.blobs import get_blob
+from lomara.core.commands import SubmitTask
+from lomara.protocol import api
+from lomara.protocol.errors import LomaraError
+from lomara.protocol.link import WorkerInfo
+from lomara.protocol.tasks import TaskSpec
+from lomara.protocol.values import Blob
+
+BACKUP_HOLD_SECONDS = 120.0  # Real seconds.
+
+
+class BlobLocation(msgspec.Struct):
+    blob: Blob
+    workers: list[WorkerInfo]  # The live workers that may serve it.
+    version: int | None = None
+
+
+class StorageTargets(msgspec.Struct):
+    cluster_time: float
+    copy_count: int
+    workers: list[WorkerInfo]
+
+
+def _locate_blob(call: Call, blob: Blob, version: int | None = None) -> BlobLocation:
+    workers = [worker.info for worker in call.state.workers.values()]
+    return BlobLocation(blob, [info for info in workers if info.node in blob.nodes], version)
+
+
+def _locate_version_blob(call: Call, *, is_manifest: bool) -> BlobLocation:
+    task = call.get_task()
+    version = select_version(task, call.parameters["version"])
+    if is_manifest and version.number == 0:
+        raise LomaraError("not_found", "version 0 is the initial model and has no manifest")
+    blob_id = version.manifest_id if is_manifest else version.model_id
+    if blob_id is None:
+        raise LomaraError(
+            "not_found",
+            f"version {version.number} of task {task.spec.name!r} was deleted: "
+            f"retain_versions={task.spec.retain_versions}",
+        )
+    return _locate_blob(call, get_blob(call.state, blob_id), version.number)
+
+
+def pull_model(call: Call) -> BlobLocation:
+    return _locate_version_blob(call, is_manifest=False)
+
+
+def get_manifest(call: Call) -> BlobLocation:
+    return _locate_version_blob(call, is_manifest=True)
+
+
+def download_blob(call: Call) -> BlobLocation:
+    call.controller.hold_deletions(BACKUP_HOLD_SECONDS)
+    blob_id, query = call.parameters["blob"], call.decode_body(api.BlobQuery)
+    if blob_id in call.state.blobs:
+        return _locate_blob(call, get_blob(call.state, blob_id))
+    # Released since the snapshot: its copies remain, but the state no longer says where.
+    nodes = [node.name for node in call.node.cluster.aggregators]
+    return _locate_blob(call, Blob(blob_id, query.digest, query.size, nodes))
+
+
+def create_snapshot(call: Call) -> Change:
+    call.controller.hold_deletions(BACKUP_HOLD_SECONDS)
+    return Change([], "cluster", response=call.controller.save())
+
+
+def list_storage_targets(call: Call) -> StorageTargets:
+    state = call.state
+    call.check_tenant(call.decode_body(TaskSpec).tenant)
+    workers = [worker.info for worker in state.workers.values()]
+    return StorageTargets(
+        state.time,
+        state.copy_count,
+        [info for info in workers if info.node not in state.draining_nodes],
+    )
+
+
+def submit_task(call: Call) -> Change:
+    command = call.decode_body(SubmitTask)
+    spec, model = command.spec, command.model
+    call.check_tenant(spec.tenant)
+    scheduler = call.controller.scheduler
+    warnings = scheduler.check_feasibility(spec, model.size, command.info.update_bytes)
+    return Change(
+        [command],
+        spec.name,
+        f"tenant={spec.tenant} digest={model.digest}",
+        api.SubmitResponse(spec.name, model.digest, warnings),
+    )
+
+
+QUERIES: tuple[Query, ...] = (pull_model, get_manifest, download_blob, list_storage_targets)
+ACTIONS: tuple[Action, ...] = (create_snapshot, submit_task)

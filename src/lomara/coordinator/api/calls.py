@@ -1,0 +1,100 @@
+"""The input and output of the operations that the leader runs.
+
+An operation is a synchronous function of a Call. A query returns its response, and an action
+returns a Change. Neither modifies the state.
+"""
+
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from typing import TypeVar
+
+import msgspec
+
+from lomara.coordinator.api.access import can_access_site, can_access_tenant
+from lomara.core.commands import Command
+from lomara.core.state import ClusterState, Task
+from lomara.core.tasks import get_task
+from lomara.deployment.config import NodeConfig
+from lomara.leadership.controller import Controller
+from lomara.protocol import api
+from lomara.protocol.errors import LomaraError
+from lomara.security.identity import Identity
+
+_Body = TypeVar("_Body")
+
+
+class Envelope(msgspec.Struct, frozen=True):
+    """What a coordinator forwards to the leader, after it has checked the caller's role."""
+
+    operation: str
+    identity: Identity | None
+    parameters: dict[str, str] = {}  # From the path.
+    body: bytes = b"null"  # JSON, already validated.
+    request_id: str | None = None  # Equal in every attempt of one request.
+
+
+@dataclass(frozen=True)
+class Call:
+    controller: Controller
+    node: NodeConfig
+    envelope: Envelope
+
+    @property
+    def state(self) -> ClusterState:
+        return self.controller.state
+
+    @property
+    def identity(self) -> Identity:
+        assert self.envelope.identity is not None, "the route admits anonymous callers"
+        return self.envelope.identity
+
+    @property
+    def parameters(self) -> dict[str, str]:
+        return self.envelope.parameters
+
+    def decode_body(self, body_type: type[_Body]) -> _Body:
+        return msgspec.json.decode(self.envelope.body, type=body_type)
+
+    def check_tenant(self, tenant: str) -> None:
+        if not can_access_tenant(self.identity, tenant):
+            raise LomaraError(
+                "forbidden",
+                f"{self.identity.name!r} may access only tasks of tenant {self.identity.scope!r}",
+            )
+
+    def check_site(self, site: str) -> None:
+        if not can_access_site(self.identity, site):
+            raise LomaraError(
+                "forbidden",
+                f"{self.identity.name!r} may administer only site {self.identity.scope!r}",
+            )
+
+    def get_task(self, name: str | None = None) -> Task:
+        """Return the named task, by default the path's, if the caller may access it."""
+        task = get_task(self.state, name or self.parameters["task"])
+        self.check_tenant(task.spec.tenant)
+        return task
+
+    def list_tasks(self) -> list[Task]:
+        return list_accessible_tasks(self.state, self.identity)
+
+
+@dataclass(frozen=True)
+class Change:
+    """Commands to commit with their audit entry, and the response to send after the commit."""
+
+    commands: list[Command]
+    target: str
+    detail: str = ""
+    response: msgspec.Struct | bytes = field(default_factory=api.Empty)
+    # False keeps routine actions of boxes from displacing the bounded audit log's other entries.
+    # They still appear in the leader's process log.
+    is_audited: bool = True
+
+
+Query = Callable[[Call], msgspec.Struct | bytes]
+Action = Callable[[Call], Change]
+
+
+def list_accessible_tasks(state: ClusterState, identity: Identity) -> list[Task]:
+    return [task for task in state.tasks.values() if can_access_tenant(identity, task.spec.tenant)]

@@ -1,0 +1,107 @@
+"""Operations on the cluster as a whole."""
+
+from collections import Counter
+
+from lomara.coordinator.api.calls import Action, Call, Change, Query
+from lomara.core.commands import SetDraining
+from lomara.core.state import ClusterState
+from lomara.deployment.config import NodeConfig
+from lomara.leadership.repair import find_under_replicated
+from lomara.protocol import api
+from lomara.protocol.errors import LomaraError
+
+
+def summarize_cluster(state: ClusterState, node: NodeConfig) -> api.ClusterStatus:
+    """Describe the state. The caller fills in the coordinators' roles and advice."""
+    blob_counts: Counter[str] = Counter()
+    blob_bytes: Counter[str] = Counter()
+    draining_nodes = set(state.draining_nodes)
+    for blob in state.blobs.values():
+        for name in blob.copies:
+            blob_counts[name] += 1
+            blob_bytes[name] += blob.size
+    under_replicated = find_under_replicated(state)
+    lost_count = sum(not blob.copies for blob in under_replicated)
+    worker_counts = Counter(worker.info.node for worker in state.workers.values())
+    return api.ClusterStatus(
+        node=node.name,
+        leader=state.leader,
+        epoch=state.epoch,
+        cluster_time=state.time,
+        time_scale=state.time_scale,
+        copy_count=state.copy_count,
+        nodes=[
+            api.NodeStatus(
+                name=spec.name,
+                role="unreachable" if spec.is_coordinator else "aggregator",
+                draining=spec.name in draining_nodes,
+                worker_count=worker_counts[spec.name],
+                blob_count=blob_counts[spec.name],
+                blob_bytes=blob_bytes[spec.name],
+            )
+            for spec in node.cluster.nodes
+        ],
+        workers=[
+            api.WorkerStatus(
+                name=name,
+                node=worker.info.node,
+                control_address=worker.info.control_address,
+                box_count=len(worker.boxes),
+                reserved_bytes=worker.reserved_bytes,
+                spool_bytes=worker.info.spool_bytes,
+            )
+            for name, worker in sorted(state.workers.items())
+        ],
+        box_count=len(state.boxes),
+        online_box_count=sum(len(worker.boxes) for worker in state.workers.values()),
+        task_count=len(state.tasks),
+        lease_count=sum(state.tasks[job.tasks[0]].running_count for job in state.jobs.values()),
+        blob_count=len(state.blobs),
+        under_replicated_blob_count=len(under_replicated),
+        advice=_list_storage_advice(state, len(worker_counts.keys() - draining_nodes), lost_count),
+    )
+
+
+def _list_storage_advice(
+    state: ClusterState, storage_node_count: int, lost_count: int
+) -> list[str]:
+    advice = []
+    if storage_node_count < state.copy_count:
+        advice.append(
+            f"Updates need {state.copy_count} aggregator nodes that are live and not draining, but "
+            f"there are {storage_node_count}. Start the stopped ones with `lomara node`."
+        )
+    if lost_count:
+        advice.append(
+            f"{lost_count} blobs have no known copy. Start each node whose disk may hold one with "
+            "`lomara node`, or else restore a backup with `lomara restore`."
+        )
+    return advice
+
+
+def get_status(call: Call) -> api.ClusterStatus:
+    return summarize_cluster(call.state, call.node)
+
+
+def confirm_access(call: Call) -> api.Empty:
+    """Like every query, succeed only if the leader has a quorum and the caller is not revoked."""
+    return api.Empty()
+
+
+def drain_node(call: Call) -> Change:
+    name, draining = call.parameters["node"], call.decode_body(api.DrainRequest).draining
+    if draining:
+        call.node.cluster.get_node(name)
+        aggregators = {node.name for node in call.node.cluster.aggregators}
+        remaining_count = len(aggregators - {name, *call.state.draining_nodes})
+        if remaining_count < call.state.copy_count:
+            raise LomaraError(
+                "conflict",
+                f"draining {name!r} would leave {remaining_count} aggregator nodes, but each "
+                f"update needs {call.state.copy_count}; add a node first",
+            )
+    return Change([SetDraining(name, draining)], name, f"{draining=}")
+
+
+QUERIES: tuple[Query, ...] = (get_status, confirm_access)
+ACTIONS: tuple[Action, ...] = (drain_node,)

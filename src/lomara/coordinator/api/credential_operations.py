@@ -1,0 +1,160 @@
+"""Operations on tokens, certificates, revocations and the audit log."""
+
+import hashlib
+import secrets
+import time
+from datetime import timedelta
+from functools import cache
+
+from lomara.coordinator.api.calls import Action, Call, Change, Query
+from lomara.core.commands import AddEnrolmentToken, Command, EnrolBox, SetRevoked
+from lomara.core.state import EnrolmentToken
+from lomara.protocol import api
+from lomara.protocol.enrolment import SiteToken, encode_site_token
+from lomara.protocol.errors import LomaraError
+from lomara.security.certificates import BOX_LIFETIME, USER_LIFETIME, Authority, encode_certificate
+from lomara.security.identity import Identity, format_serial
+
+MAX_SITE_TOKEN_COUNT = 1000  # Unexpired tokens of one site.
+
+_load_authority = cache(Authority.load)
+
+
+def _hash_secret(secret: str) -> str:
+    return hashlib.sha256(secret.encode()).hexdigest()
+
+
+def _list_token_digests(call: Call, site: str, now: float) -> list[str]:
+    tokens = call.state.enrolment_tokens.items()
+    return [key for key, token in tokens if token.site == site and token.expiry_wall_time > now]
+
+
+def _sign_request(
+    call: Call, certificate_request: str, identity: Identity, lifetime: timedelta
+) -> api.IssuedCertificate:
+    if identity.is_revoked(call.state.revoked):
+        raise LomaraError(
+            "forbidden",
+            f"{identity.role} {identity.name!r} or its site is revoked; "
+            "an operator must reinstate it first",
+        )
+    authority = _load_authority(call.node.credentials.client_authority_path)
+    certificate = authority.sign_request(certificate_request, identity, lifetime)
+    return api.IssuedCertificate(
+        certificate=encode_certificate(certificate),
+        serial=format_serial(certificate.serial_number),
+        expiry_wall_time=certificate.not_valid_after_utc.timestamp(),
+    )
+
+
+def create_site_token(call: Call) -> Change:
+    request, now = call.decode_body(api.SiteTokenRequest), time.time()
+    site, expiry = request.site, now + request.valid_seconds
+    call.check_site(site)
+    if len(_list_token_digests(call, site, now)) >= MAX_SITE_TOKEN_COUNT:
+        raise LomaraError(
+            "too_large",
+            f"site {site!r} has {MAX_SITE_TOKEN_COUNT} tokens; one token can enrol every box",
+        )
+    token = SiteToken(
+        site=site,
+        coordinators=list(call.node.cluster.coordinator_addresses),
+        authority=call.node.credentials.authority_path.read_text(),
+        secret=secrets.token_urlsafe(32),
+    )
+    return Change(
+        [AddEnrolmentToken(_hash_secret(token.secret), EnrolmentToken(site, expiry), now)],
+        site,
+        f"valid_seconds={request.valid_seconds:g}",
+        api.SiteTokenResponse(encode_site_token(token), site, expiry),
+    )
+
+
+def delete_site_tokens(call: Call) -> Change:
+    site, now = call.parameters["site"], time.time()
+    call.check_site(site)
+    expired = EnrolmentToken(site, expiry_wall_time=0.0)
+    commands: list[Command] = [
+        AddEnrolmentToken(digest, expired, now) for digest in _list_token_digests(call, site, now)
+    ]
+    return Change(commands, site, f"token_count={len(commands)}")
+
+
+def enrol_box(call: Call) -> Change:
+    request = call.decode_body(api.EnrolRequest)
+    token_digest = _hash_secret(request.secret)
+    token = call.state.enrolment_tokens.get(token_digest)
+    if token is None or token.expiry_wall_time <= time.time():
+        raise LomaraError(
+            "unauthenticated", "the site token has expired or is unknown; ask for a new one"
+        )
+    identity = Identity("box", request.box, token.site)
+    issued = _sign_request(call, request.certificate_request, identity, BOX_LIFETIME)
+    return Change(
+        [EnrolBox(request.box, token.site)],
+        request.box,
+        f"site={token.site} serial={issued.serial} token={token_digest[:12]}",
+        issued,
+    )
+
+
+def renew_certificate(call: Call) -> Change:
+    identity, request = call.identity, call.decode_body(api.RenewRequest)
+    lifetime = BOX_LIFETIME if identity.role == "box" else USER_LIFETIME
+    issued = _sign_request(call, request.certificate_request, identity, lifetime)
+    detail = f"serial={issued.serial} previous_serial={identity.serial}"
+    return Change([], identity.name, detail, issued, is_audited=identity.role != "box")
+
+
+def create_user(call: Call) -> Change:
+    request = call.decode_body(api.UserRequest)
+    identity = Identity(request.role, request.name, request.scope or "")
+    issued = _sign_request(call, request.certificate_request, identity, USER_LIFETIME)
+    detail = f"role={identity.role} scope={identity.scope} serial={issued.serial}"
+    return Change([], identity.name, detail, issued)
+
+
+def set_revocation(call: Call) -> Change:
+    identity, request = call.identity, call.decode_body(api.RevocationRequest)
+    kind, name = request.kind, request.name
+    if identity.role == "site_admin":
+        if kind != "box" or not request.revoked:
+            raise LomaraError("forbidden", "a site administrator may only revoke boxes")
+        call.check_site(call.state.enrolled_boxes.get(name, ""))
+    if kind == "serial":
+        # Other tools print serials in upper case or with leading zeros, which would never match.
+        try:
+            name = format_serial(int(name, 16))
+        except ValueError:
+            raise LomaraError("invalid", f"expected a hexadecimal serial, got {name!r}") from None
+    if request.revoked and identity.is_revoked({kind: [name]}):
+        raise LomaraError("conflict", "an operator cannot revoke the credentials that it is using")
+    return Change(
+        [SetRevoked(kind, name, request.revoked)], name, f"kind={kind} revoked={request.revoked}"
+    )
+
+
+def list_revocations(call: Call) -> api.RevocationList:
+    return api.RevocationList(call.state.revoked)
+
+
+def get_audit_log(call: Call) -> api.AuditLog:
+    query, entries = call.decode_body(api.AuditQuery), call.state.audit_log
+    end_index = max(0, len(entries) - query.skip_count)
+    return api.AuditLog(
+        [
+            api.AuditRecord(entry.wall_time, entry.actor, entry.action, entry.target, entry.detail)
+            for entry in entries[max(0, end_index - query.limit) : end_index]
+        ]
+    )
+
+
+QUERIES: tuple[Query, ...] = (list_revocations, get_audit_log)
+ACTIONS: tuple[Action, ...] = (
+    create_site_token,
+    delete_site_tokens,
+    enrol_box,
+    renew_certificate,
+    create_user,
+    set_revocation,
+)

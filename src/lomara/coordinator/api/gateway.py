@@ -1,0 +1,164 @@
+"""Runs an operation on the leader, whichever coordinator received the request."""
+
+import asyncio
+import logging
+from collections.abc import Iterable
+from datetime import UTC, datetime
+
+import aiohttp
+import msgspec
+
+from lomara.coordinator.api.access import check_revocation, get_role
+from lomara.coordinator.api.calls import Action, Call, Envelope, Query
+from lomara.coordinator.driver import Driver
+from lomara.core.commands import RecordAudit
+from lomara.core.state import AuditEntry
+from lomara.deployment.config import COORDINATOR_PORT, NodeConfig
+from lomara.protocol import api
+from lomara.protocol.errors import LomaraError
+
+FORWARDING_PATH = "/v1/internal/operations"
+# Real seconds.
+LEADER_TIMEOUT_SECONDS = 8.0  # For all attempts of one request.
+SILENCE_TIMEOUT_SECONDS = 3.0  # For one forwarded attempt, while the leader stays the same.
+POLL_INTERVAL_SECONDS = 0.05
+
+logger = logging.getLogger(__name__)
+
+
+def encode_result(result: msgspec.Struct | bytes) -> bytes:
+    return result if isinstance(result, bytes) else msgspec.json.encode(result)
+
+
+class LeaderGateway:
+    def __init__(
+        self,
+        driver: Driver,
+        node: NodeConfig,
+        queries: Iterable[Query],
+        actions: Iterable[Action],
+    ) -> None:
+        self._driver = driver
+        self._node = node
+        self._queries = {query.__name__: query for query in queries}
+        self._actions = {action.__name__: action for action in actions}
+        self._session = aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(ssl=node.credentials.create_client_context(), limit=0),
+            timeout=aiohttp.ClientTimeout(
+                connect=SILENCE_TIMEOUT_SECONDS, sock_read=SILENCE_TIMEOUT_SECONDS
+            ),
+        )
+
+    async def close(self) -> None:
+        await self._session.close()
+
+    def get_leader(self) -> str:
+        if self._driver.leader is None:
+            raise LomaraError(
+                "no_quorum",
+                f"no quorum: coordinator {self._node.name} cannot reach a leader that has a "
+                "majority; try another coordinator",
+            )
+        return self._driver.leader
+
+    async def call_leader(self, envelope: Envelope) -> bytes:
+        """Return the operation's encoded response, retrying across a leader change."""
+        try:
+            async with asyncio.timeout(LEADER_TIMEOUT_SECONDS):
+                while True:
+                    response = await self._attempt_call(self.get_leader(), envelope)
+                    if response is not None:
+                        return response
+                    await asyncio.sleep(POLL_INTERVAL_SECONDS)
+        except TimeoutError:
+            raise LomaraError(
+                "unavailable",
+                f"the leader did not answer coordinator {self._node.name} within "
+                f"{LEADER_TIMEOUT_SECONDS:g} s; an action may still take effect",
+            ) from None
+
+    async def _attempt_call(self, leader: str, envelope: Envelope) -> bytes | None:
+        """Return None if `leader` is unreachable or loses its leadership."""
+        try:
+            if leader == self._node.name:
+                return await self.run_operation(envelope)
+            return await self._forward_call(leader, envelope)
+        except (aiohttp.ClientError, OSError):
+            return None
+        except LomaraError as error:
+            if error.code == "no_quorum":
+                return None
+            raise
+
+    async def _forward_call(self, leader: str, envelope: Envelope) -> bytes | None:
+        body = msgspec.msgpack.encode(envelope)
+        attempt = asyncio.create_task(self.post_to_coordinator(leader, FORWARDING_PATH, body))
+        try:
+            # A paused leader keeps its connections open, so only the election reveals its failure.
+            while not attempt.done():
+                if self._driver.leader != leader:
+                    return None
+                await asyncio.wait([attempt], timeout=POLL_INTERVAL_SECONDS)
+            return attempt.result()
+        finally:
+            attempt.cancel()
+
+    async def post_to_coordinator(self, name: str, path: str, body: bytes) -> bytes:
+        """Make one attempt. Raise aiohttp.ClientError or OSError if no answer arrives."""
+        try:
+            address = self._node.get_address(self._node.cluster.get_node(name), COORDINATOR_PORT)
+        except LomaraError as error:
+            raise ConnectionError(error.message) from error  # The membership is being refreshed.
+        async with self._session.post(f"https://{address}{path}", data=body) as response:
+            content = await response.read()
+        if response.ok:
+            return content
+        try:
+            failure = msgspec.json.decode(content, type=api.ErrorResponse)
+        except msgspec.DecodeError:
+            raise LomaraError(
+                "unavailable", f"coordinator {name} failed with status {response.status}"
+            ) from None
+        raise LomaraError(failure.code, failure.message)
+
+    async def run_operation(self, envelope: Envelope) -> bytes:
+        """Run the operation on this node, or raise `no_quorum` if it does not lead."""
+        if action := self._actions.get(envelope.operation):
+            return await self._commit_action(action, envelope)
+        if query := self._queries.get(envelope.operation):
+            # Encoding at once keeps later, uncommitted changes out of the response.
+            return await self._driver.read(
+                lambda _: encode_result(query(self._create_call(envelope)))
+            )
+        raise LomaraError("not_found", f"the leader has no operation {envelope.operation!r}")
+
+    def _create_call(self, envelope: Envelope) -> Call:
+        check_revocation(self._driver.controller.state, envelope.identity)
+        return Call(self._driver.controller, self._node, envelope)
+
+    async def _commit_action(self, action: Action, envelope: Envelope) -> bytes:
+        # Nothing is awaited between the action's checks and the application of its commands.
+        term = self._driver.get_term()
+        try:
+            call = self._create_call(envelope)
+            if any(entry.request_id == envelope.request_id for entry in call.state.audit_log):
+                await term.wait_for_commit()
+                return encode_result(api.Empty())
+            change = action(call)
+        except LomaraError:
+            await term.wait_for_commit()  # A refusal also reveals the state.
+            raise
+        identity = envelope.identity
+        entry = AuditEntry(
+            wall_time=datetime.now(UTC).isoformat(timespec="milliseconds"),
+            actor=f"{identity.role}:{identity.name}" if identity else get_role(identity),
+            action=envelope.operation,
+            target=change.target,
+            detail=change.detail,
+            # A response with content cannot be rebuilt, so those actions are safe to repeat.
+            request_id=(isinstance(change.response, api.Empty) and envelope.request_id) or "",
+        )
+        audit_commands = [RecordAudit(entry)] if change.is_audited else []
+        await self._driver.execute(*change.commands, *audit_commands)
+        logger.info("audit", extra=msgspec.structs.asdict(entry))
+        return encode_result(change.response)

@@ -1,0 +1,152 @@
+"""Requests that a coordinator answers from its own replica, to spare the leader or without one."""
+
+import asyncio
+from typing import Literal
+
+import aiohttp
+import msgspec
+from aiohttp import web
+
+from lomara.consensus.peers import read_advice
+from lomara.coordinator.api import cluster_operations
+from lomara.coordinator.api.access import can_access_site
+from lomara.coordinator.api.calls import Envelope, list_accessible_tasks
+from lomara.coordinator.api.gateway import LeaderGateway
+from lomara.coordinator.api.requests import decode_query
+from lomara.coordinator.dashboard.history import ShareRecorder
+from lomara.coordinator.dashboard.sites import SiteCounter
+from lomara.coordinator.driver import Driver
+from lomara.deployment.config import NodeConfig
+from lomara.protocol import api
+from lomara.protocol.errors import RETRYABLE_CODES, LomaraError
+from lomara.security.identity import Identity
+
+PROBE_PATH = "/v1/internal/probe"
+# Real seconds.
+PROBE_TIMEOUT_SECONDS = 0.7
+STATUS_TIMEOUT_SECONDS = 2.0  # After this, the status comes from the local replica.
+SAMPLE_POLL_SECONDS = 0.25
+
+
+class Probe(msgspec.Struct):
+    """What one coordinator says about itself."""
+
+    role: Literal["leader", "follower", "no_quorum"]
+    advice: str
+
+
+class LocalHandlers:
+    def __init__(self, driver: Driver, node: NodeConfig, gateway: LeaderGateway) -> None:
+        self._driver = driver
+        self._node = node
+        self._gateway = gateway
+        self._sites = SiteCounter()
+        self._shares = ShareRecorder()
+
+    async def record_shares(self) -> None:
+        while True:
+            if self._driver.leader is not None:
+                self._shares.record_sample(self._driver.controller)
+            await asyncio.sleep(SAMPLE_POLL_SECONDS)
+
+    async def get_health(self, request: web.Request, identity: Identity | None) -> api.Health:
+        return api.Health(self._node.name, self._driver.leader)
+
+    async def get_readiness(self, request: web.Request, identity: Identity | None) -> api.Health:
+        await self._confirm_access(identity)
+        return await self.get_health(request, identity)
+
+    async def get_endpoints(self, request: web.Request, identity: Identity | None) -> api.Endpoints:
+        self._gateway.get_leader()  # Without a quorum, the box must ask another coordinator.
+        state = self._driver.controller.state
+        workers = [worker.info for worker in state.workers.values()]
+        addresses = [
+            info.control_address for info in workers if info.node not in state.draining_nodes
+        ]
+        if not addresses:
+            raise LomaraError("unavailable", "no aggregator worker is live")
+        return api.Endpoints(addresses)
+
+    async def list_sites(self, request: web.Request, identity: Identity | None) -> api.SiteList:
+        assert identity is not None
+        await self._confirm_access(identity)
+        state = self._driver.controller.state
+        sites = await self._sites.list_sites(state, list_accessible_tasks(state, identity))
+        return api.SiteList([site for site in sites if can_access_site(identity, site.name)])
+
+    async def get_share_history(
+        self, request: web.Request, identity: Identity | None
+    ) -> api.ShareHistory:
+        assert identity is not None
+        query = decode_query(request, api.ShareHistoryQuery)
+        await self._confirm_access(identity)
+        tasks = list_accessible_tasks(self._driver.controller.state, identity)
+        return self._shares.get_history(tasks, query.point_count)
+
+    async def probe_self(self, request: web.Request, identity: Identity | None) -> Probe:
+        return self._create_probe()
+
+    async def get_status(
+        self, request: web.Request, identity: Identity | None
+    ) -> api.ClusterStatus:
+        names = [node.name for node in self._node.cluster.coordinators]
+        status, probes = await asyncio.gather(
+            self._summarize_cluster(identity), asyncio.gather(*map(self._probe_coordinator, names))
+        )
+        status.node = self._node.name
+        probe_by_name = dict(zip(names, probes, strict=True))
+        for node in status.nodes:
+            if probe := probe_by_name.get(node.name):
+                node.role, node.advice = probe.role, probe.advice
+                if probe.advice:
+                    status.advice.append(f"{node.name}: {probe.advice}")
+        if status.leader is None:
+            unreachable = [name for name in names if probe_by_name[name] is None]
+            status.advice.insert(0, _describe_missing_quorum(self._node.name, names, unreachable))
+        return status
+
+    async def _confirm_access(self, identity: Identity | None) -> None:
+        operation = cluster_operations.confirm_access.__name__
+        await self._gateway.call_leader(Envelope(operation, identity))
+
+    async def _summarize_cluster(self, identity: Identity | None) -> api.ClusterStatus:
+        envelope = Envelope(cluster_operations.get_status.__name__, identity)
+        try:
+            async with asyncio.timeout(STATUS_TIMEOUT_SECONDS):
+                encoded = await self._gateway.call_leader(envelope)
+            return msgspec.json.decode(encoded, type=api.ClusterStatus)
+        except (LomaraError, TimeoutError) as error:
+            if isinstance(error, LomaraError) and error.code not in RETRYABLE_CODES:
+                raise
+        status = cluster_operations.summarize_cluster(self._driver.controller.state, self._node)
+        # Advice that is derived from a stale replica could be wrong.
+        return msgspec.structs.replace(status, leader=None, advice=[])
+
+    def _create_probe(self) -> Probe:
+        advice = read_advice(self._node)
+        if self._driver.leader is None:
+            return Probe("no_quorum", advice)
+        return Probe("leader" if self._driver.is_leader else "follower", advice)
+
+    async def _probe_coordinator(self, name: str) -> Probe | None:
+        if name == self._node.name:
+            return self._create_probe()
+        try:
+            async with asyncio.timeout(PROBE_TIMEOUT_SECONDS):
+                encoded = await self._gateway.post_to_coordinator(name, PROBE_PATH, b"")
+        except (aiohttp.ClientError, OSError, LomaraError):
+            return None
+        return msgspec.json.decode(encoded, type=Probe)
+
+
+def _describe_missing_quorum(node: str, coordinators: list[str], unreachable: list[str]) -> str:
+    advice = (
+        f"No quorum: {node} finds no leader with {len(coordinators) // 2 + 1} of "
+        f"{len(coordinators)} coordinators, so this status may be out of date."
+    )
+    if unreachable:
+        advice += (
+            f" It cannot reach {', '.join(unreachable)}: check the network, or start them with "
+            "`lomara node`."
+        )
+    return advice

@@ -1,0 +1,149 @@
+"""Prometheus metrics: this process's own, and the cluster's as its replica knows them."""
+
+from collections.abc import Iterator
+
+from prometheus_client import CollectorRegistry, Counter, Histogram, ProcessCollector
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.registry import Collector
+
+from lomara.consensus.peers import read_advice
+from lomara.coordinator.api.cluster_operations import summarize_cluster
+from lomara.coordinator.driver import Driver
+from lomara.deployment.config import NodeConfig
+from lomara.leadership.controller import Controller
+from lomara.protocol import api
+from lomara.security.certificates import load_certificate
+
+_LATENCY_BUCKETS = (0.005, 0.025, 0.1, 0.25, 1.0, 5.0, 30.0)
+
+
+def _create_gauge(name: str, description: str, value: float) -> Metric:
+    return GaugeMetricFamily(f"lomara_{name}", description, value=value)
+
+
+def _create_gauges(name: str, description: str, label: str, values: dict[str, float]) -> Metric:
+    family = GaugeMetricFamily(f"lomara_{name}", description, labels=[label])
+    for label_value, value in values.items():
+        family.add_metric([label_value], value)
+    return family
+
+
+class ApiMetrics(Collector):
+    def __init__(self, driver: Driver, node: NodeConfig) -> None:
+        self._driver = driver
+        self._node = node
+        self._certificate = load_certificate(node.credentials.certificate_path)
+        self.registry = CollectorRegistry()
+        self.registry.register(self)
+        ProcessCollector(registry=self.registry)
+        self._request_counts = Counter(
+            "lomara_api_requests", "API requests.", ["route", "status"], registry=self.registry
+        )
+        self._request_seconds = Histogram(
+            "lomara_api_request_seconds",
+            "API latency, in real seconds.",
+            ["route"],
+            buckets=_LATENCY_BUCKETS,
+            registry=self.registry,
+        )
+
+    def record_request(self, route_name: str, status: int, seconds: float) -> None:
+        self._request_counts.labels(route_name, status).inc()
+        self._request_seconds.labels(route_name).observe(seconds)
+
+    def collect(self) -> Iterator[Metric]:
+        driver = self._driver
+        yield _create_gauge("is_leader", "1 if this coordinator leads.", driver.is_leader)
+        yield _create_gauge("has_quorum", "1 if it knows a leader.", driver.leader is not None)
+        has_advice = bool(read_advice(self._node))
+        yield _create_gauge("needs_operator", "1 if its etcd supervisor has advice.", has_advice)
+        yield _create_gauge(
+            "certificate_expiry_timestamp_seconds",
+            "When the node's certificate expires.",
+            self._certificate.not_valid_after_utc.timestamp(),
+        )
+        # A replica without a quorum would contradict the others with stale values.
+        if driver.leader is not None:
+            status = summarize_cluster(driver.controller.state, self._node)
+            yield from _collect_cluster_metrics(status)
+            yield from _collect_node_metrics(status, self._node)
+            yield from _collect_task_metrics(driver.controller)
+
+
+def _collect_cluster_metrics(status: api.ClusterStatus) -> Iterator[Metric]:
+    for name, description, value in (
+        ("epoch", "Increases at each leader change.", status.epoch),
+        ("boxes", "Known boxes.", status.box_count),
+        ("online_boxes", "Connected boxes.", status.online_box_count),
+        ("running_leases", "Running leases.", status.lease_count),
+        ("blobs", "Referenced blobs.", status.blob_count),
+        ("under_replicated_blobs", "Blobs under f+1 copies.", status.under_replicated_blob_count),
+    ):
+        yield _create_gauge(name, description, value)
+
+
+def _collect_node_metrics(status: api.ClusterStatus, config: NodeConfig) -> Iterator[Metric]:
+    nodes, workers = status.nodes, status.workers
+    yield _create_gauges(
+        "node_missing_workers",
+        "Configured aggregator workers that are not live.",
+        "node",
+        {
+            node.name: len(config.cluster.get_node(node.name).worker_indexes) - node.worker_count
+            for node in nodes
+        },
+    )
+    yield _create_gauges(
+        "node_blob_bytes", "Stored bytes.", "node", {node.name: node.blob_bytes for node in nodes}
+    )
+    for name, description, attribute in (
+        ("worker_boxes", "Connected boxes.", "box_count"),
+        ("worker_reserved_bytes", "Spool reserved for unfinished uploads.", "reserved_bytes"),
+        ("worker_spool_bytes", "Usable spool; 0 while the disk is full.", "spool_bytes"),
+    ):
+        values = {worker.name: getattr(worker, attribute) for worker in workers}
+        yield _create_gauges(name, description, "worker", values)
+
+
+_TASK_GAUGES = {
+    "running": "1 while the task has pending work.",
+    "version": "The latest version.",
+    "version_age_seconds": "Cluster seconds since the latest version was published.",
+    "round_seconds": "The declared round duration.",
+    "publish_lag_seconds": "Cluster seconds from the latest round's due time to its publication.",
+    "running_slots": "Slots held.",
+    "entitled_slots": "Slots owed.",
+    "window_share": "Device time over entitlement, in the sliding window.",
+}
+
+
+def _collect_task_metrics(controller: Controller) -> Iterator[Metric]:
+    labels = ["task", "tenant"]
+    gauges = {
+        name: GaugeMetricFamily(f"lomara_task_{name}", description, labels=labels)
+        for name, description in _TASK_GAUGES.items()
+    }
+    updates = CounterMetricFamily("lomara_task_updates", "Acknowledged updates.", labels=labels)
+    errors = CounterMetricFamily(
+        "lomara_task_errors", "Failed leases and rejected updates.", labels=[*labels, "type"]
+    )
+    for name, task in controller.state.tasks.items():
+        latest, share = task.versions[-1], controller.scheduler.explain(name)
+        label_values = [name, task.spec.tenant]
+        values = {
+            "running": task.status == "running",
+            "version": latest.number,
+            "version_age_seconds": controller.state.time - latest.publish_time,
+            "round_seconds": task.spec.round_seconds,
+            "publish_lag_seconds": latest.publish_time - latest.due_time,
+            "running_slots": share.running_slot_count,
+            "entitled_slots": share.entitled_slot_count,
+            "window_share": share.window_share,
+        }
+        for gauge_name, value in values.items():
+            if value is not None:
+                gauges[gauge_name].add_metric(label_values, value)
+        updates.add_metric(label_values, task.acknowledged_count)
+        for error_type, count in task.error_counts.items():
+            errors.add_metric([*label_values, error_type], count)
+    yield from (*gauges.values(), updates, errors)

@@ -1,0 +1,189 @@
+"""Serves the route table: admission, dispatch and error responses."""
+
+import asyncio
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable
+from functools import cache, partial
+
+import msgspec
+import prometheus_client
+from aiohttp import hdrs, web
+
+from lomara.coordinator.api import (
+    blob_operations,
+    cluster_operations,
+    credential_operations,
+    task_operations,
+    version_operations,
+)
+from lomara.coordinator.api.access import RateLimiter, authorize_request, check_revocation
+from lomara.coordinator.api.calls import Envelope
+from lomara.coordinator.api.gateway import FORWARDING_PATH, LeaderGateway, encode_result
+from lomara.coordinator.api.local_handlers import PROBE_PATH, LocalHandlers, Probe
+from lomara.coordinator.api.metrics import ApiMetrics
+from lomara.coordinator.api.openapi import create_openapi_document
+from lomara.coordinator.api.requests import create_envelope
+from lomara.coordinator.api.transfers import BlobTransfers
+from lomara.coordinator.dashboard.assets import (
+    DASHBOARD_PATH,
+    SECURITY_HEADERS,
+    create_asset_response,
+)
+from lomara.coordinator.driver import Driver
+from lomara.coordinator.responses import create_error_response
+from lomara.deployment.config import NodeConfig
+from lomara.protocol import api, routes
+from lomara.protocol.errors import LomaraError
+from lomara.protocol.routes import Route
+from lomara.security.identity import Identity
+
+Result = web.StreamResponse | msgspec.Struct | bytes
+Handler = Callable[[web.Request, Identity | None], Awaitable[Result]]
+
+_QUERIES = (
+    *blob_operations.QUERIES,
+    *cluster_operations.QUERIES,
+    *credential_operations.QUERIES,
+    *task_operations.QUERIES,
+    *version_operations.QUERIES,
+)
+_ACTIONS = (
+    *blob_operations.ACTIONS,
+    *cluster_operations.ACTIONS,
+    *credential_operations.ACTIONS,
+    *task_operations.ACTIONS,
+)
+
+# Routes outside the public API and its OpenAPI document.
+_NODES = frozenset({"node"})
+_FORWARD = Route("forward", "POST", FORWARDING_PATH, _NODES, bytes, "Run an operation.")
+_PROBE = Route("probe", "POST", PROBE_PATH, _NODES, Probe, "Get this coordinator's role.")
+_GET_ROOT = Route("get_root", "GET", "/", routes.USERS, str, "Redirect to the dashboard.")
+_GET_ASSET = Route(
+    "get_asset", "GET", DASHBOARD_PATH + "{name:[^/]*}", routes.USERS, str, "Get a dashboard file."
+)
+SERVED_ROUTES: tuple[Route[object], ...] = (*routes.ROUTES, _FORWARD, _PROBE, _GET_ROOT, _GET_ASSET)
+
+
+def add_routes(app: web.Application, driver: Driver, node_config: NodeConfig) -> None:
+    """Call this in a running event loop, after adding every other route to `app`."""
+    server = _ApiServer(driver, node_config)
+    for route in SERVED_ROUTES:
+        app.router.add_route(route.method, route.path, server.create_endpoint(route))
+    app.router.add_route(hdrs.METH_ANY, "/{path:.*}", _refuse_unknown_route)
+    app.on_response_prepare.append(server.add_headers)
+    app.cleanup_ctx.append(server.run_background_tasks)
+
+
+async def _refuse_unknown_route(request: web.Request) -> web.Response:
+    message = f"no route {request.method} {request.path!r}; see {routes.GET_OPENAPI.path}"
+    return create_error_response("not_found", message)
+
+
+@cache
+def _encode_openapi_document() -> bytes:
+    return msgspec.json.encode(create_openapi_document())
+
+
+class _ApiServer:
+    def __init__(self, driver: Driver, node: NodeConfig) -> None:
+        self._driver = driver
+        self._node = node
+        self._limiter = RateLimiter()
+        self._metrics = ApiMetrics(driver, node)
+        self._gateway = LeaderGateway(driver, node, _QUERIES, _ACTIONS)
+        self._local = local = LocalHandlers(driver, node, self._gateway)
+        self._transfers = transfers = BlobTransfers(self._gateway, node)
+        # Every other route runs the leader's operation of the same name.
+        self._handlers: dict[Route[object], Handler] = {
+            routes.GET_HEALTH: local.get_health,
+            routes.GET_READINESS: local.get_readiness,
+            routes.GET_ENDPOINTS: local.get_endpoints,
+            routes.GET_STATUS: local.get_status,
+            routes.LIST_SITES: local.list_sites,
+            routes.GET_SHARE_HISTORY: local.get_share_history,
+            routes.SUBMIT_TASK: transfers.submit_task,
+            routes.PULL_MODEL: partial(transfers.send_blob, routes.PULL_MODEL),
+            routes.GET_MANIFEST: partial(transfers.send_blob, routes.GET_MANIFEST),
+            routes.DOWNLOAD_BLOB: partial(transfers.send_blob, routes.DOWNLOAD_BLOB),
+            routes.GET_METRICS: self._get_metrics,
+            routes.GET_OPENAPI: self._get_openapi,
+            _FORWARD: self._run_forwarded_operation,
+            _PROBE: local.probe_self,
+            _GET_ROOT: self._redirect_to_dashboard,
+            _GET_ASSET: self._get_asset,
+        }
+
+    async def run_background_tasks(self, _: web.Application) -> AsyncIterator[None]:
+        recording = asyncio.create_task(self._local.record_shares())
+        yield
+        recording.cancel()
+        self._transfers.close()
+        await self._gateway.close()
+
+    async def add_headers(self, _: web.Request, response: web.StreamResponse) -> None:
+        response.headers.update(SECURITY_HEADERS)
+        response.headers[api.NODE_HEADER] = self._node.name
+
+    def create_endpoint(
+        self, route: Route[object]
+    ) -> Callable[[web.Request], Awaitable[web.StreamResponse]]:
+        handler = self._handlers.get(route, partial(self._call_operation, route))
+
+        async def handle_request(request: web.Request) -> web.StreamResponse:
+            start_time = time.monotonic()
+            response = await self._create_response(request, route, handler)
+            self._metrics.record_request(route.name, response.status, time.monotonic() - start_time)
+            return response
+
+        return handle_request
+
+    async def _create_response(
+        self, request: web.Request, route: Route[object], handler: Handler
+    ) -> web.StreamResponse:
+        try:
+            identity = authorize_request(request, route.roles)
+            self._limiter.admit_request(identity, request.remote or "", time.monotonic())
+            # This replica may lag, so the leader checks again for each operation.
+            check_revocation(self._driver.controller.state, identity)
+            result = await handler(request, identity)
+        except LomaraError as error:
+            return create_error_response(error.code, error.message)
+        except (ConnectionError, TimeoutError, web.RequestPayloadError):
+            return create_error_response("unavailable", "the request body stalled or was cut off")
+        if isinstance(result, web.StreamResponse):
+            return result
+        content_type = "application/octet-stream" if route.response is bytes else "application/json"
+        return web.Response(body=encode_result(result), content_type=content_type)
+
+    async def _call_operation(
+        self, route: Route[object], request: web.Request, identity: Identity | None
+    ) -> Result:
+        return await self._gateway.call_leader(await create_envelope(request, route, identity))
+
+    async def _run_forwarded_operation(
+        self, request: web.Request, identity: Identity | None
+    ) -> Result:
+        # The envelope asserts a caller's identity, for which an aggregator node cannot vouch.
+        assert identity is not None
+        if all(node.name != identity.name for node in self._node.cluster.coordinators):
+            raise LomaraError("forbidden", f"node {identity.name!r} is not a coordinator")
+        envelope = msgspec.msgpack.decode(await request.read(), type=Envelope)
+        return await self._gateway.run_operation(envelope)
+
+    async def _get_metrics(self, request: web.Request, identity: Identity | None) -> Result:
+        return web.Response(
+            body=prometheus_client.generate_latest(self._metrics.registry),
+            headers={hdrs.CONTENT_TYPE: prometheus_client.CONTENT_TYPE_PLAIN_0_0_4},
+        )
+
+    async def _get_openapi(self, request: web.Request, identity: Identity | None) -> Result:
+        return _encode_openapi_document()
+
+    async def _redirect_to_dashboard(
+        self, request: web.Request, identity: Identity | None
+    ) -> Result:
+        return web.Response(status=302, headers={hdrs.LOCATION: DASHBOARD_PATH})
+
+    async def _get_asset(self, request: web.Request, identity: Identity | None) -> Result:
+        return create_asset_response(request.match_info["name"])

@@ -1,0 +1,160 @@
+"""Operations on tasks and merge families."""
+
+from collections import defaultdict
+from typing import Literal
+
+from msgspec.structs import asdict
+
+from lomara.coordinator.api.access import can_access_tenant
+from lomara.coordinator.api.calls import Action, Call, Change, Query
+from lomara.coordinator.api.version_operations import describe_version
+from lomara.core.commands import ChangeTask, SetWeight, SplitJob
+from lomara.core.state import Job, ManifestEntry, Task
+from lomara.protocol import api
+from lomara.protocol.errors import LomaraError
+
+
+def _summarize_task(call: Call, task: Task) -> api.TaskSummary:
+    spec = task.spec
+    return api.TaskSummary(
+        name=spec.name,
+        tenant=spec.tenant,
+        status=task.status,
+        weight=spec.weight,
+        group=list(call.state.jobs[task.job].tasks),
+        running_count=task.running_count,
+        acknowledged_count=task.acknowledged_count,
+        latest=describe_version(task, task.versions[-1]),
+        share=call.controller.scheduler.explain(spec.name),
+    )
+
+
+def _get_pending_entries(job: Job) -> list[ManifestEntry]:
+    return (job.sealed_round.entries if job.sealed_round else []) + job.open_round.entries
+
+
+def list_tasks(call: Call) -> api.TaskList:
+    state, tasks = call.state, call.list_tasks()
+    tenant_weights = {task.spec.tenant: 1.0 for task in tasks} | {
+        tenant: weight
+        for tenant, weight in state.tenant_weights.items()
+        if can_access_tenant(call.identity, tenant)
+    }
+    return api.TaskList(state.time, [_summarize_task(call, task) for task in tasks], tenant_weights)
+
+
+def get_task(call: Call) -> api.TaskDetail:
+    task = call.get_task()
+    job = call.state.jobs[task.job]
+    return api.TaskDetail(
+        **asdict(_summarize_task(call, task)),
+        cluster_time=call.state.time,
+        spec=task.spec,
+        info=task.info,
+        submit_time=task.submit_time,
+        open_round=api.RoundStatus(
+            open_time=job.open_round.open_time,
+            due_time=job.open_round.due_time,
+            update_count=len(job.open_round.entries),
+            box_count=len(job.open_round.boxes),
+            merging=job.sealed_round is not None,
+            abort_count=job.abort_count,
+        ),
+        pending_count=len(_get_pending_entries(job)),
+        site_update_counts=task.site_update_counts,
+        error_counts=task.error_counts,
+        last_rejection=task.last_rejection,
+    )
+
+
+def list_pending_leases(call: Call) -> api.PendingLeases:
+    task = call.get_task()
+    entries = _get_pending_entries(call.state.jobs[task.job])
+    return api.PendingLeases(
+        task.spec.name, task.versions[-1].number, [entry.lease for entry in entries]
+    )
+
+
+def _change_task(call: Call, action: Literal["pause", "resume", "cancel", "delete"]) -> Change:
+    name = call.get_task().spec.name
+    return Change([ChangeTask(name, action)], name)
+
+
+def pause_task(call: Call) -> Change:
+    return _change_task(call, "pause")
+
+
+def resume_task(call: Call) -> Change:
+    return _change_task(call, "resume")
+
+
+def cancel_task(call: Call) -> Change:
+    return _change_task(call, "cancel")
+
+
+def delete_task(call: Call) -> Change:
+    return _change_task(call, "delete")
+
+
+def _set_weight(call: Call, kind: Literal["task", "tenant"]) -> Change:
+    name, weight = call.parameters[kind], call.decode_body(api.WeightRequest).weight
+    return Change([SetWeight(kind, name, weight)], name, f"{weight=}")
+
+
+def set_task_weight(call: Call) -> Change:
+    return _set_weight(call, "task")
+
+
+def set_tenant_weight(call: Call) -> Change:
+    return _set_weight(call, "tenant")
+
+
+def list_families(call: Call) -> api.FamilyList:
+    """A member sees its tenant's tasks, and those that consent to share a trunk with it."""
+    members_by_family: defaultdict[str, dict[str, Task]] = defaultdict(dict)
+    for name, task in call.state.tasks.items():
+        tenants = (task.spec.tenant, *task.spec.merge_tenants)
+        if task.spec.merge_family and any(can_access_tenant(call.identity, t) for t in tenants):
+            members_by_family[task.spec.merge_family][name] = task
+    return api.FamilyList(
+        [_describe_family(call, name, members) for name, members in members_by_family.items()]
+    )
+
+
+def _describe_family(call: Call, name: str, members: dict[str, Task]) -> api.FamilyStatus:
+    jobs = {task.job: call.state.jobs[task.job] for task in members.values()}.values()
+    status = api.FamilyStatus(
+        name=name,
+        groups=[[task for task in job.tasks if task in members] for job in jobs],
+        measuring=any(job.measure_affinity and len(job.tasks) > 1 for job in jobs),
+        affinity_tasks=[],
+        affinity=[],
+    )
+    if measured := call.state.families.get(name):
+        indexes = [index for index, task in enumerate(measured.tasks) if task in members]
+        status.affinity_tasks = [measured.tasks[index] for index in indexes]
+        status.affinity = [
+            [measured.affinity[row][column] for column in indexes] for row in indexes
+        ]
+    return status
+
+
+def split_family(call: Call) -> Change:
+    family, groups = call.parameters["family"], call.decode_body(api.SplitRequest).groups
+    for group in groups:
+        for name in group:
+            if call.get_task(name).spec.merge_family != family:
+                raise LomaraError("invalid", f"task {name!r} is not in merge_family {family!r}")
+    return Change([SplitJob(groups)], family, f"{groups=}")
+
+
+QUERIES: tuple[Query, ...] = (list_tasks, get_task, list_pending_leases, list_families)
+ACTIONS: tuple[Action, ...] = (
+    pause_task,
+    resume_task,
+    cancel_task,
+    delete_task,
+    set_task_weight,
+    set_tenant_weight,
+    split_family,
+)

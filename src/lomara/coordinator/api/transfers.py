@@ -1,0 +1,202 @@
+"""Streams models between a client and the aggregators, on the coordinator that it contacted.
+
+The event loop may also run the leader, so it handles one chunk at a time, and threads do the disk
+writes and the passes over a whole model.
+"""
+
+import asyncio
+import logging
+import mmap
+import tempfile
+from collections.abc import AsyncGenerator, Iterator
+from contextlib import aclosing, contextmanager
+from typing import IO
+
+import msgspec
+import xxhash
+from aiohttp import web
+from aiohttp.http_exceptions import LineTooLong
+
+from lomara.coordinator.api import blob_operations
+from lomara.coordinator.api.blob_operations import BlobLocation, StorageTargets
+from lomara.coordinator.api.calls import Envelope
+from lomara.coordinator.api.gateway import LeaderGateway
+from lomara.coordinator.api.requests import (
+    CLIENT_TIMEOUT_SECONDS,
+    create_envelope,
+    decode_json,
+    get_body_size,
+)
+from lomara.core.commands import SubmitTask
+from lomara.deployment.config import NodeConfig
+from lomara.protocol import api
+from lomara.protocol.errors import LomaraError
+from lomara.protocol.routes import Route
+from lomara.protocol.tasks import TaskSpec
+from lomara.protocol.tensors import MAX_MODEL_BYTES, compute_digest, describe_model
+from lomara.security.identity import Identity
+from lomara.storage.peers import BlobPeers, create_blob
+
+CHUNK_BYTES = 1 << 20
+# Concurrent transfers of one tenant, or of all operators, on one coordinator.
+MAX_SUBMISSION_COUNT = 16
+MAX_DOWNLOAD_COUNT = 64
+
+logger = logging.getLogger(__name__)
+
+
+class _ConcurrencyLimit:
+    def __init__(self, subject: str, limit: int) -> None:
+        self._subject = subject
+        self._limit = limit
+        self._scopes: list[str] = []  # One item for each transfer.
+
+    @contextmanager
+    def admit_transfer(self, identity: Identity | None) -> Iterator[None]:
+        assert identity is not None
+        if self._scopes.count(identity.scope) >= self._limit:
+            raise LomaraError("overloaded", f"{self._limit} {self._subject} are in progress")
+        self._scopes.append(identity.scope)
+        try:
+            yield
+        finally:
+            self._scopes.remove(identity.scope)
+
+
+class BlobTransfers:
+    def __init__(self, gateway: LeaderGateway, node: NodeConfig) -> None:
+        self._gateway = gateway
+        self._node = node
+        self._peers = BlobPeers(node)
+        self._submissions = _ConcurrencyLimit("submissions", MAX_SUBMISSION_COUNT)
+        self._downloads = _ConcurrencyLimit("downloads", MAX_DOWNLOAD_COUNT)
+
+    def close(self) -> None:
+        self._peers.close()
+
+    async def submit_task(self, request: web.Request, identity: Identity | None) -> bytes:
+        get_body_size(request, api.MAX_JSON_BYTES + MAX_MODEL_BYTES)
+        with self._submissions.admit_transfer(identity):
+            spec = await _read_spec(request)
+            # This first call refuses a forbidden submission before its model is read.
+            await self._list_targets(identity, spec)
+            model = await self._receive_model(request)
+            info = await asyncio.to_thread(describe_model, model, spec)
+            digest = await asyncio.to_thread(compute_digest, model)
+            # A blob's ID must be recent, so the time is read again after the upload.
+            targets = await self._list_targets(identity, spec)
+            blob = create_blob(targets.cluster_time, digest, len(model))
+            blob = await self._peers.store(
+                blob, memoryview(model), targets.workers, targets.copy_count, spec.name
+            )
+            body = msgspec.json.encode(SubmitTask(spec, info, blob))
+            operation = blob_operations.submit_task.__name__
+            return await self._gateway.call_leader(Envelope(operation, identity, body=body))
+
+    async def _list_targets(self, identity: Identity | None, spec: TaskSpec) -> StorageTargets:
+        operation = blob_operations.list_storage_targets.__name__
+        envelope = Envelope(operation, identity, body=msgspec.json.encode(spec))
+        return msgspec.json.decode(await self._gateway.call_leader(envelope), type=StorageTargets)
+
+    async def _receive_model(self, request: web.Request) -> mmap.mmap:
+        """Spool the rest of the body to an unnamed file, which lasts as long as the mapping."""
+        with _report_disk_errors():
+            self._node.spool_directory.mkdir(parents=True, exist_ok=True)
+            file = tempfile.TemporaryFile(dir=self._node.spool_directory)  # noqa: SIM115
+        with file:
+            while chunk := await _read_chunk(request):
+                await asyncio.to_thread(_write_chunk, file, chunk)
+            if file.tell() == 0:
+                raise LomaraError("invalid", "the body has no model after the spec's line")
+            return mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
+
+    async def send_blob(
+        self, route: Route[object], request: web.Request, identity: Identity | None
+    ) -> web.StreamResponse:
+        """Send the blob that the route's operation locates. A failure truncates the response."""
+        envelope = await create_envelope(request, route, identity)
+        with self._downloads.admit_transfer(identity):
+            encoded = await self._gateway.call_leader(envelope)
+            location = msgspec.json.decode(encoded, type=BlobLocation)
+            response = web.StreamResponse(headers={api.DIGEST_HEADER: location.blob.digest})
+            if location.version is not None:
+                response.headers[api.VERSION_HEADER] = str(location.version)
+            response.content_length = location.blob.size
+            if route.response is not bytes:
+                response.content_type = "application/json"
+            try:
+                async with aclosing(self._read_blob(location)) as chunks:
+                    async for chunk in chunks:
+                        async with asyncio.timeout(CLIENT_TIMEOUT_SECONDS):
+                            await response.prepare(request)
+                            await response.write(chunk)
+            except (LomaraError, OSError) as error:
+                if not response.prepared:
+                    raise
+                logger.warning("download of blob %s failed: %r", location.blob.id, error)
+                if request.transport:
+                    request.transport.abort()
+            return response
+
+    async def _read_blob(self, location: BlobLocation) -> AsyncGenerator[bytearray, None]:
+        """Yield the blob from any of its copies, the last chunk only if the digest matches."""
+        blob, hasher, offset, errors = location.blob, xxhash.xxh3_128(), 0, []
+        workers = self._peers.order_workers(blob.id, location.workers)
+        while workers:
+            worker, start_offset = workers.pop(0), offset
+            try:
+                address = self._peers.get_address(worker)
+                async with self._peers.client.open_blob(address, blob) as source:
+                    if offset:
+                        await source.receive_stream(offset, lambda _: None)
+                    while True:
+                        chunk = bytearray(min(CHUNK_BYTES, blob.size - offset))
+                        await source.receive_into(memoryview(chunk))
+                        hasher.update(chunk)
+                        offset += len(chunk)
+                        if offset == blob.size:
+                            break
+                        yield chunk
+            except (OSError, LomaraError) as error:
+                errors.append(f"{worker.name}: {error!r}")
+                if isinstance(error, OSError):
+                    self._peers.record_failure(worker)
+                if offset > start_offset:
+                    workers.append(worker)  # It may only have timed out on a slow client.
+                continue
+            if hasher.hexdigest() != blob.digest:
+                raise LomaraError("corrupt", f"blob {blob.id} does not match its digest")
+            yield chunk
+            return
+        reason = "; ".join(errors) or f"none of its nodes {blob.nodes} is live"
+        raise LomaraError("unavailable", f"cannot fetch blob {blob.id}: {reason}")
+
+
+@contextmanager
+def _report_disk_errors() -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        raise LomaraError("unavailable", f"cannot spool the model: {error.strerror}") from error
+
+
+def _write_chunk(file: IO[bytes], chunk: bytes) -> None:
+    with _report_disk_errors():
+        file.write(chunk)
+        file.flush()
+
+
+async def _read_chunk(request: web.Request) -> bytes:
+    async with asyncio.timeout(CLIENT_TIMEOUT_SECONDS):
+        return await request.content.read(CHUNK_BYTES)
+
+
+async def _read_spec(request: web.Request) -> TaskSpec:
+    try:
+        async with asyncio.timeout(CLIENT_TIMEOUT_SECONDS):
+            line = await request.content.readline(max_line_length=api.MAX_JSON_BYTES)
+    except LineTooLong:
+        raise LomaraError(
+            "too_large", f"the body's first line, the spec, exceeds {api.MAX_JSON_BYTES} bytes"
+        ) from None
+    return decode_json(line, TaskSpec, "task spec")

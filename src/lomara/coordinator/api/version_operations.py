@@ -1,0 +1,83 @@
+"""Queries of published versions."""
+
+from bisect import bisect_left
+
+from lomara.coordinator.api.calls import Call, Query
+from lomara.core.state import Mean, Task, Version
+from lomara.protocol import api
+from lomara.protocol.errors import LomaraError
+
+# Bounds the time for which one listing of all tasks' versions occupies the leader.
+MAX_LISTED_VERSION_COUNT = 20_000
+
+
+def _compute_means(means: dict[str, Mean]) -> dict[str, float]:
+    return {name: mean.total / mean.weight for name, mean in means.items() if mean.weight > 0}
+
+
+def describe_version(task: Task, version: Version) -> api.VersionInfo:
+    return api.VersionInfo(
+        task=task.spec.name,
+        number=version.number,
+        digest=version.digest,
+        size=version.size,
+        retained=version.model_id is not None,
+        update_count=version.update_count,
+        due_time=version.due_time,
+        publish_time=version.publish_time,
+        node=version.node,
+        job=version.job,
+        metrics=_compute_means(version.metrics),
+        evaluation=_compute_means(version.evaluation),
+        evaluation_count=version.evaluation_count,
+    )
+
+
+def select_version(task: Task, selector: str) -> Version:
+    """Return the version that `selector`, a number or "latest", names."""
+    if selector == "latest":
+        return task.versions[-1]
+    number, first, last = int(selector), task.versions[0].number, task.versions[-1].number
+    if not first <= number <= last:
+        raise LomaraError(
+            "not_found",
+            f"task {task.spec.name!r} has no record of version {number}; "
+            f"it has versions {first} to {last}",
+        )
+    return task.versions[number - first]
+
+
+def get_version(call: Call) -> api.VersionInfo:
+    task = call.get_task()
+    return describe_version(task, select_version(task, call.parameters["version"]))
+
+
+def list_versions(call: Call) -> api.VersionList:
+    task, query = call.get_task(), call.decode_body(api.VersionQuery)
+    if query.since is None:
+        versions = task.versions[-query.limit :]
+    else:
+        start_index = max(0, query.since + 1 - task.versions[0].number)
+        versions = task.versions[start_index : start_index + query.limit]
+    return api.VersionList(call.state.time, [describe_version(task, item) for item in versions])
+
+
+def list_recent_versions(call: Call) -> api.VersionList:
+    query = call.decode_body(api.RecentVersionQuery)
+    selected: list[tuple[Task, Version]] = []
+    for task in call.list_tasks():
+        start_index = len(task.versions) - 1
+        if query.since_time is not None:
+            index = bisect_left(task.versions, query.since_time, key=lambda item: item.publish_time)
+            start_index = min(start_index, max(index, len(task.versions) - query.limit))
+        selected += [(task, version) for version in task.versions[start_index:]]
+        if len(selected) > MAX_LISTED_VERSION_COUNT:
+            raise LomaraError(
+                "too_large",
+                f"more than {MAX_LISTED_VERSION_COUNT} versions match; "
+                "raise since_time or lower limit",
+            )
+    return api.VersionList(call.state.time, [describe_version(*item) for item in selected])
+
+
+QUERIES: tuple[Query, ...] = (get_version, list_versions, list_recent_versions)

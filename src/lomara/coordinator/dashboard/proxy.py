@@ -1,0 +1,102 @@
+"""A read-only loopback proxy that shows the dashboard to a browser without a client certificate.
+
+A one-time login URL sets a session cookie. Browsers send a host's cookies to all of its ports, so
+the cookie is confined to a random path, which other local servers cannot name.
+"""
+
+import secrets
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+
+import aiohttp
+from aiohttp import web
+from yarl import URL
+
+from lomara.coordinator.dashboard.assets import DASHBOARD_PATH, SECURITY_HEADERS
+from lomara.coordinator.responses import create_error_response
+from lomara.protocol import api
+from lomara.security.credentials import describe_tls_error
+from lomara.security.profile import Profile
+
+_HOST = "127.0.0.1"
+_COOKIE_NAME = "lomara_session"
+_TIMEOUT = aiohttp.ClientTimeout(connect=2.0, sock_read=10.0)
+# What the dashboard requests. Models, backups and the audit log are out of a browser's reach.
+_FORWARDED_PATHS = (
+    r"dashboard/(?:\w+\.\w+)?"
+    r"|v1/(?:status|sites|shares|families|versions|tasks(?:/\w[\w.-]*(?:/versions)?)?)"
+)
+
+
+def _is_equal(presented: str, expected: str) -> bool:
+    return presented.isascii() and secrets.compare_digest(presented, expected)
+
+
+class _Proxy:
+    def __init__(self, session: aiohttp.ClientSession, coordinators: tuple[str, ...]) -> None:
+        self._session = session
+        self._coordinators = list(coordinators)  # The last one that answered is first.
+        self._cookie = secrets.token_urlsafe(32)
+        self.prefix = f"/{secrets.token_hex(8)}"
+        self.login_token: str | None = secrets.token_urlsafe(32)
+
+    async def log_in(self, request: web.Request) -> web.Response:
+        if not self.login_token or not _is_equal(request.query.get("token", ""), self.login_token):
+            return create_error_response(
+                "unauthenticated", "this link is wrong or was used; run `lomara dashboard` again"
+            )
+        self.login_token = None
+        response = web.Response(status=303, headers={"Location": self.prefix + DASHBOARD_PATH})
+        response.set_cookie(
+            _COOKIE_NAME, self._cookie, path=self.prefix, httponly=True, samesite="Lax"
+        )
+        return response
+
+    async def forward_request(self, request: web.Request) -> web.Response:
+        if not _is_equal(request.cookies.get(_COOKIE_NAME, ""), self._cookie):
+            return create_error_response(
+                "unauthenticated", "open the link that `lomara dashboard` printed"
+            )
+        answer, failures = None, []
+        for address in self._coordinators:
+            url = URL(f"https://{address}") / request.match_info["path"] % request.query
+            try:
+                async with self._session.get(url, allow_redirects=False) as response:
+                    answer = web.Response(
+                        body=await response.read(),
+                        status=response.status,
+                        headers={"Content-Type": response.headers["Content-Type"]},
+                    )
+            except (aiohttp.ClientError, OSError) as error:
+                failures.append(f"{address}: {describe_tls_error(error) or error}")
+                continue
+            if answer.status != api.HTTP_STATUS_BY_CODE["no_quorum"]:
+                self._coordinators = list(dict.fromkeys([address, *self._coordinators]))
+                break
+        if answer is None:
+            message = f"no coordinator answered ({'; '.join(failures)})"
+            return create_error_response("unavailable", message)
+        return answer
+
+
+async def _add_security_headers(_: web.Request, response: web.StreamResponse) -> None:
+    response.headers.update(SECURITY_HEADERS)
+
+
+@asynccontextmanager
+async def serve_dashboard(profile: Profile, port: int = 0) -> AsyncIterator[str]:
+    """Listen on loopback and yield the one-time login URL. Port 0 selects a free port."""
+    connector = aiohttp.TCPConnector(ssl=profile.credentials.create_client_context())
+    async with aiohttp.ClientSession(connector=connector, timeout=_TIMEOUT) as session:
+        proxy = _Proxy(session, profile.coordinators)
+        app = web.Application()
+        app.router.add_get("/login", proxy.log_in, allow_head=False)
+        app.router.add_get(f"{proxy.prefix}/{{path:{_FORWARDED_PATHS}}}", proxy.forward_request)
+        app.on_response_prepare.append(_add_security_headers)
+        runner = web.AppRunner(app, access_log=None, shutdown_timeout=1.0)
+        await runner.setup()
+        try:
+            await web.TCPSite(runner, _HOST, port).start()
+            yield f"http://{_HOST}:{runner.addresses[0][1]}/login?token={proxy.login_token}"
+        finally:
+            await runner.cleanup()
