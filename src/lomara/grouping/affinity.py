@@ -42,7 +42,7 @@ def measure_lookahead_affinity(
         after.append(
             compute_losses([tensor - learning_rate * np.asarray(part) for tensor, part in pairs])
         )
-    return _divide_or_zero(before - np.array(after).T, np.abs(before) * learning_rate)
+    return _divide_or_zero(before - np.array(after).T, np.abs(before))
 
 
 def _divide_or_zero(numerator: Array, denominator: Array) -> list[list[float]]:
