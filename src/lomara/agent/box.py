@@ -5,6 +5,7 @@ import contextlib
 import logging
 import random
 from collections import deque
+from collections.abc import Callable
 from dataclasses import dataclass
 
 import aiohttp
@@ -13,7 +14,7 @@ from lomara.agent.connector import Connector, describe_error
 from lomara.agent.control import ControlConnection, encode_message
 from lomara.agent.lease import Lease, LeaseContext
 from lomara.agent.pacing import Link
-from lomara.agent.work import BoxHost, Work
+from lomara.agent.work import BoxHost
 from lomara.protocol.box import (
     PROTOCOL_VERSION,
     BoxMessage,
@@ -48,7 +49,7 @@ _CONNECTION_ERRORS = (OSError, aiohttp.ClientError, LomaraError)
 
 @dataclass(slots=True)
 class _UnansweredUpdate:
-    work: Work
+    close: Callable[[bool], None]  # Work.close
     waiter: asyncio.Task[None] | None = None
 
 
@@ -118,9 +119,9 @@ class Box:
         ]:
             await asyncio.wait(waiters)
 
-    def restore_update(self, lease_id: str, work: Work) -> None:
+    def restore_update(self, lease_id: str, close: Callable[[bool], None]) -> None:
         """Before `run`, register an update that an earlier process left without an answer."""
-        self._unanswered[lease_id] = _UnansweredUpdate(work)
+        self._unanswered[lease_id] = _UnansweredUpdate(close)
 
     def reconnect(self) -> None:
         if self._connection is not None:
@@ -281,14 +282,15 @@ class Box:
         self._recent_lease_ids.append(lease_id)
         self._host.record_lease_end(lease.grant, lease.outcome, lease.error_type)
         if lease.outcome != "vanished":
-            seconds = (round(value, 3) for value in lease.phase_seconds)
+            timings = lease.phase_seconds if self._host.reports_timings else []
+            seconds = (round(value, 3) for value in timings)
             self._send_message(Release(lease_id, lease.outcome, lease.error_type, *seconds))
         if lease.work is None:
             return
         if lease.outcome != "uploaded":
             lease.work.close(is_acknowledged=False)
             return
-        self._unanswered[lease_id] = _UnansweredUpdate(lease.work)
+        self._unanswered[lease_id] = _UnansweredUpdate(lease.work.close)
         if self._is_running:
             self._start_waiter(lease_id, lease.upload)
 
@@ -323,4 +325,4 @@ class Box:
         if update.waiter is not None:
             update.waiter.cancel()
         self._host.record_answer(answer)
-        update.work.close(is_acknowledged=isinstance(answer, Receipt))
+        update.close(isinstance(answer, Receipt))

@@ -9,7 +9,15 @@ from dataclasses import dataclass
 import xxhash
 
 from lomara.agent.pacing import BYTES_PER_MEGABIT, DeadlineUnreachableError, Link, Pacer
-from lomara.agent.work import BoxHost, Outcome, ScalarsByTask, Update, Work, WorkError
+from lomara.agent.work import (
+    MAX_SCALAR_MAGNITUDE,
+    BoxHost,
+    Outcome,
+    ScalarsByTask,
+    Update,
+    Work,
+    WorkError,
+)
 from lomara.protocol.box import Evaluation, Grant, Rejection
 from lomara.protocol.errors import LomaraError
 from lomara.transport.box_client import BoxTransferClient, CompletedUpload
@@ -17,7 +25,6 @@ from lomara.transport.messages import Upload
 
 logger = logging.getLogger(__name__)
 
-MAX_SCALAR_MAGNITUDE = 1e30
 # A lower bound on an update's size over its model's size.
 _MIN_UPDATE_FRACTIONS = {"native": 0.9, "bfloat16": 0.2, "int8": 0.1}
 

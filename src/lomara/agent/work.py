@@ -6,6 +6,8 @@ from typing import Literal, Protocol
 
 from lomara.protocol.box import Grant, LeaseOutcome, Receipt, Rejection
 
+MAX_SCALAR_MAGNITUDE = 1e30
+
 ScalarsByTask = dict[str, dict[str, float]]
 # "vanished": the box stopped with the lease running, so no Release is sent.
 Outcome = LeaseOutcome | Literal["vanished"]
@@ -59,6 +61,8 @@ class Work(Protocol):
 
 class BoxHost:
     """Supplies a box's local work and observes its leases."""
+
+    reports_timings = True  # Whether a Release carries the durations of the lease's phases.
 
     def find_refusal(self, grant: Grant) -> str | None:
         """Return the reason for which local policy refuses the grant, or None."""

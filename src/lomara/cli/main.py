@@ -10,7 +10,19 @@ from typing import Annotated
 
 import typer
 
-from lomara.cli import access, dashboard, family, fleet, init, model, status, task, weight
+from lomara.cli import (
+    access,
+    agent,
+    dashboard,
+    family,
+    fleet,
+    init,
+    model,
+    nodes,
+    status,
+    task,
+    weight,
+)
 from lomara.cli.output import escape_controls
 from lomara.protocol.errors import LomaraError
 
@@ -20,6 +32,10 @@ app = typer.Typer(no_args_is_help=True, pretty_exceptions_enable=False)
 bench_app = typer.Typer(no_args_is_help=True, help="Run a benchmark on this machine.")
 
 app.command("init")(init.initialize_cluster)
+app.command("node")(nodes.run_node)
+app.command("up")(nodes.start_cluster)
+app.command("down")(nodes.stop_cluster)
+app.command("agent")(agent.start_agent)
 app.command("fleet")(fleet.run_fleet)
 app.command("status")(status.show_status)
 app.command("sites")(status.list_sites)

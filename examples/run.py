@@ -1,0 +1,67 @@
+"""Run an example on a running cluster: `python examples/run.py quickstart`.
+
+It enrols several real agents on this machine, each with its own part of the example's data, and
+then runs the example's submit.py. The operator's profile is LOMARA_PROFILE or that of `lomara up`.
+"""
+
+import argparse
+import contextlib
+import os
+import subprocess
+import sys
+import tempfile
+import time
+import tomllib
+from pathlib import Path
+
+import tomli_w
+
+from lomara.client import Client
+
+BOX_COUNT = 3
+
+
+def start_agent(example: Path, directory: Path, index: int, token: str) -> subprocess.Popen[bytes]:
+    policy = tomllib.loads((example / "policy.toml").read_text())
+    for dataset in policy["datasets"].values():
+        dataset["options"]["partition-id"] = index
+    for trainer in policy["trainers"].values():
+        trainer["directory"] = str(example)
+    directory.mkdir()
+    policy_path = directory / "policy.toml"
+    policy_path.write_text(tomli_w.dumps(policy))
+    name = f"{example.name}-{index}"
+    return subprocess.Popen(
+        [sys.executable, "-m", "lomara", "agent", str(policy_path), "--name", name],
+        env={"LOMARA_LOG_LEVEL": "warning", **os.environ, "LOMARA_TOKEN": token},
+    )
+
+
+def main() -> int:
+    root = Path(__file__).absolute().parent
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("example", choices=[path.parent.name for path in root.glob("*/submit.py")])
+    example = root / parser.parse_args().example
+    with Client() as client:
+        token = client.admin.create_site_token("example-hospital").token
+    with contextlib.ExitStack() as stack:
+        directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+        processes = []
+
+        def supervise(process: subprocess.Popen[bytes]) -> None:
+            processes.append(stack.enter_context(process))
+            stack.callback(process.terminate)
+
+        for index in range(BOX_COUNT):
+            supervise(start_agent(example, directory / str(index), index, token))
+        supervise(subprocess.Popen([sys.executable, str(example / "submit.py")]))
+        # An agent exits only on an error, which would leave submit.py waiting.
+        while True:
+            for process in processes:
+                if process.poll() is not None:
+                    return process.returncode
+            time.sleep(0.1)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,1 @@
+"""`lomara agent`: a real box, governed by its site's policy file."""

@@ -1,0 +1,102 @@
+"""A real box's side of the protocol client: policy checks, trainers and the egress log."""
+
+import logging
+import logging.handlers
+import shutil
+from pathlib import Path
+
+import msgspec
+
+from lomara.agent.site.policy import TIMINGS_SCALAR, Policy
+from lomara.agent.site.processes import TrainerPool
+from lomara.agent.site.storage import StateDirectory
+from lomara.agent.site.work import TrainerWork
+from lomara.agent.work import BoxHost, Outcome, Update, Work
+from lomara.protocol.box import Grant, Receipt, Rejection
+from lomara.protocol.values import Name
+from lomara.runtime.logs import JsonFormatter
+
+logger = logging.getLogger(__name__)
+
+_EGRESS_FILE_BYTES = 64 << 20
+_EGRESS_FILE_COUNT = 16
+# A lease stores its model, its update and a float32 residual.
+_DISK_BYTES_PER_MODEL_BYTE = 4
+
+
+class EgressLog:
+    """JSON lines that describe everything that the box sends, except heartbeats."""
+
+    def __init__(self, path: Path) -> None:
+        self._handler = logging.handlers.RotatingFileHandler(
+            path, maxBytes=_EGRESS_FILE_BYTES, backupCount=_EGRESS_FILE_COUNT - 1, encoding="utf-8"
+        )
+        self._handler.setFormatter(JsonFormatter("agent"))
+        # Outside the logger hierarchy, so that LOMARA_LOG_LEVEL cannot silence it.
+        self._logger = logging.Logger("egress")
+        self._logger.addHandler(self._handler)
+
+    def record(self, kind: str, **fields: object) -> None:
+        self._logger.info(kind, extra={"format_version": 1, **fields})
+
+    def close(self) -> None:
+        self._handler.close()
+
+
+class SiteHost(BoxHost):
+    def __init__(
+        self, policy: Policy, state: StateDirectory, pool: TrainerPool, egress_log: EgressLog
+    ) -> None:
+        self.reports_timings = TIMINGS_SCALAR in policy.scalars
+        self._policy = policy
+        self._state = state
+        self._pool = pool
+        self._egress_log = egress_log
+
+    def find_refusal(self, grant: Grant) -> str | None:
+        try:
+            msgspec.convert([member.task for member in grant.members], list[Name])
+        except msgspec.ValidationError:
+            return "name"  # Task names become paths.
+        free_bytes = shutil.disk_usage(self._state.path).free
+        return "disk" if free_bytes < _DISK_BYTES_PER_MODEL_BYTE * grant.model_size else None
+
+    def create_work(self, grant: Grant) -> Work:
+        return TrainerWork(grant, self._policy, self._state, self._pool)
+
+    def record_refusal(self, grant: Grant, reason: str) -> None:
+        logger.warning("lease refused", extra={"lease": grant.lease, "reason": reason})
+
+    def record_lease_start(self, grant: Grant) -> None:
+        tasks = [member.task for member in grant.members]
+        logger.info("lease started", extra={"lease": grant.lease, "tasks": tasks})
+
+    def record_upload_start(self, grant: Grant, update: Update) -> None:
+        self._egress_log.record(
+            "update",
+            lease=grant.lease,
+            tenants=grant.tenants,
+            tasks=[member.task for member in grant.members],
+            base_versions=grant.base_versions,
+            dataset=grant.dataset,
+            trainer=grant.trainer,
+            size=update.size,
+            digest=update.digest,
+            sample_count=update.sample_count,
+            scalars=update.scalars,
+            affinity=update.affinity,
+        )
+
+    def record_lease_end(self, grant: Grant, outcome: Outcome, error_type: str | None) -> None:
+        fields = {"lease": grant.lease, "outcome": outcome, "error_type": error_type}
+        logger.info("lease ended", extra=fields)
+
+    def record_answer(self, answer: Receipt | Rejection) -> None:
+        if isinstance(answer, Receipt):
+            logger.info("update acknowledged", extra={"lease": answer.lease})
+        else:
+            fields = {"lease": answer.lease, "code": answer.code}
+            logger.warning("update rejected: %s", answer.message, extra=fields)
+
+    def record_message(self, encoded_message: bytes) -> None:
+        self._egress_log.record("control", content=msgspec.Raw(encoded_message))

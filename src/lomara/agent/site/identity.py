@@ -1,0 +1,79 @@
+"""A box's enrolment and the renewal of its certificate. Its private key never leaves it."""
+
+import asyncio
+import logging
+from collections.abc import Callable
+from datetime import UTC, datetime
+from pathlib import Path
+
+from lomara.agent.connector import Connector
+from lomara.agent.site.host import EgressLog
+from lomara.protocol import api, routes
+from lomara.protocol.enrolment import decode_site_token
+from lomara.protocol.errors import LomaraError
+from lomara.protocol.files import write_file_atomically
+from lomara.security.certificates import (
+    BOX_LIFETIME,
+    create_private_key,
+    create_signing_request,
+    load_certificate,
+    load_private_key,
+    validate_identity,
+)
+from lomara.security.credentials import Credentials, create_anonymous_context
+from lomara.security.identity import Identity
+from lomara.security.profile import Profile
+
+logger = logging.getLogger(__name__)
+
+# Renewing after a third of the lifetime tolerates two months offline or of clock error.
+_RENEWAL_MARGIN = BOX_LIFETIME * 2 / 3
+_RENEWAL_CHECK_SECONDS = 3600.0
+_RENEWAL_RETRY_SECONDS = 60.0
+
+
+async def enrol_box(
+    directory: Path, token_text: str, box_name: str, proxy: str | None, egress_log: EgressLog
+) -> None:
+    """Exchange a site token for a certificate, and save the box's profile in `directory`."""
+    token = decode_site_token(token_text)
+    validate_identity(Identity("box", box_name, token.site))
+    credentials = Credentials(directory)
+    directory.mkdir(mode=0o700, exist_ok=True)
+    write_file_atomically(credentials.authority_path, token.authority.encode())
+    key = create_private_key()
+    request = api.EnrolRequest(token.secret, box_name, create_signing_request(key))
+    egress_log.record("enrolment", box=box_name, certificate_request=request.certificate_request)
+    context = create_anonymous_context(credentials.authority_path)
+    async with Connector(token.coordinators, context, proxy=proxy) as connector:
+        issued = await connector.send_request(routes.ENROL_BOX, request)
+    credentials.save(token.authority, issued.certificate, key)
+    Profile(credentials, tuple(token.coordinators)).save()
+    logger.info("enrolled", extra={"box": box_name, "site": token.site, "serial": issued.serial})
+
+
+async def maintain_certificate(
+    credentials: Credentials,
+    connector: Connector,
+    egress_log: EgressLog,
+    on_renewal: Callable[[], None],
+) -> None:
+    """Renew the certificate whenever it is due, until cancelled."""
+    while True:
+        expiry = load_certificate(credentials.certificate_path).not_valid_after_utc
+        if expiry - datetime.now(UTC) < _RENEWAL_MARGIN:
+            signing_request = create_signing_request(load_private_key(credentials.key_path))
+            egress_log.record("renewal", certificate_request=signing_request)
+            try:
+                issued = await connector.send_request(
+                    routes.RENEW_CERTIFICATE, api.RenewRequest(signing_request)
+                )
+                credentials.save_certificate(issued.certificate)
+            except (LomaraError, OSError) as error:
+                logger.warning("cannot renew the certificate: %s", error, extra={"expiry": expiry})
+                await asyncio.sleep(_RENEWAL_RETRY_SECONDS)
+                continue
+            connector.ssl_context = credentials.create_client_context()
+            on_renewal()
+            logger.info("renewed the certificate", extra={"serial": issued.serial})
+        await asyncio.sleep(_RENEWAL_CHECK_SECONDS)

@@ -1,0 +1,96 @@
+"""The site's policy file: what a box offers, what it runs and what may leave it."""
+
+import sys
+from pathlib import Path
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct
+from yarl import URL
+
+from lomara.protocol.box import Capacity, Names
+from lomara.protocol.errors import LomaraError
+from lomara.protocol.files import load_toml
+from lomara.protocol.tasks import TrainerConfig
+from lomara.protocol.values import Name, PositiveFloat
+
+# Entries of `scalars` that stand for a merged job's affinity matrix and for a lease's durations.
+AFFINITY_SCALAR = "affinity"
+TIMINGS_SCALAR = "timings"
+
+
+class _Table(Struct, kw_only=True, forbid_unknown_fields=True):
+    """A table of the policy file. load_policy makes every path absolute."""
+
+
+class CapacityPolicy(_Table):
+    slot_count: Annotated[int, Meta(ge=1, le=64)]
+    compute_units: PositiveFloat  # CPU cores.
+    uplink_mbps: PositiveFloat
+    downlink_mbps: PositiveFloat
+
+
+class DatasetPolicy(_Table):
+    path: str | None = None
+    options: TrainerConfig = {}
+
+
+class TrainerPolicy(_Table):
+    entry: Annotated[str, Meta(pattern=r"^[\w.]+(:[\w.]+)?\Z")]  # `module` or `module:name`.
+    directory: str = "."  # The working directory, and the first entry of the import path.
+    python: str = sys.executable  # An interpreter that has lomara and the trainer's packages.
+
+
+class Policy(_Table):
+    tenants: Names | Literal["all"]
+    capacity: CapacityPolicy
+    datasets: Annotated[dict[Name, DatasetPolicy], Meta(min_length=1, max_length=256)]
+    trainers: Annotated[dict[Name, TrainerPolicy], Meta(min_length=1, max_length=256)]
+    scalars: Names = ("loss", "accuracy", AFFINITY_SCALAR, TIMINGS_SCALAR)
+    state_directory: str = "lomara-agent"
+    proxy: str | None = None
+    format_version: Literal[1] = 1
+
+    def get_capacity(self) -> Capacity:
+        return Capacity(
+            slot_count=self.capacity.slot_count,
+            compute_units=self.capacity.compute_units,
+            uplink_mbps=self.capacity.uplink_mbps,
+            downlink_mbps=self.capacity.downlink_mbps,
+            datasets=tuple(self.datasets),
+            trainers=tuple(self.trainers),
+            tenants=None if self.tenants == "all" else self.tenants,
+        )
+
+
+def load_policy(path: Path) -> Policy:
+    """Read and check a policy file. Its relative paths start at the file's directory."""
+    policy = load_toml(path, Policy)
+    base_directory = path.absolute().parent
+
+    def resolve_existing_path(key: str, value: str) -> str:
+        # Symbolic links are kept: a virtual environment's interpreter is one.
+        resolved = base_directory / value
+        if not resolved.exists():
+            raise LomaraError(
+                "invalid", f"{path}: expected an existing path at `{key}`: {resolved}"
+            )
+        return str(resolved)
+
+    policy.state_directory = str(base_directory / policy.state_directory)
+    for name, dataset in policy.datasets.items():
+        if dataset.path is not None:
+            dataset.path = resolve_existing_path(f"datasets.{name}.path", dataset.path)
+    for name, trainer in policy.trainers.items():
+        trainer.directory = resolve_existing_path(f"trainers.{name}.directory", trainer.directory)
+        trainer.python = resolve_existing_path(f"trainers.{name}.python", trainer.python)
+    if policy.proxy is not None and not _is_proxy_url(policy.proxy):
+        raise LomaraError("invalid", f"{path}: expected http://host:port at key `proxy`")
+    return policy
+
+
+def _is_proxy_url(text: str) -> bool:
+    try:
+        url = URL(text)
+    except ValueError:
+        return False
+    return url.scheme == "http" and bool(url.host)

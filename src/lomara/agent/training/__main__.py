@@ -1,0 +1,72 @@
+"""A trainer process: `python -m lomara.agent.training ENTRY DESCRIPTOR`.
+
+It loads the trainer once, then serves one lease at a time over the socket DESCRIPTOR. Its output,
+which may quote patient data, goes to a local log file.
+"""
+
+import contextlib
+import os
+import queue
+import re
+import signal
+import socket
+import sys
+import threading
+import traceback
+
+import msgspec
+
+from lomara.agent.training.execution import Execution
+from lomara.agent.training.loading import load_trainer
+from lomara.agent.training.messages import WorkReply, WorkRequest
+from lomara.agent.work import WorkError
+
+
+def _read_requests(channel: socket.socket, requests: queue.SimpleQueue[bytes]) -> None:
+    """Queue each line. Once the agent is gone, end this process and its children."""
+    try:
+        for line in channel.makefile("rb"):
+            requests.put(line)
+    finally:
+        os.killpg(0, signal.SIGKILL)
+
+
+def _pin_threads(cpus: list[int]) -> None:
+    if sys.platform == "linux":
+        for thread_id in os.listdir("/proc/self/task"):
+            with contextlib.suppress(ProcessLookupError):
+                os.sched_setaffinity(int(thread_id), cpus)
+
+
+def _report_error(error: BaseException) -> WorkReply:
+    """Log the traceback locally, and return only the exception's class name."""
+    traceback.print_exception(error)
+    name = error.error_type if isinstance(error, WorkError) else type(error).__name__
+    return WorkReply(re.sub(r"[^A-Za-z0-9_]", "", name).lstrip("_")[:64] or "Exception")
+
+
+def _send_reply(channel: socket.socket, reply: WorkReply) -> None:
+    channel.sendall(msgspec.json.encode(reply) + b"\n")
+
+
+def main() -> None:
+    _, entry, descriptor = sys.argv
+    del sys.argv[1:]  # A trainer's module may parse the command line when it is imported.
+    channel = socket.socket(fileno=int(descriptor))
+    channel.set_inheritable(False)
+    requests: queue.SimpleQueue[bytes] = queue.SimpleQueue()
+    threading.Thread(target=_read_requests, args=(channel, requests), daemon=True).start()
+    try:
+        sys.path.insert(0, os.getcwd())
+        trainer = load_trainer(entry)
+        _send_reply(channel, WorkReply())
+        while True:
+            request = msgspec.json.decode(requests.get(), type=WorkRequest)
+            _pin_threads(request.cpus)
+            _send_reply(channel, Execution(trainer, request).run())
+    except BaseException as error:  # Includes the SystemExit of a trainer that calls sys.exit.
+        _send_reply(channel, _report_error(error))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,50 @@
+"""The JSON lines between the agent and a trainer process. Tensors pass through files."""
+
+from msgspec import Struct
+
+from lomara.protocol.tasks import Encoding, Member, TrainerConfig
+from lomara.protocol.values import Name, NonNegativeInt, TaskScalars
+from lomara.transport.messages import Affinity, Digest
+
+MODEL_FILE_NAME = "model.safetensors"
+UPDATE_FILE_NAME = "update.safetensors"
+RESIDUAL_FILE_NAME = "residual.safetensors"
+
+
+class WorkRequest(Struct, kw_only=True):
+    lease_directory: str  # Holds the model, and receives the update and the next residual.
+    residual_path: str  # The residual of the job's last acknowledged update, if the file exists.
+    state_directories: list[str]  # One per member, like base_versions and configs.
+    members: list[Member]
+    base_versions: list[int]
+    configs: list[TrainerConfig]
+    dataset: str
+    data_path: str | None
+    data_options: TrainerConfig
+    scalar_names: list[str]
+    encoding: Encoding
+    work_fraction: float
+    train: bool
+    evaluate: bool
+    measure_affinity: bool
+    cpus: list[int]
+
+
+class UpdateSummary(Struct):
+    digest: Digest
+    sample_count: NonNegativeInt
+    scalars: TaskScalars
+    affinity: Affinity | None
+
+
+class EvaluationSummary(Struct):
+    sample_count: NonNegativeInt
+    scalars: TaskScalars
+
+
+class WorkReply(Struct):
+    """The reply to a WorkRequest. The process also sends one after it has loaded its trainer."""
+
+    error_type: Name | None = None
+    update: UpdateSummary | None = None
+    evaluation: EvaluationSummary | None = None

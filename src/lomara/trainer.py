@@ -1,0 +1,69 @@
+"""The types that a trainer uses. docs/trainers.md is the guide.
+
+A trainer is a function `train`, or a class or module with `train` and optional further methods:
+
+    train(model: Model, context: TaskContext) -> TrainResult
+    evaluate(model: Model, context: TaskContext) -> EvaluationResult
+    train_merged(models: dict[str, Model], contexts: dict[str, TaskContext]) -> MergedResult
+"""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import TYPE_CHECKING, SupportsFloat
+
+from lomara.protocol.tasks import TrainerConfig
+from lomara.protocol.tensors import Array
+
+if TYPE_CHECKING:
+    import torch
+
+__all__ = ["EvaluationResult", "MergedResult", "Model", "TaskContext", "TrainResult"]
+
+Tensors = Mapping[str, object]  # NumPy arrays or PyTorch tensors by name.
+Scalars = Mapping[str, SupportsFloat]
+
+
+class Model(dict[str, Array]):
+    """The base version's tensors by name. The trainer may modify them in place."""
+
+    def to_state_dict(self) -> "dict[str, torch.Tensor]":
+        """Return a copy for `torch.nn.Module.load_state_dict`."""
+        from lomara.protocol.pytorch import convert_to_state_dict
+
+        return convert_to_state_dict(self)
+
+
+@dataclass(frozen=True, kw_only=True)
+class TaskContext:
+    task: str
+    base_version: int
+    config: TrainerConfig  # The `config` table of the task file.
+    dataset: str
+    data_path: Path | None  # From the site's policy, like data_options.
+    data_options: TrainerConfig
+    state_directory: Path  # Private to this task and box, and kept between leases.
+    work_fraction: float  # The fraction of the usual local steps to take.
+    trunk_names: tuple[str, ...]  # The tensors that the members of a merged job share.
+    measure_affinity: bool  # Whether train_merged should return an affinity matrix.
+
+
+@dataclass
+class TrainResult:
+    model: Tensors  # The trained values of exactly the base version's tensors.
+    sample_count: int
+    scalars: Scalars = field(default_factory=dict)
+
+
+@dataclass
+class EvaluationResult:
+    sample_count: int
+    scalars: Scalars
+
+
+@dataclass
+class MergedResult:
+    models: Mapping[str, Tensors]  # By task. The trunk is read from the first task's model.
+    sample_count: int
+    scalars: Mapping[str, Scalars] = field(default_factory=dict)  # By task.
+    affinity: Sequence[Sequence[SupportsFloat]] | None = None  # [recipient][source]
