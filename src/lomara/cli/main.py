@@ -21,6 +21,7 @@ from lomara.cli import (
     nodes,
     status,
     task,
+    verify,
     weight,
 )
 from lomara.cli.output import escape_controls
@@ -37,6 +38,7 @@ app.command("up")(nodes.start_cluster)
 app.command("down")(nodes.stop_cluster)
 app.command("agent")(agent.start_agent)
 app.command("fleet")(fleet.run_fleet)
+app.command("verify")(verify.verify_history)
 app.command("status")(status.show_status)
 app.command("sites")(status.list_sites)
 app.command("dashboard")(dashboard.run_dashboard)

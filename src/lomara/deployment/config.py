@@ -4,6 +4,8 @@ A node directory holds cluster.toml (the same on every node), node.toml, the nod
 and the ticket secret. It contains no absolute path, so it can be copied to another machine.
 """
 
+import contextlib
+import time
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Annotated, Literal
@@ -154,15 +156,43 @@ class NodeSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
     etcd_binary: str | None = None  # None: the one on PATH, or else a pinned download.
 
 
+class ClusterFile:
+    """cluster.toml, which the node process rewrites when nodes are added or removed."""
+
+    _RELOAD_INTERVAL_SECONDS = 0.5
+
+    def __init__(self, directory: Path) -> None:
+        self._path = directory / CLUSTER_FILE_NAME
+        self._config = load_cluster_config(directory)
+        self._modification_time = 0
+        self._check_time = time.monotonic()
+
+    def get_config(self) -> ClusterConfig:
+        if time.monotonic() - self._check_time > self._RELOAD_INTERVAL_SECONDS:
+            self._check_time = time.monotonic()
+            # A running node keeps its configuration if the file becomes unreadable.
+            with contextlib.suppress(OSError, LomaraError):
+                modification_time = self._path.stat().st_mtime_ns
+                if modification_time != self._modification_time:
+                    self._config = load_toml(self._path, ClusterConfig)
+                    self._modification_time = modification_time
+        return self._config
+
+
 @dataclass(frozen=True)
 class NodeConfig:
     """Everything that the processes of one node need to start."""
 
     directory: Path
     settings: NodeSettings
-    cluster: ClusterConfig
+    cluster_file: ClusterFile
     spec: NodeSpec
     ticket_secret: bytes = field(repr=False)
+
+    @property
+    def cluster(self) -> ClusterConfig:
+        """The current configuration. Its node list changes while the node runs."""
+        return self.cluster_file.get_config()
 
     @property
     def name(self) -> str:
@@ -215,7 +245,8 @@ def load_cluster_config(directory: Path) -> ClusterConfig:
 def load_node_config(directory: Path) -> NodeConfig:
     directory = directory.resolve()
     settings = load_toml(directory / NODE_FILE_NAME, NodeSettings)
-    cluster = load_cluster_config(directory)
+    cluster_file = ClusterFile(directory)
+    cluster = cluster_file.get_config()
     if cluster.insecure and not is_loopback(settings.listen_host):
         raise LomaraError(
             "invalid",
@@ -227,4 +258,5 @@ def load_node_config(directory: Path) -> NodeConfig:
         ticket_secret = secret_path.read_bytes()
     except OSError as error:
         raise LomaraError("invalid", f"{secret_path}: {error.strerror}") from error
-    return NodeConfig(directory, settings, cluster, cluster.get_node(settings.name), ticket_secret)
+    spec = cluster.get_node(settings.name)
+    return NodeConfig(directory, settings, cluster_file, spec, ticket_secret)

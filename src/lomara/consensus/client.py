@@ -1,0 +1,206 @@
+"""An etcd client with deadlines and hedged requests. See journal/consensus-store.md."""
+
+import asyncio
+import ssl
+import time
+from collections.abc import Awaitable, Callable, Sequence
+from typing import Any, Self, TypeVar
+
+import aiohttp
+import msgspec
+
+from lomara.consensus.messages import (
+    Comparison,
+    KeyValue,
+    Operation,
+    TransactionResult,
+    delete_key,
+    get_key,
+)
+from lomara.protocol.errors import LomaraError
+
+Response = TypeVar("Response")
+
+# A request that a member forwarded to a dead etcd leader is never answered, so another attempt
+# starts after this delay. Earlier attempts continue, because a slow disk looks the same.
+HEDGE_DELAY_SECONDS = 0.15
+HEDGE_BYTES_PER_SECOND = 5e6  # Larger requests are given longer before they are duplicated.
+RETRY_DELAY_SECONDS = 0.03
+# After a failed first attempt the client avoids the first endpoint and ReadIndex for this long.
+FALLBACK_SECONDS = 8.0
+# A write that changes nothing. It sends a transaction through the Raft log.
+NO_OPERATION = delete_key(b"/lomara/unused")
+# A member without a leader refuses such a request at once, instead of blocking.
+_HEADERS = {"Content-Type": "application/json", "Grpc-Metadata-hasleader": "true"}
+
+
+class EtcdError(Exception):
+    """One request failed. A write may commit nevertheless."""
+
+
+class EtcdClient:
+    def __init__(self, get_endpoints: Callable[[], list[str]], ssl_context: ssl.SSLContext) -> None:
+        """get_endpoints returns the members' current client URLs, the nearest first."""
+        self._get_endpoints = get_endpoints
+        self._ssl_context = ssl_context
+        self._session: aiohttp.ClientSession | None = None
+        self._fallback_endpoint = ""
+        self._fallback_deadline = 0.0
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *exception_info: object) -> None:
+        await self.close()
+
+    async def close(self) -> None:
+        if self._session is not None:
+            await self._session.close()
+
+    async def call(
+        self,
+        endpoint: str,
+        method: str,
+        request: Any,
+        response_type: type[Response],
+        timeout: float,
+    ) -> Response:
+        """Send one request to one member. Raises EtcdError."""
+        if self._session is None:
+            connector = aiohttp.TCPConnector(ssl=self._ssl_context, limit=0)
+            self._session = aiohttp.ClientSession(connector=connector, headers=_HEADERS)
+        payload = aiohttp.BytesPayload(msgspec.json.encode(request))
+        try:
+            async with (
+                asyncio.timeout(timeout),
+                self._session.post(f"{endpoint}/v3/{method}", data=payload) as response,
+            ):
+                body = await response.read()
+        except (aiohttp.ClientError, OSError) as error:
+            raise EtcdError(f"{endpoint}: {str(error) or type(error).__name__}") from error
+        if response.status != 200:
+            raise EtcdError(f"{endpoint}: {body[:200].decode(errors='replace')}")
+        return msgspec.json.decode(body, type=response_type, strict=False)
+
+    async def check_quorum(self, endpoint: str, timeout: float) -> bool:
+        """Whether the member at endpoint is a voter that has applied every committed write."""
+        request = {"success": [NO_OPERATION]}
+        try:
+            await self.call(endpoint, "kv/txn", request, TransactionResult, timeout)
+        except EtcdError:
+            return False
+        return True
+
+    async def find_quorum(self, endpoints: Sequence[str], timeout: float) -> str | None:
+        """Return the first of endpoints to pass check_quorum."""
+        checks = {asyncio.create_task(self.check_quorum(url, timeout)): url for url in endpoints}
+        try:
+            while checks:
+                finished, _ = await asyncio.wait(checks, return_when=asyncio.FIRST_COMPLETED)
+                for check in finished:
+                    endpoint = checks.pop(check)
+                    if check.result():
+                        return endpoint
+            return None
+        finally:
+            for check in checks:
+                check.cancel()
+
+    async def get(self, key: bytes, timeout: float) -> KeyValue | None:
+        return (await self.read([get_key(key)], timeout)).get_value(0)
+
+    async def read(self, operations: Sequence[Operation], timeout: float) -> TransactionResult:
+        """Read linearizably, at one revision. Raises no_quorum after timeout seconds."""
+        # etcd 3.4 can drop a ReadIndex request just after an election, and the member then blocks
+        # its reads for 6 s. A read through the Raft log is not affected.
+        logged_request = {"success": [*operations, NO_OPERATION]}
+
+        def send(endpoint: str, is_fallback: bool) -> Awaitable[TransactionResult]:
+            request = logged_request if is_fallback else {"success": operations}
+            return self.call(endpoint, "kv/txn", request, TransactionResult, timeout)
+
+        return await self._send_hedged(send, HEDGE_DELAY_SECONDS, timeout)
+
+    async def write(
+        self,
+        comparisons: Sequence[Comparison],
+        success: Sequence[Operation],
+        failure: Sequence[Operation] = (),
+        *,
+        timeout: float,
+    ) -> TransactionResult:
+        """Run a transaction at least once, and return the result of any one execution.
+
+        It must be idempotent, even if a duplicate runs much later. Raises no_quorum after
+        timeout seconds, and the outcome is then unknown.
+        """
+        request = {"compare": comparisons, "success": success, "failure": failure}
+        size = sum(len(item["request_put"]["value"]) for item in success if "request_put" in item)
+
+        def send(endpoint: str, is_fallback: bool) -> Awaitable[TransactionResult]:
+            return self.call(endpoint, "kv/txn", request, TransactionResult, timeout)
+
+        hedge_delay = HEDGE_DELAY_SECONDS + size / HEDGE_BYTES_PER_SECOND
+        return await self._send_hedged(send, hedge_delay, timeout)
+
+    async def _send_hedged(
+        self,
+        send: Callable[[str, bool], Awaitable[TransactionResult]],
+        hedge_delay: float,
+        timeout: float,
+    ) -> TransactionResult:
+        endpoints = self._get_endpoints()
+        now = time.monotonic()
+        is_fallback = now < self._fallback_deadline and self._fallback_endpoint in endpoints
+        first_index = endpoints.index(self._fallback_endpoint) if is_fallback else 0
+        pending: dict[asyncio.Future[TransactionResult], int] = {}
+        attempt_count = 0
+        next_attempt_time = now
+        # Time for which this process was not running is no evidence about the quorum, so each
+        # wait is charged for at most its requested duration.
+        remaining_seconds = timeout
+        last_error = "no member answered"
+        try:
+            while remaining_seconds > 0:
+                if now >= next_attempt_time:
+                    endpoint = endpoints[(first_index + attempt_count) % len(endpoints)]
+                    attempt = send(endpoint, is_fallback or attempt_count > 0)
+                    pending[asyncio.ensure_future(attempt)] = attempt_count
+                    attempt_count += 1
+                    next_attempt_time = now + hedge_delay
+                wait_seconds = next_attempt_time - now
+                finished = await _wait_for_first(list(pending), wait_seconds)
+                previous_time, now = now, time.monotonic()
+                remaining_seconds -= min(now - previous_time, wait_seconds)
+                for future in finished:
+                    attempt_index = pending.pop(future)
+                    try:
+                        result = future.result()
+                    except EtcdError as error:
+                        last_error = str(error)
+                        next_attempt_time = min(next_attempt_time, now + RETRY_DELAY_SECONDS)
+                        continue
+                    if attempt_index > 0:
+                        endpoint_index = (first_index + attempt_index) % len(endpoints)
+                        self._fallback_endpoint = endpoints[endpoint_index]
+                        self._fallback_deadline = now + FALLBACK_SECONDS
+                    return result
+        finally:
+            for future in pending:
+                if not future.cancel():
+                    future.exception()  # Marks the error of a finished attempt as handled.
+        raise LomaraError(
+            "no_quorum",
+            f"no quorum: a majority of the coordinators did not answer in {timeout:g} s "
+            f"({last_error})",
+        )
+
+
+async def _wait_for_first(
+    futures: list[asyncio.Future[Response]], timeout: float
+) -> set[asyncio.Future[Response]]:
+    if not futures:
+        await asyncio.sleep(timeout)
+        return set()
+    finished, _ = await asyncio.wait(futures, timeout=timeout, return_when=asyncio.FIRST_COMPLETED)
+    return finished

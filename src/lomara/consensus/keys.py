@@ -1,0 +1,33 @@
+"""The layout of Lomara's keys in etcd. The prefix carries the layout's version."""
+
+from msgspec import Struct
+
+PREFIX = b"/lomara/1/"
+HEAD_KEY = PREFIX + b"head"  # A Head. Every append compares and replaces it.
+# A decimal counter of forced recoveries. Logs of different generations may have diverged.
+GENERATION_KEY = PREFIX + b"generation"
+SNAPSHOT_KEY = PREFIX + b"snapshot"  # Names the chunks of the current snapshot.
+CLUSTER_KEY = PREFIX + b"cluster"  # The ClusterConfig, once nodes have been added or removed.
+MEMBERSHIP_LOCK_KEY = PREFIX + b"membership-lock"
+
+
+class Head(Struct, frozen=True):
+    epoch: int = 0
+    leader: str = ""
+    index: int = 0  # Of the last batch. The first batch has index 1.
+    token: str = ""  # Distinguishes attempts to acquire one epoch.
+
+
+def get_batch_key(index: int, chunk_index: int = 0) -> bytes:
+    return PREFIX + b"batches/%020d/%08d" % (index, chunk_index)
+
+
+def parse_batch_key(key: bytes) -> tuple[int, int]:
+    """Return the batch's index and the chunk's."""
+    _, index, chunk_index = key.rsplit(b"/", 2)
+    return int(index), int(chunk_index)
+
+
+def get_snapshot_chunk_key(index: int, upload_id: str = "", chunk_index: int = 0) -> bytes:
+    """With the default upload_id, the key precedes every chunk of the snapshots at index."""
+    return PREFIX + b"snapshots/%020d/%s/%08d" % (index, upload_id.encode(), chunk_index)

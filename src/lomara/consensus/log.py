@@ -1,0 +1,173 @@
+"""An epoch-fenced log of opaque batches in etcd."""
+
+import secrets
+import struct
+from typing import NamedTuple
+
+import msgspec
+
+from lomara.consensus.endpoints import create_etcd_client
+from lomara.consensus.keys import GENERATION_KEY, HEAD_KEY, Head, get_batch_key, parse_batch_key
+from lomara.consensus.messages import (
+    KeyValue,
+    compare_unchanged,
+    compare_value,
+    get_key,
+    get_range,
+    put_key,
+)
+from lomara.consensus.snapshots import Seed, SnapshotStore
+from lomara.deployment.config import NodeConfig
+from lomara.protocol.errors import LomaraError
+
+READ_TIMEOUT_SECONDS = 1.0
+WRITE_TIMEOUT_SECONDS = 1.5
+# etcd limits a request to 1.5 MiB, and some releases limit a gateway response to 4 MiB.
+CHUNK_BYTES = 32_768
+CHUNKS_PER_WRITE = 32
+CHUNKS_PER_READ = 100
+# A restore or a forced recovery skips this many epochs, more than the lost end of a log holds.
+RECOVERY_EPOCH_INCREMENT = 1_000_000
+SEED_FILE_NAME = "seed"  # A Seed, in the data directory of a restored coordinator.
+_CHUNK_HEADER = struct.Struct("<I")  # The number of chunks in the batch.
+
+
+class LogCompacted(Exception):
+    """The log does not continue from the reader's position. Start again with load()."""
+
+
+class LeadershipLost(Exception):
+    """The epoch is over. The batch of the failed append may still be in the log."""
+
+
+class LogTail(NamedTuple):
+    epoch: int  # 0 before the first leader.
+    leader: str
+    head_index: int
+    batches: list[bytes]  # Consecutive from after_index + 1. They may end before head_index.
+
+
+class ReplicatedLog:
+    """One replica's handle. Every method but append raises no_quorum when etcd does not answer."""
+
+    def __init__(self, node_config: NodeConfig) -> None:
+        self._node_name = node_config.name
+        self._seed_path = node_config.data_directory / SEED_FILE_NAME
+        self._client = create_etcd_client(node_config)
+        self._snapshots = SnapshotStore(self._client)
+        self._generation: KeyValue | None = None
+        self._owned_head: Head | None = None
+
+    async def close(self) -> None:
+        await self._client.close()
+
+    async def load(self) -> tuple[bytes | None, int]:
+        """Return the latest snapshot and the index of the last batch in it, or (None, 0)."""
+        if self._seed_path.exists():
+            seed = msgspec.msgpack.decode(self._seed_path.read_bytes(), type=Seed)
+            await self._snapshots.install_seed(seed)
+            self._seed_path.unlink()
+        generation = await self._client.get(GENERATION_KEY, READ_TIMEOUT_SECONDS)
+        snapshot = await self._snapshots.load()
+        self._generation = generation
+        return snapshot
+
+    async def save_snapshot(self, index: int, data: bytes) -> None:
+        """Store the state after the committed batch `index`, unless a later snapshot exists."""
+        await self._snapshots.save(index, data, self._generation)
+
+    async def read(self, after_index: int) -> LogTail:
+        """Read the head and, if any exist, at least one batch after after_index, linearizably."""
+        batches: list[bytes] = []
+        chunks: list[bytes] = []
+        while True:
+            head, page = await self._read_page(after_index + 1, len(chunks))
+            if head.index < after_index:
+                raise LogCompacted(f"the log ends at {head.index}, before {after_index=}")
+            if head.index == after_index:
+                return LogTail(head.epoch, head.leader, head.index, [])
+            if not page or parse_batch_key(page[0].key) != (after_index + 1, len(chunks)):
+                raise LogCompacted(f"the batch after {after_index=} has been trimmed")
+            for item in page:
+                index, chunk_index = parse_batch_key(item.key)
+                # An append that was interrupted leaves surplus chunks, also beyond the head.
+                if index > head.index:
+                    break
+                if (index, chunk_index) != (after_index + len(batches) + 1, len(chunks)):
+                    continue
+                chunks.append(item.value[_CHUNK_HEADER.size :])
+                if (len(chunks),) == _CHUNK_HEADER.unpack_from(item.value):
+                    batches.append(b"".join(chunks))
+                    chunks = []
+            if batches:
+                return LogTail(head.epoch, head.leader, head.index, batches)
+
+    async def _read_page(self, index: int, chunk_index: int) -> tuple[Head, list[KeyValue]]:
+        # etcd visits every key of a range, whatever the limit, so the range is bounded too.
+        end_key = get_batch_key(index + CHUNKS_PER_READ)
+        operations = [
+            get_key(GENERATION_KEY),
+            get_key(HEAD_KEY),
+            get_range(get_batch_key(index, chunk_index), end_key, CHUNKS_PER_READ),
+        ]
+        result = await self._client.read(operations, READ_TIMEOUT_SECONDS)
+        if result.get_value(0) != self._generation:
+            raise LogCompacted("a forced recovery has replaced the log")
+        return decode_head(result.get_value(1)), result.get_values(2)
+
+    async def acquire(self, expected_epoch: int, expected_head_index: int) -> bool:
+        """Become the leader of expected_epoch + 1, if the head is still as expected.
+
+        After no_quorum the log may name this node as the leader, though it cannot append.
+        """
+        stored_head = await self._client.get(HEAD_KEY, READ_TIMEOUT_SECONDS)
+        head = decode_head(stored_head)
+        if (head.epoch, head.index) != (expected_epoch, expected_head_index):
+            return False
+        new_head = Head(head.epoch + 1, self._node_name, head.index, secrets.token_hex(8))
+        result = await self._client.write(
+            [
+                compare_unchanged(HEAD_KEY, stored_head),
+                compare_unchanged(GENERATION_KEY, self._generation),
+            ],
+            [put_key(HEAD_KEY, msgspec.json.encode(new_head))],
+            [get_key(HEAD_KEY)],
+            timeout=WRITE_TIMEOUT_SECONDS,
+        )
+        if not result.succeeded and decode_head(result.get_value(0)) != new_head:
+            return False
+        self._owned_head = new_head
+        return True
+
+    async def append(self, epoch: int, index: int, batch: bytes) -> None:
+        """Commit batch at index, which follows the head. Calls must not overlap."""
+        # Any failure ends the epoch: a different batch must never be offered at this index.
+        head, self._owned_head = self._owned_head, None
+        if head is None or (epoch, index) != (head.epoch, head.index + 1):
+            raise LeadershipLost(f"cannot append at {epoch=}, {index=}; this node owns {head}")
+        new_head = msgspec.structs.replace(head, index=index)
+        offsets = range(0, max(len(batch), 1), CHUNK_BYTES)
+        header = _CHUNK_HEADER.pack(len(offsets))
+        operations = [
+            put_key(get_batch_key(index, chunk_index), header + batch[start : start + CHUNK_BYTES])
+            for chunk_index, start in enumerate(offsets)
+        ]
+        operations.append(put_key(HEAD_KEY, msgspec.json.encode(new_head)))
+        for start in range(0, len(operations), CHUNKS_PER_WRITE):
+            try:
+                result = await self._client.write(
+                    [compare_value(HEAD_KEY, msgspec.json.encode(head))],
+                    operations[start : start + CHUNKS_PER_WRITE],
+                    [get_key(HEAD_KEY)],
+                    timeout=WRITE_TIMEOUT_SECONDS,
+                )
+            except LomaraError as error:
+                raise LeadershipLost(error.message) from error
+            # A comparison also fails when a duplicate of this request has committed.
+            if not result.succeeded and (actual := decode_head(result.get_value(0))) != new_head:
+                raise LeadershipLost(f"{actual.leader!r} leads epoch {actual.epoch}, not {epoch}")
+        self._owned_head = new_head
+
+
+def decode_head(stored_head: KeyValue | None) -> Head:
+    return msgspec.json.decode(stored_head.value, type=Head) if stored_head else Head()

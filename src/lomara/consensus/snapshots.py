@@ -1,0 +1,142 @@
+"""Compressed, chunked snapshots in etcd, and the trimming of the log behind them."""
+
+import asyncio
+import secrets
+import time
+import zlib
+from typing import Literal
+
+import msgspec
+
+from lomara.consensus.client import EtcdClient
+from lomara.consensus.keys import (
+    GENERATION_KEY,
+    HEAD_KEY,
+    SNAPSHOT_KEY,
+    Head,
+    get_batch_key,
+    get_snapshot_chunk_key,
+    parse_batch_key,
+)
+from lomara.consensus.messages import (
+    KeyValue,
+    compare_unchanged,
+    delete_range,
+    get_range,
+    put_key,
+)
+from lomara.protocol.errors import LomaraError
+
+TIMEOUT_SECONDS = 5.0
+SNAPSHOT_CHUNK_BYTES = 131_072  # An append waits for at most one chunk's write.
+# A follower that lags by fewer batches than this continues without loading the snapshot.
+RETAINED_BATCH_COUNT = 1000
+BATCHES_PER_DELETION = 500
+_SEED_INDEX = 1
+
+
+class Seed(msgspec.Struct):
+    """The state with which an empty log begins."""
+
+    format_version: Literal[1]
+    epoch: int
+    snapshot: bytes
+
+
+class SnapshotRecord(msgspec.Struct):
+    index: int
+    upload_id: str
+    chunk_count: int
+
+    def get_chunk_key(self, chunk_index: int) -> bytes:
+        return get_snapshot_chunk_key(self.index, self.upload_id, chunk_index)
+
+
+class SnapshotStore:
+    """Chunks are written first, and one transaction then makes them the current snapshot."""
+
+    def __init__(self, client: EtcdClient) -> None:
+        self._client = client
+
+    async def load(self) -> tuple[bytes | None, int]:
+        while stored := await self._client.get(SNAPSHOT_KEY, TIMEOUT_SECONDS):
+            record = _decode_record(stored)
+            chunks = []
+            for chunk_index in range(record.chunk_count):
+                chunk = await self._client.get(record.get_chunk_key(chunk_index), TIMEOUT_SECONDS)
+                if chunk is None:
+                    break
+                chunks.append(chunk.value)
+            else:
+                return await asyncio.to_thread(zlib.decompress, b"".join(chunks)), record.index
+            if await self._client.get(SNAPSHOT_KEY, TIMEOUT_SECONDS) == stored:
+                raise LomaraError("corrupt", f"chunk {len(chunks)} of {record} is missing")
+        return None, 0
+
+    async def save(self, index: int, data: bytes, generation: KeyValue | None) -> None:
+        previous = await self._client.get(SNAPSHOT_KEY, TIMEOUT_SECONDS)
+        if previous and _decode_record(previous).index >= index:
+            return
+        record = await self._upload(index, data)
+        # The deletion also takes the chunks of earlier uploads that failed or lost a race.
+        while not previous or _decode_record(previous).index < index:
+            await self._client.write(
+                [
+                    compare_unchanged(SNAPSHOT_KEY, previous),
+                    compare_unchanged(GENERATION_KEY, generation),
+                ],
+                [
+                    put_key(SNAPSHOT_KEY, msgspec.json.encode(record)),
+                    delete_range(get_snapshot_chunk_key(0), get_snapshot_chunk_key(index)),
+                ],
+                timeout=TIMEOUT_SECONDS,
+            )
+            if await self._client.get(GENERATION_KEY, TIMEOUT_SECONDS) != generation:
+                return
+            previous = await self._client.get(SNAPSHOT_KEY, TIMEOUT_SECONDS)
+        await self._trim_log(index - RETAINED_BATCH_COUNT)
+
+    async def install_seed(self, seed: Seed) -> None:
+        """Does nothing if the log has begun."""
+        if await self._client.get(HEAD_KEY, TIMEOUT_SECONDS):
+            return
+        record = await self._upload(_SEED_INDEX, seed.snapshot)
+        head = Head(epoch=seed.epoch, index=_SEED_INDEX)
+        await self._client.write(
+            [compare_unchanged(HEAD_KEY, None)],
+            [
+                put_key(SNAPSHOT_KEY, msgspec.json.encode(record)),
+                put_key(HEAD_KEY, msgspec.json.encode(head)),
+            ],
+            timeout=TIMEOUT_SECONDS,
+        )
+
+    async def _upload(self, index: int, data: bytes) -> SnapshotRecord:
+        compressed = await asyncio.to_thread(zlib.compress, data, 1)
+        offsets = range(0, len(compressed), SNAPSHOT_CHUNK_BYTES)
+        record = SnapshotRecord(index, secrets.token_hex(8), len(offsets))
+        for chunk_index, offset in enumerate(offsets):
+            chunk = compressed[offset : offset + SNAPSHOT_CHUNK_BYTES]
+            start_time = time.monotonic()
+            operation = put_key(record.get_chunk_key(chunk_index), chunk)
+            await self._client.write([], [operation], timeout=TIMEOUT_SECONDS)
+            # Half of etcd's time stays free for appends.
+            await asyncio.sleep(min(time.monotonic() - start_time, 0.1))
+        return record
+
+    async def _trim_log(self, end_index: int) -> None:
+        """Delete the batches before end_index, oldest first, in steps that etcd applies quickly."""
+        if end_index <= 0:
+            return
+        first_batch = get_range(get_batch_key(0), get_batch_key(end_index), limit=1)
+        first = (await self._client.read([first_batch], TIMEOUT_SECONDS)).get_value(0)
+        if first is None:
+            return
+        for start_index in range(parse_batch_key(first.key)[0], end_index, BATCHES_PER_DELETION):
+            end_key = get_batch_key(min(start_index + BATCHES_PER_DELETION, end_index))
+            operation = delete_range(get_batch_key(start_index), end_key)
+            await self._client.write([], [operation], timeout=TIMEOUT_SECONDS)
+
+
+def _decode_record(stored: KeyValue) -> SnapshotRecord:
+    return msgspec.json.decode(stored.value, type=SnapshotRecord)

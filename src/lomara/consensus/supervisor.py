@@ -1,0 +1,263 @@
+"""The process that decides when a coordinator's etcd member may run.
+
+A node cannot tell that its disk was rolled back, so it never simply restarts etcd. If the other
+members have a quorum, it discards its disk and rejoins as a learner. Otherwise it takes part in
+a cold start. See journal/consensus-store.md.
+"""
+
+import asyncio
+import contextlib
+import logging
+import sys
+import time
+from pathlib import Path
+
+import msgspec
+from aiohttp import web
+
+from lomara.consensus.binary import find_etcd
+from lomara.consensus.client import EtcdError
+from lomara.consensus.cold_start import get_required_report_count, run_cold_start
+from lomara.consensus.endpoints import create_etcd_client, get_client_url
+from lomara.consensus.maintenance import begin_generation, reclaim_space
+from lomara.consensus.member import LocalMember
+from lomara.consensus.membership import Membership, read_membership
+from lomara.consensus.peers import (
+    DiskReport,
+    Prepare,
+    Start,
+    SupervisorClient,
+    SupervisorStatus,
+    get_advice_path,
+)
+from lomara.deployment.config import SUPERVISOR_PORT, NodeConfig, load_node_config
+from lomara.protocol.errors import LomaraError
+from lomara.runtime.process import run_process
+
+logger = logging.getLogger("lomara.consensus.supervisor")
+
+QUORUM_CHECK_SECONDS = 1.0
+ELECTION_GRACE_SECONDS = 5.0  # Running members get this long to elect a leader by themselves.
+ADVICE_DELAY_SECONDS = 3.0
+# How long a member may run outside a quorum that its node can reach before it rejoins. The
+# timeout doubles each time, so a large database is transferred in the end.
+INITIAL_CATCH_UP_SECONDS = 15.0
+INITIAL_START_SECONDS = 4.0  # For one group of a cold start. It doubles likewise.
+MAX_TIMEOUT_SECONDS = 240.0
+MAINTENANCE_INTERVAL_SECONDS = 60.0
+RECOVERY_COMMAND = "`lomara cluster recover --accept-data-loss`"
+
+
+class Supervisor:
+    def __init__(self, node_config: NodeConfig, executable: Path) -> None:
+        self._config = node_config
+        self._member = LocalMember(node_config, executable)
+        self._etcd = create_etcd_client(node_config)
+        self._supervisors = SupervisorClient(
+            lambda node: node_config.get_address(node, SUPERVISOR_PORT),
+            node_config.credentials.create_client_context(),
+        )
+        self._member_lock = asyncio.Lock()  # Held to start or stop etcd or to change its disk.
+        self._is_voter = False
+        self._advice: str | None = None
+        self._attempt_id: str | None = None
+        self._attempt_deadline = 0.0
+        self._voter_time = time.monotonic()  # When the member last was a voter with a quorum.
+        self._quorum_time = time.monotonic()  # When any member last had a quorum.
+        self._lag_start_time: float | None = None
+        self._maintenance_time = time.monotonic()
+        self._catch_up_timeout = INITIAL_CATCH_UP_SECONDS
+        self._start_timeout = INITIAL_START_SECONDS
+
+    async def run(self) -> None:
+        self._set_advice("")
+        app = web.Application(client_max_size=4096)
+        app.router.add_get("/v1/status", self._handle_status)
+        app.router.add_post("/v1/prepare", self._handle_prepare)
+        app.router.add_post("/v1/start", self._handle_start)
+        runner = web.AppRunner(app, shutdown_timeout=0.1)
+        await runner.setup()
+        try:
+            await web.TCPSite(
+                runner,
+                self._config.listen_host,
+                self._config.get_listen_port(SUPERVISOR_PORT),
+                ssl_context=self._config.credentials.create_server_context(nodes_only=True),
+            ).start()
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._watch_member())
+                tasks.create_task(self._reconcile_forever())
+        finally:
+            await self._member.stop(timeout=1.0)
+            await self._etcd.close()
+            await self._supervisors.close()
+            await runner.cleanup()
+
+    async def _watch_member(self) -> None:
+        while True:
+            was_voter, self._is_voter = self._is_voter, await self._check_local_quorum()
+            if self._is_voter != was_voter:
+                logger.info("the member is a voter" if self._is_voter else "the member is down")
+            if self._is_voter:
+                self._member.end_bootstrap()
+                self._voter_time = self._quorum_time = time.monotonic()
+                self._lag_start_time = None
+                self._attempt_deadline = 0.0
+                self._catch_up_timeout = INITIAL_CATCH_UP_SECONDS
+                self._start_timeout = INITIAL_START_SECONDS
+                self._set_advice("")
+            await asyncio.sleep(0.5 if self._is_voter else 0.05)
+
+    async def _check_local_quorum(self) -> bool:
+        return self._member.is_running and await self._etcd.check_quorum(
+            self._member.client_url, QUORUM_CHECK_SECONDS
+        )
+
+    async def _reconcile_forever(self) -> None:
+        while True:
+            try:
+                await self._reconcile()
+            except (EtcdError, LomaraError) as error:
+                logger.debug("retrying", extra={"error": str(error)})
+                if isinstance(error, LomaraError) and error.code == "conflict":
+                    self._set_advice(error.message)
+            await asyncio.sleep(0.1)
+
+    async def _reconcile(self) -> None:
+        if self._is_voter:
+            if time.monotonic() - self._maintenance_time > MAINTENANCE_INTERVAL_SECONDS:
+                self._maintenance_time = time.monotonic()
+                await reclaim_space(self._etcd, self._member.client_url)
+            return
+        others = [n for n in self._config.cluster.coordinators if n.name != self._config.name]
+        endpoints = [get_client_url(self._config, node) for node in others]
+        endpoint = await self._etcd.find_quorum(endpoints, QUORUM_CHECK_SECONDS)
+        if endpoint is None:
+            self._lag_start_time = None
+            await self._restore_quorum()
+            return
+        self._quorum_time = time.monotonic()
+        async with self._member_lock:
+            self._attempt_deadline = 0.0
+            membership = await read_membership(self._etcd, endpoint, self._config.cluster)
+            if self._member.is_running:
+                await self._catch_up(membership)
+            else:
+                await self._rejoin(membership)
+
+    async def _rejoin(self, membership: Membership) -> None:
+        node = self._config.spec
+        if node not in membership.cluster.coordinators:
+            raise LomaraError("conflict", f"{node.name} was removed or replaced; stop this node")
+        self._attempt_id = None
+        # The disk is needed for a cold start until the removal has committed.
+        await membership.remove_member(node)
+        await asyncio.to_thread(self._member.delete_data)
+        self._member.write_generation(membership.generation)
+        self._member.start_as_learner(await membership.add_learner(node))
+        self._lag_start_time = None
+        self._set_advice("")
+        logger.info("rejoining as a learner")
+
+    async def _catch_up(self, membership: Membership) -> None:
+        self._lag_start_time = self._lag_start_time or time.monotonic()
+        if time.monotonic() - self._lag_start_time > self._catch_up_timeout:
+            if not await self._check_local_quorum():
+                logger.warning("stopping a member that does not catch up")
+                self._catch_up_timeout = min(2 * self._catch_up_timeout, MAX_TIMEOUT_SECONDS)
+                await self._member.stop()
+        elif learner := membership.find_learner(self._config.spec):
+            await membership.promote(learner)
+
+    async def _restore_quorum(self) -> None:
+        nodes = self._config.cluster.coordinators
+        statuses = await self._supervisors.get_statuses(nodes)
+        if any(status.state == "voter" or status.is_prepared for status in statuses.values()):
+            return
+        if len(statuses) < get_required_report_count(len(nodes)):
+            missing = ", ".join(node.name for node in nodes if node.name not in statuses)
+            self._set_advice(
+                f"no quorum: waiting for {missing}, whose disks may hold the latest writes. "
+                f"Start or reconnect them, or if they are lost, run {RECOVERY_COMMAND}"
+            )
+            return
+        stopped = sorted(name for name, status in statuses.items() if status.state == "stopped")
+        may_elect = len(statuses) - len(stopped) > len(nodes) // 2
+        if may_elect and time.monotonic() - self._quorum_time < ELECTION_GRACE_SECONDS:
+            return
+        if stopped[:1] != [self._config.name]:
+            return
+        reachable_nodes = [node for node in nodes if node.name in statuses]
+        if not await run_cold_start(self._supervisors, nodes, reachable_nodes, self._start_timeout):
+            self._start_timeout = min(2 * self._start_timeout, MAX_TIMEOUT_SECONDS)
+            self._set_advice(
+                "no quorum: the disks with the highest logs do not form a majority. "
+                f"Start every coordinator; if that does not help, run {RECOVERY_COMMAND}"
+            )
+
+    def _set_advice(self, advice: str) -> None:
+        if advice == self._advice:
+            return
+        if advice:
+            if time.monotonic() - self._voter_time < ADVICE_DELAY_SECONDS:
+                return
+            logger.warning(advice)
+        self._advice = advice
+        with contextlib.suppress(OSError):  # A full disk must not stop the supervisor.
+            get_advice_path(self._config).write_text(advice)
+
+    async def _handle_status(self, request: web.Request) -> web.Response:
+        is_prepared = time.monotonic() < self._attempt_deadline
+        status = SupervisorStatus("stopped", is_prepared, self._advice or "")
+        if self._member.is_running:
+            status.state = "voter" if self._is_voter else "running"
+        return _create_response(status)
+
+    async def _handle_prepare(self, request: web.Request) -> web.Response:
+        message = msgspec.json.decode(await request.read(), type=Prepare)
+        async with self._member_lock:
+            if await self._check_local_quorum():
+                raise web.HTTPConflict(text="the member has a quorum")
+            self._is_voter = False
+            self._attempt_id = message.attempt_id
+            self._attempt_deadline = time.monotonic() + message.duration_seconds
+            await self._member.stop()
+            rank = await asyncio.to_thread(self._member.read_rank)
+            return _create_response(
+                DiskReport(self._member.read_generation(), rank, self._member.may_bootstrap)
+            )
+
+    async def _handle_start(self, request: web.Request) -> web.Response:
+        message = msgspec.json.decode(await request.read(), type=Start)
+        async with self._member_lock:
+            if message.attempt_id != self._attempt_id or time.monotonic() > self._attempt_deadline:
+                raise web.HTTPConflict(text=f"attempt {message.attempt_id} is over")
+            self._attempt_id = None
+            if message.as_sole_voter:
+                await self._become_sole_voter()
+            self._member.start_from_disk()
+        return await self._handle_status(request)
+
+    async def _become_sole_voter(self) -> None:
+        logger.warning("forced recovery: this member becomes the only voter")
+        generation = self._member.read_generation() + 1
+        ssl_context = self._config.credentials.create_client_context()
+        try:
+            await begin_generation(self._member.start_as_sole_voter(), ssl_context, generation)
+            self._member.write_generation(generation)
+        finally:
+            await self._member.stop(timeout=5.0)
+
+
+def _create_response(reply: msgspec.Struct) -> web.Response:
+    return web.Response(body=msgspec.json.encode(reply), content_type="application/json")
+
+
+async def run_supervisor(node_directory: Path) -> None:
+    node_config = load_node_config(node_directory)
+    executable = await asyncio.to_thread(find_etcd, node_config.settings.etcd_binary)
+    await Supervisor(node_config, executable).run()
+
+
+if __name__ == "__main__":
+    run_process("supervisor", lambda: run_supervisor(Path(sys.argv[1])))

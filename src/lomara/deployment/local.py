@@ -1,0 +1,222 @@
+"""A whole cluster on this machine, for `lomara up`, benchmarks and tests."""
+
+import contextlib
+import os
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Callable, Sequence
+from pathlib import Path
+from typing import Any, Self
+
+import msgspec
+import psutil
+
+from lomara.client import Client
+from lomara.consensus.binary import find_etcd
+from lomara.deployment.config import COORDINATOR_PORT, ClusterConfig, NodeSpec, load_node_config
+from lomara.deployment.initialize import ClusterDirectory, create_cluster, plan_nodes
+from lomara.deployment.node import find_node_pid
+from lomara.deployment.ports import PortAllocator
+from lomara.protocol.api import ClusterStatus
+from lomara.protocol.errors import LomaraError
+from lomara.runtime.children import ChildProcess, start_child
+
+NODE_MODULE = "lomara.deployment.node"
+LOG_FILE_NAME = "node.log"
+READY_TIMEOUT_SECONDS = 90.0
+STOP_TIMEOUT_SECONDS = 10.0
+
+
+class LocalCluster:
+    """Each node is one process group. As a context manager, starts the nodes and kills them.
+
+    The nodes also end when this process ends, however it does, unless they are detached.
+    """
+
+    def __init__(self, directory: ClusterDirectory, ports: PortAllocator | None = None) -> None:
+        self.directory = directory
+        self.ports = ports or PortAllocator()
+        self._children: dict[str, ChildProcess] = {}
+
+    @classmethod
+    def create(
+        cls,
+        path: Path,
+        coordinator_count: int = 3,
+        aggregator_count: int | None = None,
+        worker_count: int = 1,
+        *,
+        separate_peer_ports: bool = False,
+        **options: Any,
+    ) -> Self:
+        """Create a cluster on free ports. `options` go to create_cluster.
+
+        With separate_peer_ports, nodes reach each other only through a PartitionProxy.
+        """
+        ports = PortAllocator()
+        nodes = [
+            msgspec.structs.replace(
+                node,
+                base_port=ports.allocate_range(node.port_count),
+                peer_base_port=ports.allocate_range(node.port_count)
+                if separate_peer_ports
+                else None,
+            )
+            for node in plan_nodes(coordinator_count, aggregator_count, worker_count)
+        ]
+        return cls(create_cluster(path, nodes, **options), ports)
+
+    def __enter__(self) -> Self:
+        try:
+            self.start()
+            self.wait_until_ready()
+        except BaseException:
+            self.close()
+            raise
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()
+
+    @property
+    def config(self) -> ClusterConfig:
+        return self.directory.load_config()
+
+    @property
+    def node_names(self) -> list[str]:
+        return [node.name for node in self.config.nodes]
+
+    def create_client(self, retry_seconds: float = 30.0) -> Client:
+        """Return a client with the operator's profile."""
+        return Client(self.directory.operator_directory, retry_seconds=retry_seconds)
+
+    def get_status(self, name: str | None = None) -> ClusterStatus:
+        """Ask the named coordinator, or else the first that answers, once."""
+        nodes = [node for node in self.config.coordinators if name in (None, node.name)]
+        addresses = [node.get_public_address(COORDINATOR_PORT) for node in nodes]
+        profile = self.directory.operator_directory
+        with Client(profile, coordinators=addresses, retry_seconds=0) as client:
+            return client.get_status()
+
+    def get_log_path(self, name: str) -> Path:
+        return self.directory.get_node_directory(name) / LOG_FILE_NAME
+
+    def get_node_pid(self, name: str) -> int | None:
+        """Return the ID of the node's parent process, which is also that of its process group."""
+        if child := self._children.get(name):
+            return child.pid if child.poll() is None else None
+        return find_node_pid(self.directory.get_node_directory(name))
+
+    def list_processes(self, name: str | None = None) -> list[psutil.Process]:
+        """Return the processes of one node, or of all, etcd included."""
+        processes = []
+        for node_name in [name] if name else self.node_names:
+            if pid := self.get_node_pid(node_name):
+                with contextlib.suppress(psutil.NoSuchProcess):
+                    parent = psutil.Process(pid)
+                    processes += [parent, *parent.children(recursive=True)]
+        return processes
+
+    def start(self, *, detach: bool = False) -> None:
+        """Start the nodes that are not running, without waiting for them."""
+        first_directory = self.directory.get_node_directory(self.config.coordinators[0].name)
+        find_etcd(load_node_config(first_directory).settings.etcd_binary)
+        for name in self.node_names:
+            if self.get_node_pid(name) is None:
+                self.start_node(name, detach=detach)
+
+    def start_node(self, name: str, *, detach: bool = False, module: str = NODE_MODULE) -> None:
+        """`module` may name one of the node's servers, to run only that."""
+        command = [sys.executable, "-m", module, str(self.directory.get_node_directory(name))]
+        start: Callable[..., ChildProcess] = subprocess.Popen if detach else start_child
+        with self.get_log_path(name).open("ab") as log:
+            self._children[name] = start(
+                command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True
+            )
+
+    def wait_until_ready(self, timeout: float = READY_TIMEOUT_SECONDS) -> ClusterStatus:
+        """Wait for a leader, and for every coordinator and worker of the running nodes."""
+        deadline = time.monotonic() + timeout
+        while True:
+            for name, child in self._children.items():
+                if child.poll():
+                    raise LomaraError("unavailable", f"{name} exited: {self._read_last_line(name)}")
+            nodes = [node for node in self.config.nodes if self.get_node_pid(node.name)]
+            try:
+                status = self.get_status()
+                problem = _describe_unready_nodes(status, nodes)
+            except LomaraError as error:
+                problem = error.message
+            if not problem:
+                return status
+            if time.monotonic() > deadline:
+                raise LomaraError(
+                    "unavailable",
+                    f"the cluster is not ready after {timeout:g} s: {problem}; "
+                    f"see {self.get_log_path('*')}",
+                )
+            time.sleep(0.1)
+
+    def pause_node(self, name: str) -> None:
+        self._signal_node(name, signal.SIGSTOP)
+
+    def resume_node(self, name: str) -> None:
+        self._signal_node(name, signal.SIGCONT)
+
+    def kill_nodes(self, names: Sequence[str]) -> None:
+        """SIGKILL every process of the nodes at once, and wait until they have exited."""
+        processes = [process for name in names for process in self.list_processes(name)]
+        for name in names:
+            self._signal_node(name, signal.SIGKILL)
+        _wait_for_exit(processes, STOP_TIMEOUT_SECONDS)
+        for name in names:
+            if child := self._children.pop(name, None):
+                child.wait()
+
+    def stop_nodes(self, names: Sequence[str]) -> None:
+        """Shut the nodes down in order, as an init system would."""
+        processes = [process for name in names for process in self.list_processes(name)]
+        for name in names:
+            if pid := self.get_node_pid(name):
+                self.resume_node(name)
+                os.kill(pid, signal.SIGTERM)
+        _wait_for_exit(processes, STOP_TIMEOUT_SECONDS)
+        self.kill_nodes(names)
+
+    def close(self) -> None:
+        """Kill the nodes that this object started, and release the ports."""
+        self.kill_nodes(list(self._children))
+        self.ports.close()
+
+    def _signal_node(self, name: str, signal_number: signal.Signals) -> None:
+        if pid := self.get_node_pid(name):
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(pid, signal_number)
+
+    def _read_last_line(self, name: str) -> str:
+        return self.get_log_path(name).read_text().rstrip().rpartition("\n")[2]
+
+
+def _describe_unready_nodes(status: ClusterStatus, nodes: Sequence[NodeSpec]) -> str:
+    if status.leader is None:
+        return "; ".join(status.advice) or "no leader"
+    ready_worker_counts = {
+        node.name: node.worker_count
+        for node in status.nodes
+        if node.role not in ("no_quorum", "unreachable")
+    }
+    names = [n.name for n in nodes if ready_worker_counts.get(n.name) != len(n.worker_indexes)]
+    return f"waiting for {', '.join(names)}" if names else ""
+
+
+def _wait_for_exit(processes: Sequence[psutil.Process], timeout: float) -> None:
+    deadline = time.monotonic() + timeout
+    for process in processes:
+        # A container's init may never reap an orphan, so a zombie without threads has exited.
+        with contextlib.suppress(psutil.NoSuchProcess):
+            while time.monotonic() < deadline and (
+                process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1
+            ):
+                time.sleep(0.005)

@@ -1,0 +1,136 @@
+"""The parent process of a node: runs its servers, restarts them and keeps cluster.toml current."""
+
+import asyncio
+import contextlib
+import fcntl
+import logging
+import os
+import struct
+import sys
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+from lomara.consensus.binary import find_etcd
+from lomara.consensus.endpoints import create_etcd_client
+from lomara.consensus.keys import CLUSTER_KEY, GENERATION_KEY
+from lomara.consensus.membership import decode_cluster
+from lomara.consensus.messages import get_key
+from lomara.deployment.config import CLUSTER_FILE_NAME, NodeConfig, load_node_config
+from lomara.deployment.ports import find_used_port
+from lomara.protocol.errors import LomaraError
+from lomara.protocol.files import save_toml
+from lomara.runtime.children import ChildProcess, start_child, stop_children
+from lomara.runtime.process import run_process
+
+logger = logging.getLogger("lomara.deployment.node")
+
+LOCK_FILE_NAME = "node.lock"
+CLUSTER_POLL_SECONDS = 1.0
+MIN_RESTART_DELAY_SECONDS = 0.1
+MAX_RESTART_DELAY_SECONDS = 10.0
+STOP_TIMEOUT_SECONDS = 3.0
+_FILE_LOCK = struct.Struct("hhqqi")  # struct flock: type, whence, start, length, pid.
+
+
+class Service:
+    """A child process that is restarted whenever it exits."""
+
+    def __init__(self, module: str, *arguments: object) -> None:
+        self._command = [sys.executable, "-m", module, *map(str, arguments)]
+        self._name = " ".join(self._command[2:])
+        self.process: ChildProcess = start_child(self._command)
+
+    async def keep_running(self) -> None:
+        delay = MIN_RESTART_DELAY_SECONDS
+        while True:
+            start_time = time.monotonic()
+            while self.process.poll() is None:
+                await asyncio.sleep(0.1)
+            logger.error("%s exited with status %d", self._name, self.process.returncode)
+            if time.monotonic() - start_time > MAX_RESTART_DELAY_SECONDS:
+                delay = MIN_RESTART_DELAY_SECONDS
+            await asyncio.sleep(delay)
+            delay = min(2 * delay, MAX_RESTART_DELAY_SECONDS)
+            self.process = start_child(self._command)
+
+
+async def serve_node(directory: Path) -> None:
+    """Run until cancelled, or until the node is removed from the cluster."""
+    config = load_node_config(directory)
+    with _lock_node_directory(config.directory):
+        ports = map(config.get_listen_port, range(config.spec.port_count))
+        if port := find_used_port(config.listen_host, ports):
+            raise LomaraError("conflict", f"cannot listen on {config.listen_host} port {port}")
+        supervisors, servers = [], []
+        if config.spec.is_coordinator:
+            await asyncio.to_thread(find_etcd, config.settings.etcd_binary)
+            supervisors.append(Service("lomara.consensus.supervisor", config.directory))
+            servers.append(Service("lomara.coordinator.server", config.directory))
+        for index in config.spec.worker_indexes:
+            servers.append(Service("lomara.aggregator.worker", config.directory, index))
+        logger.info("started", extra={"node": config.name, "roles": config.spec.roles})
+        try:
+            async with asyncio.TaskGroup() as group:
+                tasks = [group.create_task(item.keep_running()) for item in supervisors + servers]
+                await _follow_cluster(config, servers)
+                for task in tasks:
+                    task.cancel()
+        finally:
+            for services in (servers, supervisors):
+                await stop_children([item.process for item in services], STOP_TIMEOUT_SECONDS)
+
+
+async def _follow_cluster(config: NodeConfig, servers: list[Service]) -> None:
+    """Apply committed changes of the node list. Returns when this node is no longer in it."""
+    operations = [get_key(CLUSTER_KEY), get_key(GENERATION_KEY)]
+    previous = None
+    async with create_etcd_client(config) as client:
+        while True:
+            await asyncio.sleep(CLUSTER_POLL_SECONDS)
+            try:
+                result = await client.read(operations, CLUSTER_POLL_SECONDS)
+                cluster = decode_cluster(result.get_value(0)) or config.cluster
+                if config.spec not in cluster.nodes:
+                    logger.warning("stopping: %s was removed or replaced", config.name)
+                    return
+                if cluster != config.cluster:
+                    save_toml(config.directory / CLUSTER_FILE_NAME, cluster)
+            except (LomaraError, OSError):
+                continue
+            if previous and previous.get_value(1) != result.get_value(1):
+                logger.warning("restarting the servers after a forced recovery")
+                await stop_children([item.process for item in servers], STOP_TIMEOUT_SECONDS)
+            previous = result
+
+
+@contextlib.contextmanager
+def _lock_node_directory(directory: Path) -> Iterator[None]:
+    with (directory / LOCK_FILE_NAME).open("w") as lock_file:
+        try:
+            fcntl.lockf(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except OSError as error:
+            pid = find_node_pid(directory)
+            raise LomaraError("conflict", f"process {pid} already runs {directory}") from error
+        yield
+
+
+def find_node_pid(directory: Path) -> int | None:
+    """Return the process that runs the node directory on this machine, if any."""
+    descriptor = os.open(directory / LOCK_FILE_NAME, os.O_RDONLY | os.O_CREAT, 0o644)
+    try:
+        query = _FILE_LOCK.pack(fcntl.F_WRLCK, os.SEEK_SET, 0, 0, 0)
+        lock_type, *_, pid = _FILE_LOCK.unpack(fcntl.fcntl(descriptor, fcntl.F_GETLK, query))
+    finally:
+        os.close(descriptor)
+    return None if lock_type == fcntl.F_UNLCK else int(pid)
+
+
+def run_node(directory: Path) -> None:
+    # The servers scale by processes; a BLAS thread pool in each would only contend.
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    run_process("node", lambda: serve_node(directory))
+
+
+if __name__ == "__main__":
+    run_node(Path(sys.argv[1]))

@@ -1,0 +1,60 @@
+"""Loopback port ranges for clusters that share one machine."""
+
+import secrets
+import socket
+from collections.abc import Iterable
+
+from lomara.deployment.config import LOOPBACK_HOST
+from lomara.protocol.errors import LomaraError
+
+# Linux takes the ports of outgoing connections from 32768 upward.
+_FIRST_PORT = 10_240
+_END_PORT = 32_768
+_BLOCK_SIZE = 32
+
+
+def find_used_port(host: str, ports: Iterable[int]) -> int | None:
+    """Return the first of `ports` on which a server cannot listen."""
+    family = socket.AF_INET6 if ":" in host else socket.AF_INET
+    for port in ports:
+        try:
+            socket.create_server((host, port), family=family).close()
+        except OSError:
+            return port
+    return None
+
+
+class PortAllocator:
+    """Keeps its ranges from every other allocator, also while no server listens on them."""
+
+    def __init__(self) -> None:
+        self._locks: list[socket.socket] = []
+
+    def allocate_range(self, port_count: int) -> int:
+        """Return the first of port_count consecutive free ports."""
+        base_ports = list(range(_FIRST_PORT, _END_PORT - port_count, _BLOCK_SIZE))
+        secrets.SystemRandom().shuffle(base_ports)
+        for base_port in base_ports:
+            ports = range(base_port, base_port + port_count)
+            previous_count = len(self._locks)
+            is_locked = all(map(self._lock_block, ports[::_BLOCK_SIZE]))
+            if is_locked and find_used_port(LOOPBACK_HOST, ports) is None:
+                return base_port
+            self._release_locks(previous_count)
+        raise LomaraError("unavailable", f"no {port_count} consecutive ports are free")
+
+    def close(self) -> None:
+        self._release_locks(0)
+
+    def _lock_block(self, first_port: int) -> bool:
+        # An abstract socket name is exclusive, and is released when its process ends.
+        self._locks.append(socket.socket(socket.AF_UNIX))
+        try:
+            self._locks[-1].bind(f"\0lomara-ports-{first_port}")
+        except OSError:
+            return False
+        return True
+
+    def _release_locks(self, retained_count: int) -> None:
+        while len(self._locks) > retained_count:
+            self._locks.pop().close()

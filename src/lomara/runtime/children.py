@@ -1,0 +1,46 @@
+"""Child processes that cannot outlive their parent."""
+
+import asyncio
+import ctypes
+import os
+import signal
+import subprocess
+import time
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+ChildProcess = subprocess.Popen[bytes]
+
+_PR_SET_PDEATHSIG = 1
+# Linux sends the parent-death signal when the thread that forked ends, so one long-lived thread
+# forks every child.
+_spawning_thread = ThreadPoolExecutor(max_workers=1, thread_name_prefix="spawn")
+
+
+def start_child(arguments: Sequence[str], **options: Any) -> ChildProcess:
+    """Start a process that the kernel kills when this one ends. `options` go to Popen."""
+    prctl = ctypes.CDLL(None).prctl
+    parent_pid = os.getpid()
+
+    def bind_to_parent() -> None:
+        prctl(_PR_SET_PDEATHSIG, int(signal.SIGKILL))
+        if os.getppid() != parent_pid:
+            os._exit(1)
+
+    options.setdefault("stdin", subprocess.DEVNULL)
+    return _spawning_thread.submit(
+        lambda: subprocess.Popen(arguments, preexec_fn=bind_to_parent, **options)
+    ).result()
+
+
+async def stop_children(children: Sequence[ChildProcess], timeout: float) -> None:
+    """Send SIGTERM, and SIGKILL after timeout seconds. Returns when all have exited."""
+    for child in children:
+        child.terminate()
+    deadline = time.monotonic() + timeout
+    while running := [child for child in children if child.poll() is None]:
+        if time.monotonic() >= deadline:
+            for child in running:
+                child.kill()
+        await asyncio.sleep(0.01)

@@ -1,0 +1,173 @@
+"""Applies the node faults of a workload to a local cluster."""
+
+import asyncio
+import contextlib
+import shutil
+import tempfile
+from collections.abc import AsyncIterator, Iterable, Iterator, Sequence
+from pathlib import Path
+from typing import Any
+
+from lomara.deployment.local import LocalCluster
+from lomara.protocol.api import ClusterStatus
+from lomara.protocol.errors import LomaraError
+from lomara.simulation.clock import WorkloadClock
+from lomara.simulation.faults.disks import copy_disk, roll_back_disk, wipe_disk
+from lomara.simulation.faults.proxy import Direction, Partition, PartitionProxy
+from lomara.simulation.workload import WorkloadEvent
+from lomara.verification.history import FaultEnd, FaultStart, Recorder
+
+LEADER_TIMEOUT_SECONDS = 30.0
+
+
+def has_partitions(events: Iterable[WorkloadEvent]) -> bool:
+    return any(event.action == "partition" for event in events)
+
+
+@contextlib.contextmanager
+def run_cluster(path: Path, *, partitionable: bool, **options: Any) -> Iterator["FaultInjector"]:
+    """Create and start a cluster; `options` go to LocalCluster.create.
+
+    A partitionable cluster sends all traffic between nodes through a proxy, which costs CPU.
+    """
+    cluster = LocalCluster.create(path, separate_peer_ports=partitionable, **options)
+    with contextlib.ExitStack() as stack:
+        proxy = stack.enter_context(PartitionProxy(cluster.config.nodes)) if partitionable else None
+        yield FaultInjector(stack.enter_context(cluster), proxy)
+
+
+class FaultInjector:
+    def __init__(self, cluster: LocalCluster, proxy: PartitionProxy | None = None) -> None:
+        self.cluster = cluster
+        self._proxy = proxy
+        self._partitions: list[Partition] = []
+        self._faulty_nodes: list[str] = []  # Once per active fault.
+        self._selection_lock = asyncio.Lock()
+
+    async def run_events(
+        self, events: Iterable[WorkloadEvent], clock: WorkloadClock, record: Recorder
+    ) -> None:
+        """Apply the node faults among `events` at their times. Returns when the last has ended.
+
+        Cancelling it leaves the active faults in place.
+        """
+        async with asyncio.TaskGroup() as tasks:
+            for event in events:
+                if event.is_node_fault:
+                    tasks.create_task(self._run_event(event, clock, record))
+
+    async def _run_event(
+        self, event: WorkloadEvent, clock: WorkloadClock, record: Recorder
+    ) -> None:
+        async with contextlib.AsyncExitStack() as stack:
+            images = None
+            if event.age_seconds is not None:
+                await clock.sleep_until(event.at_seconds - event.age_seconds)
+                # The target is not known yet, so every disk is copied.
+                images = await stack.enter_async_context(self.copy_disks(self.cluster.node_names))
+            await clock.sleep_until(event.at_seconds)
+            async with self._selection_lock:
+                nodes = await self.select_nodes(event.target)
+                await self.start_fault(event.action, nodes, images=images)
+        start_time = clock.get_time()
+        record(FaultStart(start_time, event.action, nodes))
+        if event.duration_seconds is not None:
+            await clock.sleep_until(start_time + event.duration_seconds)
+            record(FaultEnd(clock.get_time(), event.action, nodes))
+            self.end_fault(event.action, nodes)
+
+    @contextlib.asynccontextmanager
+    async def copy_disks(self, nodes: Sequence[str]) -> AsyncIterator[Path]:
+        """Yield a directory with an image of each node's disk, for a later rollback."""
+        images = Path(tempfile.mkdtemp(prefix="images-", dir=self.cluster.directory.path))
+        try:
+            for name in nodes:
+                directory = self.cluster.directory.get_node_directory(name)
+                await asyncio.to_thread(copy_disk, directory, images / name)
+            yield images
+        finally:
+            await asyncio.to_thread(shutil.rmtree, images, ignore_errors=True)
+
+    async def select_nodes(self, target: str) -> tuple[str, ...]:
+        """Resolve leader, follower, minority or aggregator, preferring nodes without a fault."""
+        status = await self._wait_for_leader()
+        assert status.leader is not None
+        coordinators = [node.name for node in self.cluster.config.coordinators]
+        followers = [name for name in coordinators if name != status.leader]
+        followers.sort(key=self._faulty_nodes.count)
+        faulty_count = len(set(coordinators) & set(self._faulty_nodes))
+        spare_count = (len(coordinators) - 1) // 2 - faulty_count
+        if target == "aggregator":
+
+            def get_priority(name: str) -> tuple[bool, bool, int, int]:
+                workers = [worker for worker in status.workers if worker.node == name]
+                return (
+                    name not in self._faulty_nodes,
+                    name not in coordinators or spare_count > 0,
+                    sum(worker.reserved_bytes for worker in workers),
+                    sum(worker.box_count for worker in workers),
+                )
+
+            return (max((n.name for n in self.cluster.config.aggregators), key=get_priority),)
+        if target == "leader":
+            return (status.leader,)
+        if target == "minority":
+            return (status.leader, *followers)[: max(spare_count, 0)]
+        if target == "follower" and followers:
+            return (followers[0],)
+        raise LomaraError("invalid", f"the cluster has no node for the target {target!r}")
+
+    async def start_fault(
+        self,
+        action: str,
+        nodes: Sequence[str],
+        *,
+        direction: Direction = "both",
+        images: Path | None = None,
+    ) -> None:
+        """`direction` applies to a partition, and `images`, from copy_disks, to a rollback."""
+        self._faulty_nodes += nodes
+        if action == "pause":
+            for name in nodes:
+                self.cluster.pause_node(name)
+        elif action == "partition":
+            pids = tuple(pid for name in nodes if (pid := self.cluster.get_node_pid(name)))
+            self._set_partitions([*self._partitions, Partition(tuple(nodes), pids, direction)])
+        else:
+            await asyncio.to_thread(self.cluster.kill_nodes, nodes)
+        for name in nodes:
+            directory = self.cluster.directory.get_node_directory(name)
+            if action == "wipe":
+                await asyncio.to_thread(wipe_disk, directory)
+            elif action == "rollback":
+                assert images is not None
+                await asyncio.to_thread(roll_back_disk, directory, images / name)
+
+    def end_fault(self, action: str, nodes: Sequence[str]) -> None:
+        if action == "partition":
+            self._set_partitions([item for item in self._partitions if item.nodes != tuple(nodes)])
+        for name in nodes:
+            self._faulty_nodes.remove(name)
+            if action == "pause":
+                self.cluster.resume_node(name)
+            elif action != "partition" and self.cluster.get_node_pid(name) is None:
+                self.cluster.start_node(name)
+
+    def _set_partitions(self, partitions: list[Partition]) -> None:
+        if self._proxy is None:
+            raise LomaraError("invalid", "a partition needs a cluster with partitionable=True")
+        self._partitions = partitions
+        self._proxy.set_partitions(partitions)
+
+    async def _wait_for_leader(self) -> ClusterStatus:
+        """Ask only nodes without a fault: the others would time out or report no quorum."""
+        deadline = asyncio.get_running_loop().time() + LEADER_TIMEOUT_SECONDS
+        while asyncio.get_running_loop().time() < deadline:
+            for node in self.cluster.config.coordinators:
+                if node.name not in self._faulty_nodes:
+                    with contextlib.suppress(LomaraError):
+                        status = await asyncio.to_thread(self.cluster.get_status, node.name)
+                        if status.leader is not None:
+                            return status
+            await asyncio.sleep(0.1)
+        raise LomaraError("no_quorum", f"no leader for {LEADER_TIMEOUT_SECONDS:g} s")

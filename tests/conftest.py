@@ -1,0 +1,31 @@
+"""Fixtures that start real clusters."""
+
+import contextlib
+from collections.abc import Callable, Iterator
+from typing import Any
+
+import pytest
+
+from lomara.deployment.local import LocalCluster
+from lomara.simulation.faults.injector import FaultInjector, run_cluster
+
+
+@pytest.fixture
+def start_cluster(
+    tmp_path_factory: pytest.TempPathFactory,
+) -> Iterator[Callable[..., FaultInjector]]:
+    """Start a private, ready cluster: `injector.cluster`. Options go to run_cluster."""
+    with contextlib.ExitStack() as stack:
+
+        def start(*, partitionable: bool = False, **options: Any) -> FaultInjector:
+            path = tmp_path_factory.mktemp("cluster")
+            return stack.enter_context(run_cluster(path, partitionable=partitionable, **options))
+
+        yield start
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LocalCluster]:
+    """Three ready nodes that a module's tests share. Tests that inject faults start their own."""
+    with LocalCluster.create(tmp_path_factory.mktemp("cluster")) as shared_cluster:
+        yield shared_cluster
