@@ -55,7 +55,7 @@ class Table(Struct, frozen=True, forbid_unknown_fields=True):
     """A table of the workload file."""
 
 
-class BoxClass(Table):
+class BoxClass(Table, frozen=True):
     name: Name
     box_count: PositiveInt
     slot_count: Annotated[int, Meta(ge=1, le=64)]
@@ -64,7 +64,7 @@ class BoxClass(Table):
     downlink_mbps: Range
 
 
-class Fleet(Table):
+class Fleet(Table, frozen=True):
     classes: Annotated[tuple[BoxClass, ...], Meta(min_length=1)]
     site_count: Annotated[int, Meta(ge=1, le=MAX_BOX_COUNT)] = 1
     site_size_skew: Spread = 0.0
@@ -84,18 +84,18 @@ class Fleet(Table):
         return -math.log1p(-self.dropout_probability) / DROPOUT_PERIOD_SECONDS
 
 
-class Dataset(Table):
+class Dataset(Table, frozen=True):
     name: Name
     site_fraction: Annotated[float, Meta(ge=0, le=1)] = 1.0
     box_fraction: Annotated[float, Meta(ge=0, le=1)] = 1.0
 
 
-class Tenant(Table):
+class Tenant(Table, frozen=True):
     name: Name
     weight: PositiveFloat = 1.0
 
 
-class WorkloadTask(Table):
+class WorkloadTask(Table, frozen=True):
     name: Name
     tenant: Name
     dataset: Name
@@ -120,7 +120,7 @@ class WorkloadTask(Table):
         return max(1, round(self.update_mb * 1e6))
 
 
-class WorkloadEvent(Table):
+class WorkloadEvent(Table, frozen=True):
     at_seconds: NonNegativeFloat
     action: Action
     target: Name
@@ -141,7 +141,7 @@ class WorkloadEvent(Table):
         return self.action not in ("disconnect", "throttle", "set_weight")
 
 
-class Workload(Table):
+class Workload(Table, frozen=True):
     name: str
     seed: NonNegativeInt
     duration_seconds: PositiveFloat

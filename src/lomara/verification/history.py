@@ -86,7 +86,7 @@ class LeaseEnd(Line, tag="lease_end", omit_defaults=True):
     lease: str
     outcome: Outcome
     sample_count: int | None = None  # Of the uploaded update.
-    sketch: list[float] | None = None  # A linear digest of the update, to recompute models from.
+    sketch: dict[str, list[float]] | None = None  # By task: a linear digest of the update.
 
 
 class LeaseRefused(Line, tag="lease_refused"):
@@ -99,13 +99,14 @@ class Ack(Line, tag="ack"):
     lease: str
 
 
-class VersionPublished(Line, tag="version"):
+class VersionPublished(Line, tag="version", omit_defaults=True):
     task: str
     version: int
     leases: list[str]
     due_time: float
     digest: str
     node: str
+    commit_time: float | None = None  # When `node` published it, if that was observed later.
 
 
 class VersionRead(Line, tag="read"):

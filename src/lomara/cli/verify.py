@@ -1,0 +1,26 @@
+"""`lomara verify`."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from lomara.cli.reporting import HistoryOption, ReportOption, finish_run
+
+
+def verify_history(
+    paths: Annotated[
+        list[Path],
+        typer.Argument(metavar="HISTORY...", help="One history, or the shards of one run."),
+    ],
+    report_path: ReportOption = None,
+    merged_path: HistoryOption = None,
+) -> None:
+    """Check a history against every promise. Exits with status 1 if one is broken."""
+    from lomara.verification.history import merge_histories, read_history, write_history
+    from lomara.verification.report import create_report
+
+    events = merge_histories(map(read_history, paths))
+    if merged_path is not None:
+        write_history(merged_path, events)
+    finish_run(create_report(events), report_path)

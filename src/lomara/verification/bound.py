@@ -1,0 +1,183 @@
+"""A bound on `updates_per_hour`: a linear program over box classes, tasks and uplink slices.
+
+The fleet is a fluid in steady state. Boxes train at median speed, vanish at the hazard that the
+history shows, and never wait for a grant. Every task gets the promised share, and slow boxes get
+TARGET_PARTICIPATION where the fleet allows it.
+"""
+
+import math
+from collections import Counter
+from typing import NamedTuple
+
+import numpy as np
+
+from lomara.verification.box_classes import Partition
+from lomara.verification.eligibility import Eligibility, FloatArray, IntArray
+from lomara.verification.linear_program import ConstraintMatrix, solve_program
+from lomara.verification.run import Run
+from lomara.verification.share import PROMISED_SHARE, TaskShare
+from lomara.verification.throughput import WARM_UP_SECONDS, TaskThroughput
+
+TARGET_PARTICIPATION = 0.5
+_UPLINK_BIN_RATIO = 1.5
+_SLICE_FRACTIONS = np.array([0.03, 0.08, 0.16, 0.3, 0.5, 0.72, 1.0])
+# The logarithm is replaced by its tangents at these fractions of a task's highest possible rate.
+_TANGENT_POINTS = np.geomspace(1e-4, 1, 100)
+
+
+class _Demand(NamedTuple):
+    """Tasks that differ only in name. By symmetry they share one set of variables."""
+
+    task_index: int
+    task_count: int
+    weight: float
+    entitled_slots: float
+    # How much of a lease's resources it uses in the steady state: less than 1 if it is pending
+    # for part of the run, or if the members of its family can share each lease.
+    usage: float
+    family_size: int
+
+
+def compute_throughput_bound(
+    run: Run,
+    eligibility: Eligibility,
+    shares: dict[str, TaskShare],
+    throughput: dict[str, TaskThroughput],
+) -> float | None:
+    """Return None if the run has no time after the warm-up or the program is infeasible."""
+    demands = _list_demands(run, shares, throughput)
+    if not demands:
+        return None
+    if not eligibility.is_eligible[:, [demand.task_index for demand in demands]].any(0).all():
+        return None
+    for share, participation in (
+        (PROMISED_SHARE, TARGET_PARTICIPATION),
+        (PROMISED_SHARE, 0),
+        (0, 0),
+    ):
+        bound = _Program(run, eligibility, demands).solve(share, participation)
+        if bound is not None:
+            return bound
+    return None
+
+
+def _list_demands(
+    run: Run, shares: dict[str, TaskShare], throughput: dict[str, TaskThroughput]
+) -> list[_Demand]:
+    family_sizes = Counter(task.merge_family for task in run.tasks.values() if task.merge_family)
+    interval = np.array([WARM_UP_SECONDS, run.end.time])
+    demands: dict[tuple[object, ...], _Demand] = {}
+    for index, (name, task) in enumerate(run.tasks.items()):
+        seconds, weight = throughput[name].measured_seconds, throughput[name].effective_weight
+        if seconds == 0 or shares[name].exclusion:
+            continue
+        slots = float(np.diff(shares[name].entitlement.evaluate(interval))[0]) / seconds
+        family_size = family_sizes[task.merge_family] if task.merge_family else 1
+        usage = seconds / (run.end.time - WARM_UP_SECONDS) / family_size
+        key = (
+            *(task.dataset, task.update_mb, task.compute_units, task.uplink_mbps, task.max_leases),
+            *(task.train_seconds, task.round_seconds, task.max_staleness, family_size),
+            *(f"{value:.4g}" for value in (weight, slots, usage)),
+        )
+        count = demands[key].task_count + 1 if key in demands else 1
+        demands[key] = _Demand(index, count, weight, slots, usage, family_size)
+    return list(demands.values())
+
+
+class _Program:
+    """Each variable is the mean number of running leases of one task, class and slice."""
+
+    def __init__(self, run: Run, eligibility: Eligibility, demands: list[_Demand]) -> None:
+        self._tasks = list(run.tasks.values())
+        self._eligibility = eligibility
+        self._demands = demands
+        task_indexes = [demand.task_index for demand in demands]
+        self._partition = Partition(
+            np.column_stack(
+                [
+                    eligibility.slot_counts,
+                    eligibility.compute_units,
+                    eligibility.is_slow,
+                    np.log(eligibility.uplink_mbps / eligibility.uplink_mbps.min())
+                    // math.log(_UPLINK_BIN_RATIO),
+                    (eligibility.is_eligible * eligibility.lease_slot_counts)[:, task_indexes],
+                ]
+            )
+        )
+        online = eligibility.get_online_fractions(WARM_UP_SECONDS, run.end.time)
+        self._box_counts = np.bincount(self._partition.labels, online).astype(float)
+        self._uplink_mbps = self._partition.average_by_class(eligibility.uplink_mbps)
+        end_times = eligibility.session_end_times
+        dropout_count = ((end_times > WARM_UP_SECONDS) & (end_times < run.end.time)).sum()
+        online_seconds = online.sum() * (run.end.time - WARM_UP_SECONDS)
+        self._hazard = max(1e-12, dropout_count / max(1.0, online_seconds))
+        self._matrix = ConstraintMatrix()
+        self._limits: list[FloatArray] = []
+        self._resource_rows = [self._add_rows(self._box_counts) for _ in range(3)]
+
+    def solve(self, share: float, participation: float) -> float | None:
+        objectives = [self._add_demand(demand, share, participation) for demand in self._demands]
+        columns = [column for column, _ in objectives]
+        weights = np.array([demand.weight * demand.task_count for demand in self._demands])
+        weights /= weights.sum()
+        costs = np.zeros(self._matrix.column_count)
+        costs[columns] = -weights
+        bounds = np.tile([0, np.inf], (len(costs), 1))
+        bounds[columns, 0] = -np.inf
+        limits = np.concatenate(self._limits)
+        solution = solve_program(costs, self._matrix.build(), limits, bounds, "highs-ipm")
+        if solution is None:
+            return None
+        return 3600 * math.exp(weights @ np.log([rate for _, rate in objectives]) - solution.cost)
+
+    def _add_rows(self, limits: FloatArray | list[float]) -> IntArray:
+        self._limits.append(np.asarray(limits, float))
+        return self._matrix.add_rows(len(limits))
+
+    def _add_demand(self, demand: _Demand, share: float, participation: float) -> tuple[int, float]:
+        """Return the column of log(rate / highest_rate), and highest_rate in updates a second."""
+        eligibility, matrix, index = self._eligibility, self._matrix, demand.task_index
+        task = self._tasks[index]
+        labels = np.flatnonzero(eligibility.is_eligible[self._partition.representatives, index])
+        boxes = self._partition.representatives[labels]
+        average = self._partition.average_by_class
+        uplink_mbps = self._uplink_mbps[labels, None]
+        fractions = average(eligibility.uplink_fractions[:, index])[labels, None]
+        if task.uplink_mbps is None:
+            fractions = np.maximum(fractions, _SLICE_FRACTIONS)
+        seconds = average(eligibility.fixed_seconds[:, index])[labels, None] + (
+            task.update_mb * 8 / (fractions * uplink_mbps)
+        )
+        # Of the leases that start, exp(-hazard * seconds) finish; the others run for a part.
+        rates = self._hazard / np.expm1((self._hazard * seconds).clip(1e-15, 50))
+        columns = matrix.add_columns(rates.size).reshape(rates.shape)
+        slot_counts = eligibility.lease_slot_counts[boxes, index, None]
+        sizes = (
+            slot_counts / eligibility.slot_counts[boxes, None],
+            task.compute_units / eligibility.compute_units[boxes, None].clip(1e-30),
+            fractions,
+        )
+        for rows, size in zip(self._resource_rows, sizes, strict=True):
+            matrix.add_entries(rows[labels, None], columns, size * demand.task_count * demand.usage)
+        # A box holds one lease of the task at a time, and contributes once per version.
+        box_counts = self._box_counts[labels]
+        matrix.add_entries(self._add_rows(box_counts)[:, None], columns, 1)
+        per_round = rates * task.round_seconds
+        matrix.add_entries(self._add_rows(box_counts)[:, None], columns, per_round)
+        if task.max_leases is not None:
+            matrix.add_entries(self._add_rows([task.max_leases]), columns, 1)
+        least_slots = share * demand.entitled_slots * demand.family_size
+        matrix.add_entries(self._add_rows([-least_slots]), columns, -slot_counts)
+        slow_fraction = eligibility.is_slow[eligibility.is_eligible[:, index]].mean()
+        deficits = participation * slow_fraction - eligibility.is_slow[boxes, None]
+        matrix.add_entries(self._add_rows([0]), columns, deficits * per_round)
+
+        total_count = max(1e-9, float(box_counts.sum()))
+        total_column, logarithm_column = matrix.add_columns(2)
+        total_row = self._add_rows([0])
+        matrix.add_entries(total_row, total_column, total_count)
+        matrix.add_entries(total_row, columns, -per_round)
+        tangent_rows = self._add_rows(np.log(_TANGENT_POINTS) - 1)
+        matrix.add_entries(tangent_rows, logarithm_column, 1)
+        matrix.add_entries(tangent_rows, total_column, -1 / _TANGENT_POINTS)
+        return int(logarithm_column), total_count / task.round_seconds

@@ -1,0 +1,138 @@
+"""Groups of boxes that the linear programs treat as interchangeable."""
+
+from collections.abc import Iterator
+from dataclasses import dataclass
+from itertools import islice
+from typing import NamedTuple
+
+import numpy as np
+from scipy.sparse import csr_array
+
+from lomara.verification.eligibility import Eligibility, FloatArray, IntArray
+from lomara.verification.safety import ROUNDING_TOLERANCE
+
+TARGET_CLASS_COUNT = 300
+# Uplink slices are compared in these fractions of a box's uplink: the finest resolution that
+# stays within TARGET_CLASS_COUNT. Each separates slices above one half from the others.
+_UPLINK_RESOLUTIONS = (12, 6, 4, 2)
+# Boxes whose tasks cannot fill them must not lend their spare slots to busier boxes.
+_DEMAND_BIN_EDGES = (1.0, 1.5)
+MAX_PACKING_COUNT = 2000
+
+
+class Slice(NamedTuple):
+    """The fractions of a box's slots, compute and uplink that one lease takes."""
+
+    slots: float
+    compute: float
+    uplink: float
+
+
+class Partition:
+    """The declarations, grouped by equal rows of `signatures`."""
+
+    def __init__(self, signatures: FloatArray) -> None:
+        rows = np.ascontiguousarray(signatures, np.float32)
+        keys = rows.view(np.dtype((np.void, rows.shape[1] * rows.itemsize))).ravel()
+        _, self.representatives, self.labels = np.unique(
+            keys, return_index=True, return_inverse=True
+        )
+        self.class_count = len(self.representatives)
+
+    def sum_by_class(self, values: FloatArray, weights: FloatArray) -> FloatArray:
+        """Return the weighted sum of the rows of `values` in each class."""
+        count = len(self.labels)
+        membership = csr_array(
+            (weights, (self.labels, np.arange(count))), (self.class_count, count)
+        )
+        return np.asarray(membership @ values, np.float64)
+
+    def average_by_class(self, values: FloatArray) -> FloatArray:
+        return self.sum_by_class(values, 1 / np.bincount(self.labels)[self.labels])
+
+
+@dataclass(frozen=True)
+class BoxClass:
+    task_indexes: IntArray  # The tasks that can run here.
+    lease_slot_counts: IntArray  # Per entry of task_indexes.
+    slice_indexes: IntArray  # Per entry of task_indexes: its row in `slices`.
+    slices: FloatArray  # One Slice per row.
+    # Each row counts the slices of one maximal set that fits a box. None if only slots limit
+    # the box, or if there are more than MAX_PACKING_COUNT sets: then resources are divisible.
+    packings: IntArray | None
+
+
+def classify_boxes(
+    eligibility: Eligibility, task_compute_units: FloatArray
+) -> tuple[Partition, list[BoxClass]]:
+    slot_counts = eligibility.slot_counts
+    uplink_fractions = _drop_unless_binding(eligibility.uplink_fractions, slot_counts)
+    compute_fractions = _drop_unless_binding(
+        eligibility.is_eligible
+        * task_compute_units
+        / eligibility.compute_units.clip(1e-30)[:, None],
+        slot_counts,
+    )
+    demands = (eligibility.occupancies * eligibility.lease_slot_counts).sum(1) / slot_counts.clip(1)
+    exact_columns = [
+        slot_counts,
+        eligibility.compute_units * compute_fractions.any(1),
+        np.digitize(demands, _DEMAND_BIN_EDGES),
+        eligibility.is_eligible * eligibility.lease_slot_counts,
+    ]
+    for resolution in _UPLINK_RESOLUTIONS:
+        bins = np.ceil(uplink_fractions * resolution * (1 - ROUNDING_TOLERANCE))
+        partition = Partition(np.column_stack([*exact_columns, bins]))
+        if partition.class_count <= TARGET_CLASS_COUNT or not bins.any():
+            break
+    mean_uplink_fractions = partition.average_by_class(uplink_fractions)
+    classes = []
+    for label, box in enumerate(partition.representatives):
+        tasks = np.flatnonzero(eligibility.is_eligible[box])
+        lease_slot_counts = eligibility.lease_slot_counts[box, tasks]
+        slices, slice_indexes, task_counts = np.unique(
+            np.column_stack(
+                [
+                    lease_slot_counts / max(1, slot_counts[box]),
+                    compute_fractions[box, tasks],
+                    mean_uplink_fractions[label, tasks],
+                ]
+            ),
+            axis=0,
+            return_inverse=True,
+            return_counts=True,
+        )
+        packings = _list_packings(slices, task_counts) if slices[:, 1:].any() else None
+        classes.append(BoxClass(tasks, lease_slot_counts, slice_indexes.ravel(), slices, packings))
+    return partition, classes
+
+
+def _drop_unless_binding(fractions: FloatArray, slot_counts: IntArray) -> FloatArray:
+    """Zero the row of each box on which even the largest slices, one per slot, fit together."""
+    descending = -np.sort(-fractions, axis=1)
+    largest_total = (descending * (np.arange(fractions.shape[1]) < slot_counts[:, None])).sum(1)
+    return np.asarray(fractions * (largest_total > 1 + ROUNDING_TOLERANCE)[:, None])
+
+
+def _list_packings(slices: FloatArray, task_counts: IntArray) -> IntArray | None:
+    """Return the maximal multisets of slices that fit one box, one lease per task at most."""
+    sizes = [Slice(*row) for row in slices.tolist()]
+    counts = [0] * len(sizes)
+
+    def extend_packing(first_index: int, free: Slice) -> Iterator[list[int] | None]:
+        """Yield each maximal extension of `counts`, and None for each other one."""
+        is_maximal = True
+        for index, size in enumerate(sizes):
+            rest = Slice(*(a - b for a, b in zip(free, size, strict=True)))
+            if counts[index] < task_counts[index] and min(rest) >= -ROUNDING_TOLERANCE:
+                is_maximal = False
+                if index >= first_index:
+                    counts[index] += 1
+                    yield from extend_packing(index, rest)
+                    counts[index] -= 1
+        yield counts.copy() if is_maximal else None
+
+    visited = list(islice(extend_packing(0, Slice(1, 1, 1)), MAX_PACKING_COUNT + 1))
+    if len(visited) > MAX_PACKING_COUNT:
+        return None
+    return np.array([packing for packing in visited if packing is not None], np.int64)

@@ -1,0 +1,106 @@
+"""The longest time with free eligible slots and no grant."""
+
+from itertools import pairwise
+
+import numpy as np
+
+from lomara.verification.eligibility import Eligibility, FloatArray
+from lomara.verification.lease_table import LeaseTable
+from lomara.verification.run import Run
+from lomara.verification.safety import ROUNDING_TOLERANCE
+
+# Within one gap, the fleet is examined at no more than this many of the instants that change it.
+_MAX_PROBE_COUNT = 32
+
+
+def compute_lease_gap(run: Run, eligibility: Eligibility, table: LeaseTable) -> float:
+    if not run.phases:
+        return 0.0
+    first_time, end_time = run.phases[0].start_time, run.end.time
+    grant_times = np.unique(np.append(table.start_times, [first_time, end_time]))
+    grant_times = grant_times[(first_time <= grant_times) & (grant_times <= end_time)]
+    version_times: dict[str, list[float]] = {name: [] for name in run.tasks}
+    for version in run.versions:
+        version_times[version.task].append(version.time)
+    change_times = np.unique(
+        np.concatenate(
+            [
+                table.stop_times,
+                eligibility.session_start_times,
+                eligibility.session_end_times,
+                [version.time for version in run.versions],
+                [time for phase in run.phases for time in (phase.start_time, phase.end_time)],
+            ]
+        )
+    )
+    longest = 0.0
+    gaps = np.diff(grant_times)
+    for index in np.argsort(-gaps):
+        if gaps[index] <= longest:
+            break
+        gap_start, gap_end = grant_times[index : index + 2]
+        probes = _select_probes(change_times, gap_start, gap_end)
+        free_since = gap_start
+        for time, next_time in pairwise([gap_start, *probes, gap_end]):
+            if gap_end - free_since <= longest:
+                break
+            if _has_free_slot(run, eligibility, table, version_times, time):
+                longest = max(longest, float(next_time - free_since))
+            else:
+                free_since = next_time
+    return longest
+
+
+def _select_probes(change_times: FloatArray, start_time: float, end_time: float) -> FloatArray:
+    first = np.searchsorted(change_times, start_time, "right")
+    last = np.searchsorted(change_times, end_time, "left")
+    return change_times[first : last : 1 + (last - first) // _MAX_PROBE_COUNT]
+
+
+def _has_free_slot(
+    run: Run,
+    eligibility: Eligibility,
+    table: LeaseTable,
+    version_times: dict[str, list[float]],
+    time: float,
+) -> bool:
+    """Tell whether some pending task could have been granted a lease at `time`."""
+    box_count = len(eligibility.slot_counts)
+    is_started = table.start_times <= time
+    is_active = is_started & (time < table.stop_times)
+    used_slots, used_compute, used_uplink = (
+        np.bincount(table.declaration_indexes[is_active], amounts, box_count)
+        for amounts in table.slices[is_active].T * table.fractions[is_active]
+    )
+    is_online = np.zeros(box_count, bool)
+    is_open = (eligibility.session_start_times <= time) & (time < eligibility.session_end_times)
+    is_online[eligibility.session_declarations[is_open]] = True
+    slack = 1 + ROUNDING_TOLERANCE
+    for index, (name, task) in enumerate(run.tasks.items()):
+        if not any(start <= time < end for start, end in run.pending_periods[name]):
+            continue
+        is_free = (
+            is_online
+            & eligibility.is_eligible[:, index]
+            & (
+                used_slots + eligibility.lease_slot_counts[:, index]
+                <= eligibility.slot_counts * slack
+            )
+            & (used_compute + task.compute_units <= eligibility.compute_units * slack)
+            & (
+                used_uplink / eligibility.uplink_mbps + eligibility.uplink_fractions[:, index]
+                <= slack
+            )
+        )
+        if not is_free.any():
+            continue
+        is_own = table.task_indexes == index
+        if task.max_leases is not None and (is_own & is_active).sum() >= task.max_leases:
+            continue
+        # A box contributes once per base version, and holds one lease of a task at a time.
+        published = max((t for t in version_times[name] if t <= time), default=-np.inf)
+        has_contributed = is_started & table.is_uploaded & (table.start_times >= published)
+        is_free[table.declaration_indexes[is_own & (is_active | has_contributed)]] = False
+        if is_free.any():
+            return True
+    return False

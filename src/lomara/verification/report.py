@@ -1,0 +1,207 @@
+"""The verdict on each promise and the metrics of one run."""
+
+from collections.abc import Iterable, Iterator
+from itertools import chain, islice
+from typing import Literal
+
+import numpy as np
+from msgspec import Struct
+
+from lomara.verification import safety
+from lomara.verification.bound import compute_throughput_bound
+from lomara.verification.eligibility import compute_eligibility
+from lomara.verification.history import Event
+from lomara.verification.lease_gap import compute_lease_gap
+from lomara.verification.lease_table import tabulate_leases
+from lomara.verification.run import Run, index_history
+from lomara.verification.share import PROMISED_SHARE, TaskShare, WindowShare, compute_shares
+from lomara.verification.throughput import compute_mean_rate, compute_throughput
+
+MAX_LISTED_VIOLATIONS = 10
+
+Verdict = Literal["kept", "broken", "not evaluated"]
+PromiseName = Literal["exactly_once", "versions", "capacity", "share", "minimum", "minority"]
+
+
+class PromiseResult(Struct):
+    verdict: Verdict
+    violation_count: int
+    violations: list[str]  # The first MAX_LISTED_VIOLATIONS.
+    reason: str = ""  # Why it was not evaluated.
+
+
+class Percentiles(Struct):
+    p50: float
+    p99: float
+    max: float
+
+
+class TaskReport(Struct):
+    version_count: int
+    update_count: int
+    updates_per_hour: float | None
+    slow_box_participation: float | None
+    worst_share: float | None
+    worst_useful_share: float | None
+    worst_window: WindowShare | None
+    exclusion: (
+        str | None
+    )  # Why it is unsatisfiable, and so left out of the shares and the mean rate.
+    quality: list[float] = []  # On held-out data, by version from 0. Only real runs train.
+
+
+class ServerUsage(Struct):
+    """All server processes of all nodes."""
+
+    cpu_seconds: float
+    peak_rss_mb: float
+
+
+class Report(Struct, kw_only=True):
+    """A metric is None if the run is too short, or lacks the events, to define it."""
+
+    format_version: int = 1
+    is_broken: bool  # The metrics of a run that breaks a promise serve only for diagnosis.
+    promises: dict[PromiseName, PromiseResult]
+    fleet_scale: float
+    size_scale: float
+    time_scale: float
+    duration_seconds: float
+    box_count: int
+    lease_count: int
+    worst_useful_share: float | None
+    worst_share: float | None
+    updates_per_hour: float | None
+    updates_per_hour_bound: float | None
+    slow_box_participation: float | None
+    publish_lag_seconds: Percentiles | None
+    lease_gap_seconds: float
+    ack_latency_seconds: Percentiles | None
+    updates_per_second: float
+    ingest_mb_per_second: float
+    cpu_seconds_per_gb: float | None
+    peak_rss_mb: float | None
+    recomputed_version_count: int = 0
+    tasks: dict[str, TaskReport]
+
+
+def create_report(
+    events: Iterable[Event],
+    *,
+    include_bound: bool = True,
+    usage: ServerUsage | None = None,
+    model_violations: Iterable[str] = (),
+) -> Report:
+    """Check a history whose events are ordered by time.
+
+    model_violations names the published models that differ from their recomputation.
+    """
+    run = index_history(events)
+    eligibility = compute_eligibility(run)
+    table = tabulate_leases(run, eligibility)
+    shares = compute_shares(run, eligibility, table)
+    throughput = compute_throughput(run, eligibility)
+    promises = _judge_promises(run, shares, model_violations)
+    tasks = {
+        name: TaskReport(
+            throughput[name].version_count,
+            throughput[name].update_count,
+            throughput[name].updates_per_hour,
+            throughput[name].slow_box_participation,
+            share.worst.share if share.worst else None,
+            share.worst_useful.share if share.worst_useful else None,
+            share.worst,
+            share.exclusion,
+        )
+        for name, share in shares.items()
+    }
+    # A merged update is listed by each member task but was sent once.
+    update_sizes: dict[str, float] = {}
+    for version in run.versions:
+        update_sizes.update(dict.fromkeys(version.leases, run.tasks[version.task].update_mb))
+    published_mb = sum(update_sizes.values())
+    duration = run.end.time
+    return Report(
+        is_broken=any(result.verdict == "broken" for result in promises.values()),
+        promises=promises,
+        fleet_scale=run.end.fleet_scale,
+        size_scale=run.end.size_scale,
+        time_scale=run.end.time_scale,
+        duration_seconds=duration,
+        box_count=len({box.box for box in run.declarations}),
+        lease_count=len(run.leases),
+        worst_useful_share=_find_least(task.worst_useful_share for task in tasks.values()),
+        worst_share=_find_least(task.worst_share for task in tasks.values()),
+        updates_per_hour=compute_mean_rate(
+            throughput[name] for name in tasks if not tasks[name].exclusion
+        ),
+        updates_per_hour_bound=(
+            compute_throughput_bound(run, eligibility, shares, throughput)
+            if include_bound
+            else None
+        ),
+        slow_box_participation=_find_least(task.slow_box_participation for task in tasks.values()),
+        publish_lag_seconds=compute_percentiles([v.time - v.due_time for v in run.versions]),
+        lease_gap_seconds=compute_lease_gap(run, eligibility, table),
+        ack_latency_seconds=compute_percentiles(
+            [
+                max(0.0, lease.ack_time - lease.end_time)
+                for lease in run.leases.values()
+                if lease.ack_time is not None
+            ]
+        ),
+        updates_per_second=len(update_sizes) / duration if duration > 0 else 0.0,
+        ingest_mb_per_second=published_mb / duration if duration > 0 else 0.0,
+        cpu_seconds_per_gb=usage.cpu_seconds * 1e3 / published_mb
+        if usage and published_mb
+        else None,
+        peak_rss_mb=usage.peak_rss_mb if usage else None,
+        tasks=tasks,
+    )
+
+
+def compute_percentiles(values: list[float]) -> Percentiles | None:
+    return Percentiles(*np.percentile(values, [50, 99, 100]).tolist()) if values else None
+
+
+def _find_least(values: Iterable[float | None]) -> float | None:
+    return min((value for value in values if value is not None), default=None)
+
+
+def _judge_promises(
+    run: Run, shares: dict[str, TaskShare], model_violations: Iterable[str]
+) -> dict[PromiseName, PromiseResult]:
+    has_window = any(share.worst for share in shares.values())
+    return {
+        "exactly_once": _judge_promise(
+            chain(safety.check_exactly_once(run), model_violations),
+            ""
+            if run.is_complete
+            else "the history has no end line, so it may lack the last rounds",
+        ),
+        "versions": _judge_promise(safety.check_versions(run)),
+        "capacity": _judge_promise(safety.check_capacity(run)),
+        "share": _judge_promise(
+            _check_shares(shares), "" if has_window else "no task has a complete 600 s window"
+        ),
+        "minimum": _judge_promise(safety.check_minimum(run)),
+        "minority": _judge_promise(
+            safety.check_minority(run), "" if safety.list_partitions(run) else "no node was cut off"
+        ),
+    }
+
+
+def _judge_promise(violations: Iterator[str], missing_evidence: str = "") -> PromiseResult:
+    listed = list(islice(violations, MAX_LISTED_VIOLATIONS))
+    if listed:
+        return PromiseResult("broken", len(listed) + sum(1 for _ in violations), listed)
+    return PromiseResult("not evaluated" if missing_evidence else "kept", 0, [], missing_evidence)
+
+
+def _check_shares(shares: dict[str, TaskShare]) -> Iterator[str]:
+    for name, share in shares.items():
+        if (window := share.worst) and window.share < PROMISED_SHARE:
+            yield (
+                f"{name} got {window.device_seconds:.0f} of {window.entitled_seconds:.0f} entitled "
+                f"slot-seconds in the window from {window.start_time:.1f} s"
+            )

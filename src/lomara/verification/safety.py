@@ -1,0 +1,240 @@
+"""The checks that need no entitlement. Each yields one message per violation."""
+
+import bisect
+import itertools
+import math
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+
+from lomara.verification.history import FaultStart, VersionPublished, VersionRead
+from lomara.verification.run import LeaseRecord, Run
+
+ROUNDING_TOLERANCE = 1e-6  # Relative, for sums of slices.
+# A grant or a version that a quorum committed just before a partition may be observed this many
+# real seconds after the partition began.
+IN_FLIGHT_SECONDS = 2.0
+
+
+def check_exactly_once(run: Run) -> Iterator[str]:
+    """Promise 1: every acknowledged update is in one version of each of its tasks, or pending."""
+    for start in run.repeated_leases:
+        yield f"lease ID {start.lease} was started again at {start.time:.3f}"
+    for ack in run.unknown_acks:
+        yield f"lease {ack.lease} was acknowledged but never started"
+    # By task, then lease: the version that lists it. Infinity stands for the pending list.
+    numbers: dict[str, dict[str, float]] = {name: {} for name in run.tasks}
+    listings = [(v.task, float(v.version), v.leases) for v in run.versions]
+    listings += [(pending.task, math.inf, pending.leases) for pending in run.pending_lists]
+    for task, number, lease_ids in listings:
+        label = _describe_listing(task, number)
+        for lease_id in lease_ids:
+            lease = run.leases.get(lease_id)
+            if lease is None:
+                yield f"{label} lists lease {lease_id}, which no box started"
+            elif task not in lease.start.tasks:
+                yield f"{label} lists lease {lease_id} of task {lease.start.tasks[0]}"
+            elif lease.outcome != "uploaded":
+                yield f"{label} lists lease {lease_id}, which ended as {lease.outcome}"
+            if lease_id in numbers[task]:
+                earlier = _describe_listing(task, numbers[task][lease_id])
+                yield f"lease {lease_id} is counted twice: in {earlier} and in {label}"
+            else:
+                numbers[task][lease_id] = number
+    yield from _check_acknowledged(run, numbers)
+    yield from _check_final_rounds(run)
+
+
+def _describe_listing(task: str, number: float) -> str:
+    return f"the pending list of {task}" if number == math.inf else f"{task} version {number:.0f}"
+
+
+def _check_acknowledged(run: Run, numbers: dict[str, dict[str, float]]) -> Iterator[str]:
+    rounds: dict[str, list[tuple[float, float]]] = {name: [] for name in run.tasks}
+    for version in sorted(run.versions, key=lambda version: version.due_time):
+        rounds[version.task].append((version.due_time, version.version))
+    for lease_id, lease in run.leases.items():
+        if lease.ack_time is None:
+            continue
+        for task in lease.start.tasks:
+            number = numbers[task].get(lease_id)
+            index = bisect.bisect(rounds[task], (lease.ack_time, math.inf))
+            is_due = index < len(rounds[task])
+            if number is None:
+                if run.is_complete or is_due:
+                    yield (
+                        f"lease {lease_id} was acknowledged at {lease.ack_time:.3f} but is in no "
+                        f"version of {task} and is not pending"
+                    )
+            elif is_due and number > rounds[task][index][1]:
+                due_time, expected = rounds[task][index]
+                yield (
+                    f"lease {lease_id} was acknowledged at {lease.ack_time:.3f}, before version "
+                    f"{expected} was due at {due_time:.3f}, but is in "
+                    f"{_describe_listing(task, number)}"
+                )
+
+
+def _check_final_rounds(run: Run) -> Iterator[str]:
+    for pending in run.pending_lists:
+        stop_time = run.pending_periods[pending.task][-1][1]
+        if stop_time >= run.end.time:
+            continue
+        box_count = _count_boxes(
+            lease
+            for lease in _find_leases(run, pending.leases)
+            if lease.ack_time is not None and lease.ack_time < stop_time
+        )
+        if box_count >= max(1, run.tasks[pending.task].min_updates):
+            yield (
+                f"{pending.task} stopped with waiting updates from {box_count} boxes, which meet "
+                "its minimum, but did not publish them"
+            )
+
+
+def check_versions(run: Run) -> Iterator[str]:
+    """Promise 2: versions are gapless, reads are linearizable, and bytes never change."""
+    latest_numbers: dict[str, int] = defaultdict(int)
+    digests: dict[tuple[str, int], str] = {}
+    for version in run.versions:
+        previous = latest_numbers[version.task]
+        if version.version != previous + 1:
+            yield f"{version.task} published version {version.version} after version {previous}"
+        latest_numbers[version.task] = version.version
+        digests.setdefault((version.task, version.version), version.digest)
+    published = set(digests)
+    for read in run.reads:
+        key = (read.task, read.version)
+        if run.is_complete and read.version != 0 and key not in published:
+            yield f"{_describe_read(read)}, which was never published"
+        if read.digest != digests.setdefault(key, read.digest):
+            yield f"{_describe_read(read)} with digest {read.digest}, not {digests[key]}"
+    yield from _check_read_order(run)
+
+
+def _describe_read(read: VersionRead) -> str:
+    return (
+        f"{read.reader} read {read.task} version {read.version} on {read.node} at {read.time:.3f}"
+    )
+
+
+def _check_read_order(run: Run) -> Iterator[str]:
+    observations: dict[str, list[tuple[float, int]]] = defaultdict(list)
+    events: list[VersionPublished | VersionRead] = [*run.versions, *run.reads]
+    for event in sorted(events, key=lambda event: event.time):
+        known = observations[event.task]
+        if not known or event.version > known[-1][1]:
+            known.append((event.time, event.version))
+    previous_reads: dict[tuple[str, str], VersionRead] = {}
+    for read in run.reads:
+        known = observations[read.task]
+        index = bisect.bisect_left(known, (read.start_time,))
+        expected = known[index - 1][1] if index else 0
+        previous = previous_reads.get((read.reader, read.task))
+        if previous and previous.time <= read.start_time:
+            expected = max(expected, previous.version)
+        previous_reads[read.reader, read.task] = read
+        if read.version < expected:
+            yield f"{_describe_read(read)}, but version {expected} was visible before it began"
+
+
+def check_capacity(run: Run) -> Iterator[str]:
+    """Promise 3, first sentence: a box's leases never exceed what it declared."""
+    for refusal in run.refusals:
+        if refusal.reason == "capacity":
+            yield f"{refusal.box} refused lease {refusal.lease} for capacity at {refusal.time:.3f}"
+    held: dict[str, list[LeaseRecord]] = {}
+    for lease in run.leases.values():
+        start = lease.start
+        if lease.session is None:
+            yield f"lease {start.lease} started at {start.time:.3f} on offline box {start.box}"
+            continue
+        box = run.declarations[lease.session.declaration_index]
+        active = [other for other in held.get(start.box, ()) if other.release_time > start.time]
+        active.append(lease)
+        held[start.box] = active
+        slot_count, compute_units, uplink_mbps = 0, 0.0, 0.0
+        for other in active:
+            slot_count += other.start.slot_count
+            compute_units += other.start.compute_units
+            uplink_mbps += other.start.uplink_mbps
+        for key, used, declared in (
+            ("slot_count", slot_count, box.slot_count),
+            ("compute_units", compute_units, box.compute_units),
+            ("uplink_mbps", uplink_mbps, box.uplink_mbps),
+        ):
+            if used > declared * (1 + ROUNDING_TOLERANCE):
+                yield (
+                    f"lease {start.lease} at {start.time:.3f} brings {key} of {start.box} to "
+                    f"{used:g}; it declared {declared:g}"
+                )
+        for task in start.tasks:
+            if run.tasks[task].dataset not in box.datasets:
+                yield f"lease {start.lease} of {task} is on {start.box}, which lacks its dataset"
+
+
+def check_minimum(run: Run) -> Iterator[str]:
+    """Promise 4: every version has updates from min_updates distinct boxes."""
+    for version in run.versions:
+        box_count = _count_boxes(_find_leases(run, version.leases))
+        min_updates = run.tasks[version.task].min_updates
+        if box_count < min_updates:
+            yield (
+                f"{version.task} version {version.version} has updates from {box_count} boxes; "
+                f"{min_updates=}"
+            )
+    latest: dict[tuple[str, str], LeaseRecord] = {}
+    contributions: dict[tuple[str, str, int], str] = {}
+    for lease_id, lease in run.leases.items():
+        start = lease.start
+        for task in start.tasks:
+            previous = latest.get((start.box, task))
+            if previous is not None and previous.release_time > start.time:
+                yield f"{start.box} holds two leases of {task}: {previous.start.lease}, {lease_id}"
+            latest[start.box, task] = lease
+        if lease.ack_time is not None and start.base_versions is not None:
+            for task, base_version in zip(start.tasks, start.base_versions, strict=False):
+                first = contributions.setdefault((start.box, task, base_version), lease_id)
+                if first != lease_id:
+                    yield (
+                        f"leases {first} and {lease_id} are both acknowledged for {task} "
+                        f"base version {base_version}"
+                    )
+
+
+def _find_leases(run: Run, lease_ids: list[str]) -> Iterator[LeaseRecord]:
+    return filter(None, map(run.leases.get, lease_ids))
+
+
+def _count_boxes(leases: Iterable[LeaseRecord]) -> int:
+    return len({lease.start.box for lease in leases if lease.sample_count != 0})
+
+
+def list_partitions(run: Run) -> list[tuple[str, float, float]]:
+    """Return (node, start time, end time) for each time that a node was cut off."""
+    partitions = []
+    start_times: dict[str, float] = {}
+    for fault in run.faults:
+        for node in fault.nodes if fault.action == "partition" else ():
+            if isinstance(fault, FaultStart):
+                start_times.setdefault(node, fault.time)
+            elif node in start_times:
+                partitions.append((node, start_times.pop(node), fault.time))
+    return partitions + [(node, time, math.inf) for node, time in start_times.items()]
+
+
+def check_minority(run: Run) -> Iterator[str]:
+    """Promise 5: a cut-off coordinator grants no lease and publishes no version."""
+    grace_seconds = IN_FLIGHT_SECONDS * run.end.time_scale
+    starts = [lease.start for lease in run.leases.values()]
+    start_times = [start.time for start in starts]
+    for node, start_time, end_time in list_partitions(run):
+        label = f"{node}, cut off since {start_time:.3f},"
+        first_index = bisect.bisect_right(start_times, start_time + grace_seconds)
+        for start in itertools.islice(starts, first_index, bisect.bisect(start_times, end_time)):
+            if start.node == node and start.time < end_time:
+                yield f"{label} granted lease {start.lease} at {start.time:.3f}"
+        for version in run.versions:
+            time = version.time if version.commit_time is None else version.commit_time
+            is_late = version.due_time > start_time or time > start_time + grace_seconds
+            if version.node == node and is_late and version.time < end_time:
+                yield f"{label} published {version.task} version {version.version} at {time:.3f}"
