@@ -1,6 +1,7 @@
 """Storing a blob on f+1 nodes and fetching it from any, around slow, full and dead workers."""
 
 import asyncio
+import random
 import secrets
 import time
 from collections.abc import Awaitable, Callable, Collection, Sequence
@@ -64,7 +65,9 @@ class BlobPeers:
             return worker.peer_address
         return self._config.get_local_address(get_bulk_offset(int(worker.name.partition("/")[2])))
 
-    def order_workers(self, key: str, workers: Collection[WorkerInfo]) -> list[WorkerInfo]:
+    def order_workers(
+        self, key: str, workers: Collection[WorkerInfo], *, shuffle_nodes: bool = False
+    ) -> list[WorkerInfo]:
         """Order by: no recent failure, one worker per node, this node, then rank for `key`."""
         by_name = {worker.name: worker for worker in workers}
         ranked = [by_name[name] for name in rank_workers(key, by_name)]
@@ -79,6 +82,7 @@ class BlobPeers:
                 worker.name in penalized,
                 worker is not first_by_node.get(worker.node),
                 worker.node != self._config.name,
+                random.random() if shuffle_nodes else 0.0,
             ),
         )
 
@@ -161,7 +165,7 @@ class BlobPeers:
         """
         nodes_without_copy = {self._config.name}
         errors = []
-        for worker in self.order_workers(key, workers):
+        for worker in self.order_workers(key, workers, shuffle_nodes=True):
             if worker.node in nodes_without_copy:
                 continue
             try:

@@ -95,6 +95,9 @@ class BoxTransferClient:
         """Use a renewed certificate for new connections."""
         self._pool.ssl_context = ssl_context
 
+    def list_transports(self) -> list[asyncio.Transport]:
+        return self._pool.list_transports()
+
     def close(self) -> None:
         """Abort every connection. A transfer that is not cancelled reconnects."""
         self._pool.close()

@@ -4,7 +4,8 @@ import asyncio
 import socket
 import struct
 import threading
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import contextmanager
 from typing import TypeVar, cast
 
 import msgspec
@@ -51,7 +52,7 @@ class Connection(asyncio.BufferedProtocol):
     def __init__(
         self, timeout_seconds: float, on_open: Callable[["Connection"], None] | None = None
     ) -> None:
-        self.timeout_seconds = timeout_seconds
+        self._timeout_seconds = timeout_seconds
         self._on_open = on_open
         self._loop = asyncio.get_running_loop()
         self._transport: asyncio.Transport
@@ -80,6 +81,15 @@ class Connection(asyncio.BufferedProtocol):
     @property
     def is_open(self) -> bool:
         return self._error is None
+
+    @contextmanager
+    def override_timeout(self, timeout_seconds: float) -> Iterator[None]:
+        previous_seconds, self._timeout_seconds = self._timeout_seconds, timeout_seconds
+        self._cancel_check()
+        try:
+            yield
+        finally:
+            self._timeout_seconds = previous_seconds
 
     def abort(self, error: Exception | None = None) -> None:
         """Close at once, and fail the operation in progress."""
@@ -265,12 +275,16 @@ class Connection(asyncio.BufferedProtocol):
 
     def _fail(self, error: Exception) -> None:
         self._error = error
-        if self._timer is not None:
-            self._timer.cancel()
+        self._cancel_check()
         self._wake()
 
+    def _cancel_check(self) -> None:
+        if self._timer is not None:
+            self._timer.cancel()
+            self._timer = None
+
     def _schedule_check(self) -> None:
-        delay = self.timeout_seconds / _CHECKS_PER_TIMEOUT
+        delay = self._timeout_seconds / _CHECKS_PER_TIMEOUT
         self._timer = self._loop.call_later(delay, self._check_progress)
 
     def _check_progress(self) -> None:
@@ -289,4 +303,4 @@ class Connection(asyncio.BufferedProtocol):
         if self._stalled_check_count < _CHECKS_PER_TIMEOUT:
             self._schedule_check()
         else:
-            self.abort(TimeoutError(f"the peer made no progress for {self.timeout_seconds} s"))
+            self.abort(TimeoutError(f"the peer made no progress for {self._timeout_seconds} s"))

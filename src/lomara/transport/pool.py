@@ -92,6 +92,9 @@ class ConnectionPool:
         self._active.pop(connection, None)
         connection.abort()
 
+    def list_transports(self) -> list[asyncio.Transport]:
+        return [item.transport for item in (*self._idle, *self._active) if item.is_open]
+
     def close(self) -> None:
         """Abort every connection, idle or in use. The pool remains usable."""
         for connection in (*self._idle, *self._active):

@@ -1,0 +1,68 @@
+"""Who may do what on a worker's ports."""
+
+import math
+import time
+from typing import NamedTuple
+
+from lomara.protocol.errors import LomaraError
+from lomara.protocol.link import Directory
+from lomara.security.identity import (
+    Connection,
+    Identity,
+    Role,
+    get_peer_expiry_time,
+    get_peer_identity,
+)
+
+
+class Peer(NamedTuple):
+    identity: Identity | None  # None in an insecure cluster, where everything is allowed.
+    expiry_time: float  # Unix seconds.
+
+
+class AccessPolicy:
+    """Each check raises LomaraError."""
+
+    def __init__(self, insecure: bool) -> None:
+        self._insecure = insecure
+        self._revoked_serials: set[str] = set()
+        self._revoked_boxes: set[str] = set()
+        self._revoked_sites: set[str] = set()
+
+    def update_revocations(self, directory: Directory) -> bool:
+        """Return whether the directory revokes anything new."""
+        serials, boxes = set(directory.revoked_serials), set(directory.revoked_boxes)
+        sites = set(directory.revoked_sites)
+        is_known = (
+            serials <= self._revoked_serials
+            and boxes <= self._revoked_boxes
+            and sites <= self._revoked_sites
+        )
+        self._revoked_serials, self._revoked_boxes, self._revoked_sites = serials, boxes, sites
+        return not is_known
+
+    def identify_peer(self, connection: Connection) -> Peer:
+        if self._insecure:
+            return Peer(None, math.inf)
+        return Peer(get_peer_identity(connection), get_peer_expiry_time(connection))
+
+    def check_role(self, peer: Peer, *roles: Role) -> None:
+        if peer.identity is None:
+            return
+        if peer.identity.role not in roles:
+            raise LomaraError(
+                "forbidden", f"expected the role {' or '.join(roles)}, got {peer.identity.role}"
+            )
+        if peer.identity.serial in self._revoked_serials:
+            raise LomaraError("forbidden", f"certificate {peer.identity.serial} is revoked")
+        if time.time() > peer.expiry_time:
+            raise LomaraError("unauthenticated", f"certificate {peer.identity.serial} has expired")
+
+    def check_box(self, peer: Peer, box: str, site: str) -> None:
+        self.check_role(peer, "box", "fleet")
+        if peer.identity is not None and not peer.identity.can_speak_for(box, site):
+            raise LomaraError("forbidden", f"the certificate is not that of box {box} of {site}")
+        if box in self._revoked_boxes:
+            raise LomaraError("forbidden", f"box {box} is revoked")
+        if site in self._revoked_sites:
+            raise LomaraError("forbidden", f"site {site} is revoked")

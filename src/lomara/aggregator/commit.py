@@ -1,0 +1,134 @@
+"""The worker's side of the commit protocol for sums, without I/O and without a clock.
+
+An update is waiting, then in a Batch whose sum is being stored, then in a SumStored that has no
+verdict yet. Only a verdict answers it. A verdict that refuses a sum returns its undecided members
+to waiting: a new sum is built from the raw updates, and nothing is ever subtracted.
+"""
+
+from collections import Counter
+from collections.abc import Callable, Hashable
+from dataclasses import dataclass
+from itertools import islice
+from typing import Generic, TypeVar
+
+from lomara.protocol.box import Receipt, Rejection
+from lomara.protocol.link import SumStored, SumVerdict, Update
+from lomara.protocol.values import Blob
+
+MAX_BATCH_SIZE = 64
+RETRY_SECONDS = 0.2
+
+Key = TypeVar("Key", bound=Hashable)
+
+
+@dataclass(eq=False)
+class Batch(Generic[Key]):
+    key: Key
+    updates: list[Update]
+
+
+@dataclass
+class _Queue:
+    updates: dict[str, Update]  # By lease ID, oldest first.
+    flush_time: float  # The earliest of its updates' flush times.
+    retry_time: float = 0.0
+
+
+class SumCommitter(Generic[Key]):
+    """Only updates with equal keys share a sum. max_batch_size=1 replicates each update."""
+
+    def __init__(self, max_batch_size: int = MAX_BATCH_SIZE) -> None:
+        self._max_batch_size = max_batch_size
+        self._queues: dict[Key, _Queue] = {}
+        self._storing_counts: Counter[Key] = Counter()
+        self._unanswered: dict[str, tuple[Key, SumStored]] = {}  # By blob ID.
+
+    @property
+    def has_waiting_updates(self) -> bool:
+        return bool(self._queues)
+
+    def add_update(self, key: Key, update: Update, flush_time: float) -> None:
+        """Add a validated update, which waits for others until flush_time at most.
+
+        The caller adds a lease again only after its answer or withdrawal.
+        """
+        queue = self._queues.setdefault(key, _Queue({}, flush_time))
+        queue.updates[update.lease] = update
+        queue.flush_time = min(queue.flush_time, flush_time)
+
+    def withdraw_update(self, key: Key, lease_id: str) -> bool:
+        """Remove the update if it is waiting, and return whether it was."""
+        queue = self._queues.get(key)
+        if queue is None or queue.updates.pop(lease_id, None) is None:
+            return False
+        if not queue.updates:
+            del self._queues[key]
+        return True
+
+    def take_batches(
+        self, now: float, is_update_expected: Callable[[Key, float], bool]
+    ) -> list[Batch[Key]]:
+        """Return the batches to store now. Each ends with record_stored or record_failure.
+
+        A partial batch waits while a sum of its key is being stored, and while
+        is_update_expected(key, flush_time) says that another update will join it in time.
+        """
+        batches = []
+        for key, queue in list(self._queues.items()):
+            if now < queue.retry_time:
+                continue
+            while len(queue.updates) >= self._max_batch_size:
+                batches.append(self._take_batch(key, queue))
+            if (
+                queue.updates
+                and key not in self._storing_counts
+                and (now >= queue.flush_time or not is_update_expected(key, queue.flush_time))
+            ):
+                batches.append(self._take_batch(key, queue))
+            if not queue.updates:
+                del self._queues[key]
+        return batches
+
+    def record_stored(self, batch: Batch[Key], blob: Blob) -> SumStored:
+        """Return the report for the batch's sum, which is now fsynced on blob.nodes."""
+        self._finish_storing(batch)
+        report = SumStored(blob, batch.updates)
+        self._unanswered[blob.id] = (batch.key, report)
+        return report
+
+    def record_failure(self, batch: Batch[Key], now: float) -> None:
+        self._finish_storing(batch)
+        self._return_updates(batch.key, batch.updates, now + RETRY_SECONDS)
+
+    def apply_verdict(self, verdict: SumVerdict, now: float) -> list[Receipt | Rejection]:
+        """Return the final answers. A repeated verdict returns none."""
+        if verdict.blob_id not in self._unanswered:
+            return []
+        key, report = self._unanswered.pop(verdict.blob_id)
+        answers: list[Receipt | Rejection] = [*map(Receipt, verdict.acknowledged)]
+        answers += verdict.rejected
+        decided = {answer.lease for answer in answers}
+        if undecided := [update for update in report.updates if update.lease not in decided]:
+            # Without a decided member the blob itself was refused, which could happen again.
+            self._return_updates(key, undecided, now if answers else now + RETRY_SECONDS)
+        return answers
+
+    def list_unanswered_reports(self) -> list[SumStored]:
+        """Return the reports to repeat on a new link, because verdicts may have been lost."""
+        return [report for _, report in self._unanswered.values()]
+
+    def _take_batch(self, key: Key, queue: _Queue) -> Batch[Key]:
+        lease_ids = list(islice(queue.updates, self._max_batch_size))
+        self._storing_counts[key] += 1
+        return Batch(key, [queue.updates.pop(lease_id) for lease_id in lease_ids])
+
+    def _finish_storing(self, batch: Batch[Key]) -> None:
+        self._storing_counts[batch.key] -= 1
+        if not self._storing_counts[batch.key]:
+            del self._storing_counts[batch.key]
+
+    def _return_updates(self, key: Key, updates: list[Update], retry_time: float) -> None:
+        returned = {update.lease: update for update in updates}
+        if queue := self._queues.get(key):
+            returned |= queue.updates
+        self._queues[key] = _Queue(returned, retry_time, retry_time)

@@ -1,0 +1,87 @@
+"""Predicting whether another update will arrive in time to share a sum."""
+
+import math
+from dataclasses import dataclass
+
+from lomara.aggregator.tickets import SumKey, Ticket
+from lomara.storage.spool import Slot
+
+# An update waits for others for the minimum, plus the time that its size takes at this rate.
+# A worker that receives ten times this rate for a job then makes sums of ten updates.
+_WAIT_BYTES_PER_SECOND = 20e6
+# Real seconds.
+_MIN_WAIT_SECONDS = 0.05
+_MAX_WAIT_SECONDS = 2.0
+_TURNAROUND_SECONDS = 0.05  # From the end of a box's training to its upload request.
+_MAX_WAIT_CLUSTER_SECONDS = 4.0
+_BYTES_PER_MEGABIT = 125_000
+
+
+@dataclass(slots=True)
+class _Arrival:
+    earliest_time: float  # Given the lease's training time and uplink slice.
+    expiry_time: float = math.inf
+    slot: Slot | None = None
+    start_time: float = 0.0
+    start_bytes: int = 0
+
+    def estimate_time(self, now: float) -> float:
+        slot = self.slot
+        if slot is None or slot.received_bytes == self.start_bytes:
+            return self.earliest_time
+        seconds_per_byte = (now - self.start_time) / (slot.received_bytes - self.start_bytes)
+        return now + (slot.size - slot.received_bytes) * seconds_per_byte
+
+
+class ArrivalForecast:
+    """Times are real and monotonic. A wrong forecast costs time, never an answer."""
+
+    def __init__(self, time_scale: float) -> None:
+        self._time_scale = time_scale
+        self._arrivals: dict[SumKey, dict[str, _Arrival]] = {}
+
+    def get_wait_seconds(self, ticket: Ticket, cluster_time: float | None = None) -> float:
+        """Return how long the lease's update may wait for others, if it is complete now."""
+        seconds = min(
+            _MIN_WAIT_SECONDS + ticket.model.size / _WAIT_BYTES_PER_SECOND,
+            _MAX_WAIT_SECONDS,
+            _MAX_WAIT_CLUSTER_SECONDS / self._time_scale,
+        )
+        if cluster_time is None:
+            return seconds
+        # The deadline can be the instant at which the update becomes stale.
+        return max(0.0, min(seconds, (ticket.deadline - cluster_time) / self._time_scale - seconds))
+
+    def record_download(self, ticket: Ticket, now: float, *, is_finished: bool) -> None:
+        """Expect the update of a lease whose training and upload are shorter than the wait."""
+        train_seconds = ticket.train_seconds / self._time_scale
+        seconds = train_seconds + self._get_upload_seconds(ticket, ticket.model.size)
+        if ticket.train and seconds < self.get_wait_seconds(ticket):
+            expiry_time = now + train_seconds + _TURNAROUND_SECONDS if is_finished else math.inf
+            self._add(ticket, _Arrival(now + seconds, expiry_time))
+
+    def record_upload(self, ticket: Ticket, now: float, slot: Slot) -> None:
+        earliest_time = now + self._get_upload_seconds(ticket, slot.size - slot.received_bytes)
+        self._add(ticket, _Arrival(earliest_time, math.inf, slot, now, slot.received_bytes))
+
+    def remove(self, ticket: Ticket) -> None:
+        self._arrivals.get(ticket.sum_key, {}).pop(ticket.lease, None)
+
+    def is_update_expected(self, key: SumKey, now: float, end_time: float) -> bool:
+        return any(
+            now < arrival.expiry_time and arrival.estimate_time(now) < end_time
+            for arrival in self._arrivals.get(key, {}).values()
+        )
+
+    def remove_expired(self, now: float) -> None:
+        self._arrivals = {
+            key: {lease: item for lease, item in arrivals.items() if now < item.expiry_time}
+            for key, arrivals in self._arrivals.items()
+            if arrivals
+        }
+
+    def _add(self, ticket: Ticket, arrival: _Arrival) -> None:
+        self._arrivals.setdefault(ticket.sum_key, {})[ticket.lease] = arrival
+
+    def _get_upload_seconds(self, ticket: Ticket, size: int) -> float:
+        return size / (ticket.uplink_mbps * _BYTES_PER_MEGABIT * self._time_scale)

@@ -1,0 +1,235 @@
+"""The worker's end of its link to the leader: discovery, sessions and ordered reports."""
+
+import asyncio
+import contextlib
+import logging
+import time
+from collections import deque
+from collections.abc import Callable
+from typing import NamedTuple, Protocol
+
+import aiohttp
+import msgspec
+
+from lomara.aggregator.clock import ResponsiveClock
+from lomara.deployment.config import COORDINATOR_PORT, NodeConfig
+from lomara.protocol.errors import LomaraError
+from lomara.protocol.link import (
+    LINK_HEARTBEAT_SECONDS,
+    LINK_PATH,
+    LINK_TIMEOUT_SECONDS,
+    LinkHello,
+    Order,
+    OrderFrame,
+    Report,
+    ReportFrame,
+    WorkerInfo,
+)
+from lomara.runtime.concurrency import BackgroundTasks
+
+logger = logging.getLogger(__name__)
+
+# Real seconds of silence. After the first the worker looks for another leader, while keeping its
+# link; after the second it considers itself cut off.
+SUSPICION_SECONDS = 0.25
+NO_QUORUM_SECONDS = 4.0
+PROBE_INTERVAL_SECONDS = 0.05
+SLOW_PROBE_INTERVAL_SECONDS = 0.2
+PROBE_TIMEOUT_SECONDS = 1.0
+HANDSHAKE_TIMEOUT_SECONDS = 3.0
+MAX_REPORTS_PER_FRAME = 2000
+# Past this many uncommitted reports, the worker admits no new box.
+MAX_BACKLOG_COUNT = 50_000
+_MAX_FRAME_BYTES = 256 * 2**20
+_LINK_ERRORS = (OSError, aiohttp.ClientError)
+
+_encode = msgspec.msgpack.Encoder().encode
+_frame_decoder = msgspec.msgpack.Decoder(OrderFrame)
+
+
+class LinkListener(Protocol):
+    def on_link_opened(self, is_new_session: bool) -> None:
+        """Orders may have been lost. In a new session, so were the uncommitted reports."""
+
+    def on_order(self, order: Order) -> None: ...
+
+
+class _SentFrame(NamedTuple):
+    sequence: int
+    report_count: int
+    encoded: bytes
+
+
+class LeaderLink:
+    def __init__(
+        self,
+        config: NodeConfig,
+        clock: ResponsiveClock,
+        get_info: Callable[[], WorkerInfo],
+        listener: LinkListener,
+    ) -> None:
+        self._config = config
+        self._clock = clock
+        self._get_info = get_info
+        self._listener = listener
+        self._ssl_context = config.credentials.create_client_context()
+        self._tasks = BackgroundTasks()
+        self._probes: dict[str, asyncio.Task[None]] = {}  # By coordinator address.
+        self._link_task: asyncio.Task[None] | None = None
+        self._leader_address = ""
+        self._session: str | None = None
+        self._frame_cluster_time = 0.0
+        self._frame_real_time = time.monotonic()
+        self._frame_clock_time = -NO_QUORUM_SECONDS
+        self._queued: list[Report] = []
+        self._uncommitted: deque[_SentFrame] = deque()
+        self._backlog_count = 0
+        self._sequence = 0
+        self._has_output = asyncio.Event()
+
+    @property
+    def has_quorum(self) -> bool:
+        return self._get_silent_seconds() < NO_QUORUM_SECONDS
+
+    @property
+    def is_congested(self) -> bool:
+        return self._backlog_count > MAX_BACKLOG_COUNT
+
+    def check_quorum(self) -> None:
+        if not self.has_quorum:
+            raise LomaraError("no_quorum", f"node {self._config.name} cannot reach a leader")
+
+    def get_cluster_time(self) -> float:
+        """Cluster time stops without a leader, so the estimate runs on only briefly."""
+        elapsed_seconds = min(time.monotonic() - self._frame_real_time, SUSPICION_SECONDS)
+        return self._frame_cluster_time + elapsed_seconds * self._config.cluster.time_scale
+
+    def send_report(self, report: Report) -> None:
+        self._queued.append(report)
+        self._backlog_count += 1
+        self._has_output.set()
+
+    async def run(self) -> None:
+        timeout = aiohttp.ClientTimeout()
+        connector = aiohttp.TCPConnector(ssl=self._ssl_context, limit=0)
+        async with aiohttp.ClientSession(connector=connector, timeout=timeout) as http:
+            try:
+                while True:
+                    self._start_probes(http)
+                    await asyncio.sleep(
+                        PROBE_INTERVAL_SECONDS if self.has_quorum else SLOW_PROBE_INTERVAL_SECONDS
+                    )
+            finally:
+                await self._tasks.close()
+
+    def _get_silent_seconds(self) -> float:
+        return self._clock.get_time() - self._frame_clock_time
+
+    def _start_probes(self, http: aiohttp.ClientSession) -> None:
+        """Ask all coordinators at once, so that a paused one delays nothing."""
+        silent_seconds = self._get_silent_seconds()
+        is_linked = self._link_task is not None and not self._link_task.done()
+        if is_linked and silent_seconds < SUSPICION_SECONDS:
+            return
+        for node in self._config.cluster.coordinators:
+            address = self._config.get_address(node, COORDINATOR_PORT)
+            probe = self._probes.get(address)
+            is_current = is_linked and address == self._leader_address
+            if (probe is None or probe.done()) and not (
+                is_current and silent_seconds < LINK_TIMEOUT_SECONDS
+            ):
+                self._probes[address] = self._tasks.start(self._run_link(http, address))
+
+    async def _run_link(self, http: aiohttp.ClientSession, address: str) -> None:
+        """Probe the coordinator. If it leads, serve the link until it fails or is replaced."""
+        url = f"https://{address}{LINK_PATH}"
+        socket = None
+        try:
+            # A refused upgrade closes its connection; a plain request saves the TLS handshakes.
+            async with asyncio.timeout(PROBE_TIMEOUT_SECONDS), http.get(url) as response:
+                await response.read()
+            if response.status == 503:
+                return
+            async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS):
+                socket = await http.ws_connect(
+                    url,
+                    max_msg_size=_MAX_FRAME_BYTES,
+                    timeout=aiohttp.ClientWSTimeout(ws_close=0.01),
+                )
+                hello = LinkHello(self._get_info(), self._session, self._frame_cluster_time)
+                await socket.send_bytes(_encode(hello))
+                frame = await _receive_frame(socket)
+            self._adopt_link(address, frame)
+            sender = self._tasks.start(self._send_frames(socket))
+            try:
+                while True:
+                    self._process_frame(frame)
+                    frame = await _receive_frame(socket)
+                    if frame.session != self._session:
+                        return
+            finally:
+                sender.cancel()
+        except _LINK_ERRORS as error:
+            level = logging.INFO if self._link_task is asyncio.current_task() else logging.DEBUG
+            logger.log(level, "no link to %s: %r", address, error)
+        finally:
+            if socket is not None:
+                with contextlib.suppress(*_LINK_ERRORS):
+                    async with asyncio.timeout(PROBE_TIMEOUT_SECONDS):
+                        await socket.close()
+
+    def _adopt_link(self, address: str, frame: OrderFrame) -> None:
+        """Only a frame proves leadership: a deposed leader can still accept a connection."""
+        current = asyncio.current_task()
+        for task in (self._link_task, *self._probes.values()):
+            if task is not None and task is not current:
+                task.cancel()
+        self._probes.clear()
+        self._link_task, self._leader_address = current, address
+        is_new_session = frame.session != self._session
+        logger.info("linked to the leader", extra={"leader": address, "session": frame.session})
+        if is_new_session:
+            self._session = frame.session
+            self._queued.clear()
+            self._uncommitted.clear()
+            self._backlog_count = self._sequence = 0
+        self._listener.on_link_opened(is_new_session)
+
+    def _process_frame(self, frame: OrderFrame) -> None:
+        self._frame_cluster_time = frame.time
+        self._frame_real_time = time.monotonic()
+        self._frame_clock_time = self._clock.get_time()
+        while self._uncommitted and self._uncommitted[0].sequence <= frame.committed_sequence:
+            self._backlog_count -= self._uncommitted.popleft().report_count
+        for order in frame.orders:
+            self._listener.on_order(order)
+
+    async def _send_frames(self, socket: aiohttp.ClientWebSocketResponse) -> None:
+        loop = asyncio.get_running_loop()
+        with contextlib.suppress(*_LINK_ERRORS):
+            for sent in list(self._uncommitted):
+                await socket.send_bytes(sent.encoded)
+            while True:
+                self._has_output.clear()
+                await socket.send_bytes(self._create_frame())
+                if not self._queued:
+                    timer = loop.call_later(LINK_HEARTBEAT_SECONDS, self._has_output.set)
+                    await self._has_output.wait()
+                    timer.cancel()
+
+    def _create_frame(self) -> bytes:
+        reports = self._queued[:MAX_REPORTS_PER_FRAME]
+        if not reports:
+            return _encode(ReportFrame(self._sequence, []))
+        del self._queued[:MAX_REPORTS_PER_FRAME]
+        self._sequence += 1
+        encoded = _encode(ReportFrame(self._sequence, reports))
+        self._uncommitted.append(_SentFrame(self._sequence, len(reports), encoded))
+        return encoded
+
+
+async def _receive_frame(socket: aiohttp.ClientWebSocketResponse) -> OrderFrame:
+    message = await socket.receive()
+    if message.type != aiohttp.WSMsgType.BINARY:
+        raise ConnectionResetError("the coordinator closed the link")
+    return _frame_decoder.decode(message.data)

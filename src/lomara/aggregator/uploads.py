@@ -1,0 +1,260 @@
+"""An update's path through a worker: resumable receipt, validation, commit and answer."""
+
+import asyncio
+import time
+from collections import OrderedDict
+from dataclasses import dataclass, field
+from typing import TypeVar
+
+from lomara.aggregation import get_max_update_size, validate_update
+from lomara.aggregator.context import WorkerContext
+from lomara.aggregator.forecast import ArrivalForecast
+from lomara.aggregator.sums import SumWriter
+from lomara.aggregator.tickets import Ticket
+from lomara.protocol.box import Receipt, Rejection
+from lomara.protocol.errors import LomaraError
+from lomara.protocol.link import Update, UpdateRejected
+from lomara.protocol.tensors import Layout, parse_layout
+from lomara.storage.spool import Slot, Spool, SpoolError
+from lomara.transport.connection import Connection
+from lomara.transport.messages import (
+    PENDING_INTERVAL_SECONDS,
+    Continue,
+    Failure,
+    Pending,
+    Received,
+    Upload,
+)
+from lomara.transport.server import send_pending_frames
+
+# Real seconds past a lease's deadline for which its ticket starts transfers.
+TICKET_GRACE_SECONDS = 5.0
+# Real seconds for which an interrupted upload can be resumed.
+RESUME_SECONDS = 120.0
+_RECENT_ANSWER_COUNT = 50_000
+_LAYOUT_COUNT = 1024
+
+_Value = TypeVar("_Value")
+Answer = Receipt | Rejection
+
+
+@dataclass(eq=False)
+class _Upload:
+    ticket: Ticket
+    digest: str
+    slot: Slot
+    connection: Connection | None = None  # The one that is sending the body.
+    idle: asyncio.Event = field(default_factory=asyncio.Event)  # Set without a connection.
+    idle_time: float = 0.0
+    outcome: asyncio.Task[Answer | Failure] | None = None  # Set once the last byte is in.
+
+
+def is_ticket_expired(context: WorkerContext, ticket: Ticket) -> bool:
+    grace_seconds = TICKET_GRACE_SECONDS * context.time_scale
+    return context.link.get_cluster_time() > ticket.deadline + grace_seconds
+
+
+def check_declared_values(ticket: Ticket, request: Upload) -> None:
+    """Check what an upload's header declares. The messages repeat no text from the box."""
+    if not ticket.train:
+        raise LomaraError("invalid", "the lease is for evaluation only and takes no update")
+    if request.sample_count == 0:
+        raise LomaraError("invalid", "the update has sample_count=0; expected at least 1")
+    if not request.scalars.keys() <= set(ticket.tasks):
+        raise LomaraError("invalid", f"the update has scalars of a task other than {ticket.tasks}")
+    if any(not names.keys() <= set(ticket.scalars) for names in request.scalars.values()):
+        raise LomaraError(
+            "invalid", f"the update has an undeclared scalar; the task allows {ticket.scalars}"
+        )
+    if request.affinity is not None:
+        size = len(ticket.tasks)
+        if not ticket.measure_affinity:
+            raise LomaraError(
+                "invalid", "the update has an affinity that the lease did not ask for"
+            )
+        if len(request.affinity) != size or any(len(row) != size for row in request.affinity):
+            raise LomaraError("invalid", f"the update's affinity is not a {size} by {size} matrix")
+
+
+class UploadReceiver:
+    """Only the leader decides on an update: a Rejection, too, is sent after its commit."""
+
+    def __init__(
+        self, context: WorkerContext, spool: Spool, sums: SumWriter, forecast: ArrivalForecast
+    ) -> None:
+        self._context = context
+        self._spool = spool
+        self._sums = sums
+        self._forecast = forecast
+        self._uploads: dict[str, _Upload] = {}  # By lease ID.
+        self._recent_answers: OrderedDict[str, Answer] = OrderedDict()
+        self._layouts: OrderedDict[str, Layout] = OrderedDict()  # By model ID.
+
+    async def handle_upload(self, connection: Connection, ticket: Ticket, request: Upload) -> None:
+        if await self._send_known_outcome(connection, ticket):
+            return
+        try:
+            if is_ticket_expired(self._context, ticket):
+                raise LomaraError("lease_ended", f"lease {ticket.lease} is past its deadline")
+            check_declared_values(ticket, request)
+            layout = await self._get_layout(connection, ticket)
+            if request.size > (max_size := get_max_update_size(layout, ticket.encoding)):
+                raise LomaraError(
+                    "too_large", f"the update has {request.size} bytes; the limit is {max_size}"
+                )
+        except LomaraError as error:
+            if error.code == "unavailable":
+                raise
+            # An earlier attempt through another worker may have been acknowledged.
+            rejection = self._context.tasks.start(self._reject_update(ticket, error))
+            await self._send_outcome(connection, rejection)
+            return
+        with send_pending_frames(connection):
+            while (upload := self._uploads.get(ticket.lease)) and upload.connection:
+                upload.connection.abort()  # The box gave it up, or it would not send again.
+                await upload.idle.wait()
+        if ticket.lease not in self._recent_answers and not (upload and upload.outcome):
+            upload = self._prepare_upload(ticket, request)
+            await self._receive_body(connection, upload)
+            upload.outcome = self._context.tasks.start(self._commit(upload, request, layout))
+        await self._send_known_outcome(connection, ticket)
+
+    async def handle_query(self, connection: Connection, ticket: Ticket) -> None:
+        if not await self._send_known_outcome(connection, ticket):
+            raise LomaraError("not_found", f"this worker has no complete update of {ticket.lease}")
+
+    def drop_expired_uploads(self) -> None:
+        idle_before = time.monotonic() - RESUME_SECONDS
+        for upload in list(self._uploads.values()):
+            if upload.outcome is not None:
+                continue
+            is_expired = is_ticket_expired(self._context, upload.ticket)
+            if upload.connection is not None and is_expired:
+                upload.connection.abort()
+            elif upload.connection is None and (is_expired or upload.idle_time < idle_before):
+                self._drop_upload(upload)
+
+    async def _get_layout(self, connection: Connection, ticket: Ticket) -> Layout:
+        layout = self._layouts.get(ticket.model.id)
+        if layout is None:
+            with send_pending_frames(connection):
+                model = await self._context.blobs.load(ticket.model, ticket.job, is_shared=True)
+                layout = await self._context.compute_threads.run(parse_layout, model)
+            _add_bounded(self._layouts, ticket.model.id, layout, _LAYOUT_COUNT)
+        return layout
+
+    def _prepare_upload(self, ticket: Ticket, request: Upload) -> _Upload:
+        if upload := self._uploads.get(ticket.lease):
+            if (upload.digest, upload.slot.size) == (request.digest, request.size):
+                return upload
+            self._drop_upload(upload)
+        slot = self._spool.allocate(request.size)
+        if slot is None:
+            # The leader no longer counts the space of an interrupted upload whose lease ended.
+            idle = [
+                item for item in self._uploads.values() if not (item.connection or item.outcome)
+            ]
+            idle.sort(key=lambda item: item.idle_time, reverse=True)
+            while slot is None and idle:
+                self._drop_upload(idle.pop())
+                slot = self._spool.allocate(request.size)
+        if slot is None:
+            raise LomaraError("overloaded", f"the spool has no space for {request.size} bytes")
+        upload = self._uploads[ticket.lease] = _Upload(ticket, request.digest, slot)
+        return upload
+
+    async def _receive_body(self, connection: Connection, upload: _Upload) -> None:
+        upload.connection = connection
+        upload.idle.clear()
+        self._forecast.record_upload(upload.ticket, time.monotonic(), upload.slot)
+        connection.send_header(Continue(upload.slot.received_bytes))
+        try:
+            await upload.slot.receive(connection)
+        except OSError as error:
+            self._forecast.remove(upload.ticket)
+            if isinstance(error, SpoolError):
+                self._drop_upload(upload)
+            raise
+        finally:
+            upload.connection, upload.idle_time = None, time.monotonic()
+            upload.idle.set()
+
+    def _drop_upload(self, upload: _Upload) -> None:
+        del self._uploads[upload.ticket.lease]
+        upload.slot.release()
+
+    async def _commit(self, upload: _Upload, request: Upload, layout: Layout) -> Answer | Failure:
+        context, ticket = self._context, upload.ticket
+        try:
+            try:
+                data = await upload.slot.map_data()
+                validated = await context.compute_threads.run(
+                    validate_update,
+                    data,
+                    layout,
+                    ticket.encoding,
+                    max_norm=ticket.max_update_norm,
+                    expected_digest=request.digest,
+                )
+            finally:
+                self._forecast.remove(ticket)
+            weight = float(min(request.sample_count, ticket.max_sample_count))
+            update = Update(
+                ticket.lease,
+                request.sample_count,
+                weight,
+                validated.norm,
+                request.scalars,
+                request.affinity,
+            )
+            answer = await self._sums.commit_update(ticket, layout, data, update)
+            if answer is None:
+                answer = await asyncio.shield(context.resolver.resolve_lease(ticket.lease))
+            _add_bounded(self._recent_answers, ticket.lease, answer, _RECENT_ANSWER_COUNT)
+            return answer
+        except OSError as error:
+            return Failure("unavailable", f"cannot read the spool: {error.strerror}")
+        except LomaraError as error:
+            if error.code == "corrupt":  # The box may send it again while it holds the lease.
+                return Failure(error.code, error.message)
+            return await self._reject_update(ticket, error)
+        finally:
+            self._drop_upload(upload)
+
+    async def _reject_update(self, ticket: Ticket, error: LomaraError) -> Answer:
+        self._forecast.remove(ticket)
+        self._context.link.send_report(UpdateRejected(ticket.lease, error.code, error.message))
+        answer = await asyncio.shield(self._context.resolver.resolve_lease(ticket.lease))
+        if isinstance(answer, Rejection) and answer.code == error.code:
+            answer = Rejection(ticket.lease, error.code, error.message)
+        _add_bounded(self._recent_answers, ticket.lease, answer, _RECENT_ANSWER_COUNT)
+        return answer
+
+    async def _send_known_outcome(self, connection: Connection, ticket: Ticket) -> bool:
+        if answer := self._recent_answers.get(ticket.lease):
+            connection.send_header(answer)
+            return True
+        upload = self._uploads.get(ticket.lease)
+        if upload is None or upload.outcome is None:
+            return False
+        connection.send_header(Received())
+        await self._send_outcome(connection, upload.outcome)
+        return True
+
+    async def _send_outcome(
+        self, connection: Connection, outcome: asyncio.Task[Answer] | asyncio.Task[Answer | Failure]
+    ) -> None:
+        """The outcome proceeds whether or not the box stays to read it."""
+        while connection.is_open:
+            await asyncio.wait([outcome], timeout=PENDING_INTERVAL_SECONDS)
+            if outcome.done():
+                connection.send_header(outcome.result())
+                return
+            self._context.link.check_quorum()
+            connection.send_header(Pending())
+
+
+def _add_bounded(entries: OrderedDict[str, _Value], key: str, value: _Value, limit: int) -> None:
+    entries[key] = value
+    if len(entries) > limit:
+        entries.popitem(last=False)

@@ -1,0 +1,75 @@
+"""Small asyncio building blocks of long-running servers."""
+
+import asyncio
+import logging
+from collections.abc import Callable, Coroutine
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from typing import Any, Generic, ParamSpec, TypeVar
+
+logger = logging.getLogger(__name__)
+
+_Parameters = ParamSpec("_Parameters")
+_Result = TypeVar("_Result")
+
+
+class ThreadPool:
+    """Threads for one kind of blocking call, so that a stalled kind cannot delay another."""
+
+    def __init__(self, name: str, thread_count: int) -> None:
+        self._executor = ThreadPoolExecutor(thread_count, name)
+
+    async def run(
+        self,
+        function: Callable[_Parameters, _Result],
+        *args: _Parameters.args,
+        **kwargs: _Parameters.kwargs,
+    ) -> _Result:
+        """A cancelled call that has already started continues in its thread."""
+        call = partial(function, *args, **kwargs)
+        return await asyncio.get_running_loop().run_in_executor(self._executor, call)
+
+    def close(self) -> None:
+        self._executor.shutdown(wait=False, cancel_futures=True)
+
+
+class BackgroundTasks:
+    """Tasks that nobody awaits. Unlike in a TaskGroup, a failure is logged and ends no other."""
+
+    def __init__(self) -> None:
+        self._tasks: set[asyncio.Task[Any]] = set()
+
+    def start(self, coroutine: Coroutine[Any, Any, _Result]) -> asyncio.Task[_Result]:
+        task = asyncio.create_task(coroutine)
+        self._tasks.add(task)
+        task.add_done_callback(self._finish)
+        return task
+
+    async def close(self) -> None:
+        for task in self._tasks:
+            task.cancel()
+        await asyncio.gather(*self._tasks, return_exceptions=True)
+
+    def _finish(self, task: asyncio.Task[Any]) -> None:
+        self._tasks.discard(task)
+        if not task.cancelled() and (error := task.exception()):
+            logger.error("a background task failed", exc_info=error)
+
+
+class SingleFlight(Generic[_Result]):
+    """Concurrent calls with one key share one execution, which outlives a cancelled caller."""
+
+    def __init__(self) -> None:
+        self._tasks: dict[str, asyncio.Task[_Result]] = {}
+
+    async def run(self, key: str, function: Callable[[], Coroutine[Any, Any, _Result]]) -> _Result:
+        task = self._tasks.get(key)
+        if task is None:
+            task = self._tasks[key] = asyncio.create_task(function())
+            task.add_done_callback(partial(self._finish, key))
+        return await asyncio.shield(task)
+
+    def _finish(self, key: str, task: asyncio.Task[_Result]) -> None:
+        del self._tasks[key]
+        if not task.cancelled():
+            task.exception()  # Marks it as retrieved, in case every caller has left.

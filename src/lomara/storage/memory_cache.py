@@ -1,0 +1,45 @@
+"""The checked blobs that one worker holds in memory."""
+
+import time
+from collections import OrderedDict
+from weakref import WeakValueDictionary
+
+# Real seconds.
+_IDLE_SECONDS = 20.0
+
+
+class MemoryCache:
+    """Keeps the most recently used blobs up to limit_bytes, and shares any that is still in use."""
+
+    def __init__(self, limit_bytes: int) -> None:
+        self._limit_bytes = limit_bytes
+        self._size = 0
+        self._recent: OrderedDict[str, tuple[memoryview, float]] = OrderedDict()
+        self._in_use: WeakValueDictionary[str, memoryview] = WeakValueDictionary()
+
+    def get(self, blob_id: str) -> memoryview | None:
+        data = self._in_use.get(blob_id)
+        if data is not None:
+            self.add(blob_id, data)
+        return data
+
+    def add(self, blob_id: str, data: memoryview) -> None:
+        self._evict(blob_id)
+        while self._recent and self._size + len(data) > self._limit_bytes:
+            self._evict(next(iter(self._recent)))
+        self._in_use[blob_id] = data
+        self._recent[blob_id] = (data, time.monotonic())
+        self._size += len(data)
+
+    def remove(self, blob_id: str) -> None:
+        self._evict(blob_id)
+        self._in_use.pop(blob_id, None)
+
+    def evict_idle_blobs(self) -> None:
+        idle_before = time.monotonic() - _IDLE_SECONDS
+        for blob_id in [key for key, (_, used) in self._recent.items() if used < idle_before]:
+            self._evict(blob_id)
+
+    def _evict(self, blob_id: str) -> None:
+        if entry := self._recent.pop(blob_id, None):
+            self._size -= len(entry[0])

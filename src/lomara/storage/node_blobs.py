@@ -1,0 +1,214 @@
+"""A worker's access to blobs: its memory, then its node's disk, then the other nodes."""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Callable, Collection
+
+from lomara.deployment.config import NodeConfig
+from lomara.protocol.errors import LomaraError
+from lomara.protocol.link import CopyLost, CopyStored, Directory, Inventory, Report, WorkerInfo
+from lomara.protocol.tensors import compute_digest
+from lomara.protocol.values import Blob
+from lomara.runtime.concurrency import BackgroundTasks, SingleFlight, ThreadPool
+from lomara.storage.blob_store import BLOB_DIRECTORY_NAME, BlobStore
+from lomara.storage.buffers import BufferPool
+from lomara.storage.memory_cache import MemoryCache
+from lomara.storage.peers import BlobPeers, create_blob
+from lomara.storage.placement import find_relay_node
+from lomara.storage.shared_cache import SharedCache
+
+logger = logging.getLogger(__name__)
+
+DISK_THREAD_COUNT = 16
+SCRUB_BYTES_PER_SECOND = 25e6
+# Real seconds. Most sums are deleted before they are old enough to be scrubbed.
+SCRUB_INTERVAL_SECONDS = 15.0
+_MIN_SCRUB_PAUSE_SECONDS = 0.02
+_ABANDONED_FILE_SECONDS = 3600.0
+_MIN_RELAY_TIMEOUT_SECONDS = 2.0
+_MIN_RELAY_BYTES_PER_SECOND = 20e6
+_MAX_INLINE_DIGEST_BYTES = 1 << 20
+
+
+class NodeBlobs:
+    """`key` is always the name of the blob's job, which selects the preferred workers."""
+
+    def __init__(
+        self,
+        config: NodeConfig,
+        buffers: BufferPool,
+        cache_bytes: int,
+        get_directory: Callable[[], Directory],
+        send_report: Callable[[Report], None],
+    ) -> None:
+        self.durable_bytes = 0  # Written and fsynced by this worker.
+        self._node = config.name
+        self._buffers = buffers
+        self._get_directory = get_directory
+        self._send_report = send_report
+        self._threads = ThreadPool("disk", DISK_THREAD_COUNT)
+        self._store = BlobStore(config.data_directory / BLOB_DIRECTORY_NAME)
+        self._shared_cache = None
+        if config.spec.worker_count > 1:
+            directory = config.spool_directory / "cache"
+            self._shared_cache = SharedCache(directory, buffers, self._threads)
+        self.memory_cache = MemoryCache(cache_bytes)
+        self._peers = BlobPeers(config)
+        self._reads: SingleFlight[memoryview] = SingleFlight()
+        self._loads: SingleFlight[memoryview] = SingleFlight()
+        self._copies: SingleFlight[None] = SingleFlight()
+        self._tasks = BackgroundTasks()
+
+    async def close(self) -> None:
+        await self._tasks.close()
+        self._peers.close()
+        self._threads.close()
+
+    async def store(self, data: memoryview, cluster_time: float, key: str) -> Blob:
+        """Fsync `data`, which must never change again, on f+1 nodes; or raise "unavailable"."""
+        if len(data) <= _MAX_INLINE_DIGEST_BYTES:
+            digest = compute_digest(data)
+        else:
+            digest = await asyncio.to_thread(compute_digest, data)
+        blob = create_blob(cluster_time, digest, len(data))
+        directory = self._get_directory()
+        workers = [item for item in directory.workers if item.node not in directory.draining_nodes]
+        if len({worker.node for worker in workers}) < directory.copy_count:
+            workers = directory.workers  # A draining node is better than no receipt.
+        return await self._peers.store(
+            blob, data, workers, directory.copy_count, key, self.write_copy
+        )
+
+    async def write_copy(self, blob: Blob, data: memoryview) -> None:
+        try:
+            await self._threads.run(self._store.write, blob, data)
+        except OSError as error:
+            raise LomaraError(
+                "unavailable", f"node {self._node} cannot store a blob: {error.strerror}"
+            ) from error
+        self.durable_bytes += blob.size
+        self.memory_cache.add(blob.id, data)
+
+    async def load(self, blob: Blob, key: str, *, is_shared: bool = False) -> memoryview:
+        """Return the checked bytes. is_shared says that many workers load this blob."""
+        data = self.memory_cache.get(blob.id)
+        if data is None:
+            data = await self._loads.run(blob.id, lambda: self._load(blob, key, is_shared))
+        return data
+
+    async def load_local(self, blob: Blob) -> memoryview:
+        """Like `load`, but raise "not_found" instead of asking another node."""
+        data = self.memory_cache.get(blob.id)
+        if data is None:
+            data = await self._reads.run(blob.id, lambda: self._read_copy(blob.id))
+            self.memory_cache.add(blob.id, data)
+        return data
+
+    async def repair_copy(self, blob: Blob) -> None:
+        """A failure needs no report, because the leader repeats the order."""
+        try:
+            await self._copies.run(blob.id, lambda: self._repair_copy(blob))
+        except LomaraError as error:
+            logger.warning("cannot repair a copy: %s", error.message)
+
+    async def delete(self, blob_ids: Collection[str]) -> None:
+        for blob_id in blob_ids:
+            self.memory_cache.remove(blob_id)
+        await self._threads.run(self._delete_files, blob_ids)
+
+    async def report_inventory(self, requested_time: float) -> None:
+        self._send_report(Inventory(requested_time, await self._threads.run(self._store.list_ids)))
+
+    async def run_scrub(self) -> None:
+        """Check every stored blob, over and over. One worker of each node runs this."""
+        while True:
+            try:
+                await self.scrub_blobs(SCRUB_INTERVAL_SECONDS)
+                await self._threads.run(self._store.delete_temporary_files, _ABANDONED_FILE_SECONDS)
+                if self._shared_cache is not None:
+                    await self._threads.run(self._shared_cache.delete_old_files)
+            except OSError as error:
+                logger.warning("the scrub failed: %s", error)
+            await asyncio.sleep(SCRUB_INTERVAL_SECONDS)
+
+    async def scrub_blobs(self, min_age_seconds: float) -> None:
+        for blob_id in await self._threads.run(self._store.list_ids, min_age_seconds):
+            with contextlib.suppress(LomaraError):
+                size = len(await self._read_copy(blob_id))
+                await asyncio.sleep(_MIN_SCRUB_PAUSE_SECONDS + size / SCRUB_BYTES_PER_SECOND)
+
+    def _delete_files(self, blob_ids: Collection[str]) -> None:
+        self._store.delete(blob_ids)
+        if self._shared_cache is not None:
+            self._shared_cache.store.delete(blob_ids)
+
+    async def _read_copy(self, blob_id: str) -> memoryview:
+        """Read this node's copy. A corrupt one is deleted and reported, and is then not found."""
+        try:
+            return await self._threads.run(self._store.read, blob_id, None, self._buffers.allocate)
+        except OSError as error:
+            raise LomaraError("unavailable", f"cannot read blob {blob_id}: {error}") from error
+        except LomaraError as error:
+            if error.code != "corrupt":
+                raise
+            logger.error("%s; deleting this copy", error.message)
+            with contextlib.suppress(OSError):
+                await self._threads.run(self._store.delete, [blob_id])
+            self._send_report(CopyLost(blob_id))
+            raise LomaraError("not_found", error.message) from error
+
+    async def _repair_copy(self, blob: Blob) -> None:
+        await self.write_copy(blob, await self.load(blob, blob.id))
+        self.memory_cache.remove(blob.id)
+        self._send_report(CopyStored(blob.id))
+
+    async def _load(self, blob: Blob, key: str, is_shared: bool) -> memoryview:
+        if self._node in blob.nodes:
+            with contextlib.suppress(LomaraError):
+                return await self.load_local(blob)
+        cache = self._shared_cache if is_shared else None
+        data = await cache.read_or_claim(blob) if cache else None
+        if data is None:
+            try:
+                data = await self._fetch(blob, key, is_shared)
+            finally:
+                if cache is not None:
+                    self._tasks.start(cache.finish_fetch(blob, data))
+        self.memory_cache.add(blob.id, data)
+        return data
+
+    async def _fetch(self, blob: Blob, key: str, is_shared: bool) -> memoryview:
+        workers = self._get_directory().workers
+        data = self._buffers.allocate(blob.size)
+        if is_shared and await self._fetch_from_relay(blob, data, workers):
+            return data
+        holders = [worker for worker in workers if worker.node in blob.nodes]
+        try:
+            await self._peers.fetch(blob, data, holders, key)
+        except LomaraError as error:
+            # blob.nodes can be older than a repair that moved the copies.
+            with contextlib.suppress(LomaraError):
+                return await self.load_local(blob)
+            others = [worker for worker in workers if worker.node not in blob.nodes]
+            with contextlib.suppress(LomaraError):
+                await self._peers.fetch(blob, data, others, key)
+                return data
+            raise error
+        return data
+
+    async def _fetch_from_relay(
+        self, blob: Blob, destination: memoryview, workers: list[WorkerInfo]
+    ) -> bool:
+        relay_node = find_relay_node(blob, self._node, {worker.node for worker in workers})
+        if relay_node is None:
+            return False
+        relays = [worker for worker in workers if worker.node == relay_node]
+        # Nodes whose directories differ can wait for each other; the timeout ends that.
+        timeout_seconds = _MIN_RELAY_TIMEOUT_SECONDS + blob.size / _MIN_RELAY_BYTES_PER_SECOND
+        try:
+            async with asyncio.timeout(timeout_seconds):
+                await self._peers.fetch(blob, destination, relays, blob.id, blob.nodes)
+        except (TimeoutError, LomaraError):
+            return False
+        return True

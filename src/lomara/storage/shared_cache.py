@@ -1,0 +1,69 @@
+"""Models that one worker fetched from another node, kept on disk for the node's other workers."""
+
+import asyncio
+import contextlib
+import logging
+import time
+from pathlib import Path
+
+from lomara.protocol.errors import LomaraError
+from lomara.protocol.values import Blob
+from lomara.runtime.concurrency import ThreadPool
+from lomara.storage.blob_store import BlobStore
+from lomara.storage.buffers import BufferPool
+
+logger = logging.getLogger(__name__)
+
+# Real seconds.
+_POLL_SECONDS = 0.003
+_MIN_WAIT_SECONDS = 0.5
+_RETENTION_SECONDS = 120.0
+_EXPECTED_FETCH_BYTES_PER_SECOND = 100e6
+
+
+class SharedCache:
+    """A marker file elects the one worker that fetches. Every failure only costs another fetch."""
+
+    def __init__(self, directory: Path, buffers: BufferPool, threads: ThreadPool) -> None:
+        self.store = BlobStore(directory, durable=False)
+        self._buffers = buffers
+        self._threads = threads
+
+    async def read_or_claim(self, blob: Blob) -> memoryview | None:
+        """Return the blob, or None if the caller is to fetch it and then call `finish_fetch`."""
+        # The timeout covers a fetching worker that is paused or dead.
+        end_time = time.monotonic() + _MIN_WAIT_SECONDS
+        end_time += blob.size / _EXPECTED_FETCH_BYTES_PER_SECOND
+        with contextlib.suppress(OSError, LomaraError):
+            while time.monotonic() < end_time:
+                try:
+                    return await self._threads.run(self._read_or_claim, blob)
+                except FileExistsError:
+                    await asyncio.sleep(_POLL_SECONDS)
+        return None
+
+    async def finish_fetch(self, blob: Blob, data: memoryview | None) -> None:
+        try:
+            await self._threads.run(self._finish_fetch, blob, data)
+        except OSError as error:
+            logger.warning("cannot cache blob %s: %s", blob.id, error)
+
+    def delete_old_files(self) -> None:
+        self.store.delete(self.store.list_ids(_RETENTION_SECONDS))
+        self.store.delete_temporary_files(_RETENTION_SECONDS)
+
+    def _get_marker_path(self, blob: Blob) -> Path:
+        return self.store.directory / f".fetching-{blob.id}"
+
+    def _read_or_claim(self, blob: Blob) -> memoryview | None:
+        if self.store.get_path(blob.id).exists():
+            return self.store.read(blob.id, blob.digest, self._buffers.allocate)
+        self._get_marker_path(blob).touch(exist_ok=False)
+        return None
+
+    def _finish_fetch(self, blob: Blob, data: memoryview | None) -> None:
+        try:
+            if data is not None:
+                self.store.write(blob, data)
+        finally:
+            self._get_marker_path(blob).unlink(missing_ok=True)

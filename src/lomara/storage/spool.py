@@ -1,0 +1,194 @@
+"""Bounded space for unacknowledged uploads: memory first, then reused files."""
+
+import logging
+import mmap
+import os
+import shutil
+import time
+from abc import ABC, abstractmethod
+from collections import defaultdict
+from itertools import count
+from pathlib import Path
+
+from lomara.runtime.concurrency import BackgroundTasks, ThreadPool
+from lomara.storage.blob_store import get_usable_disk_bytes, transfer_range
+from lomara.storage.buffers import BufferPool, round_to_size_class
+from lomara.transport.connection import Connection
+
+logger = logging.getLogger(__name__)
+
+_THREAD_COUNT = 8
+# An upload to a file holds one buffer of the first size, or of the second when memory is short.
+_FILE_CHUNK_BYTES = 1024 * 1024
+_SMALL_FILE_CHUNK_BYTES = 128 * 1024
+# Real seconds.
+_FAILURE_PAUSE_SECONDS = 5.0
+_IDLE_FILE_SECONDS = 10.0
+# Size classes round up by at most this factor.
+_ROUNDING_FACTOR = 17 / 16
+_MAP_POPULATE: int = getattr(mmap, "MAP_POPULATE", 0)
+
+
+class Slot(ABC):
+    """The space of one upload."""
+
+    def __init__(self, size: int) -> None:
+        self.size = size
+        self.received_bytes = 0
+
+    @abstractmethod
+    async def receive(self, connection: Connection) -> None:
+        """Receive the bytes from received_bytes to the end. After an OSError it can resume."""
+
+    @abstractmethod
+    async def map_data(self) -> memoryview:
+        """Return the complete upload, which is valid until `release`."""
+
+    @abstractmethod
+    def release(self) -> None:
+        """Call once, when neither `receive` nor a reader of the data is running."""
+
+
+class Spool:
+    def __init__(
+        self, directory: Path, buffers: BufferPool, memory_bytes: int, file_bytes: int
+    ) -> None:
+        shutil.rmtree(directory, ignore_errors=True)
+        directory.mkdir(parents=True)
+        self.written_bytes = 0  # To files.
+        self._directory = directory
+        self._buffers = buffers
+        self._threads = ThreadPool("spool", _THREAD_COUNT)
+        self._tasks = BackgroundTasks()
+        self._memory_budget_bytes = memory_bytes
+        self._memory_bytes = 0
+        self._file_budget_bytes = file_bytes
+        self._file_limit_bytes = min(file_bytes, get_usable_disk_bytes(directory))
+        self._used_file_bytes = 0
+        self._free_file_bytes = 0
+        # (path, time freed) by size class. Overwriting a cached file costs a quarter of a new one.
+        self._free_files: defaultdict[int, list[tuple[Path, float]]] = defaultdict(list)
+        self._file_numbers = count()
+        self._failure_end_time = 0.0
+
+    @property
+    def capacity_bytes(self) -> int:
+        """The total size of the uploads that the leader may route here."""
+        # Rounding also wastes up to a page per upload, for which the memory is the margin.
+        usable_bytes = max(self._file_limit_bytes, self._memory_budget_bytes)
+        return int(usable_bytes / _ROUNDING_FACTOR)
+
+    def allocate(self, size: int) -> Slot | None:
+        capacity = round_to_size_class(size)
+        if self._memory_bytes + capacity <= self._memory_budget_bytes:
+            self._memory_bytes += capacity
+            return _MemorySlot(self, self._buffers.allocate(size))
+        if self._used_file_bytes + capacity > self._file_limit_bytes:
+            return None
+        self._used_file_bytes += capacity
+        if self._free_files[capacity]:
+            self._free_file_bytes -= capacity
+            return _FileSlot(self, size, self._free_files[capacity].pop()[0])
+        self._delete_free_files(idle_before=0.0)
+        return _FileSlot(self, size, self._directory / str(next(self._file_numbers)))
+
+    async def refresh_capacity(self) -> None:
+        """Follow the free space of the disk, and delete the files that stay unused."""
+        self._delete_free_files(idle_before=time.monotonic() - _IDLE_FILE_SECONDS)
+        try:
+            usable_bytes = await self._threads.run(get_usable_disk_bytes, self._directory)
+        except OSError as error:
+            self._record_failure(error)
+        else:
+            if time.monotonic() >= self._failure_end_time:
+                owned_bytes = self._used_file_bytes + self._free_file_bytes
+                self._file_limit_bytes = min(self._file_budget_bytes, owned_bytes + usable_bytes)
+
+    async def close(self) -> None:
+        await self._tasks.close()
+        self._threads.close()
+        shutil.rmtree(self._directory, ignore_errors=True)
+
+    def _record_failure(self, error: OSError) -> None:
+        logger.warning("the spool directory %s failed: %s", self._directory, error)
+        self._file_limit_bytes = 0
+        self._failure_end_time = time.monotonic() + _FAILURE_PAUSE_SECONDS
+
+    def _delete_free_files(self, idle_before: float) -> None:
+        for capacity, files in self._free_files.items():
+            while files and (
+                files[0][1] < idle_before
+                or self._used_file_bytes + self._free_file_bytes > self._file_limit_bytes
+            ):
+                self._free_file_bytes -= capacity
+                self._tasks.start(self._threads.run(files.pop(0)[0].unlink, missing_ok=True))
+
+
+class _MemorySlot(Slot):
+    def __init__(self, spool: Spool, data: memoryview) -> None:
+        super().__init__(len(data))
+        self._spool = spool
+        self._data = data
+
+    async def receive(self, connection: Connection) -> None:
+        await connection.receive_into(self._data[self.received_bytes :], self._count_part)
+
+    async def map_data(self) -> memoryview:
+        return self._data
+
+    def release(self) -> None:
+        self._spool._memory_bytes -= round_to_size_class(self.size)
+        del self._data
+
+    def _count_part(self, part: memoryview) -> None:
+        self.received_bytes += len(part)
+
+
+class _FileSlot(Slot):
+    """Holds no descriptor between writes, since a worker can have thousands of slots."""
+
+    def __init__(self, spool: Spool, size: int, path: Path) -> None:
+        super().__init__(size)
+        self._spool = spool
+        self._path = path
+
+    async def receive(self, connection: Connection) -> None:
+        spool = self._spool
+        has_space = spool._buffers.has_space(_FILE_CHUNK_BYTES)
+        chunk_bytes = _FILE_CHUNK_BYTES if has_space else _SMALL_FILE_CHUNK_BYTES
+        buffer = spool._buffers.allocate(min(self.size, chunk_bytes))
+        while self.received_bytes < self.size:
+            chunk = buffer[: self.size - self.received_bytes]
+            await connection.receive_into(chunk)
+            try:
+                await spool._threads.run(self._write_chunk, chunk, self.received_bytes)
+            except OSError as error:
+                spool._record_failure(error)
+                raise SpoolError(f"cannot write to the spool: {error.strerror}") from error
+            self.received_bytes += len(chunk)
+            spool.written_bytes += len(chunk)
+
+    async def map_data(self) -> memoryview:
+        return await self._spool._threads.run(self._map_file)
+
+    def release(self) -> None:
+        spool, capacity = self._spool, round_to_size_class(self.size)
+        spool._used_file_bytes -= capacity
+        spool._free_file_bytes += capacity
+        spool._free_files[capacity].append((self._path, time.monotonic()))
+
+    def _write_chunk(self, chunk: memoryview, offset: int) -> None:
+        descriptor = os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o600)
+        try:
+            transfer_range(os.pwritev, descriptor, chunk, offset)
+        finally:
+            os.close(descriptor)
+
+    def _map_file(self) -> memoryview:
+        with self._path.open("rb") as file:
+            flags = mmap.MAP_SHARED | _MAP_POPULATE
+            return memoryview(mmap.mmap(file.fileno(), self.size, flags, mmap.PROT_READ))
+
+
+class SpoolError(OSError):
+    """The slot cannot take more bytes, so the upload must start again elsewhere."""
