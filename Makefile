@@ -36,6 +36,7 @@ $(BIN)/python:
 
 $(VENV)/.server-installed: pyproject.toml constraints.txt | $(BIN)/python
 	$(PIP_INSTALL) -e '.[server]'
+	$(BIN)/python -c 'from lomara.consensus.binary import find_etcd; find_etcd()'
 	touch $@
 
 $(VENV)/.dev-installed: $(VENV)/.server-installed

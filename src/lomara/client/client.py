@@ -13,7 +13,7 @@ from lomara.client.administration import Administration
 from lomara.client.session import Response, Session, decode_reply
 from lomara.protocol import api, routes
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.files import load_toml
+from lomara.protocol.files import convert_table, load_toml
 from lomara.protocol.tasks import TaskSpec
 from lomara.security.profile import find_profile_directory, load_profile
 
@@ -189,7 +189,10 @@ class Client:
 
 
 def _load_spec(source: SpecSource) -> TaskSpec:
-    return source if isinstance(source, TaskSpec) else load_toml(Path(source), TaskSpec)
+    if isinstance(source, TaskSpec):
+        # A struct's constructor checks nothing, and JSON would turn NaN into null, the default.
+        return convert_table(msgspec.to_builtins(source), TaskSpec, f"task {source.name!r}")
+    return load_toml(Path(source), TaskSpec)
 
 
 def _has_ended(detail: api.TaskDetail) -> bool:

@@ -1,7 +1,6 @@
 """Typed TOML files and crash-safe writes."""
 
 import os
-import re
 import tempfile
 import tomllib
 from collections.abc import Mapping
@@ -12,6 +11,7 @@ import msgspec
 import tomli_w
 
 from lomara.protocol.errors import ErrorCode, LomaraError
+from lomara.protocol.explanations import explain_error
 
 T = TypeVar("T")
 
@@ -41,7 +41,7 @@ def convert_table(table: Mapping[str, Any], target_type: type[T], source: Path |
     try:
         return msgspec.convert(table, target_type)
     except msgspec.ValidationError as error:
-        message = re.sub(r" - at `\$\.?(.*)`$", r" at key `\1`", str(error))
+        message = explain_error(table, target_type, error)
         raise LomaraError("invalid", f"{source}: {message}") from error
 
 

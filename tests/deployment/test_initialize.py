@@ -1,0 +1,81 @@
+import shutil
+from pathlib import Path
+
+import pytest
+
+from lomara.deployment.config import NodeSettings, load_node_config
+from lomara.deployment.initialize import create_cluster, plan_nodes
+from lomara.protocol.errors import LomaraError
+from lomara.security.profile import load_profile
+
+
+def test_node_directory_works_after_it_is_moved(tmp_path: Path) -> None:
+    cluster = create_cluster(tmp_path / "cluster", plan_nodes(3))
+    moved_directory = shutil.move(cluster.get_node_directory("node1"), tmp_path / "moved")
+    shutil.rmtree(cluster.path)
+
+    config = load_node_config(Path(moved_directory))
+    config.credentials.create_server_context()
+
+    assert (config.name, config.listen_host, config.cluster.copy_count) == ("node1", "127.0.0.1", 2)
+    assert config.data_directory.is_relative_to(moved_directory)
+
+
+def test_secrets_are_private_and_only_where_needed(tmp_path: Path) -> None:
+    cluster = create_cluster(tmp_path, plan_nodes(1, aggregator_count=2))
+
+    secrets = [*tmp_path.rglob("*.key"), *tmp_path.rglob("*.secret")]
+
+    assert {path.stat().st_mode & 0o777 for path in secrets} == {0o600}
+    holders = {
+        name: {path.parent.name for path in secrets if path.name == name}
+        for name in ("node-ca.key", "client-ca.key")
+    }
+    assert holders == {"node-ca.key": {"authority"}, "client-ca.key": {"authority", "node0"}}
+    assert load_profile(cluster.operator_directory).credentials.load_identity().role == "operator"
+
+
+def test_nodes_on_one_host_get_disjoint_ports() -> None:
+    nodes = plan_nodes(3, aggregator_count=5, worker_count=4)
+
+    ports = [node.base_port + offset for node in nodes for offset in range(node.port_count)]
+
+    assert len(set(ports)) == len(ports)
+
+
+def test_existing_cluster_is_never_overwritten(tmp_path: Path) -> None:
+    cluster = create_cluster(tmp_path, plan_nodes(1))
+    expected = cluster.node_authority_path.read_bytes()
+
+    with pytest.raises(LomaraError, match="not empty"):
+        create_cluster(tmp_path, plan_nodes(1))
+
+    assert cluster.node_authority_path.read_bytes() == expected
+
+
+@pytest.mark.parametrize(
+    ("plan", "options", "expected"),
+    [
+        ({"coordinator_count": 2}, {}, "odd number"),
+        ({"coordinator_count": 3, "aggregator_count": 1}, {}, "copy_count=2"),
+        ({"coordinator_count": 3, "hosts": ["node.example"]}, {}, "expected 3 hosts"),
+        ({"coordinator_count": 1, "hosts": ["node.example"]}, {"insecure": True}, "loopback"),
+        ({"coordinator_count": 1, "base_port": 65530}, {}, "65535"),
+        ({"coordinator_count": 1}, {"time_scale": 0}, "time_scale"),
+    ],
+)
+def test_invalid_cluster_writes_nothing(
+    tmp_path: Path, plan: dict, options: dict, expected: str
+) -> None:
+    with pytest.raises(LomaraError, match=expected):
+        create_cluster(tmp_path, plan_nodes(**plan), **options)
+
+    assert list(tmp_path.iterdir()) == []
+
+
+def test_insecure_node_refuses_a_public_listener(tmp_path: Path) -> None:
+    settings = NodeSettings(listen_host="0.0.0.0")
+    cluster = create_cluster(tmp_path, plan_nodes(1), insecure=True, settings=settings)
+
+    with pytest.raises(LomaraError, match="loopback listen_host"):
+        load_node_config(cluster.get_node_directory("node0"))
