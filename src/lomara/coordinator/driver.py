@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import time
 from collections.abc import Callable
 from functools import partial
 from typing import TypeVar
@@ -110,15 +109,16 @@ class Driver:
 
         Return that epoch, and the monotonic time at which the last batch was seen.
         """
+        get_time = asyncio.get_running_loop().time
         position = (-1, -1)
-        progress_time = quorum_time = time.monotonic()
+        progress_time = quorum_time = get_time()
         while True:
-            read_time = time.monotonic()
+            read_time = get_time()
             try:
                 tail = await self._log.read(self._index)
                 self.leader = tail.leader if tail.leader not in ("", self._config.name) else None
                 if position != (tail.epoch, tail.head_index):
-                    position, progress_time = (tail.epoch, tail.head_index), time.monotonic()
+                    position, progress_time = (tail.epoch, tail.head_index), get_time()
                 await self._apply_tail(tail)
                 if self._index < tail.head_index:
                     continue
@@ -131,7 +131,7 @@ class Driver:
             except LogCompacted:
                 raise
             except LomaraError:
-                self.leader, quorum_time = None, time.monotonic()
+                self.leader, quorum_time = None, get_time()
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
     async def _apply_tail(self, tail: LogTail) -> None:

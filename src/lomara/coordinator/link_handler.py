@@ -36,13 +36,13 @@ async def handle_link(driver: Driver, request: web.Request) -> web.StreamRespons
     with contextlib.suppress(LomaraError, TimeoutError):
         message = await socket.receive(HELLO_TIMEOUT_SECONDS)
         if message.type == WSMsgType.BINARY:
-            await _serve_link(term, socket, msgspec.msgpack.decode(message.data, type=LinkHello))
+            await serve_link(term, socket, msgspec.msgpack.decode(message.data, type=LinkHello))
     if request.transport:
         request.transport.abort()
     return socket
 
 
-async def _serve_link(term: Term, socket: web.WebSocketResponse, hello: LinkHello) -> None:
+async def serve_link(term: Term, socket: web.WebSocketResponse, hello: LinkHello) -> None:
     name = hello.info.name
     link = WorkerLink(socket, term.submit(partial(Controller.connect, hello=hello)))
     if replaced := term.links.get(name):

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import time
 
 import msgspec
 from aiohttp import web
@@ -26,7 +25,7 @@ class WorkerLink:
         self.sender = asyncio.create_task(self._send_frames())
 
     def send_frame(self, cluster_time: float, committed_sequence: int, orders: list[Order]) -> None:
-        now = time.monotonic()
+        now = asyncio.get_running_loop().time()
         if self._frames.qsize() > MAX_QUEUED_FRAME_COUNT:
             self.close()
         elif orders or now - self._last_send_time >= LINK_HEARTBEAT_SECONDS / 2:

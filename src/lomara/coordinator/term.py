@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import logging
-import time
 from collections.abc import Callable
 from typing import TypeVar
 
@@ -77,7 +76,7 @@ class Term:
 
     def _advance_time(self) -> None:
         state = self._controller.state
-        now = self._time_offset + time.monotonic() * state.time_scale
+        now = self._time_offset + asyncio.get_running_loop().time() * state.time_scale
         if now >= state.time + CLOCK_RESOLUTION_SECONDS * state.time_scale:
             self._controller.advance(now)
 

@@ -32,7 +32,6 @@ def combine_specs(specs: Sequence[TaskSpec]) -> TaskSpec:
     """Return the spec of a job: a round that satisfies it satisfies every member."""
     return replace(
         specs[0],
-        name="+".join(spec.name for spec in specs),
         train_seconds=max(spec.train_seconds for spec in specs),
         round_seconds=max(spec.round_seconds for spec in specs),
         min_updates=max(spec.min_updates for spec in specs),
@@ -46,7 +45,6 @@ def combine_specs(specs: Sequence[TaskSpec]) -> TaskSpec:
         evaluation_box_count=max(spec.evaluation_box_count for spec in specs),
         max_update_norm=_get_least_limit(spec.max_update_norm for spec in specs),
         max_sample_count=_get_least_limit(spec.max_sample_count for spec in specs),
-        scalars=tuple(dict.fromkeys(chain(STANDARD_SCALARS, *(spec.scalars for spec in specs)))),
         merge_size=max(spec.merge_size for spec in specs),
     )
 
@@ -60,12 +58,14 @@ def create_job(state: ClusterState, task_names: Sequence[str]) -> Job:
     model_bytes_per_update_byte = tasks[0].versions[-1].size / tasks[0].info.update_bytes
     model_norm = max(task.info.norm for task in tasks)
     parameter_count = sum(task.info.parameter_count for task in tasks)
-    job = state.jobs[spec.name] = Job(
-        name=spec.name,
+    scalars = chain(STANDARD_SCALARS, *(task.spec.scalars for task in tasks))
+    job = Job(
+        name="+".join(task_names),
         members=[Member(task.spec.name, task.spec.head_tensors) for task in tasks],
         tasks=tuple(task_names),
         tenants=tuple(dict.fromkeys(task.spec.tenant for task in tasks)),
         spec=spec,
+        scalars=tuple(dict.fromkeys(scalars)),
         download_bytes=round(upload_bytes * model_bytes_per_update_byte),
         upload_bytes=upload_bytes,
         model_id=tasks[0].versions[-1].model_id if len(tasks) == 1 else None,
@@ -74,6 +74,7 @@ def create_job(state: ClusterState, task_names: Sequence[str]) -> Job:
         max_sample_count=spec.max_sample_count or INITIAL_MAX_SAMPLE_COUNT,
         open_round=create_round(state),
     )
+    state.jobs[job.name] = job
     retain_blob(state, job.model_id)
     for task in tasks:
         task.job = job.name

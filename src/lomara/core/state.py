@@ -110,6 +110,7 @@ class Job(Struct):
     tasks: tuple[str, ...]
     tenants: tuple[str, ...]
     spec: TaskSpec  # The strictest combination of the members' specs.
+    scalars: tuple[str, ...]  # The names that boxes may report.
     download_bytes: int
     upload_bytes: int
     model_id: str | None  # None until the merged model is composed.

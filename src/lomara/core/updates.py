@@ -102,7 +102,7 @@ def _add_scalars(
     job: Job, means: dict[str, Mean], scalars: dict[str, float], weight: float
 ) -> None:
     """Only the scalars that the job declares are kept."""
-    for name in job.spec.scalars:
+    for name in job.scalars:
         if name in scalars:
             mean = means.get(name) or means.setdefault(name, Mean())
             mean.total += scalars[name] * weight

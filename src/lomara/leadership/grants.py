@@ -20,7 +20,7 @@ def _create_terms(state: ClusterState, lease: Lease) -> LeaseTerms:
         dataset=job.spec.dataset,
         trainer=job.spec.trainer,
         configs=[spec.config for spec in specs],
-        scalars=job.spec.scalars,
+        scalars=job.scalars,
         encoding=job.spec.encoding,
         train_seconds=job.spec.train_seconds,
         model=get_blob(state, lease.model_id),
