@@ -1,0 +1,123 @@
+"""The direction of imports, and what each kind of installation needs."""
+
+import ast
+import re
+import subprocess
+import sys
+import tomllib
+from importlib import metadata
+from pathlib import Path
+
+ROOT = Path(__file__).parents[1]
+PACKAGE = ROOT / "src" / "lomara"
+
+# A layer imports only the layers before it.
+LAYERS = (
+    "protocol",
+    "runtime",
+    "security",
+    "transport",
+    "core",
+    "aggregation",
+    "grouping",
+    "scheduling",
+    "client",
+    "trainer",
+    "agent",
+    "deployment.config",
+    "storage",
+    "consensus",
+    "leadership",
+    "aggregator",
+    "coordinator",
+    "deployment",
+    "verification",
+    "simulation",
+    "cli",
+    "__main__",
+)
+DETERMINISTIC_LAYERS = ("core", "scheduling", "grouping")
+IO_MODULES = {"aiohttp", "asyncio", "datetime", "os", "socket", "subprocess", "time"}
+
+IMPORT_BOX_MODULES = """
+import importlib, pkgutil, sys
+for name in sys.argv[1:]:
+    sys.modules[name] = None
+import lomara.agent, lomara.cli.main, lomara.client.models, lomara.trainer
+for module in pkgutil.walk_packages(lomara.agent.__path__, "lomara.agent."):
+    if not module.name.endswith(".flower"):
+        importlib.import_module(module.name)
+"""
+
+
+def get_layer(module: str) -> str:
+    name = module.removeprefix("lomara.") + "."
+    return next((layer for layer in LAYERS if name.startswith(layer + ".")), module)
+
+
+def list_imports() -> set[tuple[str, str]]:
+    """Return (importing module, imported name) for every import, also inside functions."""
+    imports = set()
+    for path in set(PACKAGE.rglob("*.py")) - {PACKAGE / "__init__.py"}:
+        module = ".".join(path.relative_to(PACKAGE.parent).with_suffix("").parts)
+        for node in ast.walk(ast.parse(path.read_text())):
+            if isinstance(node, ast.Import):
+                imports |= {(module, alias.name) for alias in node.names}
+            elif isinstance(node, ast.ImportFrom):
+                imports |= {(module, f"{node.module}.{alias.name}") for alias in node.names}
+    return imports
+
+
+def find_modules(*groups: str) -> set[str]:
+    """Return the top-level modules of the dependency groups: "base", or an extra."""
+    project = tomllib.loads((ROOT / "pyproject.toml").read_text())["project"]
+    requirements = project["optional-dependencies"] | {"base": project["dependencies"]}
+    names = {re.match(r"[\w-]+", text)[0] for group in groups for text in requirements[group]}
+    return names | {
+        module
+        for module, distributions in metadata.packages_distributions().items()
+        if names & {name.lower().replace("_", "-") for name in distributions}
+    }
+
+
+def test_imports_point_toward_lower_layers() -> None:
+    violations = [
+        (module, name)
+        for module, name in list_imports()
+        if name.startswith("lomara.")
+        and LAYERS.index(get_layer(name)) > LAYERS.index(get_layer(module))
+    ]
+
+    assert violations == []
+
+
+def test_deterministic_layers_import_no_clock_and_no_io() -> None:
+    violations = [
+        (module, name)
+        for module, name in list_imports()
+        if get_layer(module) in DETERMINISTIC_LAYERS and name.partition(".")[0] in IO_MODULES
+    ]
+
+    assert violations == []
+
+
+def test_verification_shares_no_code_with_the_scheduler() -> None:
+    layers = {
+        get_layer(name) for module, name in list_imports() if get_layer(module) == "verification"
+    }
+
+    assert not layers & {"scheduling", "leadership"}
+
+
+def test_every_imported_package_is_declared() -> None:
+    declared = find_modules("base", "server", "torch", "flower") | {"lomara"}
+
+    imported = {name.partition(".")[0] for _, name in list_imports()}
+
+    assert imported - declared - sys.stdlib_module_names == set()
+
+
+def test_box_and_cli_import_without_any_extra() -> None:
+    blocked = find_modules("server", "torch", "flower", "dev")
+
+    subprocess.run([sys.executable, "-c", IMPORT_BOX_MODULES, *blocked], check=True)
