@@ -11,9 +11,13 @@ def get_open_version(state: ClusterState, job: Job) -> int:
     return state.tasks[job.tasks[0]].versions[-1].number + (2 if job.sealed_round else 1)
 
 
+def can_publish(state: ClusterState, job: Job) -> bool:
+    """Whether the open round's version is within max_versions."""
+    return job.spec.max_versions is None or get_open_version(state, job) <= job.spec.max_versions
+
+
 def is_accepting_updates(state: ClusterState, job: Job) -> bool:
-    max_versions = job.spec.max_versions
-    return (max_versions is None or get_open_version(state, job) <= max_versions) and any(
+    return can_publish(state, job) and any(
         state.tasks[task].status in ("running", "paused") for task in job.tasks
     )
 

@@ -11,6 +11,7 @@ from lomara.core.blobs import add_blob, discard_blobs, is_referenceable, release
 from lomara.core.bounds import INITIAL_MAX_SAMPLE_COUNT, get_initial_max_norm
 from lomara.core.context import Context
 from lomara.core.demand import refresh_demand
+from lomara.core.leases import get_job_leases
 from lomara.core.rounds import advance_round, create_round, revoke_unusable_leases
 from lomara.core.state import ClusterState, Job
 from lomara.protocol.link import JobComposed
@@ -139,7 +140,11 @@ def _create_child(state: ClusterState, parent: Job, group: list[str]) -> Job:
         affinity_total=[],
         affinity_count=0,
     )
-    child.leases = dict(parent.leases)
+    child.leases = {
+        lease.box: lease.id
+        for lease in get_job_leases(state, parent)
+        if not set(group).isdisjoint(lease.tasks)
+    }
     child.contributors = set(parent.contributors)
     child.evaluation_count = parent.evaluation_count
     child.model_norm = parent.model_norm

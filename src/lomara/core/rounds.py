@@ -2,7 +2,7 @@
 
 from lomara.core.blobs import add_blob, discard_blobs, is_referenceable, release_blob
 from lomara.core.context import Context
-from lomara.core.demand import get_open_version, is_accepting_updates, refresh_demand
+from lomara.core.demand import can_publish, get_open_version, is_accepting_updates, refresh_demand
 from lomara.core.leases import get_base_version, get_job_leases, get_lease_jobs, revoke_lease
 from lomara.core.state import ClusterState, Job, Round, Sum
 from lomara.protocol.link import SumsCompacted
@@ -27,32 +27,37 @@ def advance_round(context: Context, job: Job) -> None:
         end_time = current.open_time + spec.round_seconds
         if state.time >= end_time:
             current.due_time = max(end_time, current.minimum_time)
-        elif (spec.target_updates and box_count >= spec.target_updates) or (
-            len(job.tasks) == 1 and state.tasks[job.tasks[0]].status == "cancelled"
-        ):
+        elif (spec.target_updates and box_count >= spec.target_updates) or _is_drained(state, job):
             current.due_time = state.time
         else:
             return
-    within_limit = spec.max_versions is None or get_open_version(state, job) <= spec.max_versions
-    if job.sealed_round is None and job.model_id is not None and within_limit:
+    if job.sealed_round is None and job.model_id is not None and can_publish(state, job):
         job.sealed_round, job.open_round = current, create_round(state)
         revoke_unusable_leases(context, job)
         refresh_demand(context, job, changed=True)
+
+
+def _is_drained(state: ClusterState, job: Job) -> bool:
+    """Whether the job is cancelled and no further update can arrive."""
+    return all(state.tasks[task].status == "cancelled" for task in job.tasks) and all(
+        state.boxes[box].leases[lease_id].decision != "open" for box, lease_id in job.leases.items()
+    )
 
 
 def revoke_unusable_leases(context: Context, job: Job) -> None:
     """Revoke the job's training leases whose update no round could accept any more."""
     state = context.state
     oldest_base_version = get_open_version(state, job) - 1 - job.spec.max_staleness
-    accepting = is_accepting_updates(state, job)
+    is_publishing, is_accepting = can_publish(state, job), is_accepting_updates(state, job)
     for lease in get_job_leases(state, job):
         if lease.decision != "open" or not lease.train:
             continue
-        if accepting:
-            if get_base_version(lease, job) < oldest_base_version:
-                revoke_lease(context, lease, "stale")
+        if is_publishing and get_base_version(lease, job) < oldest_base_version:
+            revoke_lease(context, lease, "stale")
         # A lease granted before a split continues while any of its tasks can use it.
-        elif not any(is_accepting_updates(state, other) for other in get_lease_jobs(state, lease)):
+        elif not is_accepting and not any(
+            is_accepting_updates(state, other) for other in get_lease_jobs(state, lease)
+        ):
             revoke_lease(context, lease)
 
 

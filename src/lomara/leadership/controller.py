@@ -158,9 +158,7 @@ class Controller:
 
     def _plan_leases(self) -> None:
         state = self.state
-        decision_count = 0
         for decision in islice(self.scheduler.plan(), MAX_DECISIONS_PER_PLAN):
-            decision_count += 1
             if not isinstance(decision, GrantLease):
                 self.apply(decision)
                 continue
@@ -174,7 +172,7 @@ class Controller:
             lease = state.boxes[decision.box].leases[job.leases[decision.box]]
             self._granted.append(lease)
             self._expiry.add(lease)
-        self.has_more_decisions = decision_count == MAX_DECISIONS_PER_PLAN
+        self.has_more_decisions = self.scheduler.has_pending_work
 
     def take_output(self) -> tuple[list[Command], dict[str, list[Order]]]:
         """Return the commands to commit, and the orders to send only after they commit."""
