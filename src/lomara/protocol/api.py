@@ -137,6 +137,10 @@ class ShareStatus(Struct):
     window_share: float | None  # Device time over entitlement. None while nothing is owed.
     eligible_box_count: int
     reason: str = ""  # Why the task gets no more leases, with required and available amounts.
+    window_device_seconds: float = 0.0  # Slot-seconds received in the window.
+    window_entitled_seconds: float = 0.0
+    dominant_resource: str = "slots"  # Of slots, compute and uplink, the one it holds most of.
+    dominant_share: float = 0.0  # The fraction of the online fleet's total that it holds.
 
 
 class RoundStatus(Struct):

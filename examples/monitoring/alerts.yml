@@ -1,0 +1,86 @@
+# Every coordinator with a quorum exports the cluster's metrics, so those rules drop `instance`.
+groups:
+  - name: lomara
+    rules:
+      - alert: LomaraNoLeader
+        expr: absent(lomara_is_leader == 1)
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: No coordinator leads, so nothing is leased or published. Run `lomara status`.
+
+      - alert: LomaraCoordinatorDown
+        expr: up{job="lomara"} == 0 or lomara_has_quorum == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is down or cut off from the quorum."
+
+      - alert: LomaraNeedsOperator
+        expr: lomara_needs_operator == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} cannot recover by itself. `lomara status` names the command."
+
+      - alert: LomaraFrequentFailovers
+        expr: max(changes(lomara_epoch[15m])) > 3
+        labels: { severity: warning }
+        annotations:
+          summary: The leader changed {{ $value }} times in 15 minutes. Check CPU and disk latency.
+
+      - alert: LomaraWorkersMissing
+        expr: max by (node) (lomara_node_missing_workers) > 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} aggregator workers of {{ $labels.node }} are not live."
+
+      - alert: LomaraBlobsUnderReplicated
+        expr: max(lomara_under_replicated_blobs) > 0
+        for: 10m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} blobs lack copies. Restart or replace the failed node."
+
+      - alert: LomaraSpoolExhausted
+        expr: max by (worker) (lomara_worker_reserved_bytes >= 0.9 * lomara_worker_spool_bytes)
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.worker }} has no spool space for new uploads, or a full disk."
+
+      - alert: LomaraTaskUnderShare
+        expr: max by (task, tenant) (lomara_task_window_share < 0.9 and lomara_task_running == 1)
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.task }} has {{ $value | humanizePercentage }} of its entitlement."
+
+      - alert: LomaraTaskStalled
+        expr: >-
+          max by (task, tenant) (
+            lomara_task_version_age_seconds > 5 * lomara_task_round_seconds
+            and lomara_task_running == 1
+          )
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.task }} has not published for five rounds. Run `lomara task status`."
+
+      - alert: LomaraTaskFailing
+        expr: >-
+          max by (task, tenant) (
+            sum without (type) (rate(lomara_task_errors_total[10m]))
+            > rate(lomara_task_updates_total[10m])
+          )
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.task }} has more errors than acknowledged updates."
+
+      - alert: LomaraCertificateExpiring
+        expr: lomara_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: The certificate of {{ $labels.instance }} expires within 30 days.

@@ -1,0 +1,108 @@
+"""Enrolment, renewal, revocation and the audit log."""
+
+import pytest
+
+from api.cluster import OPERATOR, SITE_ADMIN
+from lomara.protocol import routes
+from lomara.protocol.enrolment import SiteToken, decode_site_token, encode_site_token
+from lomara.protocol.errors import LomaraError
+from lomara.security.certificates import create_private_key, create_signing_request
+from lomara.security.credentials import Credentials
+
+KEY = create_private_key()
+SIGNING = {"certificate_request": create_signing_request(KEY)}
+
+
+async def create_token(cluster, site, **fields):
+    reply = await cluster.call(routes.CREATE_SITE_TOKEN, {"site": site, **fields})
+    return decode_site_token(reply.json["token"])
+
+
+async def enrol_box(cluster, token, box="box-1"):
+    return await cluster.call(
+        routes.ENROL_BOX, {"secret": token.secret, "box": box, **SIGNING}, None
+    )
+
+
+def save_credentials(directory, token, reply):
+    credentials = Credentials(directory)
+    credentials.save(token.authority, reply.json["certificate"], KEY)
+    return credentials
+
+
+async def test_box_enrols_renews_and_is_revoked(api_cluster, tmp_path):
+    token = await create_token(api_cluster, "north")
+    assert api_cluster.get_address("node0") in token.coordinators
+    first = save_credentials(tmp_path / "first", token, await enrol_box(api_cluster, token))
+    renewal = await api_cluster.call(routes.RENEW_CERTIFICATE, SIGNING, first)
+    second = save_credentials(tmp_path / "second", token, renewal)
+    identity = second.load_identity()
+    assert (identity.role, identity.name, identity.scope) == ("box", "box-1", "north")
+
+    async def list_renewal_codes():
+        replies = [
+            await api_cluster.call(routes.RENEW_CERTIFICATE, SIGNING, item)
+            for item in (first, second)
+        ]
+        return [reply.code for reply in replies]
+
+    serial = "00" + first.load_identity().serial.upper()
+    await api_cluster.call(routes.SET_REVOCATION, {"kind": "serial", "name": serial})
+    assert await list_renewal_codes() == ["unauthenticated", "ok"]
+    await api_cluster.call(routes.SET_REVOCATION, {"kind": "box", "name": "box-1"}, SITE_ADMIN)
+    assert await list_renewal_codes() == ["unauthenticated", "unauthenticated"]
+    assert (await enrol_box(api_cluster, token)).code == "forbidden"
+    reinstatement = {"kind": "box", "name": "box-1", "revoked": False}
+    assert (await api_cluster.call(routes.SET_REVOCATION, reinstatement, SITE_ADMIN)).status == 403
+    await api_cluster.call(routes.SET_REVOCATION, reinstatement)
+    await api_cluster.wait_for_replicas()
+    assert await list_renewal_codes() == ["unauthenticated", "ok"]
+
+
+async def test_box_name_stays_with_its_site(api_cluster):
+    north, south = [await create_token(api_cluster, site) for site in ("north", "south")]
+    codes = [(await enrol_box(api_cluster, token)).code for token in (north, south, north)]
+    assert codes == ["ok", "conflict", "ok"]
+    assert (await enrol_box(api_cluster, south, "sim-1")).code == "invalid"
+
+
+async def test_expired_deleted_and_revoked_tokens_enrol_nothing(api_cluster):
+    expired = await create_token(api_cluster, "west", valid_seconds=1e-9)
+    assert (await enrol_box(api_cluster, expired)).code == "unauthenticated"
+    deleted = [await create_token(api_cluster, "north") for _ in range(2)]
+    revoked = await create_token(api_cluster, "south")
+    await api_cluster.call(routes.DELETE_SITE_TOKENS, site="north")
+    await api_cluster.call(routes.SET_REVOCATION, {"kind": "site", "name": "south"})
+    codes = [(await enrol_box(api_cluster, token)).code for token in (*deleted, revoked)]
+    assert codes == ["unauthenticated", "unauthenticated", "forbidden"]
+    assert api_cluster.state.enrolled_boxes == {}
+
+
+async def test_secret_is_in_neither_the_state_nor_the_log(api_cluster, caplog):
+    caplog.set_level("INFO")
+    token = await create_token(api_cluster, "north")
+    await enrol_box(api_cluster, token)
+    assert token.secret.encode() not in (await api_cluster.call(routes.CREATE_SNAPSHOT)).body
+    assert token.secret not in repr([vars(record) for record in caplog.records])
+    page = (await api_cluster.call(routes.GET_AUDIT_LOG, {"limit": 2, "skip_count": 1})).json
+    assert [entry["action"] for entry in page["entries"]] == ["create_site_token", "enrol_box"]
+
+
+async def test_invalid_credential_requests_are_refused(api_cluster):
+    for route, body, expected in [
+        (routes.CREATE_USER, {"name": "a", "role": "node", **SIGNING}, "invalid"),
+        (routes.CREATE_USER, {"name": "a", "role": "member", **SIGNING}, "invalid"),
+        (routes.RENEW_CERTIFICATE, {"certificate_request": "text"}, "invalid"),
+        (routes.SET_REVOCATION, {"kind": "serial", "name": "xyz"}, "invalid"),
+        (routes.SET_REVOCATION, {"kind": "user", "name": OPERATOR.name}, "conflict"),
+    ]:
+        assert (await api_cluster.call(route, body)).code == expected, body
+    assert api_cluster.state.audit_log == []
+
+
+def test_truncated_token_is_refused():
+    text = encode_site_token(SiteToken("north", ["127.0.0.1:1"], "pem", "secret"))
+    assert decode_site_token(f" {text}\r\n").secret == "secret"
+    for length in range(len(text.rstrip("="))):
+        with pytest.raises(LomaraError, match="site token"):
+            decode_site_token(text[:length])

@@ -1,0 +1,198 @@
+"""Every role against every route. The expectations are independent of the route table."""
+
+import msgspec
+import pytest
+
+from api.cluster import BOX, MEMBER, OPERATOR, OTHER_MEMBER, SITE_ADMIN, create_spec
+from lomara.coordinator.api.calls import Envelope
+from lomara.coordinator.api.routes import SERVED_ROUTES
+from lomara.protocol import routes
+from lomara.protocol.enrolment import decode_site_token
+from lomara.security.certificates import create_private_key, create_signing_request
+from lomara.security.identity import Identity
+
+CALLERS = {
+    "operator": OPERATOR,
+    "member": MEMBER,
+    "other_member": OTHER_MEMBER,
+    "site_admin": SITE_ADMIN,
+    "other_site_admin": Identity("site_admin", "sol", "south"),
+    "monitor": Identity("monitor", "prometheus"),
+    "box": BOX,
+    "fleet": Identity("fleet", "shard"),
+    "coordinator": Identity("node", "node2"),
+    "aggregator": Identity("node", "store0"),
+    "anonymous": None,
+}
+USERS = "operator member other_member site_admin other_site_admin monitor"
+CLIENTS = f"{USERS} box fleet"
+EVERYONE = f"{CLIENTS} coordinator aggregator anonymous"
+# Tasks belong to the tenant of `member`, and boxes and tokens to the site of `site_admin`. In this
+# order every permitted request succeeds.
+PERMITTED_CALLERS = {
+    "get_health": EVERYONE,
+    "get_readiness": EVERYONE,
+    "enrol_box": EVERYONE,
+    "get_endpoints": CLIENTS,
+    "renew_certificate": CLIENTS,
+    "get_status": USERS,
+    "get_openapi": USERS,
+    "get_root": USERS,
+    "get_asset": USERS,
+    "list_sites": USERS,
+    "get_metrics": "operator monitor",
+    "list_tasks": "operator member other_member monitor",
+    "list_families": "operator member other_member monitor",
+    "list_recent_versions": "operator member other_member monitor",
+    "get_share_history": "operator member other_member monitor",
+    "get_task": "operator member monitor",
+    "list_versions": "operator member monitor",
+    "get_version": "operator member monitor",
+    "get_manifest": "operator member",
+    "pull_model": "operator member",
+    "list_pending_leases": "operator member",
+    "download_blob": "operator",
+    "create_snapshot": "operator",
+    "set_task_weight": "operator",
+    "set_tenant_weight": "operator",
+    "drain_node": "operator",
+    "create_user": "operator",
+    "list_revocations": "operator",
+    "get_audit_log": "operator",
+    "create_site_token": "operator site_admin",
+    "delete_site_tokens": "operator site_admin",
+    "set_revocation": "operator site_admin",
+    "submit_task": "operator member",
+    "split_family": "operator member",
+    "pause_task": "operator member",
+    "resume_task": "operator member",
+    "cancel_task": "operator member",
+    "delete_task": "operator member",
+    "probe": "coordinator aggregator",
+    "forward": "coordinator",
+}
+ROUTES_BY_NAME = {route.name: route for route in SERVED_ROUTES}
+
+
+def test_matrix_covers_every_route():
+    assert set(PERMITTED_CALLERS) == set(ROUTES_BY_NAME)
+
+
+async def prepare_requests(cluster):
+    """Create the objects that the routes act on. Return a function that calls a route by name."""
+    await cluster.submit()
+    cluster.join_boxes({"north-1": "north"})
+    await cluster.publish_version()
+    await cluster.submit(create_spec("ct", merge_family="chest", head_tensors=("head",)))
+    token = (await cluster.call(routes.CREATE_SITE_TOKEN, {"site": "north"})).json["token"]
+    signing = {"certificate_request": create_signing_request(create_private_key())}
+    enrolment = {"secret": decode_site_token(token).secret, "box": "north-2", **signing}
+    await cluster.call(routes.ENROL_BOX, enrolment, None)
+    blob = cluster.state.blobs[cluster.state.tasks["xray"].versions[0].model_id]
+    bodies = {
+        "enrol_box": enrolment,
+        "renew_certificate": signing,
+        "create_user": {"name": "new", "role": "operator", **signing},
+        "create_site_token": {"site": "north"},
+        "set_revocation": {"kind": "box", "name": "north-2"},
+        "set_task_weight": {"weight": 2},
+        "set_tenant_weight": {"weight": 2},
+        "split_family": {"groups": [["ct"]]},
+        "download_blob": {"digest": blob.digest, "size": blob.size},
+    }
+    parameters = {"task": "xray", "version": 1, "tenant": "radiology", "family": "chest"}
+    parameters |= {"site": "north", "blob": blob.id, "node": "store2"}
+
+    async def call_route(name, identity, node):
+        route = ROUTES_BY_NAME[name]
+        if name == "submit_task":
+            return await cluster.submit(create_spec("mri"), identity=identity, node=node)
+        if name == "forward":
+            data = msgspec.msgpack.encode(Envelope("get_audit_log", OPERATOR, body=b"{}"))
+            return await cluster.send("POST", route.path, identity, cluster.leader, data=data)
+        path = "/dashboard/" if name == "get_asset" else route.format_path(**parameters)
+        options = {"params" if route.method == "GET" else "json": bodies.get(name)}
+        return await cluster.send(route.method, path, identity, node, **options)
+
+    return call_route
+
+
+@pytest.mark.parametrize("node_role", ["leader", "follower"])
+async def test_each_route_admits_exactly_its_callers(api_cluster, node_role):
+    call_route = await prepare_requests(api_cluster)
+    for name, permitted in PERMITTED_CALLERS.items():
+        permitted, node = permitted.split(), getattr(api_cluster, node_role)
+        audit_log = list(api_cluster.state.audit_log)
+        for caller in CALLERS.keys() - permitted:
+            expected = "unauthenticated" if caller == "anonymous" else "forbidden"
+            assert (await call_route(name, CALLERS[caller], node)).code == expected, (name, caller)
+        assert api_cluster.state.audit_log == audit_log
+        for caller in permitted:
+            if name == "delete_task":  # The previous caller may have deleted it.
+                await api_cluster.submit()
+                await api_cluster.call(routes.CANCEL_TASK, task="xray")
+            reply = await call_route(name, CALLERS[caller], node)
+            assert reply.code == "ok", (name, caller, reply.body)
+            route = ROUTES_BY_NAME[name]
+            if issubclass(route.response, msgspec.Struct):
+                msgspec.json.decode(reply.body, type=route.response)
+            if route in routes.ROUTES and route.method != "GET" and caller != "box":
+                entry = api_cluster.state.audit_log[-1]
+                identity = CALLERS[caller]
+                actor = f"{identity.role}:{identity.name}" if identity else "anonymous"
+                assert (entry.action, entry.actor) == (name, actor)
+
+
+async def test_revoked_user_is_refused_on_every_route(api_cluster):
+    call_route = await prepare_requests(api_cluster)
+    former = Identity("operator", "former")
+    assert (await call_route("get_status", former, None)).code == "ok"
+    await api_cluster.call(routes.SET_REVOCATION, {"kind": "user", "name": "former"})
+    await api_cluster.wait_for_replicas()
+    for name, permitted in PERMITTED_CALLERS.items():
+        if "operator" in permitted:
+            assert (await call_route(name, former, None)).code == "unauthenticated", name
+
+
+async def test_revocation_holds_on_a_follower_that_has_not_applied_it(api_cluster):
+    await api_cluster.submit()
+    follower = api_cluster.follower
+    api_cluster.logs[follower].is_paused = True
+    await api_cluster.call(routes.SET_REVOCATION, {"kind": "user", "name": MEMBER.name})
+    assert api_cluster.drivers[follower].controller.state.revoked["user"] == []
+    for route in (
+        routes.PULL_MODEL,
+        routes.GET_STATUS,
+        routes.LIST_SITES,
+        routes.GET_SHARE_HISTORY,
+    ):
+        reply = await api_cluster.call(route, None, MEMBER, follower, task="xray", version=0)
+        assert reply.code == "unauthenticated"
+
+
+async def test_listings_omit_other_tenants_and_sites(api_cluster):
+    await api_cluster.submit(create_spec(merge_family="chest", head_tensors=("head",)))
+    api_cluster.join_boxes({"north-1": "north", "south-1": "south"})
+    await api_cluster.publish_version()
+    await api_cluster.call(routes.SET_TENANT_WEIGHT, {"weight": 3}, tenant="radiology")
+    await api_cluster.wait_for_replicas()
+    for route in (
+        routes.LIST_TASKS,
+        routes.LIST_RECENT_VERSIONS,
+        routes.LIST_FAMILIES,
+        routes.LIST_SITES,
+        routes.GET_SHARE_HISTORY,
+    ):
+        assert b"xray" in (await api_cluster.call(route, identity=MEMBER)).body
+        reply = await api_cluster.call(route, identity=OTHER_MEMBER)
+        assert reply.code == "ok"
+        assert not any(name in reply.body for name in (b"xray", b"radiology", b"chest"))
+    sites = (await api_cluster.call(routes.LIST_SITES, identity=SITE_ADMIN)).json["sites"]
+    assert [(site["name"], site["online_box_count"]) for site in sites] == [("north", 1)]
+
+
+async def test_action_from_a_web_page_is_refused(api_cluster):
+    await api_cluster.submit()
+    headers = {"Origin": "https://example.invalid"}
+    reply = await api_cluster.call(routes.CANCEL_TASK, headers=headers, task="xray")
+    assert (reply.code, api_cluster.state.tasks["xray"].status) == ("forbidden", "running")
