@@ -7,6 +7,8 @@ from pathlib import Path
 
 import msgspec
 
+from lomara.agent.box import Box
+from lomara.agent.connector import Connector
 from lomara.agent.site.policy import TIMINGS_SCALAR, Policy
 from lomara.agent.site.processes import TrainerPool
 from lomara.agent.site.storage import StateDirectory
@@ -49,20 +51,27 @@ class SiteHost(BoxHost):
     ) -> None:
         self.reports_timings = TIMINGS_SCALAR in policy.scalars
         self._policy = policy
-        self._state = state
+        self.state = state
         self._pool = pool
-        self._egress_log = egress_log
+        self.egress_log = egress_log
+
+    def create_box(self, name: str, site: str, connector: Connector) -> Box:
+        """Return the protocol client, which inherits the unanswered updates on disk."""
+        box = Box(name, site, self._policy.get_capacity(), self, connector)
+        for files in self.state.recover_leases():
+            box.restore_update(files.lease, files.close)
+        return box
 
     def find_refusal(self, grant: Grant) -> str | None:
         try:
             msgspec.convert([member.task for member in grant.members], list[Name])
         except msgspec.ValidationError:
             return "name"  # Task names become paths.
-        free_bytes = shutil.disk_usage(self._state.path).free
+        free_bytes = shutil.disk_usage(self.state.path).free
         return "disk" if free_bytes < _DISK_BYTES_PER_MODEL_BYTE * grant.model_size else None
 
     def create_work(self, grant: Grant) -> Work:
-        return TrainerWork(grant, self._policy, self._state, self._pool)
+        return TrainerWork(grant, self._policy, self.state, self._pool)
 
     def record_refusal(self, grant: Grant, reason: str) -> None:
         logger.warning("lease refused", extra={"lease": grant.lease, "reason": reason})
@@ -72,7 +81,7 @@ class SiteHost(BoxHost):
         logger.info("lease started", extra={"lease": grant.lease, "tasks": tasks})
 
     def record_upload_start(self, grant: Grant, update: Update) -> None:
-        self._egress_log.record(
+        self.egress_log.record(
             "update",
             lease=grant.lease,
             tenants=grant.tenants,
@@ -99,4 +108,4 @@ class SiteHost(BoxHost):
             logger.warning("update rejected: %s", answer.message, extra=fields)
 
     def record_message(self, encoded_message: bytes) -> None:
-        self._egress_log.record("control", content=msgspec.Raw(encoded_message))
+        self.egress_log.record("control", content=msgspec.Raw(encoded_message))

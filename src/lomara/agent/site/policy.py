@@ -72,7 +72,7 @@ def load_policy(path: Path) -> Policy:
         resolved = base_directory / value
         if not resolved.exists():
             raise LomaraError(
-                "invalid", f"{path}: expected an existing path at `{key}`: {resolved}"
+                "invalid", f"{path}: key `{key}`: {resolved} does not exist"
             )
         return str(resolved)
 
@@ -84,7 +84,7 @@ def load_policy(path: Path) -> Policy:
         trainer.directory = resolve_existing_path(f"trainers.{name}.directory", trainer.directory)
         trainer.python = resolve_existing_path(f"trainers.{name}.python", trainer.python)
     if policy.proxy is not None and not _is_proxy_url(policy.proxy):
-        raise LomaraError("invalid", f"{path}: expected http://host:port at key `proxy`")
+        raise LomaraError("invalid", f"{path}: key `proxy`: expected http://host:port")
     return policy
 
 

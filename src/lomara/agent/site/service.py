@@ -2,9 +2,9 @@
 
 import asyncio
 import contextlib
+from collections.abc import AsyncIterator
 from pathlib import Path
 
-from lomara.agent.box import Box
 from lomara.agent.connector import Connector
 from lomara.agent.site.host import EgressLog, SiteHost
 from lomara.agent.site.identity import enrol_box, maintain_certificate
@@ -12,45 +12,47 @@ from lomara.agent.site.policy import Policy
 from lomara.agent.site.processes import TrainerPool
 from lomara.agent.site.storage import StateDirectory
 from lomara.protocol.errors import LomaraError
-from lomara.security.profile import PROFILE_FILE_NAME, load_profile
+from lomara.security.profile import PROFILE_FILE_NAME, Profile, load_profile
 
 _IDLE_PROCESSES_PER_SLOT = 2
 
 
-async def run_agent(policy: Policy, token: str | None, box_name: str) -> None:
-    """Serve leases until cancelled. A box without an identity first enrols as box_name."""
+@contextlib.asynccontextmanager
+async def open_site(policy: Policy) -> AsyncIterator[SiteHost]:
+    """Lock the state directory and load the trainers."""
     state = StateDirectory(Path(policy.state_directory))
-    async with contextlib.AsyncExitStack() as stack:
-        stack.enter_context(state.lock())
-        is_enrolled = (state.identity_directory / PROFILE_FILE_NAME).exists()
-        if not is_enrolled and token is None:
-            raise LomaraError(
-                "unauthenticated",
-                f"{state.identity_directory} holds no identity: "
-                "pass a site token with --token or LOMARA_TOKEN",
-            )
-        egress_log = stack.enter_context(contextlib.closing(EgressLog(state.egress_log_path)))
+    with state.lock(), contextlib.closing(EgressLog(state.egress_log_path)) as egress_log:
         max_idle_count = _IDLE_PROCESSES_PER_SLOT * policy.capacity.slot_count
         pool = TrainerPool(policy.trainers, state.log_directory, max_idle_count)
-        stack.push_async_callback(pool.close)
-        await pool.check_trainers()
-        if not is_enrolled and token is not None:
-            await enrol_box(state.identity_directory, token, box_name, policy.proxy, egress_log)
-        await _serve_leases(policy, state, SiteHost(policy, state, pool, egress_log), egress_log)
+        try:
+            await pool.check_trainers()
+            yield SiteHost(policy, state, pool, egress_log)
+        finally:
+            await pool.close()
 
 
-async def _serve_leases(
-    policy: Policy, state: StateDirectory, host: SiteHost, egress_log: EgressLog
-) -> None:
-    profile = load_profile(state.identity_directory)
-    identity = profile.credentials.load_identity()
-    context = profile.credentials.create_client_context()
+async def run_agent(policy: Policy, token: str | None, box_name: str) -> None:
+    """Serve leases until cancelled. A box without an identity first enrols as box_name."""
+    async with open_site(policy) as site:
+        directory = site.state.identity_directory
+        if not (directory / PROFILE_FILE_NAME).exists():
+            if token is None:
+                raise LomaraError(
+                    "unauthenticated",
+                    f"{directory} has no identity: pass a site token with --token or LOMARA_TOKEN",
+                )
+            await enrol_box(directory, token, box_name, policy.proxy, site.egress_log)
+        await _serve_leases(site, load_profile(directory), policy.proxy)
+
+
+async def _serve_leases(site: SiteHost, profile: Profile, proxy: str | None) -> None:
+    credentials = profile.credentials
+    identity = credentials.load_identity()
+    context = credentials.create_client_context()
     async with Connector(
-        profile.coordinators, context, insecure=profile.insecure, proxy=policy.proxy
+        profile.coordinators, context, insecure=profile.insecure, proxy=proxy
     ) as connector:
-        box = Box(identity.name, identity.scope, policy.get_capacity(), host, connector)
-        for files in state.recover_leases():
-            box.restore_update(files.lease, files.close)
+        box = site.create_box(identity.name, identity.scope, connector)
 
         def use_renewed_certificate() -> None:
             box.transfers.set_ssl_context(connector.ssl_context)
@@ -60,6 +62,6 @@ async def _serve_leases(
             group.create_task(box.run())
             group.create_task(
                 maintain_certificate(
-                    profile.credentials, connector, egress_log, use_renewed_certificate
+                    credentials, connector, site.egress_log, use_renewed_certificate
                 )
             )

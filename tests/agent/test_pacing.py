@@ -1,0 +1,65 @@
+"""The pacer, on a virtual clock."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from lomara.agent import pacing
+from lomara.agent.pacing import DeadlineUnreachableError, Link, Pacer
+
+SIZE = 100_000_000  # 100 s at 8 Mbps.
+
+
+class VirtualClock:
+    def __init__(self) -> None:
+        self.time = 0.0
+        self.lateness_seconds = 0.0
+
+    async def sleep(self, seconds: float) -> None:
+        self.time += seconds + self.lateness_seconds
+
+
+@pytest.fixture
+def clock(monkeypatch: pytest.MonkeyPatch) -> VirtualClock:
+    clock = VirtualClock()
+    monkeypatch.setattr(pacing, "time", SimpleNamespace(monotonic=lambda: clock.time))
+    monkeypatch.setattr(pacing, "asyncio", clock)
+    return clock
+
+
+async def transfer_bytes(pacer: Pacer, end: int = SIZE) -> None:
+    while pacer.moved_bytes < end:
+        await pacer.acquire(SIZE - pacer.moved_bytes)
+
+
+@pytest.mark.parametrize("time_scale", [1, 20])
+async def test_late_timers_do_not_accumulate(clock, time_scale):
+    clock.lateness_seconds = 0.01
+    with Pacer(Link(20, 0.5), 8, SIZE, 1000, time_scale) as pacer:
+        await transfer_bytes(pacer)
+
+    assert clock.time == pytest.approx(100 / time_scale, abs=0.02)
+
+
+async def test_transfers_share_a_slower_link_by_their_limits(clock):
+    link = Link(8, 0.5)
+    with Pacer(link, 8, SIZE, 1000, 1) as pacer, Pacer(link, 24, SIZE, 1000, 1):
+        await transfer_bytes(pacer)
+
+    assert clock.time == pytest.approx(400)
+
+
+async def test_stall_earns_at_most_one_burst_and_does_not_end_the_transfer(clock):
+    with Pacer(Link(8, 0.5), 8, SIZE, 161, 1) as pacer:
+        await transfer_bytes(pacer, SIZE // 2)
+        clock.time += 60
+        await transfer_bytes(pacer)
+
+    assert clock.time == pytest.approx(159.5, abs=0.01)
+
+
+async def test_throttled_transfer_is_abandoned_long_before_its_deadline(clock):
+    with Pacer(Link(1, 0.5), 8, SIZE, 300, 1) as pacer, pytest.raises(DeadlineUnreachableError):
+        await transfer_bytes(pacer)
+
+    assert clock.time < 40
