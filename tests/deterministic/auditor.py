@@ -1,0 +1,96 @@
+"""Checks the promises against the committed log and against what clients saw."""
+
+from collections import Counter, defaultdict
+
+import msgspec
+
+from deterministic.invariants import validate_state
+from lomara.core.context import Context
+from lomara.core.machine import apply_command
+from lomara.core.observer import StateObserver
+from lomara.core.state import ClusterState
+from lomara.leadership.formats import decode_batch, decode_snapshot
+from lomara.protocol.box import Receipt
+
+
+class Auditor:
+    def __init__(self, copy_count, machines):
+        self.state = ClusterState(copy_count)
+        self._context = Context(self.state, StateObserver())
+        self._machines = machines
+        self._terms = {}
+        self._read_versions = Counter()
+        self.answers = {}  # Whether it was a receipt, by lease.
+        self.digests = defaultdict(list)  # Of each task's versions.
+        self.published = defaultdict(Counter)  # Occurrences of each lease, by task.
+        self.batches = []
+
+    def find_copies(self, blob_id):
+        return [machine.disk[blob_id] for machine in self._machines if blob_id in machine.disk]
+
+    def record_batch(self, batch):
+        self.batches.append(batch)
+        for command in decode_batch(batch):
+            apply_command(self._context, command)
+            self._check_new_versions()
+        self._context.orders.clear()
+        validate_state(self.state)
+        for blob_id in self.state.blobs:
+            assert self.find_copies(blob_id), f"referenced blob {blob_id} is on no disk"
+
+    def _check_new_versions(self):
+        for name, task in self.state.tasks.items():
+            for version in task.versions[len(self.digests[name]) :]:
+                assert version.number == len(self.digests[name])
+                self.digests[name].append(version.digest)
+                if version.number:
+                    self._check_contents(task.spec, version)
+
+    def _check_contents(self, spec, version):
+        """A model's contents are the weight of each lease that was really added into it."""
+        entries = msgspec.json.decode(self.find_copies(version.manifest_id)[0])["updates"]
+        actual = self.find_copies(version.model_id)[0]
+        assert sorted(actual) == sorted(entry["lease"] for entry in entries)
+        assert len({entry["lease"].partition(":")[0] for entry in entries}) >= spec.min_updates
+        for entry in entries:
+            lease_id, terms = entry["lease"], self._terms[entry["lease"]]
+            assert abs(actual[lease_id] - entry["weight"]) < 1e-9
+            index = [member.task for member in terms.members].index(spec.name)
+            staleness = version.number - 1 - terms.base_versions[index]
+            assert entry["staleness"] == staleness <= spec.max_staleness
+            self.published[spec.name][lease_id] += 1
+
+    def record_grant(self, lease_id, terms):
+        self._terms[lease_id] = terms
+
+    def record_answer(self, answer):
+        is_receipt = isinstance(answer, Receipt)
+        assert self.answers.setdefault(answer.lease, is_receipt) == is_receipt, answer
+
+    def get_read_floor(self, task):
+        return self._read_versions[task]
+
+    def record_read(self, task, floor, number, digest):
+        assert number >= floor, f"{task} went back from version {floor} to {number}"
+        assert self.digests[task][number] == digest
+        self._read_versions[task] = max(self._read_versions[task], number)
+
+    def check_snapshot(self, snapshot, index):
+        """Replaying the log after a snapshot gives the state that the whole log gives."""
+        context = Context(decode_snapshot(snapshot)[0], StateObserver())
+        for batch in self.batches[index:]:
+            for command in decode_batch(batch):
+                apply_command(context, command)
+        assert context.state == self.state
+
+    def check_exactly_once(self):
+        for name, task in self.state.tasks.items():
+            job = self.state.jobs[task.job]
+            rounds = filter(None, (job.open_round, job.sealed_round))
+            counts = self.published[name] + Counter(e.lease for r in rounds for e in r.entries)
+            assert set(counts.values()) <= {1}, f"{name} counted an update twice"
+            bases = [(x.partition(":")[0], self._terms[x].base_versions[0]) for x in counts]
+            assert len(bases) == len(set(bases)), "two updates of one box on one base version"
+            for lease_id, is_receipt in self.answers.items():
+                if any(member.task == name for member in self._terms[lease_id].members):
+                    assert counts[lease_id] == is_receipt, f"{lease_id} in {name}: {is_receipt=}"

@@ -1,0 +1,119 @@
+"""A box that follows the protocol and checks its own capacity."""
+
+import asyncio
+from dataclasses import dataclass
+
+from deterministic.environment import Machine, Socket
+from lomara.protocol.box import Evaluation, Hello, Receipt, Rejection, Release, Resolve
+from lomara.protocol.link import LeaseOrder, LeaseTerms, RevokeLease, WelcomeBox
+
+
+@dataclass
+class RunningLease:
+    order: LeaseOrder
+    tasks: list[str]
+    task: asyncio.Task
+
+
+class Box:
+    def __init__(self, cluster, name, capacity):
+        self.cluster = cluster
+        self.name = name
+        self.capacity = capacity
+        self.machine = Machine(name)
+        self.running = {}
+        self.uploaded = set()
+        self.seen = set()
+        self.socket = None
+
+    def send(self, message):
+        if self.socket:
+            self.socket.send(message)
+
+    def restart(self):
+        """Running leases are lost; uploaded ones are on disk."""
+        for lease_id in list(self.running):
+            self.running.pop(lease_id).task.cancel()
+        if self.socket:
+            self.socket.close()
+
+    async def run(self):
+        generator = self.cluster.generator
+        while True:
+            await asyncio.sleep(generator.uniform(0, 0.3))
+            worker = generator.choice(list(self.cluster.workers.values()))
+            self.socket, other_end = Socket.create_pair(generator, self.machine, worker.machine)
+            worker.accept_box(other_end)
+            self.send(
+                Hello(1, self.name, "site", self.capacity, [*self.running], sorted(self.uploaded))
+            )
+            try:
+                await self._receive_messages()
+            except TimeoutError:
+                self.socket.close()
+
+    async def _receive_messages(self):
+        is_welcomed = False
+        while True:
+            async with asyncio.timeout(6 if is_welcomed else 2):
+                message = await self.socket.receive()
+            match message:
+                case None:
+                    return
+                case WelcomeBox(revoked=revoked):
+                    is_welcomed = True
+                    for lease_id in revoked:
+                        self._stop(lease_id)
+                case (LeaseTerms() as terms, LeaseOrder() as order) if is_welcomed:
+                    self._start(terms, order)
+                case RevokeLease(lease_id):
+                    self._stop(lease_id)
+                    self.send(Release(lease_id, "revoked"))
+                case Receipt() | Rejection():
+                    self.record_answer(message)
+
+    def _stop(self, lease_id):
+        self.seen.add(lease_id)
+        if lease := self.running.pop(lease_id, None):
+            lease.task.cancel()
+
+    def _start(self, terms, order):
+        if order.lease in self.seen:
+            return
+        self.seen.add(order.lease)
+        tasks = [member.task for member in terms.members]
+        self.cluster.auditor.record_grant(order.lease, terms)
+        task = self.cluster.start_task(self._run_lease(terms, order))
+        self.running[order.lease] = RunningLease(order, tasks, task)
+        for resource in ("slot_count", "compute_units", "uplink_mbps"):
+            used = sum(getattr(lease.order, resource) for lease in self.running.values())
+            assert used <= getattr(self.capacity, resource) * (1 + 1e-8), f"{resource} exceeded"
+        held_tasks = [task for lease in self.running.values() for task in lease.tasks]
+        assert len(held_tasks) == len(set(held_tasks)), "two leases of one task"
+
+    async def _run_lease(self, terms, order):
+        generator, lease_id = self.cluster.generator, order.lease
+        await asyncio.sleep(terms.train_seconds * generator.lognormvariate(0, 0.6))
+        del self.running[lease_id]
+        if order.evaluate:
+            scalars = {member.task: {"loss": 1.0} for member in terms.members}
+            self.send(Evaluation(lease_id, 5, scalars))
+        if not order.train or generator.random() < 0.05:
+            self.send(Release(lease_id, "failed" if order.train else "evaluated"))
+            return
+        self.uploaded.add(lease_id)
+        self.send(Release(lease_id, "uploaded"))
+        workers = self.cluster.workers
+        workers[order.upload_worker].accept_upload(self, terms, lease_id)
+        # Duplicates go to other workers, at any time before or after the receipt.
+        while generator.random() < 0.2:
+            await asyncio.sleep(generator.choice((0, 0.05, 2)))
+            generator.choice(list(workers.values())).accept_upload(self, terms, lease_id)
+        while lease_id in self.uploaded:
+            await asyncio.sleep(generator.uniform(0, 4))
+            if lease_id in self.uploaded:
+                self.send(Resolve(lease_id))
+
+    def record_answer(self, answer):
+        self.uploaded.discard(answer.lease)
+        self.cluster.auditor.record_answer(answer)
