@@ -13,12 +13,15 @@ import typer
 from lomara.cli import (
     access,
     agent,
+    backup,
+    cluster,
     dashboard,
     family,
     fleet,
     init,
     model,
     nodes,
+    simulate,
     status,
     task,
     verify,
@@ -36,8 +39,11 @@ app.command("init")(init.initialize_cluster)
 app.command("node")(nodes.run_node)
 app.command("up")(nodes.start_cluster)
 app.command("down")(nodes.stop_cluster)
+app.command("backup")(backup.create_backup)
+app.command("restore")(backup.restore_backup)
 app.command("agent")(agent.start_agent)
 app.command("fleet")(fleet.run_fleet)
+app.command("simulate")(simulate.simulate_workload)
 app.command("verify")(verify.verify_history)
 app.command("status")(status.show_status)
 app.command("sites")(status.list_sites)
@@ -50,6 +56,7 @@ app.add_typer(weight.app, name="weight")
 app.add_typer(access.token_app, name="token")
 app.add_typer(access.user_app, name="user")
 app.add_typer(access.revocation_app, name="revocation")
+app.add_typer(cluster.app, name="cluster")
 app.add_typer(bench_app, name="bench")
 
 

@@ -1,0 +1,40 @@
+"""`lomara simulate`."""
+
+from lomara.cli.reporting import (
+    FleetScaleOption,
+    HistoryOption,
+    ReportOption,
+    SizeScaleOption,
+    TimeScaleOption,
+    WorkloadArgument,
+    finish_run,
+    require_writable,
+)
+
+
+def simulate_workload(
+    workload_name: WorkloadArgument,
+    fleet_scale: FleetScaleOption = 1.0,
+    size_scale: SizeScaleOption = 1.0,
+    time_scale: TimeScaleOption = 1.0,
+    report_path: ReportOption = None,
+    history_path: HistoryOption = None,
+) -> None:
+    """Run the production scheduler and state machine on a workload, in virtual time.
+
+    Exits with status 1 if a promise is broken.
+    """
+    from lomara.runtime.process import tune_process
+    from lomara.simulation.virtual.simulator import Simulator
+    from lomara.simulation.workload import Scale, load_workload
+    from lomara.verification.history import write_history
+    from lomara.verification.report import create_report
+
+    scale = Scale(fleet_scale, size_scale, time_scale)
+    workload = load_workload(workload_name, scale)
+    require_writable(report_path, history_path)
+    tune_process()
+    events = Simulator(workload, scale).run()
+    if history_path is not None:
+        write_history(history_path, events)
+    finish_run(create_report(events), report_path)

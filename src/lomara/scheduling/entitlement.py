@@ -1,0 +1,235 @@
+"""Each job's entitlement: the weighted max-min division of the online fleet's slots.
+
+Boxes that can run the same jobs in the same combinations form a class. A linear program then
+assigns each class's time to configurations: the sets of slices that fit on one box together.
+"""
+
+from collections import Counter
+from collections.abc import Generator, Sequence
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from lomara.core.state import CAPACITY_TOLERANCE
+from lomara.scheduling.drf import Claim, FloatArray
+from lomara.scheduling.fleet import FleetSnapshot
+from lomara.scheduling.max_min import Polytope, solve_max_min
+from lomara.scheduling.requirements import Requirements
+
+# Above this many (class, job) pairs, the program uses a weighted sample of the classes.
+MAX_VARIABLE_COUNT = 12_000
+# Above this many configurations, a class is bounded by its total compute and uplink only.
+MAX_CONFIGURATION_COUNT = 300
+_UPLINK_CLASSES_PER_OCTAVE = 4
+# Uplink slices are rounded up to this fraction of the box, so that similar ones form one shape.
+_UPLINK_STEP = 1 / 24
+
+# A model of CPU time, as in max_min.
+_SECONDS_PER_JOB = 1e-4
+_SECONDS_PER_BOX = 4e-8
+_SECONDS_PER_VARIABLE = 3e-6
+
+Shape = tuple[int, float, float]  # Slots, compute units, and the fraction of the box's uplink.
+
+
+@dataclass(frozen=True, slots=True)
+class Supply:
+    """What the online fleet could give one job if no other job ran."""
+
+    box_count: int = 0
+    slow_fraction: float = 0.0  # Of those boxes.
+    slot_count: float = 0.0  # One lease per round on each box, within max_leases.
+    slots_per_lease: float = 1.0
+    lease_seconds: float = 0.0  # The mean, at median speed and the largest slice.
+    downlink_mbps: float = 1.0  # The harmonic mean.
+
+
+@dataclass(frozen=True, slots=True)
+class Census:
+    supplies: list[Supply]
+    slow_uplink_mbps: float
+    class_keys: NDArray[np.uint64]  # Per box. Equal keys mean one class.
+    importances: FloatArray  # Per box: the largest fraction of any job's supply that it is.
+    job_counts: FloatArray  # Per box.
+
+
+@dataclass(frozen=True, slots=True)
+class Entitlements:
+    slot_counts: FloatArray  # Per job.
+    class_indices: NDArray[np.intp]  # Per box of the snapshot.
+    # [class, job]: -1 if the job's entitlement uses none of the class, +1 if it needs it all.
+    preferences: FloatArray
+
+
+def _compute_lease_rates(job: Requirements, fleet: FleetSnapshot) -> tuple[FloatArray, FloatArray]:
+    """Return the fraction of time for which each box can hold a lease, and the lease's seconds."""
+    durations = job.compute_durations(fleet)
+    eligible = job.find_offering_boxes(fleet) & job.find_large_enough_boxes(fleet)
+    eligible &= durations <= job.time_limit
+    return np.clip(durations / job.spec.round_seconds, 1e-6, 1.0) * eligible, durations
+
+
+def take_census(
+    jobs: Sequence[Requirements], fleet: FleetSnapshot
+) -> Generator[float, None, Census]:
+    """Yields the estimated CPU seconds of each step."""
+    box_count = len(fleet.uplinks)
+    generator = np.random.default_rng(0)
+    keys = np.zeros(box_count, dtype=np.uint64)
+    importances, job_counts, largest_slices = np.zeros((3, box_count))
+
+    def add_to_keys(values: NDArray[np.generic]) -> None:
+        keys[:] += values.astype(np.uint64) * generator.integers(2**64, dtype=np.uint64)
+
+    slow_uplink_mbps = fleet.compute_slow_uplink()
+    is_slow = fleet.uplinks < slow_uplink_mbps
+    supplies = []
+    for job in jobs:
+        rates, durations = _compute_lease_rates(job, fleet)
+        eligible = rates > 0
+        count = int(eligible.sum())
+        if count == 0:
+            supplies.append(Supply())
+            continue
+        slot_counts = job.compute_slot_counts(fleet) * eligible
+        add_to_keys(slot_counts)
+        job_counts += eligible
+        np.maximum(importances, eligible / count, out=importances)
+        np.maximum(largest_slices, job.compute_least_uplinks(fleet) * eligible, out=largest_slices)
+        lease_count, usable_slot_count = float(rates.sum()), float(rates @ slot_counts)
+        slots_per_lease = usable_slot_count / lease_count
+        supplies.append(
+            Supply(
+                box_count=count,
+                slow_fraction=int((eligible & is_slow).sum()) / count,
+                slot_count=min(lease_count, job.spec.max_leases or np.inf) * slots_per_lease,
+                slots_per_lease=slots_per_lease,
+                lease_seconds=float(durations @ eligible) / count,
+                downlink_mbps=count / float((eligible / fleet.downlinks).sum()),
+            )
+        )
+        yield _SECONDS_PER_JOB + box_count * _SECONDS_PER_BOX
+    add_to_keys(fleet.slot_counts)
+    add_to_keys(np.unique(fleet.compute_units, return_inverse=True)[1])
+    is_uplink_scarce = largest_slices * np.minimum(fleet.slot_counts, job_counts) > fleet.uplinks
+    uplink_bins = np.floor(np.log2(fleet.uplinks) * _UPLINK_CLASSES_PER_OCTAVE) % 4096
+    add_to_keys((uplink_bins + 1) * is_uplink_scarce)
+    return Census(supplies, slow_uplink_mbps, keys, importances, job_counts)
+
+
+def compute_entitlements(
+    jobs: Sequence[Requirements],
+    claims: Sequence[Claim],
+    maximums: FloatArray,
+    fleet: FleetSnapshot,
+    census: Census,
+) -> Generator[float, None, Entitlements]:
+    """`maximums` bounds each job's slots. Yields the estimated CPU seconds of each step."""
+    box_count = len(fleet.uplinks)
+    _, first_boxes, class_indices, sizes = np.unique(
+        census.class_keys, return_index=True, return_inverse=True, return_counts=True
+    )
+    importances = np.bincount(class_indices, census.importances).astype(float)
+    scales = _sample_classes(importances, census.job_counts[first_boxes])
+    sampled = np.flatnonzero(scales)
+    yield 4 * box_count * _SECONDS_PER_BOX
+
+    # Each is [sampled class, job].
+    lease_counts, slot_counts, uplink_fractions = np.zeros((3, len(sampled), len(jobs)))
+    for index, job in enumerate(jobs):
+        rates, _ = _compute_lease_rates(job, fleet)
+        counts = (np.bincount(class_indices, rates) * scales)[sampled]
+        lease_counts[:, index] = counts * (rates.sum() / max(counts.sum(), 1e-12))
+        slot_counts[:, index] = job.compute_slot_counts(fleet)[first_boxes[sampled]]
+        fractions = job.compute_least_uplinks(fleet) / fleet.uplinks
+        uplink_fractions[:, index] = (np.bincount(class_indices, fractions) / sizes)[sampled]
+        yield _SECONDS_PER_JOB + box_count * _SECONDS_PER_BOX
+
+    polytope = Polytope(len(jobs))
+    variables: list[tuple[int, int, int]] = []  # Variable, class and job indices.
+    for row, class_index in enumerate(sampled.tolist()):
+        shapes = {
+            index: (
+                int(slot_counts[row, index]),
+                jobs[index].spec.compute_units,
+                float(uplink_fractions[row, index]),
+            )
+            for index in np.flatnonzero(lease_counts[row] * maximums).tolist()
+        }
+        box = first_boxes[class_index]
+        capacity = (int(fleet.slot_counts[box]), float(fleet.compute_units[box]), 1.0)
+        variable_count = len(polytope.starts)
+        usage = _add_class(polytope, sizes[class_index] * scales[class_index], capacity, shapes)
+        for index, coefficients in usage.items():
+            coefficients[index] = shapes[index][0]
+            variable = polytope.add_variable(lease_counts[row, index], coefficients)
+            variables.append((variable, class_index, index))
+        yield (len(polytope.starts) - variable_count + 10) * _SECONDS_PER_VARIABLE
+
+    solution = yield from solve_max_min(polytope, claims, maximums)
+    preferences = np.zeros((len(sizes), len(jobs)))
+    if variables:
+        variable_indices, classes, job_indices = np.array(variables).T
+        preferences[classes, job_indices] = solution.pinned[variable_indices]
+    return Entitlements(solution.amounts, class_indices, preferences)
+
+
+def _sample_classes(importances: FloatArray, job_counts: FloatArray) -> FloatArray:
+    """Return each class's weight in the program: zero, or the inverse of its probability."""
+    if job_counts.sum() <= MAX_VARIABLE_COUNT:
+        return np.ones(len(importances))
+    probabilities = np.minimum(1.0, importances * MAX_VARIABLE_COUNT / (importances @ job_counts))
+    is_sampled = np.random.default_rng(0).random(len(importances)) < probabilities
+    return is_sampled / np.maximum(probabilities, 1e-12)
+
+
+def _add_class(
+    polytope: Polytope, box_count: float, capacity: Shape, shapes: dict[int, Shape]
+) -> dict[int, dict[int, float]]:
+    """Add the class's capacity rows, and return the coefficients of one lease of each job."""
+    slot_count, compute_units, _ = capacity
+    unshared = [shape for shape in shapes.values() if shape[0] < slot_count]
+    binds_compute, binds_uplink = (
+        sum(sorted(shape[resource] for shape in unshared)[-slot_count:]) > limit
+        for resource, limit in ((1, compute_units), (2, 1.0))
+    )
+    shapes = {
+        index: (
+            slots,
+            compute * binds_compute,
+            min(1.0, np.ceil(uplink / _UPLINK_STEP - 1e-6) * _UPLINK_STEP) * binds_uplink,
+        )
+        for index, (slots, compute, uplink) in shapes.items()
+    }
+    multiplicities = Counter(shapes.values())
+    configurations = _list_configurations(capacity, list(multiplicities.items()))
+    if configurations is None:
+        rows = [polytope.add_row(box_count * limit) for limit in capacity]
+        return {index: dict(zip(rows, shape, strict=True)) for index, shape in shapes.items()}
+    time_row = polytope.add_row(box_count)
+    shape_rows = {shape: polytope.add_row(0.0) for shape in multiplicities}
+    for configuration in configurations:
+        supplied = {shape_rows[shape]: -float(count) for shape, count in configuration}
+        polytope.add_variable(np.inf, {time_row: 1.0, **supplied})
+    return {index: {shape_rows[shape]: 1.0} for index, shape in shapes.items()}
+
+
+def _list_configurations(
+    capacity: Shape, multiplicities: list[tuple[Shape, int]]
+) -> list[list[tuple[Shape, int]]] | None:
+    """Return every combination of shapes that fits, or None if there are too many."""
+    slack = 1 + CAPACITY_TOLERANCE
+    partial: list[tuple[Shape, list[tuple[Shape, int]]]] = [
+        ((capacity[0], capacity[1] * slack, capacity[2] * slack), [])
+    ]
+    for shape, limit in multiplicities:
+        for free, chosen in list(partial):
+            for count in range(1, limit + 1):
+                free = (free[0] - shape[0], free[1] - shape[1], free[2] - shape[2])
+                if min(free) < 0:
+                    break
+                partial.append((free, [*chosen, (shape, count)]))
+        if len(partial) > MAX_CONFIGURATION_COUNT:
+            return None
+    return [chosen for _, chosen in partial[1:]]

@@ -1,0 +1,91 @@
+"""Estimates of each job's real training time, and of each box's real speed and uplink."""
+
+import math
+
+from lomara.core.state import Lease
+from lomara.protocol.box import Release
+from lomara.scheduling.fleet import Backoff, BoxState
+from lomara.scheduling.jobs import JobState
+
+# Running means cover about this many of a job's leases.
+JOB_HISTORY_LENGTH = 200
+# A measured uplink below this fraction of the slice means that the link is the bottleneck.
+UPLINK_SHORTFALL = 0.85
+# A measured limit is forgotten after this long, so that a recovered link is leased again.
+UPLINK_LIMIT_SECONDS = 600.0
+# Shorter phases are mostly latency, and say little about speed.
+MIN_MEASURED_SECONDS = 2.0
+MAX_SLOWDOWN = 100.0
+# After a failure, a box gets the job again after a delay that doubles with each further failure.
+FIRST_BACKOFF_SECONDS = 2.0
+MAX_BACKOFF_SECONDS = 300.0
+
+
+def estimate_lease_seconds(
+    box: BoxState, job: JobState, uplink_mbps: float, work_fraction: float
+) -> float:
+    return (
+        job.download_megabits / box.capacity.downlink_mbps
+        + job.train_seconds * box.slowdown * work_fraction
+        + job.upload_megabits
+        / (uplink_mbps if uplink_mbps < box.uplink_limit else box.uplink_limit)
+    )
+
+
+def record_grant(job: JobState, lease: Lease, lease_seconds: float) -> None:
+    job.grant_count += 1
+    step = 1 / (job.grant_count if job.grant_count < JOB_HISTORY_LENGTH else JOB_HISTORY_LENGTH)
+    job.lease_seconds += (lease_seconds - job.lease_seconds) * step
+    job.lease_uplink += (lease.uplink_mbps - job.lease_uplink) * step
+
+
+def record_upload(box: BoxState, job: JobState, lease: Lease, release: Release, now: float) -> None:
+    """Learn from the timings of a lease that ended with a complete upload."""
+    if release.train_seconds >= MIN_MEASURED_SECONDS:
+        _record_training(box, job, release.train_seconds / lease.work_fraction)
+    if release.upload_seconds >= MIN_MEASURED_SECONDS:
+        uplink_mbps = job.upload_megabits / release.upload_seconds
+        if uplink_mbps < UPLINK_SHORTFALL * lease.uplink_mbps:
+            box.uplink_limit, box.uplink_limit_expiry = uplink_mbps, now + UPLINK_LIMIT_SECONDS
+        elif uplink_mbps > box.uplink_limit:
+            box.uplink_limit = math.inf
+
+
+def record_expiry(box: BoxState, job: JobState, lease: Lease, release: Release, now: float) -> None:
+    """Learn from a lease that ran out of time, whose timings bound the box's speed."""
+    if release.train_seconds >= MIN_MEASURED_SECONDS:
+        seconds = release.train_seconds / lease.work_fraction
+        if release.upload_seconds > 0 or seconds > job.train_seconds * box.slowdown:
+            _record_training(box, job, seconds)
+    if release.upload_seconds >= MIN_MEASURED_SECONDS:
+        # The upload would not have ended by the deadline.
+        upload_seconds = release.upload_seconds + max(0.0, lease.deadline - now)
+        uplink_mbps = job.upload_megabits / upload_seconds
+        if uplink_mbps < UPLINK_SHORTFALL * lease.uplink_mbps:
+            box.uplink_limit = min(box.uplink_limit, UPLINK_SHORTFALL * uplink_mbps)
+            box.uplink_limit_expiry = now + UPLINK_LIMIT_SECONDS
+
+
+def record_failure(box: BoxState, job_name: str, now: float) -> None:
+    """The box failed or refused a lease of the job, or sent an invalid update."""
+    count = box.failures[job_name].count if job_name in box.failures else 0
+    delay = min(FIRST_BACKOFF_SECONDS * 2.0 ** min(count, 16), MAX_BACKOFF_SECONDS)
+    box.failures[job_name] = Backoff(count + 1, now + delay)
+
+
+def _record_training(box: BoxState, job: JobState, seconds: float) -> None:
+    """Explain the time as the job's median time multiplied by the box's slowdown.
+
+    Fast boxes report first, so the declared time keeps its weight until the box's own slowdown
+    is known. Each report moves the job's time by a bounded factor, whatever the box claims.
+    """
+    if job.train_seconds < MIN_MEASURED_SECONDS:
+        job.train_seconds = MIN_MEASURED_SECONDS
+    ratio = seconds / (job.train_seconds * box.slowdown)
+    if box.is_speed_measured:
+        job.measurement_count += 1
+        step = 1 / min(job.measurement_count + 2, JOB_HISTORY_LENGTH)
+        job.train_seconds *= min(max(ratio, 0.25), 4.0) ** step
+        ratio = math.sqrt(ratio)
+    box.slowdown = min(max(box.slowdown * ratio, 1 / MAX_SLOWDOWN), MAX_SLOWDOWN)
+    box.is_speed_measured = True

@@ -1,0 +1,113 @@
+"""Why a task can or cannot get leases, with the required and the available amounts."""
+
+import numpy as np
+
+from lomara.protocol.api import ShareStatus
+from lomara.scheduling.drf import FloatArray, find_dominant_share
+from lomara.scheduling.fleet import FleetSnapshot
+from lomara.scheduling.jobs import JobState
+from lomara.scheduling.ledger import WINDOW_SECONDS
+from lomara.scheduling.requirements import Requirements
+from lomara.scheduling.targets import get_slot_demand
+
+RESOURCE_NAMES = ("slots", "compute", "uplink")
+
+
+def find_obstacles(job: Requirements, fleet: FleetSnapshot) -> list[str]:
+    """Return why no box of `fleet` can run the job, or too few for a round to publish."""
+    spec = job.spec
+    box_count = len(fleet.uplinks)
+    if box_count == 0:
+        return [f"no box is connected; a round needs min_updates={spec.min_updates} boxes"]
+    offering = job.find_offering_boxes(fleet)
+    if not offering.any():
+        return [_describe_missing_offer(job, fleet)]
+    large_enough = offering & job.find_large_enough_boxes(fleet)
+    if not large_enough.any():
+        uplink = f" and uplink_mbps={spec.uplink_mbps:g}" if spec.uplink_mbps else ""
+        return [
+            f"a lease needs compute_units={spec.compute_units:g}{uplink}, but the boxes with "
+            f"dataset {spec.dataset!r} declare at most {fleet.compute_units[offering].max():g} "
+            f"compute units and {fleet.uplinks[offering].max():g} Mbps"
+        ]
+    durations = job.compute_durations(fleet, spec.min_work_fraction)[large_enough]
+    eligible_count = int((durations <= job.time_limit).sum())
+    if eligible_count == 0:
+        return [
+            f"the fastest box needs {durations.min():.0f} s to download, train and upload, but "
+            f"(max_staleness + 1) * round_seconds is {job.time_limit:g} s"
+        ]
+    if eligible_count < spec.min_updates:
+        return [
+            f"a round needs min_updates={spec.min_updates} boxes, but only {eligible_count} can "
+            f"run the task: {int(offering.sum())} of {box_count} offer it, {len(durations)} fit "
+            f"its slice, and {eligible_count} can finish within {job.time_limit:g} s"
+        ]
+    return []
+
+
+def _describe_missing_offer(job: Requirements, fleet: FleetSnapshot) -> str:
+    spec = job.spec
+    counts = np.bincount(fleet.group_indices, minlength=len(fleet.groups)).tolist()
+    groups = list(zip(fleet.groups, counts, strict=True))
+    dataset_count = sum(count for group, count in groups if spec.dataset in group.datasets)
+    trainer_count = sum(count for group, count in groups if spec.trainer in group.trainers)
+    return (
+        f"none of {sum(counts)} boxes offers the task to tenant {spec.tenant!r}: "
+        f"{dataset_count} hold dataset {spec.dataset!r} and {trainer_count} have trainer "
+        f"{spec.trainer!r}"
+    )
+
+
+def describe_share(job: JobState, fraction: float, capacity: FloatArray, now: float) -> ShareStatus:
+    """`fraction` is the task's part of the job, and `capacity` is the online fleet's."""
+    ledger = job.ledger
+    slot_count = max(0.0, ledger.slot_count) * fraction
+    usage = slot_count * np.array(get_slot_demand(job))
+    resource, dominant_share = find_dominant_share(usage, np.maximum(capacity, 1e-9))
+    received, entitled = ledger.get_window_totals(now)
+    return ShareStatus(
+        running_slot_count=slot_count,
+        entitled_slot_count=ledger.entitled_slot_count * fraction,
+        window_share=received / entitled if entitled > 1e-6 else None,
+        eligible_box_count=job.supply.box_count,
+        reason=_describe_wait(job, now) if job.is_pending else "",
+        window_device_seconds=received * fraction,
+        window_entitled_seconds=entitled * fraction,
+        dominant_resource=RESOURCE_NAMES[resource],
+        dominant_share=dominant_share,
+    )
+
+
+def _describe_wait(job: JobState, now: float) -> str:
+    core, spec, ledger = job.job, job.job.spec, job.ledger
+    used_count = len(core.leases) + len(core.contributors)
+    if job.obstacles:
+        return job.obstacles[0]
+    if core.demand == "none":
+        return "the next model version is being merged"
+    if job.is_at_lease_limit():
+        return f"it holds max_leases={spec.max_leases} leases"
+    if used_count >= job.supply.box_count:
+        return (
+            f"all {job.supply.box_count} eligible boxes hold a lease or have contributed to the "
+            f"latest version"
+        )
+    if job.finish_time - now < job.supply.lease_seconds and not job.is_round_late(now):
+        return (
+            f"a lease takes about {job.supply.lease_seconds:.0f} s, but its update would be stale "
+            f"in {max(0.0, job.finish_time - now):.0f} s; leasing resumes with the next version"
+        )
+    if job.is_deferred:
+        return f"no aggregator has spool space for an update of {core.upload_bytes} bytes"
+    if len(job.leases) >= job.paced_lease_count:
+        return (
+            f"it is paced at {len(job.leases)} leases, so that each {WINDOW_SECONDS:.0f} s window "
+            f"gets its part of the round"
+        )
+    if ledger.slot_count + 0.5 < job.floor_slot_count:
+        return (
+            f"it holds {ledger.slot_count:.0f} of the {job.floor_slot_count:.0f} slots of its "
+            f"floor, and waits for other leases to end; {job.reserved_count} boxes are reserved"
+        )
+    return "it is above its floor, and shares the remaining capacity by dominant resource fairness"

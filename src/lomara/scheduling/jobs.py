@@ -1,0 +1,112 @@
+"""The scheduler's view of one job."""
+
+import math
+
+from lomara.core.state import Job
+from lomara.scheduling.entitlement import Supply
+from lomara.scheduling.fleet import RunningLease
+from lomara.scheduling.ledger import Ledger
+from lomara.scheduling.requirements import MEGABITS_PER_BYTE, Requirements
+
+# An upload ends this long before its round is sealed, so that it is committed in time.
+MAX_COMMIT_MARGIN_SECONDS = 4.0
+COMMIT_MARGIN_FRACTION = 0.02  # Of round_seconds.
+# A late round leases this many times the boxes that it lacks, since some will drop out.
+OVER_SELECTION = 1.1
+
+# The cost of leasing a job rises with its slots, and more steeply below its floor. One unit of
+# cost is worth as much as one slot's throughput.
+TARGET_SLOPE = 6.0
+FLOOR_SLOPE = 14.0
+# Evaluations are few and short, so they go first.
+EVALUATION_COST = -1e3
+
+
+class JobState:
+    def __init__(self, job: Job, now: float) -> None:
+        self.job = job
+        self.index = -1  # In the list of jobs that can be leased.
+        self.is_pending = False
+        self.pending_since = now
+        self.ledger = Ledger(now)
+        self.leases: dict[str, RunningLease] = {}  # By lease ID, oldest first.
+
+        # From the spec.
+        spec = job.spec
+        self.requirements = Requirements(spec, job.tenants, job.download_bytes, job.upload_bytes)
+        self.compute_units = spec.compute_units
+        self.declared_uplink = spec.uplink_mbps or 0.0
+        self.download_megabits = job.download_bytes * MEGABITS_PER_BYTE
+        self.upload_megabits = job.upload_bytes * MEGABITS_PER_BYTE
+        self.commit_margin = min(
+            MAX_COMMIT_MARGIN_SECONDS, COMMIT_MARGIN_FRACTION * spec.round_seconds
+        )
+
+        # From the rounds.
+        self.next_version_time = now  # Expected.
+        self.finish_time = now  # When a lease granted now must have ended.
+
+        # Estimates.
+        self.train_seconds = spec.train_seconds  # Measured, on the median box.
+        self.measurement_count = 0
+        self.lease_seconds = 0.0  # The mean over recent grants.
+        self.lease_uplink = 0.0
+        self.grant_count = 0
+
+        # From the entitlement, the ledger and DRF.
+        self.supply = Supply()
+        self.obstacles: list[str] = []  # Why too few online boxes can run it.
+        self.entitled_slot_count = 0.0  # At the last solution, before scaling to the fleet now.
+        self.floor_slot_count = 1e-6
+        self.target_slot_count = 1e-6
+        self.drf_slot_count = 0.0
+        self.burst_factor = 1.0  # Slots while it can start leases, over its mean slots.
+        self.paced_lease_count = math.inf
+        self.forecast_share = 1.0
+        self.slow_box_credit = 0.0  # Grants that the job owes to slow boxes.
+
+        # Reservations.
+        self.reserved_count = 0  # Boxes that are draining for it.
+        self.next_version_reserved_count = 0
+        self.next_version_quota = 0.0
+        self.needs_every_box = False
+        self.wait_limit = 0.0  # The longest that a slot may stay idle for it.
+        self.is_starving = False
+        self.starving_since = math.inf
+
+        # The search for idle boxes.
+        self.is_open = False  # It takes another lease now.
+        self.is_deferred = False
+        self.needs_scan = True
+        self.next_scan_time = 0.0
+
+    def update_times(self, now: float) -> None:
+        job = self.job
+        spec = job.spec
+        due_time = max(now, job.open_round.open_time + spec.round_seconds)
+        later_round_count = spec.max_staleness - (job.sealed_round is not None)
+        self.finish_time = due_time + later_round_count * spec.round_seconds - self.commit_margin
+        self.next_version_time = now if job.sealed_round else due_time
+
+    def is_round_late(self, now: float) -> bool:
+        """Return whether the open round will wait for a lease that is granted now."""
+        job = self.job
+        missing_count = job.spec.min_updates - len(job.open_round.boxes)
+        return (
+            int(missing_count * OVER_SELECTION) > len(self.leases)
+            and now + self.lease_seconds >= job.open_round.open_time + job.spec.round_seconds
+        )
+
+    def is_at_lease_limit(self) -> bool:
+        limit = self.job.spec.max_leases
+        return limit is not None and len(self.leases) >= limit
+
+    def get_cost(self) -> float:
+        """Return the job's rank for the next free slot: the least cost goes first."""
+        if not self.is_pending:
+            return EVALUATION_COST
+        slot_count = self.ledger.slot_count + 0.5
+        cost = TARGET_SLOPE * slot_count / self.target_slot_count
+        if slot_count < self.floor_slot_count:
+            cost += FLOOR_SLOPE * (slot_count / self.floor_slot_count - 1)
+        return cost

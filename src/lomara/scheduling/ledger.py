@@ -1,0 +1,126 @@
+"""Device time and entitlement of one job over sliding windows."""
+
+import numpy as np
+from msgspec import Struct
+
+WINDOW_SECONDS = 600.0
+SAMPLE_SECONDS = 10.0
+# Two windows: a revocation also removes device time from windows that have closed.
+SAMPLE_COUNT = 2 * int(WINDOW_SECONDS / SAMPLE_SECONDS) + 1
+# A deficit is made up over no less than this, however soon its window closes.
+CATCH_UP_SECONDS = 120.0
+
+
+class SavedLedger(Struct, array_like=True):
+    time: float
+    received: float
+    entitled: float
+    samples: list[list[float]]
+
+
+class Ledger:
+    """Cumulative slot-seconds, each kept as `rate * time + offset` so that a change is O(1)."""
+
+    __slots__ = (
+        "_entitled_offset",
+        "_received_offset",
+        "_samples",
+        "entitled_slot_count",
+        "slot_count",
+    )
+
+    def __init__(self, now: float) -> None:
+        self.slot_count = 0.0
+        self.entitled_slot_count = 0.0
+        self._received_offset = 0.0
+        self._entitled_offset = 0.0
+        # Rows: time, cumulative received, cumulative entitled. Oldest sample first.
+        self._samples = np.array([[now], [0.0], [0.0]])
+
+    def clear(self, now: float) -> None:
+        """Start a new pending period: no window begins before `now`."""
+        self.set_entitlement(0.0, now)
+        self.record_sample(now)
+        self._samples = self._samples[:, -1:]
+
+    def add_slots(self, slot_count: float, time: float) -> None:
+        """`slot_count` is negative when a lease stops."""
+        self.slot_count += slot_count
+        self._received_offset -= slot_count * time
+
+    def erase(self, slot_count: float, start_time: float, end_time: float) -> None:
+        """Remove the device time of a stopped lease from every window."""
+        self._received_offset -= slot_count * (end_time - start_time)
+        times, received, _ = self._samples
+        received -= slot_count * (np.clip(times, start_time, end_time) - start_time)
+
+    def set_entitlement(self, slot_count: float, now: float) -> None:
+        self._entitled_offset += (self.entitled_slot_count - slot_count) * now
+        self.entitled_slot_count = slot_count
+
+    def rewrite_entitlement(self, slot_count: float, since_time: float) -> None:
+        """Assume `slot_count` for the time in which this replica computed no entitlement."""
+        self.set_entitlement(slot_count, since_time)
+        times, _, entitled = self._samples
+        later = times > since_time
+        entitled[later] = slot_count * times[later] + self._entitled_offset
+
+    def record_sample(self, now: float) -> None:
+        sample = np.array([[now], *([total] for total in self._get_totals(now))])
+        self._samples = np.hstack([self._samples[:, 1 - SAMPLE_COUNT :], sample])
+
+    def compute_outlook(self, now: float, floor: float, slot_count: float) -> tuple[float, float]:
+        """Return the slots that bring every open window to `floor`, and the worst forecast share.
+
+        The forecast assumes `slot_count` for CATCH_UP_SECONDS, and the entitlement after that.
+        """
+        times, received, entitled = self._samples
+        first = min(int(times.searchsorted(now - WINDOW_SECONDS)), len(times) - 1)
+        total_received, total_entitled = self._get_totals(now)
+        received, entitled = total_received - received[first:], total_entitled - entitled[first:]
+        remaining = np.maximum(times[first:] + (WINDOW_SECONDS - now), CATCH_UP_SECONDS)
+        rate = self.entitled_slot_count
+        catch_up = max(0.0, ((floor * entitled - received) / remaining).max())
+        future = rate * remaining
+        forecast = (received + future + (slot_count - rate) * CATCH_UP_SECONDS) / (
+            entitled + future
+        )
+        return floor * rate + catch_up, float(forecast.min())
+
+    def compute_surplus(self, now: float, floor: float, age: float) -> float:
+        """Return the slot-seconds that leases started `age` ago can lose while `floor` holds."""
+        times, received, entitled = self._samples
+        total_received, total_entitled = self._get_totals(now)
+        times = np.append(times, now)
+        margins = np.append(received - floor * entitled, total_received - floor * total_entitled)
+        starts = times >= now - age - WINDOW_SECONDS
+        end_times = times[starts] + WINDOW_SECONDS
+        future = (1 - floor) * self.entitled_slot_count * np.maximum(end_times - now, 0.0)
+        # A window that closed during the leases, or opened after their start, loses only a part.
+        overlaps = np.minimum(end_times, now) - np.maximum(times[starts], now - age)
+        surpluses = np.interp(end_times, times, margins) + future - margins[starts]
+        return float((surpluses * age / np.maximum(overlaps, 1e-9)).min())
+
+    def get_window_totals(self, now: float) -> tuple[float, float]:
+        """Return the slot-seconds received and owed in the window that ends now."""
+        times, received, entitled = self._samples
+        total_received, total_entitled = self._get_totals(now)
+        start_time = now - WINDOW_SECONDS
+        owed = total_entitled - float(np.interp(start_time, times, entitled))
+        held = total_received - float(np.interp(start_time, times, received))
+        return max(0.0, held), max(0.0, owed)
+
+    def save(self, now: float) -> SavedLedger:
+        return SavedLedger(now, *self._get_totals(now), self._samples.tolist())
+
+    def load(self, saved: SavedLedger) -> None:
+        """Adopt the saved history, and keep the current rates."""
+        self._received_offset = saved.received - self.slot_count * saved.time
+        self._entitled_offset = saved.entitled - self.entitled_slot_count * saved.time
+        self._samples = np.array(saved.samples)
+
+    def _get_totals(self, now: float) -> tuple[float, float]:
+        return (
+            self.slot_count * now + self._received_offset,
+            self.entitled_slot_count * now + self._entitled_offset,
+        )

@@ -1,0 +1,189 @@
+"""Keeps every job's entitlement and targets current, within a bounded time per call."""
+
+import math
+from collections.abc import Generator, Sequence
+
+import numpy as np
+
+from lomara.core.state import ClusterState
+from lomara.scheduling.drf import Claim, FloatArray, compute_drf_allocation
+from lomara.scheduling.entitlement import compute_entitlements, take_census
+from lomara.scheduling.explanations import find_obstacles
+from lomara.scheduling.fleet import Fleet
+from lomara.scheduling.placement import Placer
+from lomara.scheduling.targets import update_drf_allocations, update_targets
+
+# The estimated CPU time that one call may spend on the entitlement.
+MAX_STEP_SECONDS = 0.02
+# The entitlement is solved again when any job's boxes have changed by this fraction. In between
+# it is scaled.
+MAX_FLEET_DRIFT = 0.03
+MAX_SOLUTION_AGE_SECONDS = 120.0
+# Small changes use at most this fraction of the time on new solutions.
+MAX_SOLVER_DUTY = 0.01
+LARGE_FLEET_DRIFT = 0.2
+DRF_INTERVAL_SECONDS = 20.0
+# The dropout rate is averaged over about this long.
+HAZARD_SECONDS = 600.0
+
+
+def list_claims(state: ClusterState, consumers: Sequence[tuple[str, ...]]) -> list[Claim]:
+    """Each consumer is given by the names of its tasks."""
+    specs = [
+        (index, state.tasks[task].spec) for index, tasks in enumerate(consumers) for task in tasks
+    ]
+    return [
+        Claim(index, spec.tenant, state.tenant_weights.get(spec.tenant, 1.0), spec.weight)
+        for index, spec in specs
+    ]
+
+
+class Planner:
+    def __init__(self, state: ClusterState, fleet: Fleet, placer: Placer) -> None:
+        self._state = state
+        self._fleet = fleet
+        self.capacity: FloatArray = np.zeros(3)  # Online slots, compute and uplink.
+        self.vanished_slot_count = 0.0
+        self.exposure_seconds = 0.0
+        self.last_refresh_time = state.time
+        self._next_drf_time = 0.0
+        self._refreshed_change_count = self._solved_box_count = 0
+        self.restart(placer)
+
+    @property
+    def is_solving(self) -> bool:
+        return self._solver is not None
+
+    def restart(self, placer: Placer) -> None:
+        """Discard the solution in progress, because the jobs or their weights changed."""
+        self._placer = placer
+        self._claims = list_claims(self._state, [job.job.tasks for job in placer.jobs])
+        self._solver: Generator[float, None, None] | None = self._solve(is_urgent=True)
+        self._solution_time = self._state.time
+        self._solver_seconds = 0.0
+        self._solved_change_count = -1
+        self._offers = np.zeros((len(placer.jobs), 0))  # [job, group]
+        self._solved_box_counts = np.zeros(len(placer.jobs))
+        self.has_targets = False
+
+    def is_fleet_growing(self) -> bool:
+        """Return whether so many boxes have joined or left that the targets are misleading."""
+        change_count = self._fleet.change_count - self._refreshed_change_count
+        return change_count > LARGE_FLEET_DRIFT * self._solved_box_count
+
+    def advance_solver(self) -> None:
+        budget = self._solver_seconds + MAX_STEP_SECONDS
+        while self._solver is not None and self._solver_seconds < budget:
+            seconds = next(self._solver, None)
+            if seconds is None:
+                self._solver = None
+            else:
+                self._solver_seconds += seconds
+
+    def refresh(self) -> None:
+        """Scale the entitlements to the online fleet, and recompute every job's targets."""
+        now, placer = self._state.time, self._placer
+        jobs = placer.jobs
+        self._refreshed_change_count = self._fleet.change_count
+        box_counts = self._count_offering_boxes()
+        scales = box_counts / np.maximum(self._solved_box_counts, 1)
+        elapsed, self.last_refresh_time = now - self.last_refresh_time, now
+        decay = math.exp(-elapsed / HAZARD_SECONDS)
+        self.vanished_slot_count *= decay
+        self.exposure_seconds *= decay
+        self.exposure_seconds += elapsed * sum(job.ledger.slot_count for job in jobs)
+        hazard = self.vanished_slot_count / (self.exposure_seconds + HAZARD_SECONDS)
+
+        for job, scale in zip(jobs, scales.tolist(), strict=True):
+            slot_count = job.entitled_slot_count * (1.0 if job.job.spec.max_leases else scale)
+            job.ledger.set_entitlement(slot_count, now)
+        if now >= self._next_drf_time and self.capacity.all() and jobs:
+            self._next_drf_time = now + DRF_INTERVAL_SECONDS
+            update_drf_allocations(jobs, self._claims, self.capacity, hazard)
+        for job in jobs:
+            job.update_times(now)
+            # Estimates expire and rounds become late without any event on a box.
+            job.needs_scan |= job.ledger.slot_count < job.floor_slot_count or job.is_round_late(now)
+            update_targets(job, hazard, now)
+            placer.update_job(job, now)
+        protected = [job for job in jobs if job.is_starving or job.next_version_quota > 0]
+        placer.protected_jobs = sorted(protected, key=lambda job: job.forecast_share)
+        placer.suitability.refresh()
+        self._check_drift(box_counts)
+
+    def _check_drift(self, box_counts: FloatArray) -> None:
+        if self._solver is not None or self._fleet.change_count == self._solved_change_count:
+            return
+        solved_counts = self._solved_box_counts
+        drift = (np.abs(box_counts - solved_counts) / np.maximum(solved_counts, 1)).max(initial=0)
+        age = self._state.time - self._solution_time
+        if (
+            drift > LARGE_FLEET_DRIFT
+            or (drift > MAX_FLEET_DRIFT and age * MAX_SOLVER_DUTY >= self._solver_seconds)
+            or age > MAX_SOLUTION_AGE_SECONDS
+            or (any(job.obstacles for job in self._placer.jobs) and age > DRF_INTERVAL_SECONDS)
+        ):
+            self._solver, self._solver_seconds = self._solve(is_urgent=False), 0.0
+
+    def _count_offering_boxes(self) -> FloatArray:
+        groups, known_count = self._fleet.groups, self._offers.shape[1]
+        if len(groups) > known_count:
+            get_profile = self._placer.suitability.get_profile
+            added = np.array([get_profile(group).offered for group in groups[known_count:]])
+            self._offers = np.hstack([self._offers, added.T])
+        return np.asarray(self._offers @ [group.online_count for group in groups], dtype=float)
+
+    def _solve(self, *, is_urgent: bool) -> Generator[float, None, None]:
+        """If `is_urgent`, a pooled estimate serves until the exact solution is ready."""
+        jobs, fleet = self._placer.jobs, self._fleet.take_snapshot()
+        requirements = [job.requirements for job in jobs]
+        box_counts = self._count_offering_boxes()
+        self._solved_change_count = self._fleet.change_count
+        self._solved_box_count = len(fleet.uplinks)
+        self._solution_time = self._state.time
+        census = yield from take_census(requirements, fleet)
+
+        self.capacity = np.array(
+            [fleet.slot_counts.sum(), fleet.compute_units.sum(), fleet.uplinks.sum()]
+        )
+        self._placer.suitability.slow_uplink_mbps = census.slow_uplink_mbps
+        maximums = np.zeros(len(jobs))
+        for job, supply in zip(jobs, census.supplies, strict=True):
+            job.supply, job.needs_scan = supply, True
+            if job.grant_count == 0:
+                job.lease_seconds = supply.lease_seconds
+            # A job that cannot publish can use each box only once, so it is owed nothing.
+            is_short = supply.box_count < job.job.spec.min_updates
+            job.obstacles = find_obstacles(job.requirements, fleet) if is_short else []
+            maximums[job.index] = supply.slot_count if job.is_pending and not job.obstacles else 0
+        if not maximums.any():
+            self._adopt(maximums, box_counts)
+            return
+        if is_urgent:
+            unit_demands, minimums = np.ones((len(jobs), 1)), np.zeros(len(jobs))
+            self._adopt(
+                compute_drf_allocation(
+                    self.capacity[:1], unit_demands, self._claims, minimums, maximums
+                ),
+                box_counts,
+            )
+        result = yield from compute_entitlements(
+            requirements, self._claims, maximums, fleet, census
+        )
+        class_indices = np.full(len(self._fleet.boxes), -1)
+        class_indices[fleet.box_indices] = result.class_indices
+        self._adopt(result.slot_counts, box_counts)
+        self._placer.suitability.set_preferences(class_indices.tolist(), result.preferences)
+
+    def _adopt(self, slot_counts: FloatArray, box_counts: FloatArray) -> None:
+        # Only a leader refreshes, so after a takeover the recent entitlement is unknown.
+        is_takeover = self._state.time - self.last_refresh_time > DRF_INTERVAL_SECONDS
+        for job, slot_count in zip(self._placer.jobs, slot_counts.tolist(), strict=True):
+            job.entitled_slot_count = slot_count
+            if is_takeover:
+                since_time = max(self.last_refresh_time, job.pending_since)
+                job.ledger.rewrite_entitlement(slot_count, since_time)
+        self._solved_box_counts = box_counts
+        self._next_drf_time = 0.0
+        self.has_targets = True
+        self.refresh()

@@ -1,0 +1,69 @@
+"""What one lease of a job needs from a box, by declared values alone."""
+
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from lomara.protocol.box import Capacity
+from lomara.protocol.tasks import TaskSpec
+from lomara.scheduling.drf import FloatArray
+from lomara.scheduling.fleet import FleetSnapshot
+
+MEGABITS_PER_BYTE = 8e-6
+
+
+@dataclass(frozen=True, slots=True)
+class Requirements:
+    spec: TaskSpec
+    tenants: tuple[str, ...]
+    download_bytes: int
+    upload_bytes: int
+
+    @property
+    def time_limit(self) -> float:
+        """The longest lease whose update can still be fresh enough."""
+        return (self.spec.max_staleness + 1) * self.spec.round_seconds
+
+    def is_offered_by(self, capacity: Capacity) -> bool:
+        """Return whether the box has the dataset and the trainer, and serves the tenants."""
+        return (
+            self.spec.dataset in capacity.datasets
+            and self.spec.trainer in capacity.trainers
+            and (capacity.tenants is None or all(name in capacity.tenants for name in self.tenants))
+        )
+
+    def find_offering_boxes(self, fleet: FleetSnapshot) -> NDArray[np.bool_]:
+        offered = np.array([self.is_offered_by(group) for group in fleet.groups], dtype=bool)
+        return offered[fleet.group_indices]
+
+    def find_large_enough_boxes(self, fleet: FleetSnapshot) -> NDArray[np.bool_]:
+        spec = self.spec
+        return (fleet.compute_units >= spec.compute_units) & (
+            fleet.uplinks >= (spec.uplink_mbps or 0.0)
+        )
+
+    def compute_durations(self, fleet: FleetSnapshot, work_fraction: float = 1.0) -> FloatArray:
+        """Return the seconds of a lease on each box, at median speed and the largest slice."""
+        uplinks = self.spec.uplink_mbps or fleet.uplinks
+        upload_seconds = self.upload_bytes * MEGABITS_PER_BYTE / uplinks
+        return self._compute_preparation_seconds(fleet, work_fraction) + upload_seconds
+
+    def compute_least_uplinks(self, fleet: FleetSnapshot) -> FloatArray:
+        """Return the smallest slice with which a lease on each box ends within time_limit."""
+        if self.spec.uplink_mbps:
+            return np.full(len(fleet.uplinks), self.spec.uplink_mbps)
+        upload_seconds = self.time_limit - self._compute_preparation_seconds(fleet, 1.0)
+        needed = self.upload_bytes * MEGABITS_PER_BYTE / np.maximum(upload_seconds, 1e-9)
+        return np.minimum(needed, fleet.uplinks)
+
+    def compute_slot_counts(self, fleet: FleetSnapshot) -> FloatArray:
+        """A lease holds every slot of a box whose compute or uplink its declared slice fills."""
+        fills_box = (fleet.compute_units <= self.spec.compute_units) | (
+            fleet.uplinks <= (self.spec.uplink_mbps or 0.0)
+        )
+        return np.where(fills_box, fleet.slot_counts, 1.0)
+
+    def _compute_preparation_seconds(self, fleet: FleetSnapshot, fraction: float) -> FloatArray:
+        download_seconds = self.download_bytes * MEGABITS_PER_BYTE / fleet.downlinks
+        return download_seconds + self.spec.train_seconds * fraction

@@ -1,0 +1,150 @@
+"""The size of a lease: its slots, its uplink slice, its local work and its deadline."""
+
+import math
+
+from lomara.core.commands import GrantLease
+from lomara.core.state import CAPACITY_TOLERANCE
+from lomara.scheduling.estimates import estimate_lease_seconds
+from lomara.scheduling.fleet import BoxState
+from lomara.scheduling.jobs import JobState
+from lomara.scheduling.suitability import GroupProfile
+
+# The slice is sized for training that takes this much longer than estimated.
+UNMEASURED_SPEED_MARGIN = 1.5
+MEASURED_SPEED_MARGIN = 1.05
+# Transfers take this much longer than their bytes alone: connections, framing and pacing.
+TRANSFER_MARGIN = 1.01
+# The last lease on a box takes up to this multiple of the slice that suits it.
+LAST_LANE_FACTOR = 1.2
+# A lease leaves each other free lane this fraction of an even share of the uplink.
+LANE_RESERVE = 0.3
+# A lease is not granted on a slice that makes it this many times longer than the suitable one.
+MAX_STRETCH = 2.0
+EVALUATION_UPLINK_FRACTION = 0.01
+# A lease that no seal can cut short gets this multiple of its estimated time.
+TIMEOUT_FACTOR = 3.0
+
+_SLACK = 1 + CAPACITY_TOLERANCE / 2
+
+
+def get_slot_count(box: BoxState, job: JobState) -> int:
+    capacity = box.capacity
+    if job.compute_units >= capacity.compute_units or job.declared_uplink >= capacity.uplink_mbps:
+        return capacity.slot_count
+    return 1
+
+
+def is_backing_off(box: BoxState, job: JobState, now: float) -> bool:
+    backoff = box.failures.get(job.job.name)
+    return backoff is not None and now < backoff.retry_time
+
+
+def compute_least_uplink(box: BoxState, job: JobState, seconds: float, margin: float) -> float:
+    """Return the slice with which a lease ends in `seconds`, or infinity if there is none."""
+    seconds -= job.download_megabits / box.capacity.downlink_mbps * TRANSFER_MARGIN
+    seconds -= job.train_seconds * box.slowdown * margin
+    return job.upload_megabits * TRANSFER_MARGIN / seconds if seconds > 0 else math.inf
+
+
+def size_lease(
+    box: BoxState, job: JobState, profile: GroupProfile, uplink_fraction: float, now: float
+) -> GrantLease | None:
+    """Return a lease of `job` that fits the box's free capacity and ends in time, if any does."""
+    if box.failures and is_backing_off(box, job, now):
+        job.needs_scan = True
+        return None
+    free = box.box
+    slot_count = get_slot_count(box, job)
+    if (
+        job.compute_units > free.free_compute_units * _SLACK
+        or slot_count > free.free_slot_count
+        or job.declared_uplink > free.free_uplink_mbps * _SLACK
+    ):
+        return None
+    if not job.is_pending:
+        return _size_evaluation(box, job, slot_count, now)
+    largest = job.declared_uplink or free.free_uplink_mbps
+    uplink = job.declared_uplink or _choose_uplink(box, job, profile, uplink_fraction, now)
+    if uplink == 0:
+        return None
+
+    deadline, work_fraction = job.finish_time, 1.0
+    margin = MEASURED_SPEED_MARGIN if box.is_speed_measured else UNMEASURED_SPEED_MARGIN
+    needed = compute_least_uplink(box, job, deadline - now, margin)
+    if needed > uplink or needed > box.uplink_limit:
+        usable = min(largest, box.uplink_limit)
+        if needed <= usable:
+            uplink = needed
+        elif (work_fraction := _fit_work(box, job, usable, deadline - now, margin)) > 0:
+            uplink = largest
+        elif job.is_round_late(now) and _is_eligible(box, job):
+            uplink, work_fraction = largest, job.job.spec.min_work_fraction
+            seconds = estimate_lease_seconds(box, job, uplink, work_fraction)
+            deadline = now + max(job.requirements.time_limit, TIMEOUT_FACTOR * seconds)
+        elif compute_least_uplink(box, job, deadline - now, 1.0) <= usable and (
+            box.is_speed_measured or job.ledger.slot_count < job.floor_slot_count
+        ):
+            uplink, work_fraction = largest, 1.0
+        else:
+            return None
+    return GrantLease(
+        free.name, job.job.name, slot_count, job.compute_units, uplink, deadline, work_fraction
+    )
+
+
+def _choose_uplink(
+    box: BoxState, job: JobState, profile: GroupProfile, fraction: float, now: float
+) -> float:
+    """Return the slice that makes the most of the box, or 0 if too little uplink is free."""
+    free, total = box.box, box.capacity.uplink_mbps
+    free_uplink, suitable = free.free_uplink_mbps, fraction * total
+    other_lane_count = profile.lane_count - len(box.leases) - 1
+    if other_lane_count > 0 and (
+        (free.free_compute_units - job.compute_units) * _SLACK >= profile.least_compute_units
+    ):
+        reserve = other_lane_count * LANE_RESERVE * total / profile.lane_count
+        uplink = min(suitable, max(free_uplink - reserve, free_uplink / (other_lane_count + 1)))
+    elif free_uplink <= suitable * LAST_LANE_FACTOR:
+        uplink = free_uplink
+    else:
+        # A larger slice costs nothing if it is returned before another lease needs it.
+        end_time = now + estimate_lease_seconds(box, job, free_uplink, 1.0)
+        for running in box.leases.values():
+            if running.end_time < end_time:
+                return suitable * LAST_LANE_FACTOR
+        return free_uplink
+    if uplink * MAX_STRETCH < suitable and (
+        estimate_lease_seconds(box, job, uplink, 1.0)
+        > MAX_STRETCH * estimate_lease_seconds(box, job, suitable, 1.0)
+    ):
+        return 0.0
+    return uplink
+
+
+def _fit_work(box: BoxState, job: JobState, uplink: float, seconds: float, margin: float) -> float:
+    """Return the largest permitted fraction of the local work that ends in time, or 0."""
+    least = job.job.spec.min_work_fraction
+    if least == 1 or job.train_seconds == 0:
+        return 0.0
+    seconds -= estimate_lease_seconds(box, job, uplink, 0.0) * TRANSFER_MARGIN
+    fraction = min(1.0, seconds / (job.train_seconds * box.slowdown * margin))
+    return fraction if fraction >= least else 0.0
+
+
+def _is_eligible(box: BoxState, job: JobState) -> bool:
+    """Return whether the free uplink suffices by the declared values, which no estimate vetoes."""
+    spec = job.job.spec
+    seconds = (
+        job.download_megabits / box.capacity.downlink_mbps
+        + spec.train_seconds * spec.min_work_fraction
+        + job.upload_megabits / (job.declared_uplink or box.box.free_uplink_mbps)
+    )
+    return seconds <= job.requirements.time_limit
+
+
+def _size_evaluation(box: BoxState, job: JobState, slot_count: int, now: float) -> GrantLease:
+    """An evaluation uploads nothing, so it takes a token slice."""
+    uplink = box.box.free_uplink_mbps * EVALUATION_UPLINK_FRACTION
+    seconds = estimate_lease_seconds(box, job, math.inf, 1.0)
+    deadline = now + max(job.requirements.time_limit, TIMEOUT_FACTOR * seconds)
+    return GrantLease(box.box.name, job.job.name, slot_count, job.compute_units, uplink, deadline)

@@ -1,0 +1,118 @@
+"""How many slots each job should hold now: its windowed floor, then its DRF allocation."""
+
+import math
+from collections.abc import Sequence
+
+import numpy as np
+
+from lomara.scheduling.drf import Claim, FloatArray, compute_drf_allocation
+from lomara.scheduling.jobs import JobState
+from lomara.scheduling.ledger import WINDOW_SECONDS
+
+# The promise is 0.90. The floor aims at this share of useful device time, which leaves a margin
+# for dropouts, failovers and indivisible leases.
+FLOOR_SHARE = 0.95
+# The floor makes up for at most this fraction of device time that is lost to dropouts.
+MAX_LOSS_COMPENSATION = 0.05
+# A job in deficit holds at most this multiple of its entitlement.
+MAX_CATCH_UP_FACTOR = 3.0
+# A job may reserve boxes after it has been this far under its floor for STARVATION_SECONDS.
+STARVATION_FILL = 0.85
+STARVATION_SECONDS = 4.0
+# A job that needs this fraction of its boxes in each round must not miss their rounds.
+SCARCE_FRACTION = 0.6
+# Slots may idle for this fraction of a job's lease, and more for each unit of missing share.
+BASE_WAIT_FRACTION = 0.3
+WAIT_FRACTION_PER_DEFICIT = 20.0
+# Pacing keeps the worst window of a job that runs in bursts at this fraction of the mean.
+PACED_SHARE = 0.98
+PACING_HEADROOM = 1.05
+
+
+def compute_spread_seconds(round_seconds: float) -> float:
+    """Return how long a round's leases must be spread out for every window to get its part.
+
+    A window holds m whole rounds and r more seconds. If the work of a round is done in its first
+    w seconds, the worst window gets m + max(0, w - (round_seconds - r)) / w rounds of work.
+    """
+    whole_count, remainder = divmod(WINDOW_SECONDS, round_seconds)
+    missing = PACED_SHARE * WINDOW_SECONDS / round_seconds - whole_count
+    return (round_seconds - remainder) / (1 - missing) if missing > 0 else 0.0
+
+
+def update_drf_allocations(
+    jobs: Sequence[JobState], claims: Sequence[Claim], capacity: FloatArray, hazard: float
+) -> None:
+    """Divide the pooled slots, compute and uplink that the floors leave."""
+    demands = np.array([get_slot_demand(job) for job in jobs])
+    floors = np.array([_get_floor(job, hazard) * job.ledger.entitled_slot_count for job in jobs])
+    maximums = np.array([_get_usable_slot_count(job) for job in jobs])
+    allocations = compute_drf_allocation(capacity, demands, claims, floors, maximums)
+    for job, slot_count in zip(jobs, allocations.tolist(), strict=True):
+        job.drf_slot_count = slot_count
+
+
+def get_slot_demand(job: JobState) -> tuple[float, float, float]:
+    """Return the slots, compute and uplink that the job holds for each of its slots."""
+    slots_per_lease = job.supply.slots_per_lease
+    return 1.0, job.compute_units / slots_per_lease, job.lease_uplink / slots_per_lease
+
+
+def update_targets(job: JobState, hazard: float, now: float) -> None:
+    """`hazard` is the rate per second at which running leases vanish."""
+    ledger, spec = job.ledger, job.job.spec
+    entitled = ledger.entitled_slot_count
+    active_seconds = _get_active_seconds(job)
+    burst_factor = job.burst_factor = max(1.0, spec.round_seconds / active_seconds)
+    spread_seconds = min(compute_spread_seconds(spec.round_seconds), active_seconds)
+    job.paced_lease_count = math.inf
+    if entitled <= 0:
+        job.floor_slot_count = job.target_slot_count = 1e-6
+        job.forecast_share, job.is_starving, job.next_version_quota = 1.0, False, 0.0
+        return
+
+    floor = _get_floor(job, hazard)
+    is_bursty = burst_factor > 1 or entitled < 2
+    expected_slot_count = entitled if is_bursty else min(ledger.slot_count, 1.1 * entitled)
+    required, job.forecast_share = ledger.compute_outlook(now, floor, expected_slot_count)
+    job.floor_slot_count = min(required, MAX_CATCH_UP_FACTOR * entitled) * burst_factor
+    job.target_slot_count = max(job.floor_slot_count, job.drf_slot_count * burst_factor)
+    if spread_seconds > job.lease_seconds and spec.target_updates is None:
+        paced = job.supply.box_count * job.lease_seconds / spread_seconds * PACING_HEADROOM
+        job.paced_lease_count = max(paced, job.floor_slot_count / job.supply.slots_per_lease)
+
+    if ledger.slot_count + 0.5 >= STARVATION_FILL * job.floor_slot_count:
+        job.starving_since = math.inf
+    else:
+        job.starving_since = min(job.starving_since, now)
+    job.is_starving = now - job.starving_since >= STARVATION_SECONDS
+
+    leases_per_round = (
+        required / job.supply.slots_per_lease * spec.round_seconds / max(job.lease_seconds, 1e-3)
+    )
+    job.needs_every_box = leases_per_round >= SCARCE_FRACTION * job.supply.box_count
+    is_timed = spec.target_updates is None and (job.needs_every_box or burst_factor > 1)
+    job.next_version_quota = leases_per_round if is_timed else 0.0
+    deficit = max(0.0, FLOOR_SHARE - job.forecast_share)
+    job.wait_limit = job.lease_seconds * (BASE_WAIT_FRACTION + WAIT_FRACTION_PER_DEFICIT * deficit)
+    if job.needs_every_box:
+        job.wait_limit = max(job.wait_limit, spec.round_seconds)
+
+
+def _get_floor(job: JobState, hazard: float) -> float:
+    """A lease that vanishes has run for half its time on average, and none of that is useful."""
+    return FLOOR_SHARE / (1 - min(hazard * job.lease_seconds / 2, MAX_LOSS_COMPENSATION))
+
+
+def _get_active_seconds(job: JobState) -> float:
+    """Return for how long in each round the job can hold its full number of slots."""
+    round_seconds, seconds = job.job.spec.round_seconds, job.lease_seconds
+    start_window = job.requirements.time_limit - seconds
+    return max(seconds, min(round_seconds, start_window + seconds / 2), 1e-3)
+
+
+def _get_usable_slot_count(job: JobState) -> float:
+    spec = job.job.spec
+    duty = 1.0 if spec.target_updates else min(1.0, job.lease_seconds / spec.round_seconds)
+    lease_count = min(job.supply.box_count * duty, spec.max_leases or math.inf)
+    return lease_count * job.supply.slots_per_lease if job.is_pending else 0.0

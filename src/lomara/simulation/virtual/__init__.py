@@ -1,0 +1,1 @@
+"""The production controller in virtual time, without sockets or tensors."""

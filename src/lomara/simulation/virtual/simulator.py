@@ -1,0 +1,200 @@
+"""Runs a workload against the production controller, and returns the history."""
+
+import gc
+from collections.abc import Callable
+
+from msgspec.structs import asdict, replace
+
+from lomara.core.commands import ChangeTask, SetWeight, SubmitTask
+from lomara.core.state import ClusterState, Round
+from lomara.leadership.controller import Controller
+from lomara.protocol import link
+from lomara.protocol.tasks import ModelInfo
+from lomara.simulation.population import Population
+from lomara.simulation.virtual.boxes import VirtualFleet
+from lomara.simulation.virtual.timeline import Subject, Timeline
+from lomara.simulation.virtual.worker import COPY_COUNT, NODE_NAMES, WORKER_INFO, VirtualWorker
+from lomara.simulation.workload import (
+    Scale,
+    WeightChange,
+    Workload,
+    WorkloadEvent,
+    WorkloadTask,
+    create_task_spec,
+    list_weight_changes,
+)
+from lomara.verification import history
+
+# Any node fault stops the control plane for this long. A leader's also moves the leadership.
+OUTAGE_SECONDS = 4.0
+
+
+class Simulator:
+    def __init__(self, workload: Workload, scale: Scale | None = None) -> None:
+        """`workload` is already scaled; `scale` is only recorded."""
+        self._workload = workload
+        self._scale = scale or Scale()
+        self._events: list[history.Event] = []
+        self._record = self._events.append
+        self.timeline = timeline = Timeline()
+        self._worker = VirtualWorker(workload, timeline)
+        self._fleet = VirtualFleet(Population(workload), timeline, self._worker, self._record)
+        self.controller = Controller(ClusterState(COPY_COUNT))
+        self.controller.start_epoch(1, NODE_NAMES[0])
+        self._session = self.controller.connect(link.LinkHello(WORKER_INFO, None, 0.0))
+        self._sequence = 0
+        self._outage_end_time = 0.0
+        self._tenant_weights = workload.tenant_weights
+        self._task_weights: dict[str, float] = {}  # Set before the task's submission.
+        self._sealed_rounds: dict[int, tuple[Round, tuple[str, ...]]] = {}  # With their tasks.
+
+        for name, weight in self._tenant_weights.items():
+            self.controller.apply(SetWeight("tenant", name, weight))
+        for task in workload.tasks:
+            self._schedule(task.start_seconds, self._submit_task, task)
+            if task.stop_seconds is not None:
+                self._schedule(task.stop_seconds, self._cancel_task, task)
+        for change in list_weight_changes(workload):
+            self._schedule(change.time, self._set_weight, change)
+        for event in workload.events:
+            if event.is_node_fault:
+                self._schedule(event.at_seconds, self._start_fault, event)
+
+    def _schedule(
+        self, time: float, callback: Callable[[Subject, float], None], subject: Subject
+    ) -> None:
+        if time < self._workload.duration_seconds:
+            self.timeline.schedule(time, callback, subject)
+
+    def run_until(self, time: float) -> None:
+        self._run_tick()
+        while self.timeline.now < time:
+            self._run_tick()
+
+    def run(self) -> list[history.Event]:
+        """Run to the workload's end, let the running leases finish, and return the history."""
+        # The run creates millions of objects and no garbage cycles.
+        gc.disable()
+        try:
+            self.run_until(self._workload.duration_seconds)
+            while self._fleet.running_count or self._sealed_rounds or not self._worker.is_idle:
+                self._run_tick()
+        finally:
+            gc.enable()
+        self._record(history.End(self._workload.duration_seconds, **asdict(self._scale)))
+        state = self.controller.state
+        for name, task in state.tasks.items():
+            job = state.jobs[task.job]
+            rounds = filter(None, (job.sealed_round, job.open_round))
+            leases = [entry.lease for current in rounds for entry in current.entries]
+            self._record(history.Pending(self.timeline.now, name, leases))
+        return history.merge_histories([self._events])
+
+    def _run_tick(self) -> None:
+        self.timeline.run_tick()
+        if self.timeline.now < self._outage_end_time:
+            return
+        controller, worker = self.controller, self._worker
+        controller.advance(self.timeline.now)
+        reports, worker.reports = worker.reports, []
+        self._sequence += bool(reports)
+        controller.receive(
+            WORKER_INFO.name, self._session, link.ReportFrame(self._sequence, reports)
+        )
+        if self._sealed_rounds:
+            self._record_versions()
+        controller.plan()
+        # A real leader plans many times in one tick.
+        while controller.has_more_decisions or controller.scheduler.has_pending_work:
+            controller.plan()
+        for orders in controller.take_output()[1].values():
+            for order in orders:
+                self._deliver(order)
+
+    def _deliver(self, order: link.Order) -> None:
+        jobs = self.controller.state.jobs
+        if isinstance(order, link.GrantLeases):
+            self._fleet.start_leases(order, jobs[order.terms.job].upload_bytes)
+        elif isinstance(order, link.SumVerdict):
+            self._fleet.record_receipts(order.acknowledged)
+            self._worker.handle_verdict(order)
+        elif isinstance(order, link.RevokeLease):
+            self._fleet.revoke_lease(order.lease)
+        elif isinstance(order, link.CompactSums):
+            self._worker.compact_sums(order)
+        elif isinstance(order, link.ComposeJob):
+            self._worker.compose_job(order, jobs[order.job].download_bytes)
+        elif isinstance(order, link.MergeRound):
+            job = jobs[order.inputs.job]
+            assert job.sealed_round is not None
+            self._sealed_rounds[job.sealed_round.id] = (job.sealed_round, job.tasks)
+            self._worker.merge_round(order)
+
+    def _record_versions(self) -> None:
+        state = self.controller.state
+        sealed_ids = {job.sealed_round.id for job in state.jobs.values() if job.sealed_round}
+        for round_id in [key for key in self._sealed_rounds if key not in sealed_ids]:
+            published, tasks = self._sealed_rounds.pop(round_id)
+            leases = [entry.lease for entry in published.entries]
+            for name in tasks:
+                version = state.tasks[name].versions[-1]
+                self._record(
+                    history.VersionPublished(
+                        state.time,
+                        name,
+                        version.number,
+                        leases,
+                        version.due_time,
+                        version.digest,
+                        version.node,
+                    )
+                )
+
+    def _submit_task(self, task: WorkloadTask, time: float) -> None:
+        if self._postpone(self._submit_task, task):
+            return
+        task = replace(task, weight=self._task_weights.get(task.name, task.weight))
+        size = task.update_bytes
+        info = ModelInfo(size, size // 4, 1.0, size if task.merge_family else 0)
+        spec = create_task_spec(self._workload, task)
+        self.controller.advance(self.timeline.now)
+        self.controller.apply(SubmitTask(spec, info, self._worker.create_blob(size)))
+        tenant_weight = self._tenant_weights[task.tenant]
+        self._record(history.TaskStart(self.timeline.now, task.name, tenant_weight, **asdict(task)))
+
+    def _cancel_task(self, task: WorkloadTask, time: float) -> None:
+        if not self._postpone(self._cancel_task, task):
+            self.controller.apply(ChangeTask(task.name, "cancel"))
+            self._record(history.TaskStop(self.timeline.now, task.name))
+
+    def _set_weight(self, change: WeightChange, time: float) -> None:
+        if self._postpone(self._set_weight, change):
+            return
+        weights = self._tenant_weights if change.kind == "tenant" else self._task_weights
+        weights[change.name] = change.weight
+        if change.kind == "tenant" or change.name in self.controller.state.tasks:
+            self.controller.apply(SetWeight(change.kind, change.name, change.weight))
+            self._record(history.WeightSet(self.timeline.now, change.name, change.weight))
+
+    def _postpone(self, callback: Callable[[Subject, float], None], subject: Subject) -> bool:
+        """A client retries until the outage is over. Return whether there is one."""
+        if self.timeline.now >= self._outage_end_time:
+            return False
+        self.timeline.schedule(self._outage_end_time, callback, subject)
+        return True
+
+    def _start_fault(self, event: WorkloadEvent, time: float) -> None:
+        state = self.controller.state
+        successor = NODE_NAMES[(NODE_NAMES.index(state.leader) + 1) % len(NODE_NAMES)]
+        is_leader_hit = event.target in ("leader", "minority")
+        nodes = (state.leader if is_leader_hit else successor,)
+        self._record(history.FaultStart(time, event.action, nodes))
+        end_time = min(event.end_seconds, self._workload.duration_seconds)
+        # Only one node is ever cut off here: the next fault may make this one the leader again.
+        later = [other.at_seconds for other in self._workload.events if other.is_node_fault]
+        end_time = min([end_time, *(start for start in later if start > time)])
+        self._record(history.FaultEnd(end_time, event.action, nodes))
+        self._outage_end_time = self.timeline.now + OUTAGE_SECONDS
+        if is_leader_hit:
+            self.controller = Controller.load(self.controller.save())
+            self.controller.start_epoch(state.epoch + 1, successor)
