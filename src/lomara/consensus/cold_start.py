@@ -69,7 +69,9 @@ async def run_cold_start(
             return False
         logger.info("cold start", extra={"group": sorted(group), "disks": reports})
         group_nodes = [node for node in nodes if node.name in group]
-        await supervisors.start(group_nodes, Start(attempt_id), PREPARE_SECONDS)
+        # Members that bootstrap simultaneously wait a second for each other's answer.
+        for node in group_nodes:
+            await supervisors.start([node], Start(attempt_id), PREPARE_SECONDS)
         if await _wait_for_voter(supervisors, group_nodes, start_timeout):
             return True
         failed_groups.append(group)

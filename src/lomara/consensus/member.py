@@ -1,10 +1,14 @@
 """The local etcd process and its data directory."""
 
+import asyncio
+import contextlib
 import fcntl
 import os
 import shutil
 from collections.abc import Mapping
 from pathlib import Path
+
+import aiohttp
 
 from lomara.consensus.endpoints import get_client_url, get_peer_url
 from lomara.consensus.wal import LogRank, read_log_rank
@@ -22,23 +26,22 @@ QUOTA_BYTES = 8 * 2**30
 # The client port during a forced recovery, which no coordinator may see half done.
 RECOVERY_PORT = 4
 
-# etcd reads each option from ETCD_<NAME>, and only warns of those that its release lacks.
 _TUNING = {
-    "HEARTBEAT_INTERVAL": "40",
-    "ELECTION_TIMEOUT": "400",
-    "PRE_VOTE": "true",
-    "AUTO_COMPACTION_MODE": "periodic",
-    "AUTO_COMPACTION_RETENTION": "20s",
-    "QUOTA_BACKEND_BYTES": str(QUOTA_BYTES),
-    "SNAPSHOT_COUNT": "5000",
-    "MAX_WALS": "2",
-    "MAX_SNAPSHOTS": "2",
+    "heartbeat-interval": "40",
+    "election-timeout": "400",
+    "pre-vote": "true",
+    "auto-compaction-mode": "periodic",
+    "auto-compaction-retention": "20s",
+    "quota-backend-bytes": str(QUOTA_BYTES),
+    "snapshot-count": "5000",
+    "max-wals": "2",
+    "max-snapshots": "2",
     # The membership lock replaces this check, which delays a rejoin while any member is down.
-    "STRICT_RECONFIG_CHECK": "false",
+    "strict-reconfig-check": "false",
     # A node's certificate names its own address, which a NAT or a proxy hides from its peers.
-    "EXPERIMENTAL_PEER_SKIP_CLIENT_SAN_VERIFICATION": "true",
-    "LOGGER": "zap",
-    "LOG_LEVEL": "error",
+    "experimental-peer-skip-client-san-verification": "true",
+    "logger": "zap",
+    "log-level": "error",
 }
 
 
@@ -95,19 +98,31 @@ class LocalMember:
         """Resume the log on disk, or bootstrap. Only a cold start may decide that this is safe."""
         nodes = self._node_config.cluster.coordinators
         peer_urls = {node.name: get_peer_url(node) for node in nodes}
-        self._start(peer_urls, INITIAL_CLUSTER_STATE="new" if self.may_bootstrap else "existing")
+        self._start(peer_urls, initial_cluster_state="new" if self.may_bootstrap else "existing")
 
     def start_as_learner(self, peer_urls: Mapping[str, str]) -> None:
-        self._start(peer_urls, INITIAL_CLUSTER_STATE="existing")
+        self._start(peer_urls, initial_cluster_state="existing")
 
     def start_as_sole_voter(self) -> str:
         """Remove every other member from the log on disk. Returns a private client URL."""
         self._start(
             {self._node_config.name: get_peer_url(self._node_config.spec)},
-            FORCE_NEW_CLUSTER="true",
-            LISTEN_CLIENT_URLS=self._get_listen_url(RECOVERY_PORT),
+            force_new_cluster="true",
+            listen_client_urls=self._get_listen_url(RECOVERY_PORT),
         )
         return f"https://{self._node_config.get_local_address(RECOVERY_PORT)}"
+
+    async def wait_until_serving(self, timeout: float) -> None:
+        """Wait until etcd answers its peers, or for timeout seconds."""
+        url = f"https://{self._node_config.get_local_address(ETCD_PEER_PORT)}/version"
+        ssl_context = self._node_config.credentials.create_client_context()
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout), aiohttp.ClientSession() as session:
+                while self.is_running:
+                    with contextlib.suppress(aiohttp.ClientError):
+                        async with session.get(url, ssl=ssl_context):
+                            return
+                    await asyncio.sleep(0.02)
 
     async def stop(self, timeout: float = 0) -> None:
         """Within timeout seconds etcd can hand over its leadership; then it is killed."""
@@ -118,25 +133,26 @@ class LocalMember:
         assert not self.is_running
         config = self._node_config
         options = _TUNING | {
-            "NAME": config.name,
-            "DATA_DIR": str(self._directory),
-            "LISTEN_CLIENT_URLS": self._get_listen_url(ETCD_CLIENT_PORT),
-            "LISTEN_PEER_URLS": self._get_listen_url(ETCD_PEER_PORT),
-            "ADVERTISE_CLIENT_URLS": f"https://{config.spec.get_peer_address(ETCD_CLIENT_PORT)}",
-            "INITIAL_ADVERTISE_PEER_URLS": get_peer_url(config.spec),
-            "INITIAL_CLUSTER": ",".join(f"{name}={url}" for name, url in peer_urls.items()),
-            "INITIAL_CLUSTER_TOKEN": config.cluster.cluster_id,
+            "name": config.name,
+            "data-dir": str(self._directory),
+            "listen-client-urls": self._get_listen_url(ETCD_CLIENT_PORT),
+            "listen-peer-urls": self._get_listen_url(ETCD_PEER_PORT),
+            "advertise-client-urls": f"https://{config.spec.get_peer_address(ETCD_CLIENT_PORT)}",
+            "initial-advertise-peer-urls": get_peer_url(config.spec),
+            "initial-cluster": ",".join(f"{name}={url}" for name, url in peer_urls.items()),
+            "initial-cluster-token": config.cluster.cluster_id,
         }
-        for prefix in ("", "PEER_"):
-            options[f"{prefix}CERT_FILE"] = str(config.credentials.certificate_path)
-            options[f"{prefix}KEY_FILE"] = str(config.credentials.key_path)
-            options[f"{prefix}TRUSTED_CA_FILE"] = str(config.credentials.authority_path)
-            options[f"{prefix}CLIENT_CERT_AUTH"] = "true"
-        # Nothing is inherited: an ETCD_* or proxy variable would change the member's behavior.
-        environment = {f"ETCD_{name}": value for name, value in (options | overrides).items()}
-        environment["GOMAXPROCS"] = str(min(4, os.cpu_count() or 1))
+        for prefix in ("", "peer-"):
+            options[f"{prefix}cert-file"] = str(config.credentials.certificate_path)
+            options[f"{prefix}key-file"] = str(config.credentials.key_path)
+            options[f"{prefix}trusted-ca-file"] = str(config.credentials.authority_path)
+            options[f"{prefix}client-cert-auth"] = "true"
+        options |= {name.replace("_", "-"): value for name, value in overrides.items()}
         self._process = start_child(
-            [str(self._executable)], env=environment, pass_fds=[self._lock_descriptor]
+            [str(self._executable), *(f"--{name}={value}" for name, value in options.items())],
+            # Nothing is inherited: an ETCD_* or proxy variable would change etcd's behavior.
+            env={"GOMAXPROCS": str(min(4, os.cpu_count() or 1))},
+            pass_fds=[self._lock_descriptor],
         )
 
     def _get_listen_url(self, offset: int) -> str:

@@ -236,6 +236,8 @@ class Supervisor:
             if message.as_sole_voter:
                 await self._become_sole_voter()
             self._member.start_from_disk()
+            if self._member.may_bootstrap:
+                await self._member.wait_until_serving(QUORUM_CHECK_SECONDS)
         return await self._handle_status(request)
 
     async def _become_sole_voter(self) -> None:

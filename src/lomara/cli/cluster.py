@@ -1,0 +1,156 @@
+"""`lomara cluster`: add, drain, remove and replace nodes, and recover a lost quorum."""
+
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, TypeVar
+
+import msgspec
+import typer
+
+from lomara.cli.options import (
+    DEFAULT_CLUSTER_DIRECTORY,
+    ClusterDirectoryOption,
+    JsonOption,
+    ProfileOption,
+)
+from lomara.protocol.errors import LomaraError
+
+if TYPE_CHECKING:
+    from lomara.deployment.membership import ClusterOperator
+
+Result = TypeVar("Result")
+
+app = typer.Typer(no_args_is_help=True, help="Change the nodes of a running cluster.")
+
+NodeArgument = Annotated[str, typer.Argument(help="The node's name.")]
+HostOption = Annotated[str | None, typer.Option(help="The node's DNS name or IP address.")]
+BasePortOption = Annotated[int | None, typer.Option(help="The first port of the node's range.")]
+ListenOption = Annotated[
+    str | None, typer.Option(help="The address to bind. Default: as on the other nodes.")
+]
+TimeoutOption = Annotated[
+    float, typer.Option(min=0, help="Seconds to wait for the node's blobs to be copied.")
+]
+
+
+def _run_operation(
+    directory: Path, operation: Callable[["ClusterOperator"], Awaitable[Result]]
+) -> Result:
+    import asyncio
+
+    from lomara.deployment.initialize import ClusterDirectory
+    from lomara.deployment.membership import connect_operator
+
+    async def run() -> Result:
+        async with connect_operator(ClusterDirectory(directory.resolve())) as operator:
+            return await operation(operator)
+
+    return asyncio.run(run())
+
+
+def _print_start_instruction(node_directory: Path) -> None:
+    print(f"Copy {node_directory} to the node's machine and run `lomara node DIRECTORY` there.")
+
+
+@app.command("members")
+def list_members(
+    directory: ClusterDirectoryOption = DEFAULT_CLUSTER_DIRECTORY, as_json: JsonOption = False
+) -> None:
+    """Show each coordinator's etcd member. The exit status is 1 unless all are voters."""
+    statuses = _run_operation(directory, lambda operator: operator.get_member_statuses())
+    if as_json:
+        print(msgspec.json.encode(statuses).decode())
+    else:
+        for name, status in statuses.items():
+            print(f"{name}: {status.state}. {status.advice}" if status else f"{name}: unreachable.")
+    if not all(status and status.state == "voter" for status in statuses.values()):
+        raise typer.Exit(1)
+
+
+@app.command("add")
+def add_node(
+    name: NodeArgument,
+    host: HostOption = None,
+    base_port: BasePortOption = None,
+    coordinator: Annotated[bool, typer.Option(help="Give the node this role.")] = False,
+    aggregator: Annotated[bool, typer.Option(help="Give the node this role.")] = True,
+    workers: Annotated[int, typer.Option(help="Worker processes.")] = 1,
+    listen: ListenOption = None,
+    directory: ClusterDirectoryOption = DEFAULT_CLUSTER_DIRECTORY,
+) -> None:
+    """Admit a node and create its node directory."""
+    from lomara.deployment.config import NodeSpec
+    from lomara.protocol.files import convert_table
+
+    roles = ["coordinator"] * coordinator + ["aggregator"] * aggregator
+    table = {"name": name, "roles": roles, "worker_count": workers}
+    node = convert_table(table, NodeSpec, "the new node")
+    _print_start_instruction(
+        _run_operation(directory, lambda operator: operator.add_node(node, host, base_port, listen))
+    )
+
+
+@app.command("replace")
+def replace_node(
+    name: NodeArgument,
+    host: HostOption = None,
+    base_port: BasePortOption = None,
+    listen: ListenOption = None,
+    directory: ClusterDirectoryOption = DEFAULT_CLUSTER_DIRECTORY,
+) -> None:
+    """Create a new node directory for a lost node, at its old address or a new one."""
+    _print_start_instruction(
+        _run_operation(
+            directory, lambda operator: operator.replace_node(name, host, base_port, listen)
+        )
+    )
+
+
+@app.command("drain")
+def drain_node(
+    name: NodeArgument,
+    undo: Annotated[bool, typer.Option("--undo", help="Use the node again.")] = False,
+    timeout: TimeoutOption = 3600,
+    profile: ProfileOption = None,
+) -> None:
+    """Move a node's boxes away and copy its blobs to other nodes."""
+    from lomara.client import Client
+    from lomara.deployment import membership
+
+    with Client(profile) as client:
+        if undo:
+            client.admin.drain_node(name, draining=False)
+        else:
+            membership.drain_node(client, name, timeout)
+    print(f"{name} is in use again." if undo else f"{name} is drained.")
+
+
+@app.command("remove")
+def remove_node(
+    name: NodeArgument,
+    timeout: TimeoutOption = 3600,
+    directory: ClusterDirectoryOption = DEFAULT_CLUSTER_DIRECTORY,
+) -> None:
+    """Drain a node, running or lost, and remove it. A running node then exits."""
+    _run_operation(directory, lambda operator: operator.remove_node(name, timeout))
+    print(f"{name} is removed.")
+
+
+@app.command("recover")
+def recover_quorum(
+    accept_data_loss: Annotated[
+        bool, typer.Option("--accept-data-loss", help="Confirm that writes may be lost.")
+    ] = False,
+    directory: ClusterDirectoryOption = DEFAULT_CLUSTER_DIRECTORY,
+) -> None:
+    """Force a quorum from the reachable coordinators when the others are lost."""
+    if not accept_data_loss:
+        raise LomaraError(
+            "invalid",
+            "a forced recovery loses the writes that only unreachable coordinators hold. Make "
+            "sure that those are stopped, then pass --accept-data-loss",
+        )
+    lost_names = _run_operation(directory, lambda operator: operator.recover_quorum())
+    print("The cluster has a quorum again.")
+    for name in lost_names:
+        print(f"Start {name} again, or run `lomara cluster replace {name}`.")

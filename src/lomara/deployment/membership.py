@@ -1,0 +1,290 @@
+"""The operator's changes to the nodes of a running cluster.
+
+They talk to etcd and the supervisors directly, with a node certificate from the cluster directory,
+so they also work while no coordinator leads.
+"""
+
+import asyncio
+import contextlib
+import dataclasses
+import itertools
+import ssl
+import tempfile
+import time
+from collections.abc import AsyncIterator, Sequence
+from datetime import timedelta
+from pathlib import Path
+
+import msgspec
+
+from lomara.client import Client
+from lomara.consensus.client import EtcdClient, EtcdError
+from lomara.consensus.cold_start import force_sole_voter, run_cold_start
+from lomara.consensus.keys import CLUSTER_KEY
+from lomara.consensus.membership import Membership, read_membership
+from lomara.consensus.messages import Operation, put_key
+from lomara.consensus.peers import SupervisorClient, SupervisorStatus
+from lomara.deployment.config import (
+    BOOTSTRAP_FILE_NAME,
+    CLUSTER_FILE_NAME,
+    DEFAULT_BASE_PORT,
+    ETCD_CLIENT_PORT,
+    NODE_FILE_NAME,
+    SUPERVISOR_PORT,
+    ClusterConfig,
+    NodeSettings,
+    NodeSpec,
+)
+from lomara.deployment.initialize import ClusterDirectory
+from lomara.deployment.ports import PortAllocator
+from lomara.protocol.addresses import is_loopback
+from lomara.protocol.errors import LomaraError
+from lomara.protocol.files import convert_table, load_toml, save_toml
+from lomara.security.certificates import Authority, create_private_key, encode_certificate
+from lomara.security.credentials import Credentials
+from lomara.security.identity import Identity
+from lomara.security.profile import load_profile
+
+QUORUM_TIMEOUT_SECONDS = 3.0
+RECOVERY_START_SECONDS = 15.0
+RECOVERY_ATTEMPT_COUNT = 3
+MIN_COORDINATOR_COUNT = 3
+CERTIFICATE_LIFETIME = timedelta(days=1)
+
+
+def drain_node(client: Client, name: str, timeout: float) -> None:
+    """Return once every blob has its copies on other nodes."""
+    client.admin.drain_node(name)
+    deadline = time.monotonic() + timeout
+    while (status := client.get_status()).under_replicated_blob_count or status.leader is None:
+        if time.monotonic() > deadline:
+            raise LomaraError(
+                "unavailable",
+                f"{status.under_replicated_blob_count} blobs lack copies after {timeout:g} s; "
+                f"{name} keeps draining. {' '.join(status.advice)}",
+            )
+        time.sleep(0.2)
+
+
+class ClusterOperator:
+    """Every change is one commit of the node list. After an error, repeating a change is safe."""
+
+    def __init__(
+        self, directory: ClusterDirectory, etcd: EtcdClient, supervisors: SupervisorClient
+    ) -> None:
+        self._directory = directory
+        self._etcd = etcd
+        self._supervisors = supervisors
+
+    async def get_member_statuses(self) -> dict[str, SupervisorStatus | None]:
+        nodes = self._directory.load_config().coordinators
+        statuses = await self._supervisors.get_statuses(nodes)
+        return {node.name: statuses.get(node.name) for node in nodes}
+
+    async def add_node(
+        self,
+        node: NodeSpec,
+        host: str | None = None,
+        base_port: int | None = None,
+        listen_host: str | None = None,
+    ) -> Path:
+        """Admit node, and return its directory. A coordinator joins etcd when it starts."""
+        membership = await self._read_membership()
+        cluster = membership.cluster
+        if any(other.name == node.name for other in cluster.nodes):
+            raise LomaraError(
+                "conflict",
+                f"{node.name} exists; `lomara cluster replace {node.name}` creates its directory",
+            )
+        voter_names = {item.name for item in membership.members if not item.is_learner}
+        joining_names = [n.name for n in cluster.coordinators if n.name not in voter_names]
+        if node.is_coordinator and joining_names:
+            raise LomaraError(
+                "conflict", f"coordinators join one at a time, and {joining_names} are not voters"
+            )
+        if base_port is None and is_loopback(host or node.host):
+            with contextlib.closing(PortAllocator()) as ports:
+                base_port = ports.allocate_range(node.port_count)
+        node = _move_node(node, host, base_port or DEFAULT_BASE_PORT)
+        node_directory = await self._admit_node(membership, node, listen_host)
+        with Client(self._directory.operator_directory) as client:
+            # A removed node of this name was drained.
+            await asyncio.to_thread(client.admin.drain_node, node.name, draining=False)
+        return node_directory
+
+    async def replace_node(
+        self,
+        name: str,
+        host: str | None = None,
+        base_port: int | None = None,
+        listen_host: str | None = None,
+    ) -> Path:
+        """Return a directory for the node's successor, which removes the old member as it joins."""
+        membership = await self._read_membership(excluded_name=name)
+        node = _move_node(membership.cluster.get_node(name), host, base_port)
+        return await self._admit_node(membership, node, listen_host)
+
+    async def remove_node(self, name: str, drain_timeout: float) -> None:
+        node = self._directory.load_config().get_node(name)
+        await self._plan_removal(node)
+        if node.is_aggregator:
+            with Client(self._directory.operator_directory) as client:
+                # After an interrupted removal the cluster no longer knows the node.
+                if any(item.name == name for item in client.get_status().nodes):
+                    await asyncio.to_thread(drain_node, client, name, drain_timeout)
+        membership, cluster = await self._plan_removal(node)
+        if node.is_coordinator:
+            await membership.remove_member(node, [_put_cluster(cluster)])
+        else:
+            await membership.commit([_put_cluster(cluster)])
+        self._save_cluster(cluster)
+
+    async def recover_quorum(self) -> list[str]:
+        """Force a quorum among the reachable coordinators, and return the others' names."""
+        nodes = self._directory.load_config().coordinators
+        statuses = await self._supervisors.get_statuses(nodes)
+        if not statuses:
+            raise LomaraError("unavailable", "no coordinator answers; start the surviving nodes")
+        if any(status.state == "voter" for status in statuses.values()):
+            raise LomaraError("conflict", "the cluster has a quorum and needs no recovery")
+        survivors = [node for node in nodes if node.name in statuses]
+        for attempt_count in itertools.count(1):
+            try:
+                # A surviving majority loses nothing unless one of its disks is old.
+                if not await run_cold_start(
+                    self._supervisors, nodes, survivors, RECOVERY_START_SECONDS
+                ):
+                    await force_sole_voter(self._supervisors, survivors)
+                break
+            except LomaraError as error:
+                # A supervisor's own attempt at a cold start can supersede this one.
+                if error.code != "unavailable" or attempt_count == RECOVERY_ATTEMPT_COUNT:
+                    raise
+        return [node.name for node in nodes if node.name not in statuses]
+
+    async def _plan_removal(self, node: NodeSpec) -> tuple[Membership, ClusterConfig]:
+        membership = await self._read_membership(excluded_name=node.name)
+        nodes = [other for other in membership.cluster.nodes if other.name != node.name]
+        if node.is_coordinator:
+            remaining = [other for other in nodes if other.is_coordinator]
+            statuses = await self._supervisors.get_statuses(remaining)
+            voter_count = sum(status.state == "voter" for status in statuses.values())
+            if len(remaining) < MIN_COORDINATOR_COUNT or voter_count <= len(remaining) // 2:
+                raise LomaraError(
+                    "conflict",
+                    f"removing {node.name} would leave {len(remaining)} coordinators with "
+                    f"{voter_count} live voters; expected at least {MIN_COORDINATOR_COUNT} with a "
+                    f"live majority. Add one first, or run `lomara cluster replace {node.name}`",
+                )
+        return membership, _change_nodes(membership.cluster, nodes)
+
+    async def _admit_node(
+        self, membership: Membership, node: NodeSpec, listen_host: str | None
+    ) -> Path:
+        settings = self._choose_settings(node, membership.cluster, listen_host)
+        nodes = {other.name: other for other in membership.cluster.nodes} | {node.name: node}
+        for other in nodes.values():
+            if other.name != node.name and _have_common_port(node, other):
+                raise LomaraError("conflict", f"{node.name} would share ports with {other.name}")
+        cluster = _change_nodes(membership.cluster, list(nodes.values()))
+        await membership.commit([_put_cluster(cluster)])
+        self._save_cluster(cluster)
+        node_directory = self._directory.create_node_directory(node.name, settings)
+        (node_directory / settings.data_directory / BOOTSTRAP_FILE_NAME).unlink(missing_ok=True)
+        return node_directory
+
+    def _choose_settings(
+        self, node: NodeSpec, cluster: ClusterConfig, listen_host: str | None
+    ) -> NodeSettings:
+        """Start from the operator's copy of the node's own settings, or else of another node's."""
+        paths = [
+            self._directory.get_node_directory(item.name) / NODE_FILE_NAME
+            for item in (node, *cluster.nodes)
+        ]
+        settings = next((load_toml(p, NodeSettings) for p in paths if p.exists()), NodeSettings())
+        table = msgspec.to_builtins(settings) | {"listen_host": listen_host or settings.listen_host}
+        settings = convert_table(table, NodeSettings, f"the settings of {node.name}")
+        if is_loopback(settings.listen_host) and not is_loopback(node.host):
+            raise LomaraError(
+                "invalid", f"host {node.host} is unreachable with --listen {settings.listen_host}"
+            )
+        return settings
+
+    async def _read_membership(self, excluded_name: str = "") -> Membership:
+        cluster = self._directory.load_config()
+        nodes = [node for node in cluster.coordinators if node.name != excluded_name]
+        endpoint = await self._etcd.find_quorum(_list_endpoints(nodes), QUORUM_TIMEOUT_SECONDS)
+        if endpoint is None:
+            raise LomaraError("no_quorum", "no quorum; see `lomara cluster members`")
+        return await read_membership(self._etcd, endpoint, cluster)
+
+    def _save_cluster(self, cluster: ClusterConfig) -> None:
+        save_toml(self._directory.path / CLUSTER_FILE_NAME, cluster)
+        for directory in (self._directory.operator_directory, self._directory.fleet_directory):
+            if directory.exists():
+                profile = load_profile(directory)
+                dataclasses.replace(profile, coordinators=cluster.coordinator_addresses).save()
+
+
+@contextlib.asynccontextmanager
+async def connect_operator(directory: ClusterDirectory) -> AsyncIterator[ClusterOperator]:
+    nodes = directory.load_config().coordinators
+    ssl_context = _create_node_context(directory)
+    supervisors = SupervisorClient(lambda node: node.get_peer_address(SUPERVISOR_PORT), ssl_context)
+    try:
+        async with EtcdClient(lambda: _list_endpoints(nodes), ssl_context) as etcd:
+            yield ClusterOperator(directory, etcd, supervisors)
+    except EtcdError as error:
+        raise LomaraError(
+            "unavailable", f"the change may be incomplete; repeat the command ({error})"
+        ) from error
+    finally:
+        await supervisors.close()
+
+
+def _create_node_context(directory: ClusterDirectory) -> ssl.SSLContext:
+    authority = Authority.load(directory.node_authority_path)
+    key = create_private_key()
+    certificate = authority.issue_certificate(
+        Identity("node", "operator"), key.public_key(), CERTIFICATE_LIFETIME
+    )
+    with tempfile.TemporaryDirectory() as path:
+        credentials = Credentials(Path(path))
+        credentials.save(
+            encode_certificate(authority.certificate), encode_certificate(certificate), key
+        )
+        return credentials.create_client_context()
+
+
+def _list_endpoints(nodes: Sequence[NodeSpec]) -> list[str]:
+    return [f"https://{node.get_peer_address(ETCD_CLIENT_PORT)}" for node in nodes]
+
+
+def _move_node(node: NodeSpec, host: str | None, base_port: int | None) -> NodeSpec:
+    table = msgspec.to_builtins(node)
+    if host is not None:
+        table |= {"host": host, "peer_host": None}
+    if base_port is not None:
+        table |= {"base_port": base_port, "peer_base_port": None}
+    return convert_table(table, NodeSpec, node.name)
+
+
+def _have_common_port(first: NodeSpec, second: NodeSpec) -> bool:
+    return (
+        first.host == second.host
+        and first.base_port < second.base_port + second.port_count
+        and second.base_port < first.base_port + first.port_count
+    )
+
+
+def _change_nodes(cluster: ClusterConfig, nodes: Sequence[NodeSpec]) -> ClusterConfig:
+    """An even number of coordinators is a step between two sizes, and keeps the copy count."""
+    table = msgspec.to_builtins(cluster) | {"nodes": msgspec.to_builtins(nodes)}
+    coordinator_count = sum(node.is_coordinator for node in nodes)
+    if coordinator_count % 2 and coordinator_count != len(cluster.coordinators):
+        table["copy_count"] = coordinator_count // 2 + 1
+    return convert_table(table, ClusterConfig, "the new node list")
+
+
+def _put_cluster(cluster: ClusterConfig) -> Operation:
+    return put_key(CLUSTER_KEY, msgspec.json.encode(cluster))
