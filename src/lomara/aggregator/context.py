@@ -2,12 +2,11 @@
 
 from dataclasses import dataclass
 
-from msgspec import Struct
-
 from lomara.aggregator.access import AccessPolicy
 from lomara.aggregator.clock import ResponsiveClock
 from lomara.aggregator.link import LeaderLink
 from lomara.aggregator.resolver import Resolver
+from lomara.aggregator.statistics import WorkerStatistics
 from lomara.aggregator.tickets import TicketSigner
 from lomara.deployment.config import NodeConfig
 from lomara.protocol.link import Directory
@@ -21,18 +20,6 @@ CACHE_MEMORY_SHARE = 0.2
 SUM_MEMORY_SHARE = 0.1  # Once for sums being stored, and once for copies being received.
 # Threads of one large accumulation or merge.
 THREADS_PER_OPERATION = 2
-
-
-class WorkerStatistics(Struct):
-    """Counters since the worker started."""
-
-    box_count: int = 0  # Connected now.
-    acknowledged_count: int = 0
-    acknowledged_bytes: int = 0
-    sum_count: int = 0
-    durable_bytes: int = 0
-    spool_written_bytes: int = 0
-    buffer_bytes: int = 0  # In use now.
 
 
 @dataclass

@@ -19,13 +19,13 @@ from lomara.aggregator.context import (
     CACHE_MEMORY_SHARE,
     UPLOAD_MEMORY_SHARE,
     WorkerContext,
-    WorkerStatistics,
 )
 from lomara.aggregator.control import ControlService, create_error_response
 from lomara.aggregator.forecast import ArrivalForecast
 from lomara.aggregator.link import LeaderLink
 from lomara.aggregator.merging import Merger
 from lomara.aggregator.resolver import Resolver
+from lomara.aggregator.statistics import STATISTICS_PATH, WorkerStatistics
 from lomara.aggregator.sums import SumWriter
 from lomara.aggregator.tickets import TicketSigner
 from lomara.aggregator.transfers import TransferService
@@ -46,7 +46,6 @@ from lomara.storage.spool import Spool
 from lomara.transport.server import LISTEN_BACKLOG, BulkServer
 
 CONTROL_PATH = "/v1/control"
-STATISTICS_PATH = "/v1/statistics"
 
 COMPUTE_THREAD_COUNT = 3
 # Shares of the descriptor limit.

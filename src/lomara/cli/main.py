@@ -4,6 +4,7 @@ Command modules import their heavy dependencies inside each function, so that st
 and a box needs none of the server's packages.
 """
 
+import io
 import sys
 from importlib import metadata
 from typing import Annotated
@@ -14,10 +15,12 @@ from lomara.cli import (
     access,
     agent,
     backup,
+    bench_workload,
     cluster,
     dashboard,
     family,
     fleet,
+    ingest,
     init,
     model,
     nodes,
@@ -30,11 +33,12 @@ from lomara.cli import (
 from lomara.cli.output import escape_controls
 from lomara.protocol.errors import LomaraError
 
-_SERVER_MODULES = frozenset({"highspy", "prometheus_client", "psutil", "rattler", "scipy"})
+_SERVER_MODULES = frozenset({"google_crc32c", "highspy", "prometheus_client", "psutil", "rattler", "scipy"})
 
 app = typer.Typer(no_args_is_help=True, pretty_exceptions_enable=False)
 bench_app = typer.Typer(no_args_is_help=True, help="Run a benchmark on this machine.")
 
+app.command("demo")(bench_workload.run_demo)
 app.command("init")(init.initialize_cluster)
 app.command("node")(nodes.run_node)
 app.command("up")(nodes.start_cluster)
@@ -57,6 +61,9 @@ app.add_typer(access.token_app, name="token")
 app.add_typer(access.user_app, name="user")
 app.add_typer(access.revocation_app, name="revocation")
 app.add_typer(cluster.app, name="cluster")
+bench_app.command("ingest")(ingest.run_ingest_benchmark)
+bench_app.command("workload")(bench_workload.run_bench_workload)
+bench_app.command("drive")(bench_workload.drive_workload)
 app.add_typer(bench_app, name="bench")
 
 
@@ -79,6 +86,8 @@ def handle_global_options(
 
 
 def main() -> None:
+    if isinstance(sys.stdout, io.TextIOWrapper):
+        sys.stdout.reconfigure(errors="backslashreplace")
     try:
         app(prog_name="lomara")
     except (LomaraError, OSError) as error:

@@ -1,0 +1,1 @@
+"""`lomara bench ingest`: the capacity of the update path, with one task and no training."""
