@@ -6,7 +6,6 @@ and a box needs none of the server's packages.
 
 import io
 import sys
-from importlib import metadata
 from typing import Annotated
 
 import typer
@@ -33,7 +32,9 @@ from lomara.cli import (
 from lomara.cli.output import escape_controls
 from lomara.protocol.errors import LomaraError
 
-_SERVER_MODULES = frozenset({"google_crc32c", "highspy", "prometheus_client", "psutil", "rattler", "scipy"})
+_SERVER_MODULES = frozenset(
+    {"google_crc32c", "highspy", "prometheus_client", "psutil", "rattler", "scipy"}
+)
 
 app = typer.Typer(no_args_is_help=True, pretty_exceptions_enable=False)
 bench_app = typer.Typer(no_args_is_help=True, help="Run a benchmark on this machine.")
@@ -69,6 +70,8 @@ app.add_typer(bench_app, name="bench")
 
 def _print_version(is_requested: bool) -> None:
     if is_requested:
+        from importlib import metadata
+
         print(f"lomara {metadata.version('lomara')}")
         raise typer.Exit
 

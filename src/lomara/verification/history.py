@@ -60,6 +60,7 @@ class TaskStart(Line, tag="task_start"):
     merge_family: str | None = None
     true_cluster: str | None = None
     min_work_fraction: float = 1.0
+    quality: float | None = None  # Of version 0, on held-out data.
 
 
 class TaskStop(Line, tag="task_stop"):
@@ -107,6 +108,10 @@ class VersionPublished(Line, tag="version", omit_defaults=True):
     digest: str
     node: str
     commit_time: float | None = None  # When `node` published it, if that was observed later.
+    weights: list[float] | None = None  # From the manifest, one per lease.
+    sketch: list[float] | None = None  # The linear digest of this model minus the previous one.
+    mismatch: str | None = None  # How the model differs from what the manifest's leases sent.
+    quality: float | None = None  # On held-out data.
 
 
 class VersionRead(Line, tag="read"):
@@ -134,9 +139,10 @@ class End(Line, tag="end"):
     time_scale: PositiveFloat = 1.0
 
 
-class Pending(Line, tag="pending"):
+class Pending(Line, tag="pending", omit_defaults=True):
     task: str
     leases: list[str]
+    is_cancelled: bool = False  # The drain cancelled the task and waited for its last round.
 
 
 Event = (

@@ -13,6 +13,7 @@ from lomara.verification.eligibility import compute_eligibility
 from lomara.verification.history import Event
 from lomara.verification.lease_gap import compute_lease_gap
 from lomara.verification.lease_table import tabulate_leases
+from lomara.verification.recomputation import check_models
 from lomara.verification.run import Run, index_history
 from lomara.verification.share import PROMISED_SHARE, TaskShare, WindowShare, compute_shares
 from lomara.verification.throughput import compute_mean_rate, compute_throughput
@@ -47,7 +48,7 @@ class TaskReport(Struct):
     exclusion: (
         str | None
     )  # Why it is unsatisfiable, and so left out of the shares and the mean rate.
-    quality: list[float] = []  # On held-out data, by version from 0. Only real runs train.
+    quality: list[float]  # On held-out data, by version from 0. Only real runs train.
 
 
 class ServerUsage(Struct):
@@ -81,7 +82,7 @@ class Report(Struct, kw_only=True):
     ingest_mb_per_second: float
     cpu_seconds_per_gb: float | None
     peak_rss_mb: float | None
-    recomputed_version_count: int = 0
+    recomputed_version_count: int
     tasks: dict[str, TaskReport]
 
 
@@ -90,18 +91,14 @@ def create_report(
     *,
     include_bound: bool = True,
     usage: ServerUsage | None = None,
-    model_violations: Iterable[str] = (),
 ) -> Report:
-    """Check a history whose events are ordered by time.
-
-    model_violations names the published models that differ from their recomputation.
-    """
+    """Check a history whose events are ordered by time."""
     run = index_history(events)
     eligibility = compute_eligibility(run)
     table = tabulate_leases(run, eligibility)
     shares = compute_shares(run, eligibility, table)
     throughput = compute_throughput(run, eligibility)
-    promises = _judge_promises(run, shares, model_violations)
+    promises = _judge_promises(run, shares)
     tasks = {
         name: TaskReport(
             throughput[name].version_count,
@@ -112,6 +109,7 @@ def create_report(
             share.worst_useful.share if share.worst_useful else None,
             share.worst,
             share.exclusion,
+            _list_qualities(run, name),
         )
         for name, share in shares.items()
     }
@@ -156,6 +154,7 @@ def create_report(
         if usage and published_mb
         else None,
         peak_rss_mb=usage.peak_rss_mb if usage else None,
+        recomputed_version_count=sum(version.sketch is not None for version in run.versions),
         tasks=tasks,
     )
 
@@ -164,17 +163,20 @@ def compute_percentiles(values: list[float]) -> Percentiles | None:
     return Percentiles(*np.percentile(values, [50, 99, 100]).tolist()) if values else None
 
 
+def _list_qualities(run: Run, task: str) -> list[float]:
+    qualities = [run.tasks[task].quality, *(v.quality for v in run.versions if v.task == task)]
+    return [quality for quality in qualities if quality is not None]
+
+
 def _find_least(values: Iterable[float | None]) -> float | None:
     return min((value for value in values if value is not None), default=None)
 
 
-def _judge_promises(
-    run: Run, shares: dict[str, TaskShare], model_violations: Iterable[str]
-) -> dict[PromiseName, PromiseResult]:
+def _judge_promises(run: Run, shares: dict[str, TaskShare]) -> dict[PromiseName, PromiseResult]:
     has_window = any(share.worst for share in shares.values())
     return {
         "exactly_once": _judge_promise(
-            chain(safety.check_exactly_once(run), model_violations),
+            chain(safety.check_exactly_once(run), check_models(run)),
             ""
             if run.is_complete
             else "the history has no end line, so it may lack the last rounds",

@@ -29,6 +29,7 @@ class LeaseRecord(Struct, gc=False):
     outcome: Outcome | None = None
     ack_time: float | None = None
     sample_count: int | None = None
+    sketch: dict[str, list[float]] | None = None
 
     @property
     def stop_time(self) -> float:
@@ -103,7 +104,7 @@ def index_history(events: Iterable[Event]) -> Run:
                 )
             if lease.outcome is None:
                 lease.end_time, lease.outcome = time, event.outcome
-                lease.sample_count = event.sample_count
+                lease.sample_count, lease.sketch = event.sample_count, event.sketch
         elif isinstance(event, history.Ack):
             if (lease := leases.get(event.lease)) is None:
                 run.unknown_acks.append(event)

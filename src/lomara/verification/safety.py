@@ -77,7 +77,9 @@ def _check_acknowledged(run: Run, numbers: dict[str, dict[str, float]]) -> Itera
 def _check_final_rounds(run: Run) -> Iterator[str]:
     for pending in run.pending_lists:
         stop_time = run.pending_periods[pending.task][-1][1]
-        if stop_time >= run.end.time:
+        if pending.is_cancelled:
+            stop_time = pending.time
+        elif stop_time >= run.end.time:
             continue
         box_count = _count_boxes(
             lease

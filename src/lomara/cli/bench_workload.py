@@ -1,0 +1,166 @@
+"""`lomara bench workload`, `lomara bench drive` and `lomara demo`."""
+
+import signal
+from functools import partial
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from lomara.cli.options import ProfileOption
+from lomara.cli.reporting import (
+    FleetScaleOption,
+    HistoryOption,
+    ReportOption,
+    SizeScaleOption,
+    TimeScaleOption,
+    WorkloadArgument,
+    finish_run,
+    require_writable,
+)
+from lomara.protocol.errors import LomaraError
+
+if TYPE_CHECKING:
+    from lomara.simulation.bench.workload import BenchOptions
+    from lomara.simulation.workload import Scale
+
+DEMO_SIZE_SCALE = 0.002
+DEMO_TIME_SCALE = 7.5
+# Real seconds that `bench drive` leaves to the shards of the fleet to collect their receipts.
+FLEET_DRAIN_SECONDS = 20.0
+
+DirectoryOption = Annotated[
+    Path | None, typer.Option(help="Keep the nodes' disks and all logs in this directory.")
+]
+
+
+def run_bench_workload(
+    workload: WorkloadArgument,
+    coordinators: Annotated[int, typer.Option(min=1, help="Coordinator nodes.")] = 3,
+    aggregators: Annotated[
+        int | None, typer.Option(min=1, help="Aggregator nodes. Default: the coordinators.")
+    ] = None,
+    workers: Annotated[
+        int | None, typer.Option(min=1, help="Processes per aggregator. Default: by fleet size.")
+    ] = None,
+    shards: Annotated[
+        int | None, typer.Option(min=1, help="Fleet processes. Default: by fleet size.")
+    ] = None,
+    group_commit: Annotated[
+        bool, typer.Option(help="Replicate partial sums instead of each raw update.")
+    ] = True,
+    fleet_scale: FleetScaleOption = 1.0,
+    size_scale: SizeScaleOption = 1.0,
+    time_scale: TimeScaleOption = 1.0,
+    directory: DirectoryOption = None,
+    report_path: ReportOption = None,
+    history_path: HistoryOption = None,
+) -> None:
+    """Start a local cluster, run a workload's fleet and events, verify and report."""
+    from lomara.simulation.bench.progress import show_progress
+    from lomara.simulation.bench.workload import BenchOptions
+    from lomara.simulation.workload import Scale
+
+    options = BenchOptions(
+        coordinator_count=coordinators,
+        aggregator_count=aggregators,
+        worker_count=workers,
+        shard_count=shards,
+        directory=directory,
+        group_commit=group_commit,
+        show_progress=show_progress,
+    )
+    scale = Scale(fleet_scale, size_scale, time_scale)
+    _run_and_report(workload, scale, options, report_path, history_path)
+
+
+def run_demo(
+    time_scale: TimeScaleOption = DEMO_TIME_SCALE,
+    directory: DirectoryOption = None,
+    report_path: ReportOption = None,
+    history_path: HistoryOption = None,
+) -> None:
+    """Train 14 tasks on 300 simulated boxes, kill the leader, and check every promise."""
+    from lomara.simulation.bench.demo import kill_merging_leader
+    from lomara.simulation.bench.progress import console, show_progress
+    from lomara.simulation.bench.workload import BenchOptions
+    from lomara.simulation.workload import BUILTIN_DIRECTORY, Scale, load_workload
+
+    scale = Scale(size_scale=DEMO_SIZE_SCALE, time_scale=time_scale)
+    path = BUILTIN_DIRECTORY / "demo.toml"
+    workload = load_workload(path)
+    console.print(
+        f"Starting 3 nodes, {workload.fleet.box_count} boxes and {len(workload.tasks)} tasks. "
+        f"{workload.duration_seconds:g} s of training take "
+        f"{workload.duration_seconds / time_scale:.0f} s."
+    )
+    options = BenchOptions(
+        directory=directory,
+        drive_faults=partial(kill_merging_leader, workload.events[0]),
+        show_progress=show_progress,
+    )
+    _run_and_report(path, scale, options, report_path, history_path)
+
+
+def drive_workload(
+    workload: WorkloadArgument,
+    start_time: Annotated[
+        float, typer.Option(help="The Unix time of workload time 0, as given to `lomara fleet`.")
+    ],
+    history_path: Annotated[
+        Path, typer.Option("--history", help="Write this part of the history.")
+    ],
+    profile: ProfileOption = None,
+    fleet_scale: FleetScaleOption = 1.0,
+    size_scale: SizeScaleOption = 1.0,
+    time_scale: TimeScaleOption = 1.0,
+) -> None:
+    """Submit and observe a workload's tasks on a running cluster. Node faults are not applied.
+
+    Run `lomara fleet` beside it, then pass all histories to `lomara verify`.
+    """
+    import asyncio
+
+    from lomara.security.profile import find_profile_directory
+    from lomara.simulation.bench.driver import WorkloadDriver, run_with_background
+    from lomara.simulation.bench.progress import show_progress
+    from lomara.simulation.clock import WorkloadClock
+    from lomara.simulation.workload import Scale, load_workload
+    from lomara.verification.history import Event, merge_histories, write_history
+
+    scale = Scale(fleet_scale, size_scale, time_scale)
+    scaled_workload = load_workload(workload, scale)
+    clock = WorkloadClock(start_time, time_scale)
+    if not clock.get_time() < scaled_workload.duration_seconds:
+        raise LomaraError("invalid", f"with --start-time {start_time}, the workload has ended")
+    require_writable(history_path)
+    events: list[Event] = []
+    driver = WorkloadDriver(
+        scaled_workload, scale, profile or find_profile_directory(), events.append
+    )
+    run = driver.run(clock, partial(asyncio.sleep, FLEET_DRAIN_SECONDS))
+    try:
+        asyncio.run(run_with_background(run, show_progress(driver, clock, events)))
+    finally:
+        write_history(history_path, merge_histories([events]))
+
+
+def _run_and_report(
+    workload: str | Path,
+    scale: "Scale",
+    options: "BenchOptions",
+    report_path: Path | None,
+    history_path: Path | None,
+) -> None:
+    from lomara.runtime.process import tune_process
+    from lomara.simulation.bench.workload import run_workload
+    from lomara.verification.history import write_history
+
+    require_writable(report_path, history_path)
+    tune_process()
+    # SIGTERM also unwinds the stack, which stops the processes and deletes their disks.
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    report, events = run_workload(workload, scale, options)
+    if history_path is not None:
+        write_history(history_path, events)
+    finish_run(report, report_path)

@@ -1,0 +1,73 @@
+"""The demo's fault: the leader is killed between sealing a round and publishing it."""
+
+import asyncio
+
+from lomara.client import Client
+from lomara.protocol.api import TaskDetail
+from lomara.simulation.bench.progress import announce_event
+from lomara.simulation.bench.threads import call_in_thread
+from lomara.simulation.clock import WorkloadClock
+from lomara.simulation.faults.injector import FaultInjector
+from lomara.simulation.workload import WorkloadEvent
+from lomara.verification.history import FaultEnd, FaultStart, Recorder
+
+# The merge of a small model lasts a few milliseconds, so polling begins before the round is due.
+_POLL_LEAD_SECONDS = 0.2
+_MAX_ATTEMPT_COUNT = 10
+
+
+async def kill_merging_leader(
+    event: WorkloadEvent, injector: FaultInjector, clock: WorkloadClock, record: Recorder
+) -> None:
+    """Apply a `kill` of the leader at the first merge that is observed after event.at_seconds."""
+    await clock.sleep_until(event.at_seconds)
+    nodes = await injector.select_nodes("leader")
+    with injector.cluster.create_client() as client:
+        for _ in range(_MAX_ATTEMPT_COUNT):
+            task = await _wait_for_next_round(client, clock.time_scale)
+            if is_merging := await call_in_thread(
+                _pause_on_merge, injector, nodes[0], client, task
+            ):
+                break
+        await injector.start_fault(event.action, nodes)
+        start_time = clock.get_time()
+        record(FaultStart(start_time, event.action, nodes))
+        if is_merging:
+            number = task.latest.number + 1
+            versions = client.watch_task(task.name, since=task.latest.number)
+            node = (await call_in_thread(lambda: next(versions))).node
+            announce_event(
+                clock.get_time(),
+                f"{nodes[0]} was killed while merging {task.name} version {number}; "
+                f"{node} published it",
+            )
+    if event.duration_seconds is not None:
+        await clock.sleep_until(start_time + event.duration_seconds)
+        record(FaultEnd(clock.get_time(), event.action, nodes))
+        injector.end_fault(event.action, nodes)
+
+
+async def _wait_for_next_round(client: Client, time_scale: float) -> TaskDetail:
+    """Return the task whose round is due next, shortly before it is due."""
+    details = await call_in_thread(lambda: [client.get_task(t.name) for t in client.list_tasks()])
+    now = details[-1].cluster_time
+
+    def get_delay(task: TaskDetail) -> float:
+        due_time = task.open_round.open_time + task.spec.round_seconds
+        return (due_time - now) / time_scale - _POLL_LEAD_SECONDS
+
+    task = min(details, key=lambda task: (get_delay(task) < 0, get_delay(task)))
+    await asyncio.sleep(get_delay(task))
+    return task
+
+
+def _pause_on_merge(injector: FaultInjector, node: str, client: Client, task: TaskDetail) -> bool:
+    """Freeze the node as soon as the task's round is sealed. Return False if that was missed."""
+    deadline = task.open_round.open_time + 1.5 * task.spec.round_seconds
+    while True:
+        detail = client.get_task(task.name)
+        if detail.latest.number > task.latest.number or detail.cluster_time > deadline:
+            return False
+        if detail.open_round.merging:
+            injector.cluster.pause_node(node)
+            return True

@@ -1,0 +1,191 @@
+"""The researchers and readers of a workload, against any cluster, through its public API."""
+
+import asyncio
+import contextlib
+import itertools
+from collections.abc import Awaitable, Callable, Coroutine
+from pathlib import Path
+from typing import Any
+
+from msgspec.structs import asdict, replace
+
+from lomara.client import Client
+from lomara.protocol.errors import LomaraError
+from lomara.simulation.bench.threads import call_in_thread
+from lomara.simulation.bench.versions import VersionObserver
+from lomara.simulation.clock import WorkloadClock
+from lomara.simulation.models import ModelCatalog
+from lomara.simulation.workload import (
+    Scale,
+    Workload,
+    WorkloadTask,
+    create_task_spec,
+    list_weight_changes,
+)
+from lomara.verification import history
+
+# Real seconds.
+POLL_INTERVAL_SECONDS = 0.1
+RETRY_SECONDS = 120.0
+FINAL_ROUND_TIMEOUT_SECONDS = 30.0
+
+
+async def run_with_background(
+    main: Coroutine[Any, Any, object], *background: Coroutine[Any, Any, object]
+) -> None:
+    """Run the coroutines together until `main` returns. Raise the first error of any."""
+    try:
+        async with asyncio.TaskGroup() as group:
+            tasks = [group.create_task(coroutine) for coroutine in background]
+            await group.create_task(main)
+            for task in tasks:
+                task.cancel()
+    except ExceptionGroup as errors:
+        error: Exception = errors
+        while isinstance(error, ExceptionGroup):
+            error = error.exceptions[0]
+        raise error from None
+
+
+class WorkloadDriver:
+    """Construct it before the run starts: it builds the models and prepares the cluster."""
+
+    def __init__(
+        self, workload: Workload, scale: Scale, profile: Path, record: history.Recorder
+    ) -> None:
+        self.workload = workload
+        self._scale = scale
+        self._profile = profile
+        self._record = record
+        self._weights = {task.name: task.weight for task in workload.tasks}
+        self._tenant_weights = workload.tenant_weights
+        self._submitted_tasks: list[str] = []
+        self._stopped_tasks: set[str] = set()
+        self._task_locks = {task.name: asyncio.Lock() for task in workload.tasks}
+        self.client = Client(profile, retry_seconds=RETRY_SECONDS)
+        self._prepare_cluster()
+        catalog = ModelCatalog(workload)
+        self.observer = VersionObserver(self.client, catalog, record)
+        self._models = {name: catalog.create_initial_model(name) for name in self._weights}
+        for name, model in self._models.items():
+            self.observer.add_task(name, model)
+
+    def _prepare_cluster(self) -> None:
+        time_scale = self.client.get_status().time_scale
+        if time_scale != self._scale.time_scale:
+            raise LomaraError(
+                "invalid",
+                f"--time-scale is {self._scale.time_scale:g}; the cluster's is {time_scale:g}",
+            )
+        for task in self.client.list_tasks():
+            if task.name in self._weights:
+                raise LomaraError("conflict", f"the cluster already has a task {task.name}")
+        for tenant, weight in self._tenant_weights.items():
+            self.client.admin.set_tenant_weight(tenant, weight)
+
+    async def run(
+        self, clock: WorkloadClock, wait_for_fleet: Callable[[], Awaitable[None]]
+    ) -> None:
+        """Drive the workload to its end, wait for the fleet's drain, and record what is pending."""
+
+        async def run_and_drain() -> None:
+            await run_with_background(
+                clock.sleep_until(self.workload.duration_seconds),
+                self._change_weights(clock),
+                *(self._run_task(task, clock) for task in self.workload.tasks),
+                *(self._read_versions(address, clock) for address in addresses),
+            )
+            self._record(history.End(self.workload.duration_seconds, **asdict(self._scale)))
+            await wait_for_fleet()
+            await asyncio.gather(*(self._drain_task(name, clock) for name in self._submitted_tasks))
+            await self.observer.wait_until_recorded()
+
+        addresses = self.client.profile.coordinators
+        with self.client:
+            await run_with_background(
+                run_and_drain(),
+                self.observer.record_versions(),
+                *(self._poll_versions(address, clock) for address in addresses),
+            )
+
+    async def _run_task(self, task: WorkloadTask, clock: WorkloadClock) -> None:
+        name = task.name
+        if task.start_seconds >= self.workload.duration_seconds:
+            return
+        await clock.sleep_until(task.start_seconds)
+        async with self._task_locks[name]:
+            task = replace(task, weight=self._weights[name])
+            spec = create_task_spec(self.workload, task)
+            quality = self.observer.qualities[name]
+            await call_in_thread(self.client.submit_task, spec, self._models.pop(name))
+            self._submitted_tasks.append(name)
+            tenant_weight = self._tenant_weights[task.tenant]
+            line = history.TaskStart(clock.get_time(), name, tenant_weight, **asdict(task))
+            self._record(replace(line, quality=quality))
+        if task.stop_seconds is not None and task.stop_seconds < self.workload.duration_seconds:
+            await clock.sleep_until(task.stop_seconds)
+            self._record(history.TaskStop(clock.get_time(), name))
+            await call_in_thread(self.client.cancel_task, name)
+            self._stopped_tasks.add(name)
+
+    async def _change_weights(self, clock: WorkloadClock) -> None:
+        for change in list_weight_changes(self.workload):
+            await clock.sleep_until(change.time)
+            name, weight = change.name, change.weight
+            if change.kind == "tenant":
+                await call_in_thread(self.client.admin.set_tenant_weight, name, weight)
+                self._tenant_weights[name] = weight
+            else:
+                async with self._task_locks[name]:
+                    self._weights[name] = weight
+                    if name not in self._submitted_tasks:
+                        continue
+                    await call_in_thread(self.client.admin.set_task_weight, name, weight)
+            self._record(history.WeightSet(clock.get_time(), name, weight))
+
+    def _connect_node(self, address: str) -> Client:
+        return Client(self._profile, coordinators=[address], retry_seconds=0)
+
+    async def _read_versions(self, address: str, clock: WorkloadClock) -> None:
+        """Read the latest version of each task in turn, always from one node."""
+        node = None
+        with self._connect_node(address) as client:
+            for name in itertools.cycle(self._weights):
+                await asyncio.sleep(POLL_INTERVAL_SECONDS)
+                if name not in self._submitted_tasks:
+                    continue
+                # A node may refuse a read during a fault; only a wrong answer is a violation.
+                with contextlib.suppress(LomaraError):
+                    node = node or (await call_in_thread(client.get_status)).node
+                    start_time = clock.get_time()
+                    info = await call_in_thread(client.get_version, name)
+                    fields = (f"reader-{node}", name, info.number, info.digest, start_time, node)
+                    self._record(history.VersionRead(clock.get_time(), *fields))
+
+    async def _poll_versions(self, address: str, clock: WorkloadClock) -> None:
+        """Every node is polled, so that a faulty one does not delay an observation."""
+        since_time = 0.0
+        with self._connect_node(address) as client:
+            while True:
+                await asyncio.sleep(POLL_INTERVAL_SECONDS)
+                with contextlib.suppress(LomaraError):
+                    since_time = await self.observer.poll_versions(client, since_time, clock)
+
+    async def _drain_task(self, name: str, clock: WorkloadClock) -> None:
+        """Cancel the task. Publishing its waiting updates proves that they were stored."""
+        if name not in self._stopped_tasks:
+            await call_in_thread(self.client.cancel_task, name)
+        get_time = asyncio.get_running_loop().time
+        deadline = get_time() + FINAL_ROUND_TIMEOUT_SECONDS
+        while get_time() < deadline:
+            detail = await call_in_thread(self.client.get_task, name)
+            open_round = detail.open_round
+            if not open_round.merging and open_round.box_count < detail.spec.min_updates:
+                break
+            await asyncio.sleep(2 * POLL_INTERVAL_SECONDS)
+        while True:
+            pending = await call_in_thread(self.client.list_pending_leases, name)
+            if self.observer.close_task(name, pending.latest_version):
+                break
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+        self._record(history.Pending(clock.get_time(), name, pending.leases, is_cancelled=True))

@@ -1,0 +1,112 @@
+"""A whole workload on this machine: cluster, fleet, faults and history."""
+
+import asyncio
+import contextlib
+import math
+import os
+import tempfile
+import time
+from collections.abc import Callable, Coroutine, Iterator
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from lomara.simulation.bench.driver import WorkloadDriver, run_with_background
+from lomara.simulation.bench.shards import LocalFleet, choose_shard_count
+from lomara.simulation.bench.usage import UsageMonitor
+from lomara.simulation.clock import WorkloadClock
+from lomara.simulation.faults.injector import FaultInjector, has_partitions, run_cluster
+from lomara.simulation.workload import Scale, find_workload, load_workload
+from lomara.verification.history import Event, Recorder, merge_histories, read_history
+from lomara.verification.report import Report, create_report
+
+BOXES_PER_WORKER = 2000  # At a time scale of 1. A box has up to 3 connections.
+_START_DELAY_SECONDS = 0.2
+
+FaultSchedule = Callable[[FaultInjector, WorkloadClock, Recorder], Coroutine[Any, Any, None]]
+ProgressDisplay = Callable[[WorkloadDriver, WorkloadClock, list[Event]], Coroutine[Any, Any, None]]
+
+
+@dataclass(frozen=True)
+class BenchOptions:
+    coordinator_count: int = 3
+    aggregator_count: int | None = None  # None: one per coordinator.
+    worker_count: int | None = None  # Per aggregator. None: by the size of the fleet.
+    shard_count: int | None = None  # None: by the size of the fleet.
+    directory: Path | None = None  # Keeps disks and logs. None: a temporary directory.
+    group_commit: bool = True
+    drive_faults: FaultSchedule | None = None  # None: the workload's node faults.
+    partitionable: bool = False  # Whether drive_faults needs the partition proxy.
+    show_progress: ProgressDisplay | None = None
+
+
+def run_workload(
+    path_or_name: str | Path, scale: Scale, options: BenchOptions
+) -> tuple[Report, list[Event]]:
+    """Return the report and the history. No process outlives the call."""
+    workload = load_workload(path_or_name, scale)
+    box_count = workload.fleet.box_count
+    aggregator_count = options.aggregator_count or options.coordinator_count
+    shard_count = options.shard_count or choose_shard_count(box_count, scale.time_scale)
+    events: list[Event] = []
+    with _open_directory(options.directory) as directory:
+        with (
+            run_cluster(
+                directory / "cluster",
+                partitionable=options.partitionable or has_partitions(workload.events),
+                coordinator_count=options.coordinator_count,
+                aggregator_count=aggregator_count,
+                worker_count=options.worker_count
+                or _choose_worker_count(box_count, aggregator_count, scale.time_scale),
+                time_scale=scale.time_scale,
+                group_commit=options.group_commit,
+            ) as injector,
+            LocalFleet(directory, shard_count) as fleet,
+        ):
+            profiles = injector.cluster.directory
+            fleet.launch(find_workload(path_or_name), box_count, scale, profiles.fleet_directory)
+            driver = WorkloadDriver(workload, scale, profiles.operator_directory, events.append)
+            fleet.wait_until_connected()
+            with UsageMonitor(injector.cluster.list_processes) as monitor:
+                clock = WorkloadClock(time.time() + _START_DELAY_SECONDS, scale.time_scale)
+                fleet.send_start_time(clock.start_time)
+                asyncio.run(_drive_run(driver, fleet, injector, clock, events, options))
+        events = merge_histories([events, *map(read_history, fleet.history_paths)])
+    return create_report(events, usage=monitor.get_usage()), events
+
+
+async def _drive_run(
+    driver: WorkloadDriver,
+    fleet: LocalFleet,
+    injector: FaultInjector,
+    clock: WorkloadClock,
+    events: list[Event],
+    options: BenchOptions,
+) -> None:
+    duration_seconds = driver.workload.duration_seconds
+    if options.drive_faults is None:
+        due_events = [e for e in driver.workload.events if e.at_seconds < duration_seconds]
+        faults = injector.run_events(due_events, clock, events.append)
+    else:
+        faults = options.drive_faults(injector, clock, events.append)
+    # Faults keep being undone during the drain, which may need their nodes.
+    background = [faults, fleet.wait_for_exit()]
+    if options.show_progress is not None:
+        background.append(options.show_progress(driver, clock, events))
+    await run_with_background(driver.run(clock, fleet.wait_for_exit), *background)
+
+
+def _choose_worker_count(box_count: int, aggregator_count: int, time_scale: float) -> int:
+    by_connections = math.ceil(box_count / aggregator_count / BOXES_PER_WORKER)
+    by_load = math.ceil(box_count * time_scale / aggregator_count / BOXES_PER_WORKER)
+    return max(by_connections, min(by_load, (os.cpu_count() or 1) // 2 // aggregator_count))
+
+
+@contextlib.contextmanager
+def _open_directory(directory: Path | None) -> Iterator[Path]:
+    if directory is not None:
+        directory.mkdir(parents=True, exist_ok=True)
+        yield directory
+    else:
+        with tempfile.TemporaryDirectory(prefix="lomara-bench-") as name:
+            yield Path(name)

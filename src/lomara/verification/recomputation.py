@@ -1,0 +1,44 @@
+"""Compares each published model with the weighted mean of what its manifest's boxes sent.
+
+A sketch is a few fixed random projections of a model's tensors. It is linear, so the sketch of a
+FedAvg step is the weighted mean of its updates' sketches.
+"""
+
+from collections.abc import Iterator
+
+import numpy as np
+
+from lomara.verification.history import VersionPublished
+from lomara.verification.run import Run
+
+# Bounds on float32 rounding: of the stored models, and of a long sum relative to its terms.
+_ABSOLUTE_TOLERANCE = 4e-6
+_RELATIVE_TOLERANCE = 3e-5
+
+
+def check_models(run: Run) -> Iterator[str]:
+    for version in run.versions:
+        if mismatch := version.mismatch or _compare_sketches(run, version):
+            yield f"the model of {version.task} version {version.version} is wrong: {mismatch}"
+
+
+def _compare_sketches(run: Run, version: VersionPublished) -> str | None:
+    if version.sketch is None or not version.weights:
+        return None
+    if len(version.weights) != len(version.leases):
+        return f"it has {len(version.weights)} weights for {len(version.leases)} leases"
+    sketches = []
+    for lease_id, weight in zip(version.leases, version.weights, strict=True):
+        lease = run.leases.get(lease_id)
+        sketch = lease.sketch.get(version.task, []) if lease and lease.sketch else []
+        if lease is None or len(sketch) != len(version.sketch):
+            return f"no box recorded sending the update of lease {lease_id}"
+        if not 0 < weight <= (lease.sample_count or 0):
+            return f"lease {lease_id} has weight {weight:g} for {lease.sample_count} samples"
+        sketches.append(sketch)
+    weights = np.array(version.weights) / sum(version.weights)
+    expected = weights @ np.array(sketches)
+    tolerance = _ABSOLUTE_TOLERANCE + _RELATIVE_TOLERANCE * (weights @ np.abs(sketches))
+    if (np.abs(version.sketch - expected) <= tolerance).all():
+        return None
+    return f"its sketch changed by {version.sketch}; its updates give {expected.tolist()}"
