@@ -3,8 +3,8 @@
 import itertools
 
 import pytest
-
 from deterministic.invariants import validate_state
+
 from lomara.core import commands
 from lomara.core.context import Context
 from lomara.core.leases import get_answer

@@ -6,10 +6,10 @@ import logging
 from collections.abc import Callable
 from typing import TypeVar
 
-from lomara.consensus.log import ReplicatedLog
+from lomara.consensus.log import RECOVERY_EPOCH_INCREMENT, ReplicatedLog
 from lomara.coordinator.links import WorkerLink
 from lomara.coordinator.snapshots import SnapshotWriter
-from lomara.core.commands import SetCopyCount
+from lomara.core.commands import RestoreBackup, SetCopyCount
 from lomara.deployment.config import NodeConfig
 from lomara.leadership.controller import Controller
 from lomara.leadership.formats import encode_batch
@@ -82,6 +82,8 @@ class Term:
 
     async def run(self, epoch: int, index: int) -> None:
         """Lead until the log refuses an append. `index` is that of the last applied batch."""
+        if epoch - self._controller.state.epoch >= RECOVERY_EPOCH_INCREMENT:
+            self._controller.apply(RestoreBackup())
         self._controller.start_epoch(epoch, self._config.name)
         try:
             while self._failure is None:
