@@ -133,6 +133,14 @@ def test_other_cluster_and_wrong_host_are_named(node: Credentials, tmp_path: Pat
     assert "Hostname mismatch" in describe_tls_error(mismatched.value)
 
 
+def test_certificate_of_another_cluster_is_named(operator: Credentials, tmp_path: Path) -> None:
+    other = create_cluster(tmp_path / "other", plan_nodes(1))
+    operator.authority_path.write_bytes(other.node_authority_path.read_bytes())
+
+    with pytest.raises(LomaraError, match="not issued by the cluster"):
+        operator.create_client_context()
+
+
 def test_expired_certificate_is_named(operator: Credentials, authority: Authority) -> None:
     public_key = load_private_key(operator.key_path).public_key()
     expired = authority.issue_certificate(BOX, public_key, timedelta(hours=-1))

@@ -2,6 +2,7 @@
 
 import contextlib
 import secrets
+import ssl
 import time
 import urllib.request
 from collections.abc import Callable, Sequence
@@ -36,7 +37,8 @@ class Session:
     ) -> None:
         self._retry_seconds = retry_seconds
         self._addresses = tuple(coordinators)
-        self._pools = [_create_pool(address, credentials) for address in coordinators]
+        context = credentials.create_client_context()
+        self._pools = [_create_pool(address, context) for address in coordinators]
         self._preferred_index = 0
 
     def close(self) -> None:
@@ -143,9 +145,8 @@ def _split_body(body: Sequence[bytes | memoryview], chunk_size: int = 1 << 14) -
     return [view[i : i + chunk_size] for view in views for i in range(0, len(view), chunk_size)]
 
 
-def _create_pool(address: str, credentials: Credentials) -> urllib3.PoolManager:
+def _create_pool(address: str, context: ssl.SSLContext) -> urllib3.PoolManager:
     host, _ = parse_address(address)
-    context = credentials.create_client_context()
     proxy_url = urllib.request.getproxies().get("https")
     if proxy_url is None or is_loopback(host) or urllib.request.proxy_bypass(host):
         return urllib3.PoolManager(ssl_context=context, maxsize=_MAX_IDLE_CONNECTIONS)

@@ -84,6 +84,12 @@ def get_certificate_identity(certificate: x509.Certificate) -> Identity:
     )
 
 
+def get_cluster_id(certificate: x509.Certificate) -> str:
+    """Return the cluster of the certificate's issuer. Both authorities name it in O."""
+    attributes = certificate.issuer.get_attributes_for_oid(NameOID.ORGANIZATION_NAME)
+    return str(attributes[0].value) if attributes else ""
+
+
 def create_signing_request(key: PrivateKey) -> str:
     """Return a PEM request. Its subject is empty, because the authority decides the identity."""
     builder = x509.CertificateSigningRequestBuilder().subject_name(x509.Name([]))

@@ -10,6 +10,7 @@ from lomara.protocol.files import write_file_atomically
 from lomara.security.certificates import (
     PrivateKey,
     get_certificate_identity,
+    get_cluster_id,
     load_certificate,
     save_private_key,
 )
@@ -74,14 +75,23 @@ class Credentials:
         self._load_chain(context)
         return context
 
-    def _load_chain(self, context: ssl.SSLContext) -> None:
-        # A server that refuses a certificate may only close the connection, so the holder checks.
-        expiry = load_certificate(self.certificate_path).not_valid_after_utc
-        if expiry <= datetime.now(UTC):
+    def _check_certificate(self) -> None:
+        """Name a fault here, because a server that refuses a certificate just disconnects."""
+        certificate = load_certificate(self.certificate_path)
+        if (expiry := certificate.not_valid_after_utc) <= datetime.now(UTC):
             raise LomaraError(
                 "unauthenticated",
                 f"the certificate {self.certificate_path} expired at {expiry.isoformat()}",
             )
+        if get_cluster_id(certificate) != get_cluster_id(load_certificate(self.authority_path)):
+            raise LomaraError(
+                "unauthenticated",
+                f"the certificate {self.certificate_path} was not issued by the cluster of "
+                f"{self.authority_path}",
+            )
+
+    def _load_chain(self, context: ssl.SSLContext) -> None:
+        self._check_certificate()
         try:
             context.load_cert_chain(self.certificate_path, self.key_path)
         except OSError as error:

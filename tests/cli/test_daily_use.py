@@ -1,0 +1,178 @@
+"""The daily-use commands and the SDK against a real cluster without boxes."""
+
+import json
+import sys
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pytest
+from safetensors.numpy import load_file, save_file
+
+from lomara.cli.main import main
+from lomara.cli.output import print_table
+from lomara.client import Client
+from lomara.deployment.local import LocalCluster
+from lomara.protocol.enrolment import decode_site_token
+
+MODEL = {"trunk": np.arange(6, dtype=np.float32), "head": np.ones(2, np.float16)}
+
+
+class Shell:
+    """Runs `lomara` in this process, in a temporary directory."""
+
+    def __init__(self, monkeypatch: pytest.MonkeyPatch, capsys: pytest.CaptureFixture[str]) -> None:
+        self._monkeypatch = monkeypatch
+        self._capsys = capsys
+
+    def _get_exit_code(self, command: str) -> object:
+        self._monkeypatch.setattr(sys, "argv", ["lomara", *command.split()])
+        with pytest.raises(SystemExit) as raised:
+            main()
+        return raised.value.code
+
+    def get_output(self, command: str) -> str:
+        assert self._get_exit_code(command) == 0
+        return self._capsys.readouterr().out
+
+    def get_json(self, command: str) -> Any:
+        return json.loads(self.get_output(f"{command} --json"))
+
+    def get_error(self, command: str) -> str:
+        message = self._get_exit_code(command)
+        assert isinstance(message, str) and message.startswith("error: ") and "\n" not in message
+        return message
+
+
+@pytest.fixture
+def shell(
+    cluster: LocalCluster,
+    tmp_path: Path,
+    monkeypatch: pytest.MonkeyPatch,
+    capsys: pytest.CaptureFixture[str],
+) -> Shell:
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.delenv("LOMARA_PROFILE", raising=False)
+    Path(".lomara").symlink_to(cluster.directory.path)
+    save_file(MODEL, "model.safetensors")
+    return Shell(monkeypatch, capsys)
+
+
+def write_task(name: str, tenant: str = "radiology", addition: str = "") -> str:
+    """Write a task file and return the arguments that submit it."""
+    Path(f"{name}.toml").write_text(
+        f'name = "{name}"\ntenant = "{tenant}"\ndataset = "scans"\ntrainer = "cnn"\n'
+        f"train_seconds = 1\nround_seconds = 60\nmin_updates = 2\n{addition}"
+    )
+    return f"{name}.toml model.safetensors"
+
+
+def test_task_lifecycle(shell: Shell) -> None:
+    submitted = shell.get_json(f"task submit {write_task('lifecycle')}")
+    assert shell.get_json("task submit lifecycle.toml model.safetensors") == submitted
+
+    pulled = shell.get_json("model pull lifecycle")
+    assert (pulled["version"], pulled["digest"]) == (0, submitted["digest"])
+    np.testing.assert_equal(load_file(pulled["path"]), MODEL)
+
+    for action, expected in (("pause", "paused"), ("resume", "running"), ("cancel", "cancelled")):
+        shell.get_output(f"task {action} lifecycle")
+        assert shell.get_json("task status lifecycle")["status"] == expected
+    assert shell.get_output("task watch lifecycle") == ""
+    shell.get_output("task delete lifecycle")
+    assert "lifecycle" in shell.get_error("task status lifecycle")
+
+
+@pytest.mark.parametrize(
+    ("command", "expected"),
+    [
+        ("status", "leader"),
+        ("task list", "listed"),
+        ("task status listed", "radiology"),
+        ("model list listed", "0"),
+        ("weight list", "listed"),
+        ("audit", "submit_task"),
+    ],
+)
+def test_listing_has_text_and_json(shell: Shell, command: str, expected: str) -> None:
+    shell.get_output(f"task submit {write_task('listed')}")
+
+    assert expected in shell.get_output(command)
+    assert expected in json.dumps(shell.get_json(command))
+
+
+def test_weights_are_set(shell: Shell) -> None:
+    shell.get_output(f"task submit {write_task('weighted', 'cardiology')}")
+
+    shell.get_output("weight task weighted 2.5")
+    shell.get_output("weight tenant cardiology 3")
+
+    weights = shell.get_json("weight list")
+    assert (weights["task"]["weighted"], weights["tenant"]["cardiology"]) == (2.5, 3)
+    assert "weight" in shell.get_error("weight task weighted 0")
+
+
+def test_family_is_submitted_together_and_split(shell: Shell) -> None:
+    addition = 'merge_family = "chest"\nhead_tensors = ["head"]'
+    pairs = " ".join(write_task(name, addition=addition) for name in "abc")
+    shell.get_output(f"task submit {pairs}")
+    assert shell.get_json("task status a")["spec"]["merge_size"] == 3
+    assert "a,b,c" in shell.get_output("family list")
+
+    shell.get_output("task split a,c b")
+
+    assert sorted(shell.get_json("family matrix chest")["groups"]) == [["a", "c"], ["b"]]
+
+
+def test_member_profile_is_confined_renewed_and_revoked(shell: Shell) -> None:
+    shell.get_output(f"task submit {write_task('foreign')}")
+    created = shell.get_json("user create ada --tenant pathology")
+
+    shell.get_output(f"task submit {write_task('slides', 'pathology')} --profile ada")
+    assert shell.get_json("user renew --profile ada")["serial"] != created["serial"]
+    assert [task["name"] for task in shell.get_json("task list --profile ada")] == ["slides"]
+    shell.get_error("model pull foreign --profile ada")
+    assert "not empty" in shell.get_error("user create ada --tenant pathology")
+
+    shell.get_output("revocation add user ada")
+    assert shell.get_json("revocation list")["user"] == ["ada"]
+    assert "revoked" in shell.get_error("task list --profile ada")
+    shell.get_output("revocation remove user ada")
+    assert "slides" in shell.get_output("task list --profile ada")
+
+
+def test_token_is_the_only_output(shell: Shell) -> None:
+    assert decode_site_token(shell.get_output("token create general --hours 1")).site == "general"
+
+
+@pytest.mark.parametrize(
+    ("command", "expected"),
+    [
+        ("task submit absent.toml model.safetensors", "absent.toml: No such file"),
+        ("task submit valid.toml valid.toml", "valid.toml: not a valid safetensors file"),
+        ("task submit valid.toml", "expected a model file"),
+        ("task status ../status", "../status"),
+        ("task list --profile absent", "no client profile in absent"),
+        ("user create grace", "requires --tenant"),
+        ("init --directory new --coordinators 1 --host node.example", "--listen 0.0.0.0"),
+    ],
+)
+def test_mistake_gets_a_one_line_message(shell: Shell, command: str, expected: str) -> None:
+    write_task("valid")
+
+    assert expected in shell.get_error(command)
+
+
+def test_watch_times_out_without_boxes(shell: Shell) -> None:
+    shell.get_output(f"task submit {write_task('idle')}")
+
+    with Client() as client, pytest.raises(TimeoutError, match="at version 0"):
+        list(client.watch_task("idle", timeout_seconds=0))
+
+
+def test_table_shows_markup_and_control_characters_as_text(
+    capsys: pytest.CaptureFixture[str],
+) -> None:
+    print_table(("detail",), [("[red]\x1b[2J\nnext",)])
+
+    assert capsys.readouterr().out == "DETAIL\n[red]\\x1b[2J\\nnext\n"
