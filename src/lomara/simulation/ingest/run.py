@@ -23,6 +23,7 @@ from lomara.protocol.api import VersionInfo
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tasks import TaskSpec
 from lomara.runtime.children import ChildProcess, start_child
+from lomara.simulation.bench.usage import UsageMonitor
 from lomara.simulation.faults.injector import FaultInjector
 from lomara.simulation.ingest.model import IngestModel
 from lomara.simulation.ingest.shard import (
@@ -32,7 +33,6 @@ from lomara.simulation.ingest.shard import (
     ShardOptions,
     ShardResult,
 )
-from lomara.simulation.usage import UsageMeter
 from lomara.verification.report import Percentiles, ServerUsage, compute_percentiles
 
 MAX_BOXES_PER_SHARD = 2500
@@ -40,7 +40,6 @@ MAX_BOXES_PER_SHARD = 2500
 WARM_UP_SECONDS = 3.0
 ROUND_TIMEOUT_SECONDS = 600.0
 _POLL_SECONDS = 0.1
-_SAMPLE_SECONDS = 1.0
 _SHARD_EXIT_TIMEOUT_SECONDS = 30.0
 _RETAINED_VERSION_COUNT = 2
 
@@ -87,10 +86,8 @@ class IngestReport(Struct, kw_only=True):
 class _VersionWatcher:
     def __init__(self, client: Client, shards: list[ChildProcess]) -> None:
         self.versions: list[VersionInfo] = []  # versions[n] is version n.
-        self.meter: UsageMeter | None = None
         self._client = client
         self._shards = shards
-        self._sample_time = 0.0
 
     def refresh_versions(self) -> None:
         self.versions += self._client.list_versions(TASK_NAME, len(self.versions) - 1)
@@ -100,9 +97,6 @@ class _VersionWatcher:
             time.sleep(_POLL_SECONDS)
             if any(shard.poll() is not None for shard in self._shards):
                 raise LomaraError("unavailable", "a process of simulated boxes exited")
-            if self.meter is not None and time.monotonic() > self._sample_time + _SAMPLE_SECONDS:
-                self._sample_time = time.monotonic()
-                self.meter.sample()
             self.refresh_versions()
             if time.monotonic() >= end_time:
                 return
@@ -145,14 +139,14 @@ def measure_ingest(cluster: LocalCluster, options: IngestOptions) -> IngestRepor
         watcher.wait_for_next_version()
         watcher.poll_until(time.monotonic() + WARM_UP_SECONDS)
         first = watcher.wait_for_next_version()
-        watcher.meter = meter = UsageMeter(cluster)
-        start_time = time.monotonic()
-        if options.kill is not None:
-            watcher.poll_until(start_time + options.seconds / 2)
-            cluster.kill_nodes(asyncio.run(FaultInjector(cluster).select_nodes(options.kill)))
-        watcher.poll_until(start_time + options.seconds)
-        last = watcher.wait_for_next_version()
-        usage, duration_seconds = meter.get_usage(), time.monotonic() - start_time
+        with UsageMonitor(cluster.list_processes) as monitor:
+            start_time = time.monotonic()
+            if options.kill is not None:
+                watcher.poll_until(start_time + options.seconds / 2)
+                cluster.kill_nodes(asyncio.run(FaultInjector(cluster).select_nodes(options.kill)))
+            watcher.poll_until(start_time + options.seconds)
+            last = watcher.wait_for_next_version()
+            duration_seconds = time.monotonic() - start_time
 
         results = _stop_shards(shards)
         watcher.refresh_versions()
@@ -176,7 +170,7 @@ def measure_ingest(cluster: LocalCluster, options: IngestOptions) -> IngestRepor
             for item in updates
             if first.number <= item.base_version < last.number
         ],
-        usage=usage,
+        usage=monitor.get_usage(),
         statistics=list(statistics.values()),
         violations=violations,
         recomputed_version_count=len(versions) - 1,
