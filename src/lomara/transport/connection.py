@@ -18,7 +18,7 @@ CHUNK_BYTES = 256 * 1024
 TLS_BUFFER_BYTES = 4 * (16 * 1024 + 64)
 
 _LENGTH = struct.Struct("!I")
-_HEADER_BUFFER_BYTES = 4096
+_INPUT_LIMIT_BYTES = 4096
 # More than the part of a TLS record that OpenSSL may have read without decrypting it.
 _LOW_WATER_MARGIN_BYTES = 32 * 1024
 _CHECKS_PER_TIMEOUT = 4
@@ -58,9 +58,10 @@ class Connection(asyncio.BufferedProtocol):
         self._transport: asyncio.Transport
         self._error: Exception | None = None
         self._waiter: asyncio.Future[None] | None = None
-        # Bytes that arrive outside a body read. Reading pauses while this buffer is full.
-        self._input = memoryview(bytearray(_HEADER_BUFFER_BYTES))
-        self._input_size = 0
+        # Bytes that arrive outside a body read. Reading pauses once there are input_limit.
+        self._input = bytearray()
+        self._input_limit = _INPUT_LIMIT_BYTES
+        self._input_read_size = _INPUT_LIMIT_BYTES
         self._reading_paused = False
         self._writing_paused = False
         # The body read in progress.
@@ -155,6 +156,10 @@ class Connection(asyncio.BufferedProtocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
+        if transport.get_extra_info("sslcontext"):
+            # aiofastnet 1.2 stalls if reading pauses while its buffer holds a complete record,
+            # so a read that can be followed by a pause takes more than that buffer's size.
+            self._input_read_size = CHUNK_BYTES
         if self._on_open is not None:
             self._on_open(self)
 
@@ -172,7 +177,7 @@ class Connection(asyncio.BufferedProtocol):
 
     def get_buffer(self, sizehint: int) -> memoryview:
         if not self._remaining:
-            return self._input[self._input_size :]
+            return _scratch.view[: self._input_read_size]
         if self._destination is None:
             return _scratch.view[: self._remaining]
         return self._destination[-self._remaining :]
@@ -180,8 +185,8 @@ class Connection(asyncio.BufferedProtocol):
     def buffer_updated(self, nbytes: int) -> None:
         self._progress_count += 1
         if not self._remaining:
-            self._input_size += nbytes
-            if self._input_size == len(self._input):
+            self._input += _scratch.view[:nbytes]
+            if len(self._input) >= self._input_limit and not self._reading_paused:
                 self._reading_paused = True
                 self._transport.pause_reading()
             self._wake()
@@ -200,7 +205,7 @@ class Connection(asyncio.BufferedProtocol):
     async def _receive_body(
         self, size: int, destination: memoryview | None, consume: Consumer | None
     ) -> None:
-        buffered = self._input[: min(size, self._input_size)]
+        buffered = memoryview(self._input[:size])
         if buffered:
             if destination is not None:
                 destination[: len(buffered)] = buffered
@@ -230,27 +235,18 @@ class Connection(asyncio.BufferedProtocol):
             )
 
     async def _fill_input(self, size: int) -> None:
-        if size > len(self._input):
-            self._resize_input(size)
-            self._resume_reading()
-        while self._input_size < size:
+        self._input_limit = max(size, _INPUT_LIMIT_BYTES)
+        self._resume_reading()
+        while len(self._input) < size:
             await self._wait()
+        self._input_limit = _INPUT_LIMIT_BYTES
 
     def _discard_input(self, size: int) -> None:
-        remaining = self._input_size - size
-        self._input[:remaining] = self._input[size : self._input_size]
-        self._input_size = remaining
-        if len(self._input) > _HEADER_BUFFER_BYTES > remaining:
-            self._resize_input(_HEADER_BUFFER_BYTES)
+        del self._input[:size]
         self._resume_reading()
 
-    def _resize_input(self, size: int) -> None:
-        resized = memoryview(bytearray(size))
-        resized[: self._input_size] = self._input[: self._input_size]
-        self._input = resized
-
     def _resume_reading(self) -> None:
-        if self._reading_paused and self._error is None and self._input_size < len(self._input):
+        if self._reading_paused and self._error is None and len(self._input) < self._input_limit:
             self._reading_paused = False
             self._transport.resume_reading()
 
