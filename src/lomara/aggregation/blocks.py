@@ -1,5 +1,6 @@
 """The division of an update or a sum into cache-sized blocks, and their decoding."""
 
+import threading
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import lru_cache
@@ -10,7 +11,7 @@ import numpy as np
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tasks import Member
 from lomara.protocol.tensors import Array, Buffer, Layout, TensorEntry, project_name
-from lomara.protocol.tensors.dtypes import get_component_dtype, get_sum_dtype, is_integer
+from lomara.protocol.tensors.dtypes import DTYPES, get_component_dtype, get_sum_dtype, is_integer
 from lomara.protocol.tensors.layout import LAYOUT_CACHE_SIZE, TensorType, create_layout
 from lomara.protocol.tensors.norms import BLOCK_SIZE
 from lomara.protocol.tensors.updates import (
@@ -23,8 +24,10 @@ Item = TypeVar("Item")
 Result = TypeVar("Result")
 
 SUM_METADATA = {"format": "lomara-sum", "format_version": "1"}
-# Starting a thread costs about as much as processing this many blocks.
-_MIN_BLOCKS_PER_THREAD = 16
+# A thread is not worth starting for fewer blocks than this.
+_MIN_BLOCKS_PER_THREAD = 4
+_BFLOAT16 = DTYPES["BF16"]
+_thread_state = threading.local()
 
 
 class Block(NamedTuple):
@@ -148,7 +151,13 @@ def _split_span(span: Block) -> Iterator[Block]:
 def decode_block(source: Buffer, block: Block, factor: float, scratch: Array) -> Array:
     """Return the block's values times factor: in scratch, or as a view of source if equal."""
     values = np.frombuffer(source, block.source_dtype, block.length, block.source_offset)
-    if block.source_dtype != block.sum_dtype:
+    if block.source_dtype == _BFLOAT16 and block.sum_dtype == np.float32:
+        # A bfloat16 is the upper half of a float32. Shifting is three times faster than casting.
+        bits = scratch.view(np.uint32)
+        bits[:] = values.view(np.uint16)
+        bits <<= 16
+        values = scratch
+    elif block.source_dtype != block.sum_dtype:
         scratch[:] = values
         values = scratch
     if block.scale_offset is not None:
@@ -163,9 +172,11 @@ def decode_block(source: Buffer, block: Block, factor: float, scratch: Array) ->
     return values
 
 
-def allocate_scratch() -> Array:
-    """Return memory for one block of any sum dtype."""
-    return np.empty(BLOCK_SIZE * 8, np.uint8)
+def get_scratch(block: Block) -> Array:
+    """Return this thread's reusable memory, as an array for the block's decoded values."""
+    if not hasattr(_thread_state, "scratch"):
+        _thread_state.scratch = np.empty(BLOCK_SIZE, np.float64)
+    return np.frombuffer(_thread_state.scratch, block.sum_dtype, block.length)
 
 
 def map_ranges(

@@ -9,8 +9,8 @@ import numpy as np
 
 from lomara.aggregation.blocks import (
     Block,
-    allocate_scratch,
     decode_block,
+    get_scratch,
     get_sum_layout,
     map_ranges,
     plan_blocks,
@@ -59,10 +59,9 @@ def _accumulate_blocks(
     output: Buffer, terms: Sequence[Term], add: bool, blocks: Sequence[Block]
 ) -> None:
     # Terms are the inner loop, so each output block is written to memory once for all of them.
-    scratch_memory = allocate_scratch()
     for block in blocks:
         total = np.frombuffer(output, block.sum_dtype, block.length, block.sum_offset)
-        scratch = np.frombuffer(scratch_memory, block.sum_dtype, block.length)
+        scratch = get_scratch(block)
         if not add:
             values = decode_block(terms[0].data, block, terms[0].factor, total)
             if values is not total:

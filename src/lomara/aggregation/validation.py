@@ -7,7 +7,7 @@ from typing import NamedTuple
 import numpy as np
 import xxhash
 
-from lomara.aggregation.blocks import Block, allocate_scratch, decode_block, plan_blocks
+from lomara.aggregation.blocks import Block, decode_block, get_scratch, plan_blocks
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tasks import Encoding
 from lomara.protocol.tensors import (
@@ -109,7 +109,6 @@ def _parse_update_layout(update: Buffer, expected: Layout) -> Layout:
 
 def _compute_digest_and_norm(update: Buffer, blocks: Iterable[Block]) -> tuple[str, float]:
     hasher = xxhash.xxh3_128()
-    scratch_memory = allocate_scratch()
     data = memoryview(update)
     hashed_size = 0
     total = 0.0
@@ -121,8 +120,7 @@ def _compute_digest_and_norm(update: Buffer, blocks: Iterable[Block]) -> tuple[s
             end = block.source_end
             hasher.update(data[hashed_size:end])
             hashed_size = end
-            scratch = np.frombuffer(scratch_memory, block.sum_dtype, block.length)
-            total += sum_block_squares(decode_block(data, block, 1.0, scratch))
+            total += sum_block_squares(decode_block(data, block, 1.0, get_scratch(block)))
     hasher.update(data[hashed_size:])
     return hasher.hexdigest(), math.sqrt(total)
 

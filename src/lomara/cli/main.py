@@ -14,6 +14,7 @@ from lomara.cli import (
     access,
     agent,
     backup,
+    bench_grouping,
     bench_workload,
     cluster,
     dashboard,
@@ -63,6 +64,7 @@ app.add_typer(access.user_app, name="user")
 app.add_typer(access.revocation_app, name="revocation")
 app.add_typer(cluster.app, name="cluster")
 bench_app.command("ingest")(ingest.run_ingest_benchmark)
+bench_app.command("grouping")(bench_grouping.run_grouping)
 bench_app.command("workload")(bench_workload.run_bench_workload)
 bench_app.command("drive")(bench_workload.drive_workload)
 app.add_typer(bench_app, name="bench")

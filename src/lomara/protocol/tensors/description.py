@@ -74,7 +74,7 @@ def _get_trunk_types(layout: Layout, spec: TaskSpec) -> dict[str, TensorType]:
             "invalid", f"merge_family={spec.merge_family!r} needs at least one head_tensors pattern"
         )
     for pattern in spec.head_tensors:
-        if not any(matches_any(name, [pattern]) for name in layout.tensors):
+        if not any(matches_any(name, (pattern,)) for name in layout.tensors):
             raise LomaraError("invalid", f"head_tensors pattern {pattern!r} matches no tensor")
     trunk = {
         name: TensorType(entry.dtype, entry.shape)

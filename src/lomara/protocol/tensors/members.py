@@ -1,7 +1,8 @@
 """Tensor names in merged jobs: trunk tensors keep theirs, and head tensors become `task/name`."""
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from fnmatch import fnmatchcase
+from functools import lru_cache
 from typing import TypeVar
 
 from lomara.protocol.tasks import Member
@@ -9,7 +10,8 @@ from lomara.protocol.tasks import Member
 Value = TypeVar("Value")
 
 
-def matches_any(name: str, patterns: Iterable[str]) -> bool:
+@lru_cache(maxsize=1 << 14)
+def matches_any(name: str, patterns: tuple[str, ...]) -> bool:
     return any(fnmatchcase(name, pattern) for pattern in patterns)
 
 

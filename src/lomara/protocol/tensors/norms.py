@@ -6,8 +6,9 @@ import numpy as np
 
 from lomara.protocol.tensors.dtypes import Array
 
-# Elements in a block. Its float32 source, temporary and destination fit a 1 MiB L2 cache.
-BLOCK_SIZE = 1 << 16
+# Elements in a block. A block's operands fit the L3 cache. Smaller blocks take the GIL so often
+# that threads slow each other down: see journal/aggregation-kernels.md.
+BLOCK_SIZE = 1 << 18
 
 
 def sum_block_squares(block: Array) -> float:

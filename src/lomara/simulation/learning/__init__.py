@@ -1,1 +1,1 @@
-"""Benchmarks of learning quality: the tiny models and the production aggregation, in one process."""
+"""Federated training in one process, to measure learning quality."""
