@@ -112,7 +112,7 @@ class Controller:
         orders[name].insert(0, create_directory(state))
         self.sessions.record_frame(name)
         self._merger.reissue_orders(name)
-        self._repairer.request_inventory(hello.info.node)
+        self._repairer.record_connection(hello.info.node)
         return state.workers[name].session
 
     def receive(self, worker_name: str, session: str, frame: ReportFrame) -> None:

@@ -39,8 +39,10 @@ class Repairer:
         self._copies: dict[str, tuple[str, float]] = {}  # (target node, timeout time) by blob ID.
         self._order_count = 0
 
-    def request_inventory(self, node: str) -> None:
+    def record_connection(self, node: str) -> None:
+        """The node may have lost its disk, and the orders that were sent to it."""
         state = self._state
+        self._copies = {blob: copy for blob, copy in self._copies.items() if copy[0] != node}
         second_time = state.time + SECOND_INVENTORY_DELAY_SECONDS * state.time_scale
         self._inventory_times[node] = [state.time, second_time]
 
