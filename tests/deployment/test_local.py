@@ -1,0 +1,88 @@
+"""Node processes: restarts, exclusive directories and ports, and no process left behind."""
+
+import contextlib
+import socket
+import subprocess
+import sys
+from pathlib import Path
+
+import psutil
+import pytest
+from support.waiting import wait_until
+
+from lomara.deployment.initialize import ClusterDirectory
+from lomara.deployment.local import LocalCluster
+from lomara.deployment.ports import PortAllocator
+from lomara.protocol.errors import LomaraError
+from lomara.runtime.children import start_child
+
+OWNER_SCRIPT = """
+import pathlib, sys, time
+from lomara.deployment.local import LocalCluster
+with LocalCluster.create(pathlib.Path(sys.argv[1]), 1) as cluster:
+    cluster.pause_node("node0")
+    print("ready", flush=True)
+    time.sleep(600)
+"""
+
+
+def run_lomara(*arguments: object) -> subprocess.CompletedProcess[str]:
+    command = [sys.executable, "-m", "lomara", *map(str, arguments)]
+    return subprocess.run(command, capture_output=True, text=True, check=False)
+
+
+def has_exited(process: psutil.Process) -> bool:
+    try:
+        return process.status() == psutil.STATUS_ZOMBIE
+    except psutil.NoSuchProcess:
+        return True
+
+
+def test_paused_node_dies_with_the_process_that_started_it(tmp_path: Path) -> None:
+    with start_child(
+        [sys.executable, "-c", OWNER_SCRIPT, str(tmp_path)], stdout=subprocess.PIPE
+    ) as owner:
+        assert owner.stdout.readline() == b"ready\n"
+        processes = psutil.Process(owner.pid).children(recursive=True)
+        owner.kill()
+    assert len(processes) == 5  # The parent, supervisor, etcd, coordinator and worker.
+    wait_until(lambda: all(map(has_exited, processes)))
+
+
+def test_up_restarts_crashed_servers_and_down_leaves_nothing(tmp_path: Path) -> None:
+    cluster = LocalCluster(ClusterDirectory(tmp_path))
+    try:
+        assert run_lomara("up", "--directory", tmp_path, "--coordinators", 1).returncode == 0
+        second_node = run_lomara("node", cluster.directory.get_node_directory("node0"))
+        assert second_node.returncode == 1
+        assert "already runs" in second_node.stderr
+
+        epoch = cluster.get_status().epoch
+        for process in reversed(cluster.list_processes()[1:]):
+            process.kill()
+        assert cluster.wait_until_ready().epoch > epoch
+        processes = cluster.list_processes()
+    finally:
+        assert run_lomara("down", "--directory", tmp_path).returncode == 0
+    assert all(map(has_exited, processes))
+
+
+def test_node_names_a_port_that_is_in_use(tmp_path: Path) -> None:
+    cluster = LocalCluster.create(tmp_path, 1)
+    port = cluster.config.nodes[0].base_port + 2
+    with (
+        socket.create_server(("127.0.0.1", port)),
+        pytest.raises(LomaraError, match=f"port {port}"),
+        cluster,
+    ):
+        pass
+
+
+def test_allocators_never_share_a_port() -> None:
+    with (
+        contextlib.closing(PortAllocator()) as first,
+        contextlib.closing(PortAllocator()) as second,
+    ):
+        base_ports = [allocator.allocate_range(40) for allocator in (first, second) * 40]
+    ports = [port for base_port in base_ports for port in range(base_port, base_port + 40)]
+    assert len(set(ports)) == len(ports)

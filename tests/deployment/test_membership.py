@@ -1,0 +1,103 @@
+"""The operator's commands on a cluster that is training."""
+
+import json
+import shutil
+from collections.abc import Callable
+
+import pytest
+from support.training import run_training, wait_for_new_version
+from support.waiting import wait_until
+from typer.testing import CliRunner, Result
+
+from lomara.cli.main import app
+from lomara.deployment.local import LocalCluster
+from lomara.protocol.errors import LomaraError
+from lomara.simulation.faults.injector import FaultInjector
+
+StartCluster = Callable[..., FaultInjector]
+
+
+def run_command(cluster: LocalCluster, *arguments: str) -> Result:
+    directory = ["--directory", str(cluster.directory.path)]
+    return CliRunner().invoke(app, ["cluster", *arguments, *directory], catch_exceptions=False)
+
+
+def wait_for_voters(cluster: LocalCluster) -> list[str]:
+    wait_until(lambda: run_command(cluster, "members").exit_code == 0)
+    cluster.wait_until_ready()
+    return list(json.loads(run_command(cluster, "members", "--json").stdout))
+
+
+def test_cluster_grows_to_five_coordinators_and_shrinks_again(start_cluster: StartCluster) -> None:
+    cluster = start_cluster().cluster
+    with run_training(cluster):
+        digests = wait_for_new_version(cluster)
+        run_command(cluster, "add", "node3", "--coordinator")
+        with pytest.raises(LomaraError, match="one at a time"):
+            run_command(cluster, "add", "node4", "--coordinator")
+        cluster.start_node("node3")
+        wait_for_voters(cluster)
+        run_command(cluster, "add", "node4", "--coordinator")
+        cluster.start_node("node4")
+        assert len(wait_for_voters(cluster)) == 5
+        wait_until(lambda: cluster.get_status().copy_count == 3)
+        wait_until(lambda: cluster.get_status().under_replicated_blob_count == 0)
+
+        cluster.kill_nodes(["node0", "node1"])
+        wait_for_new_version(cluster)
+        cluster.start_node("node1")
+        run_command(cluster, "remove", "node0")  # A lost node.
+        wait_for_voters(cluster)
+        run_command(cluster, "remove", "node1")  # A running node.
+        wait_until(lambda: cluster.get_node_pid("node1") is None)
+
+        assert wait_for_voters(cluster) == ["node2", "node3", "node4"]
+        wait_until(lambda: cluster.get_status().copy_count == 2)
+        with pytest.raises(LomaraError, match="at least 3"):
+            run_command(cluster, "remove", "node2")
+        assert digests.items() <= wait_for_new_version(cluster).items()
+
+
+def test_destroyed_node_is_replaced_and_an_aggregator_comes_and_goes(
+    start_cluster: StartCluster,
+) -> None:
+    cluster = start_cluster().cluster
+    with run_training(cluster):
+        digests = wait_for_new_version(cluster)
+        cluster.kill_nodes(["node1"])
+        shutil.rmtree(cluster.directory.get_node_directory("node1"))
+        base_port = cluster.ports.allocate_range(cluster.config.get_node("node1").port_count)
+        run_command(cluster, "replace", "node1", "--base-port", str(base_port))
+        run_command(cluster, "add", "storage")
+        cluster.start()
+        wait_for_voters(cluster)
+        wait_for_new_version(cluster)
+
+        run_command(cluster, "remove", "storage")
+        wait_until(lambda: cluster.get_node_pid("storage") is None)
+        cluster.kill_nodes(["node0"])  # The replacement must now vote and store.
+        assert digests.items() <= wait_for_new_version(cluster).items()
+
+
+@pytest.mark.parametrize("survivor_count", [1, 2])
+def test_forced_recovery_resumes_from_the_survivors(
+    start_cluster: StartCluster, survivor_count: int
+) -> None:
+    cluster = start_cluster().cluster
+    with run_training(cluster):
+        digests = wait_for_new_version(cluster)
+        with pytest.raises(LomaraError, match="needs no recovery"):
+            run_command(cluster, "recover", "--accept-data-loss")
+        wait_for_new_version(cluster)
+        cluster.kill_nodes(cluster.node_names)
+        for name in cluster.node_names[:survivor_count]:
+            cluster.start_node(name)
+        wait_until(lambda: "lomara cluster recover" in run_command(cluster, "members").stdout)
+        assert "lomara cluster recover" in " ".join(cluster.get_status().advice)
+        with pytest.raises(LomaraError, match="--accept-data-loss"):
+            run_command(cluster, "recover")
+
+        assert "replace node2" in run_command(cluster, "recover", "--accept-data-loss").stdout
+        cluster.start()  # The lost nodes return with disks from before the recovery.
+        wait_for_voters(cluster)
+        assert digests.items() <= wait_for_new_version(cluster).items()
