@@ -14,7 +14,7 @@ from lomara.agent.connector import Connector, describe_error
 from lomara.agent.control import ControlConnection, encode_message
 from lomara.agent.lease import Lease, LeaseContext
 from lomara.agent.pacing import Link
-from lomara.agent.work import BoxHost
+from lomara.agent.work import BoxHost, Outcome
 from lomara.protocol.box import (
     PROTOCOL_VERSION,
     BoxMessage,
@@ -106,12 +106,16 @@ class Box:
                 if update.waiter is not None:
                     update.waiter.cancel()
             self.transfers.close()
-            await self._abandon_leases()
+            await self._stop_leases(list(self._leases), "vanished")
 
     async def drain(self) -> None:
-        """Abandon the running leases, start no other, and wait for the outstanding answers."""
+        """Start no further lease, and wait for the running ones to end."""
         self._is_draining = True
-        await self._abandon_leases()
+        if self._leases:
+            await asyncio.wait([lease.task for lease in self._leases.values()])
+
+    async def wait_for_answers(self) -> None:
+        """Wait until every uploaded update has its answer, or `run` has ended."""
         while waiters := [
             update.waiter
             for update in self._unanswered.values()
@@ -197,10 +201,7 @@ class Box:
         logger.info("connected", extra={"worker": address})
         for deferred_message in self._deferred_messages:
             self._write_message(connection, deferred_message)
-        if revoked := [self._leases[key] for key in welcome.revoked if key in self._leases]:
-            for lease in revoked:
-                lease.stop("revoked")
-            await asyncio.wait([lease.task for lease in revoked])
+        await self._stop_leases(welcome.revoked, "revoked")
         while True:
             message = await connection.receive_message()
             if isinstance(message, Grant):
@@ -294,10 +295,10 @@ class Box:
         if self._is_running:
             self._start_waiter(lease_id, lease.upload)
 
-    async def _abandon_leases(self) -> None:
-        if leases := list(self._leases.values()):
+    async def _stop_leases(self, lease_ids: list[str], outcome: Outcome) -> None:
+        if leases := [self._leases[key] for key in lease_ids if key in self._leases]:
             for lease in leases:
-                lease.stop("vanished")
+                lease.stop(outcome)
             await asyncio.wait([lease.task for lease in leases])
 
     # Answers to updates.

@@ -71,9 +71,7 @@ def load_policy(path: Path) -> Policy:
         # Symbolic links are kept: a virtual environment's interpreter is one.
         resolved = base_directory / value
         if not resolved.exists():
-            raise LomaraError(
-                "invalid", f"{path}: key `{key}`: {resolved} does not exist"
-            )
+            raise LomaraError("invalid", f"{path}: key `{key}`: {resolved} does not exist")
         return str(resolved)
 
     policy.state_directory = str(base_directory / policy.state_directory)

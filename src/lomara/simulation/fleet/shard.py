@@ -23,7 +23,7 @@ from lomara.verification.history import HistoryWriter
 READY_LINE = "ready"
 
 # Real seconds.
-_DRAIN_TIMEOUT_SECONDS = 15.0
+_ANSWER_TIMEOUT_SECONDS = 15.0
 _CONNECT_TIMEOUT_SECONDS = 60.0
 _MAX_CONNECTING_COUNT = 64  # During start-up only: a later reconnection is not coordinated.
 
@@ -73,9 +73,11 @@ async def run_shard(workload: Workload, profile: Profile, options: ShardOptions)
             await context.clock.sleep_until(workload.duration_seconds)
             for task in tasks:
                 task.cancel()
+        # The last window's device time is useful only if its leases finish.
+        await asyncio.gather(*(box.box.drain() for box in boxes))
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(_DRAIN_TIMEOUT_SECONDS):
-                await asyncio.gather(*(box.box.drain() for box in boxes))
+            async with asyncio.timeout(_ANSWER_TIMEOUT_SECONDS):
+                await asyncio.gather(*(box.box.wait_for_answers() for box in boxes))
 
 
 async def _connect_boxes(boxes: list[FleetBox], time_scale: float) -> None:
