@@ -25,9 +25,7 @@ if TYPE_CHECKING:
     from lomara.simulation.workload import Scale
 
 DEMO_SIZE_SCALE = 0.002
-DEMO_TIME_SCALE = 7.5
-# Real seconds that `bench drive` leaves to the shards of the fleet to collect their receipts.
-FLEET_DRAIN_SECONDS = 20.0
+DEMO_TIME_SCALE = 10.0
 
 DirectoryOption = Annotated[
     Path | None, typer.Option(help="Keep the nodes' disks and all logs in this directory.")
@@ -138,7 +136,7 @@ def drive_workload(
     driver = WorkloadDriver(
         scaled_workload, scale, profile or find_profile_directory(), events.append
     )
-    run = driver.run(clock, partial(asyncio.sleep, FLEET_DRAIN_SECONDS))
+    run = driver.run(clock, partial(driver.wait_for_idle_fleet, clock))
     try:
         asyncio.run(run_with_background(run, show_progress(driver, clock, events)))
     finally:

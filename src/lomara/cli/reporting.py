@@ -5,14 +5,9 @@ from typing import TYPE_CHECKING, Annotated
 
 import msgspec
 import typer
-from rich.console import Console
-from rich.table import Table
-from rich.text import Text
-
-from lomara.cli.output import escape_controls
 
 if TYPE_CHECKING:
-    from lomara.verification.report import Percentiles, Report
+    from lomara.verification.report import Report
 
 WorkloadArgument = Annotated[
     str, typer.Argument(metavar="WORKLOAD", help="A workload file, or a built-in workload's name.")
@@ -31,16 +26,6 @@ HistoryOption = Annotated[
     Path | None, typer.Option("--history", help="Write the history as JSON Lines.")
 ]
 
-_PROMISE_LABELS = {
-    "exactly_once": "1. Acknowledged updates enter one round exactly once",
-    "versions": "2. Versions are gapless and never go backward",
-    "capacity": "3. No box is leased beyond its capacity",
-    "share": "3. Every task gets 90% of its share in every window",
-    "minimum": "4. No round is published under its minimum",
-    "minority": "5. A cut-off minority grants and publishes nothing",
-}
-_VERDICT_STYLES = {"kept": "green", "broken": "bold red", "not evaluated": "yellow"}
-
 
 def require_writable(*paths: Path | None) -> None:
     """Fail before a long run, not after it, if an output file cannot be written."""
@@ -50,77 +35,10 @@ def require_writable(*paths: Path | None) -> None:
 
 def finish_run(report: "Report", report_path: Path | None) -> None:
     """Print and save the report. Exit with status 1 if a promise is broken."""
+    from lomara.cli.report_display import print_report
+
     if report_path is not None:
         report_path.write_bytes(msgspec.json.format(msgspec.json.encode(report)) + b"\n")
-    console = Console(markup=False, emoji=False, highlight=False)
-    if report.tasks:
-        console.print(_create_task_table(report))
-    for task_name, task in report.tasks.items():
-        if task.exclusion:
-            console.print(f"{escape_controls(task_name)} is unsatisfiable: {task.exclusion}")
-    console.print(
-        f"\n{report.box_count:,} boxes, {report.lease_count:,} leases, "
-        f"{report.duration_seconds:g} s; fleet scale {report.fleet_scale:g}, "
-        f"size scale {report.size_scale:g}, time scale {report.time_scale:g}"
-    )
-    if report.is_broken:
-        console.print("A promise is broken: these figures serve only for diagnosis.", style="red")
-    for key, value in _format_metrics(report).items():
-        console.print(f"{key:<26}{value}")
-    console.print()
-    for name, result in report.promises.items():
-        verdict = Text(result.verdict, _VERDICT_STYLES[result.verdict])
-        reason = f" ({result.reason})" if result.reason else ""
-        console.print(Text.assemble(f"{_PROMISE_LABELS[name]}: ", verdict, reason), soft_wrap=True)
-        for violation in result.violations:
-            console.print(f"     {escape_controls(violation)}", soft_wrap=True)
-        if unlisted_count := result.violation_count - len(result.violations):
-            console.print(f"     and {unlisted_count:,} more")
+    print_report(report)
     if report.is_broken:
         raise typer.Exit(1)
-
-
-def _format_number(value: float | None, specifier: str = ".3f") -> str:
-    return "-" if value is None else format(value, specifier)
-
-
-def _format_percentiles(values: "Percentiles | None") -> str:
-    return f"p50 {values.p50:.2f}, p99 {values.p99:.2f}, max {values.max:.2f}" if values else "-"
-
-
-def _format_metrics(report: "Report") -> dict[str, str]:
-    metrics = {
-        "worst_useful_share": _format_number(report.worst_useful_share),
-        "worst_share": _format_number(report.worst_share),
-        "updates_per_hour": _format_number(report.updates_per_hour, ",.0f"),
-        "updates_per_hour_bound": _format_number(report.updates_per_hour_bound, ",.0f"),
-        "slow_box_participation": _format_number(report.slow_box_participation),
-        "publish_lag_seconds": _format_percentiles(report.publish_lag_seconds),
-        "lease_gap_seconds": _format_number(report.lease_gap_seconds, ".2f"),
-        "ack_latency_seconds": _format_percentiles(report.ack_latency_seconds),
-        "updates_per_second": _format_number(report.updates_per_second, ",.1f"),
-        "ingest_mb_per_second": _format_number(report.ingest_mb_per_second, ",.2f"),
-        "cpu_seconds_per_gb": _format_number(report.cpu_seconds_per_gb, ",.1f"),
-        "peak_rss_mb": _format_number(report.peak_rss_mb, ",.0f"),
-        "recomputed_version_count": _format_number(report.recomputed_version_count or None, ","),
-    }
-    return {key: value for key, value in metrics.items() if value != "-"}
-
-
-def _create_task_table(report: "Report") -> Table:
-    has_quality = any(task.quality for task in report.tasks.values())
-    table = Table("task", box=None, pad_edge=False)
-    for title in ["versions", "updates", "share", "useful", "slow"] + ["quality"] * has_quality:
-        table.add_column(title, justify="right")
-    for name, task in report.tasks.items():
-        quality = f"{task.quality[0]:.2f} -> {task.quality[-1]:.2f}" if task.quality else "-"
-        table.add_row(
-            Text(escape_controls(name)),
-            str(task.version_count),
-            f"{task.update_count:,}",
-            _format_number(task.worst_share),
-            _format_number(task.worst_useful_share),
-            _format_number(task.slow_box_participation, ".2f"),
-            *[quality] * has_quality,
-        )
-    return table

@@ -109,6 +109,7 @@ class VersionPublished(Line, tag="version", omit_defaults=True):
     node: str
     commit_time: float | None = None  # When `node` published it, if that was observed later.
     weights: list[float] | None = None  # From the manifest, one per lease.
+    total_weight: PositiveFloat | None = None  # The mean's divisor. None: the sum of `weights`.
     sketch: list[float] | None = None  # The linear digest of this model minus the previous one.
     mismatch: str | None = None  # How the model differs from what the manifest's leases sent.
     quality: float | None = None  # On held-out data.

@@ -36,7 +36,7 @@ def _compare_sketches(run: Run, version: VersionPublished) -> str | None:
         if not 0 < weight <= (lease.sample_count or 0):
             return f"lease {lease_id} has weight {weight:g} for {lease.sample_count} samples"
         sketches.append(sketch)
-    weights = np.array(version.weights) / sum(version.weights)
+    weights = np.array(version.weights) / (version.total_weight or sum(version.weights))
     expected = weights @ np.array(sketches)
     tolerance = _ABSOLUTE_TOLERANCE + _RELATIVE_TOLERANCE * (weights @ np.abs(sketches))
     if (np.abs(version.sketch - expected) <= tolerance).all():

@@ -27,6 +27,7 @@ from lomara.verification import history
 # Real seconds.
 POLL_INTERVAL_SECONDS = 0.1
 RETRY_SECONDS = 120.0
+RECEIPT_TIMEOUT_SECONDS = 15.0
 FINAL_ROUND_TIMEOUT_SECONDS = 30.0
 
 
@@ -107,6 +108,15 @@ class WorkloadDriver:
                 self.observer.record_versions(),
                 *(self._poll_versions(address, clock) for address in addresses),
             )
+
+    async def wait_for_idle_fleet(self, clock: WorkloadClock) -> None:
+        """Wait for the drain of shards that run elsewhere: they disconnect when it is over."""
+        longest_lease = max((t.max_staleness + 1) * t.round_seconds for t in self.workload.tasks)
+        while clock.get_delay(self.workload.duration_seconds + longest_lease) > 0:
+            if (await call_in_thread(self.client.get_status)).online_box_count == 0:
+                return
+            await asyncio.sleep(1)
+        await asyncio.sleep(RECEIPT_TIMEOUT_SECONDS)
 
     async def _run_task(self, task: WorkloadTask, clock: WorkloadClock) -> None:
         name = task.name

@@ -8,7 +8,6 @@ from rich.live import Live
 from rich.table import Table
 from rich.text import Text
 
-from lomara.client import Client
 from lomara.protocol.api import ClusterStatus, TaskSummary
 from lomara.protocol.errors import LomaraError
 from lomara.simulation.bench.driver import WorkloadDriver
@@ -29,7 +28,7 @@ def announce_event(time: float, message: str) -> None:
 
 async def show_progress(driver: WorkloadDriver, clock: WorkloadClock, events: list[Event]) -> None:
     """Show a table of tasks on a terminal, or else periodic lines, with faults and splits."""
-    client: Client = driver.client
+    client = driver.client
     shown_count = refresh_count = 0
     groups: dict[str, list[str]] = {}
     with contextlib.ExitStack() as stack:
@@ -50,11 +49,11 @@ async def show_progress(driver: WorkloadDriver, clock: WorkloadClock, events: li
                 tasks = await call_in_thread(client.list_tasks)
             except LomaraError:
                 continue
-            time = min(clock.get_time(), driver.workload.duration_seconds)
+            time, duration = clock.get_time(), driver.workload.duration_seconds
             _announce_splits(time, groups, tasks)
-            summary = _summarize_status(status, tasks)
+            summary = "draining; " * (time > duration) + _summarize_status(status, tasks)
             if console.is_terminal:
-                heading = Text(f"\n{time:.0f} of {driver.workload.duration_seconds:g} s: {summary}")
+                heading = Text(f"\n{min(time, duration):.0f} of {duration:g} s: {summary}")
                 live.update(Group(heading, _create_table(driver, tasks)), refresh=True)
             elif refresh_count % _LINE_INTERVAL_SECONDS == 0:
                 announce_event(time, summary)

@@ -100,10 +100,11 @@ class VersionObserver:
         if (digest := compute_digest(model)) != info.digest:
             line.mismatch = f"its bytes have digest {digest}, not {info.digest}"
         elif previous_number == number - 1 and updates:
+            line.total_weight = sum(update.weight for update in updates)
             change = compute_model_sketch(model) - compute_model_sketch(previous_model)
             line.sketch = change.tolist()
             contributions = [Contribution(u.lease, u.weight, line.sketch) for u in updates]
-            line.mismatch = check_version(previous_model, model, contributions)
+            line.mismatch = check_version(previous_model, model, contributions, line.total_weight)
         line.quality = self._evaluate(task, model)
         self.qualities[task] = line.quality
         return line
