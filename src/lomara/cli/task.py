@@ -100,7 +100,9 @@ def _describe_task(task: TaskDetail) -> dict[str, object]:
         "updates": f"{task.acknowledged_count} acknowledged, {task.pending_count} pending",
         "slots": f"{share.running_slot_count:.1f} held, {share.entitled_slot_count:.1f} entitled, "
         f"{share.eligible_box_count} eligible boxes",
-        "window share": share.window_share,
+        "window share": f"{format_value(share.window_share)} ({share.window_device_seconds:.0f} "
+        f"of {share.window_entitled_seconds:.0f} entitled slot-seconds)",
+        "dominant share": f"{share.dominant_share:.1%} of the fleet's {share.dominant_resource}",
         "limited by": share.reason,
         "errors": task.error_counts,
         "last rejection": task.last_rejection,
