@@ -14,6 +14,7 @@ from lomara.cli import (
     access,
     agent,
     backup,
+    bench_faults,
     bench_grouping,
     bench_workload,
     cluster,
@@ -67,6 +68,7 @@ bench_app.command("ingest")(ingest.run_ingest_benchmark)
 bench_app.command("grouping")(bench_grouping.run_grouping)
 bench_app.command("workload")(bench_workload.run_bench_workload)
 bench_app.command("drive")(bench_workload.drive_workload)
+bench_app.command("faults")(bench_faults.run_fault_campaign)
 app.add_typer(bench_app, name="bench")
 
 

@@ -90,7 +90,7 @@ class FaultInjector:
 
     async def select_nodes(self, target: str) -> tuple[str, ...]:
         """Resolve leader, follower, minority or aggregator, preferring nodes without a fault."""
-        status = await self._wait_for_leader()
+        status = await self.wait_for_leader()
         assert status.leader is not None
         coordinators = [node.name for node in self.cluster.config.coordinators]
         followers = [name for name in coordinators if name != status.leader]
@@ -150,7 +150,7 @@ class FaultInjector:
             self._faulty_nodes.remove(name)
             if action == "pause":
                 self.cluster.resume_node(name)
-            elif action != "partition" and self.cluster.get_node_pid(name) is None:
+            elif name not in self._faulty_nodes and self.cluster.get_node_pid(name) is None:
                 self.cluster.start_node(name)
 
     def _set_partitions(self, partitions: list[Partition]) -> None:
@@ -159,7 +159,7 @@ class FaultInjector:
         self._partitions = partitions
         self._proxy.set_partitions(partitions)
 
-    async def _wait_for_leader(self) -> ClusterStatus:
+    async def wait_for_leader(self) -> ClusterStatus:
         """Ask only nodes without a fault: the others would time out or report no quorum."""
         deadline = asyncio.get_running_loop().time() + LEADER_TIMEOUT_SECONDS
         while asyncio.get_running_loop().time() < deadline:

@@ -1,0 +1,89 @@
+"""`lomara bench faults`."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from lomara.cli.reporting import (
+    FleetScaleOption,
+    HistoryOption,
+    ReportOption,
+    SizeScaleOption,
+    TimeScaleOption,
+    finish_run,
+    require_writable,
+)
+
+
+def run_fault_campaign(
+    workload: Annotated[
+        str, typer.Argument(help="A workload file or a built-in name. Its events are ignored.")
+    ] = "faults",
+    seconds: Annotated[float, typer.Option(min=30, help="The run's length in real time.")] = 600,
+    seed: Annotated[int, typer.Option(help="Selects the sequence of faults.")] = 0,
+    fault: Annotated[
+        list[str] | None,
+        typer.Option(help="Inject only this ACTION:TARGET, each time after a full recovery."),
+    ] = None,
+    coordinators: Annotated[int, typer.Option(min=3, max=7)] = 3,
+    aggregators: Annotated[int | None, typer.Option(min=3, help="Default: as many.")] = None,
+    fleet_scale: FleetScaleOption = 1.0,
+    size_scale: SizeScaleOption = 1.0,
+    time_scale: TimeScaleOption = 1.0,
+    directory: Annotated[
+        Path | None, typer.Option(help="Keep the nodes' disks and all logs in this directory.")
+    ] = None,
+    report_path: ReportOption = None,
+    history_path: HistoryOption = None,
+) -> None:
+    """Inject random faults into a local cluster under load, and verify the history."""
+    import signal
+    import tempfile
+    from collections import Counter
+
+    import tomli_w
+
+    from lomara.protocol.errors import LomaraError
+    from lomara.protocol.files import read_toml
+    from lomara.runtime.logs import configure_logging
+    from lomara.runtime.process import tune_process
+    from lomara.simulation.bench.workload import BenchOptions, run_workload
+    from lomara.simulation.faults.campaign import FAULT_KINDS, FaultCampaign
+    from lomara.simulation.workload import Scale, find_workload
+    from lomara.verification.history import write_history
+    from lomara.verification.report import PromiseResult
+
+    require_writable(report_path, history_path)
+    configure_logging("faults")
+    tune_process()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    scale = Scale(fleet_scale, size_scale, time_scale)
+    duration_seconds = seconds * time_scale
+    campaign = FaultCampaign(seed, duration_seconds, fault or FAULT_KINDS, not fault)
+    options = BenchOptions(
+        coordinator_count=coordinators,
+        aggregator_count=aggregators,
+        directory=directory,
+        drive_faults=campaign.run,
+        partitionable=campaign.has_partitions,
+    )
+    table = read_toml(find_workload(workload))
+    table |= {"duration_seconds": duration_seconds, "events": []}
+    with tempfile.NamedTemporaryFile(suffix=".toml") as file:
+        tomli_w.dump(table, file)
+        file.flush()
+        report, events = run_workload(file.name, scale, options)
+    if history_path is not None:
+        write_history(history_path, events)
+
+    if campaign.loses_quorum:
+        reason = "the faults stop a majority of the coordinators"
+        report.promises["share"] = PromiseResult("not evaluated", 0, [], reason)
+        report.is_broken = any(item.verdict == "broken" for item in report.promises.values())
+    counts = sorted(Counter(campaign.injected_kinds).items())
+    listing = ", ".join(f"{count} {kind}" for kind, count in counts)
+    print(f"{len(campaign.injected_kinds)} faults with seed {seed}: {listing}\n")
+    finish_run(report, report_path)
+    if campaign.crashes:
+        raise LomaraError("unavailable", "servers crashed:\n" + "\n".join(campaign.crashes))

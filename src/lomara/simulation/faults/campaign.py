@@ -1,0 +1,188 @@
+"""Random faults under load, within what the cluster promises to survive.
+
+Faults that keep the disks may hit any number of nodes, also while an earlier recovery is under
+way. A fault that loses a disk starts only when the cluster has recovered completely.
+"""
+
+import asyncio
+import contextlib
+import logging
+import random
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from functools import partial
+from pathlib import Path
+
+import psutil
+
+from lomara.deployment.membership import connect_operator
+from lomara.leadership.repair import SECOND_INVENTORY_DELAY_SECONDS
+from lomara.protocol.errors import LomaraError
+from lomara.simulation.clock import WorkloadClock
+from lomara.simulation.faults.injector import FaultInjector
+from lomara.simulation.faults.proxy import Direction
+from lomara.verification.history import FaultEnd, FaultStart, Recorder
+
+logger = logging.getLogger(__name__)
+
+# Real seconds.
+FAULT_SECONDS = (0.2, 4.0)
+RECOVERY_TIMEOUT_SECONDS = 90.0
+FINAL_RECOVERY_SECONDS = 20.0  # No fault starts this close to the end of the run.
+INTERRUPTION_PROBABILITY = 0.4  # That the next fault starts before the cluster has recovered.
+
+_TARGETS = ("leader", "follower", "aggregator", "minority")
+_DIRECTIONS: dict[str, Direction] = {"outbound": "outbound", "inbound": "inbound"}
+# ACTION:TARGET. `outbound` and `inbound` are one-way partitions, `crash` kills one process of a
+# node, and `wipe:all` and `rollback:all` kill every node and damage the disk of one.
+FAULT_KINDS = (
+    *(f"{action}:{target}" for action in ("kill", "pause", "partition") for target in _TARGETS),
+    *(f"{action}:{target}" for action in _DIRECTIONS for target in ("leader", "follower")),
+    *(f"{action}:{target}" for action in ("wipe", "rollback") for target in (*_TARGETS, "all")),
+    "crash:leader",
+    "crash:follower",
+    "kill:majority",
+    "pause:majority",
+    "kill:all",
+)
+
+
+class FaultCampaign:
+    def __init__(
+        self, seed: int, end_seconds: float, kinds: Sequence[str], interrupt_recovery: bool
+    ) -> None:
+        if unknown := sorted(set(kinds) - set(FAULT_KINDS)):
+            raise LomaraError("invalid", f"unknown faults {unknown}; expected {FAULT_KINDS}")
+        self._random = random.Random(seed)
+        self._end_seconds = end_seconds
+        self._kinds = kinds
+        self._interrupt_recovery = interrupt_recovery
+        self.injected_kinds: list[str] = []
+        self.crashes: list[str] = []  # The log lines of servers that failed by themselves.
+
+    @property
+    def has_partitions(self) -> bool:
+        return any(kind.startswith(("partition", *_DIRECTIONS)) for kind in self._kinds)
+
+    @property
+    def loses_quorum(self) -> bool:
+        return any(kind.endswith((":majority", ":all")) for kind in self._kinds)
+
+    async def run(self, injector: FaultInjector, clock: WorkloadClock, record: Recorder) -> None:
+        """Inject faults until shortly before end_seconds. Raises if a recovery does not finish."""
+        run = _CampaignRun(injector, clock, record, self._random)
+        while clock.get_delay(self._end_seconds) > FINAL_RECOVERY_SECONDS:
+            kind = self._random.choice(self._kinds)
+            action, _, target = kind.partition(":")
+            is_interruption = self._random.random() < INTERRUPTION_PROBABILITY
+            if self._interrupt_recovery and is_interruption and action not in ("wipe", "rollback"):
+                await asyncio.sleep(self._random.uniform(0, 3))
+            else:
+                await run.wait_for_recovery()
+            await run.inject_fault(action, target)
+            self.injected_kinds.append(kind)
+        await run.wait_for_recovery()
+        for name in injector.cluster.node_names:
+            lines = injector.cluster.get_log_path(name).read_text(errors="replace").splitlines()
+            self.crashes += [f"{name}: {line}" for line in lines if "the process failed" in line]
+
+
+class _CampaignRun:
+    def __init__(
+        self,
+        injector: FaultInjector,
+        clock: WorkloadClock,
+        record: Recorder,
+        generator: random.Random,
+    ) -> None:
+        self._injector = injector
+        self._cluster = injector.cluster
+        self._clock = clock
+        self._record = record
+        self._random = generator
+        self._has_unaudited_disk = False
+
+    async def inject_fault(self, action: str, target: str) -> None:
+        async with contextlib.AsyncExitStack() as stack:
+            images = None
+            if action == "rollback":
+                copying = self._injector.copy_disks(self._cluster.node_names)
+                images = await stack.enter_async_context(copying)
+                await asyncio.sleep(self._random.uniform(*FAULT_SECONDS))
+            nodes = await self._select_nodes(target)
+            logger.info("injecting %s:%s", action, target, extra={"nodes": nodes})
+            if action == "crash":
+                self._kill_process(nodes[0])
+                return
+            if action in ("wipe", "rollback"):
+                self._has_unaudited_disk = True
+                if target == "all":
+                    await stack.enter_async_context(self._hold_fault("kill", nodes))
+                    nodes = (self._random.choice(nodes),)
+            await stack.enter_async_context(self._hold_fault(action, nodes, images))
+            await asyncio.sleep(self._random.uniform(*FAULT_SECONDS))
+
+    @contextlib.asynccontextmanager
+    async def _hold_fault(
+        self, action: str, nodes: tuple[str, ...], images: Path | None = None
+    ) -> AsyncIterator[None]:
+        direction = _DIRECTIONS.get(action, "both")
+        action = "partition" if action in _DIRECTIONS else action
+        await self._injector.start_fault(action, nodes, direction=direction, images=images)
+        self._record(FaultStart(self._clock.get_time(), action, nodes))
+        yield
+        self._record(FaultEnd(self._clock.get_time(), action, nodes))
+        self._injector.end_fault(action, nodes)
+        logger.info("ended %s", action, extra={"nodes": nodes})
+
+    async def _select_nodes(self, target: str) -> tuple[str, ...]:
+        if target == "all":
+            return tuple(self._cluster.node_names)
+        if target == "majority":
+            names = [node.name for node in self._cluster.config.coordinators]
+            return tuple(self._random.sample(names, len(names) // 2 + 1))
+        return await self._injector.select_nodes(target)
+
+    def _kill_process(self, name: str) -> None:
+        if children := self._cluster.list_processes(name)[1:]:
+            process = self._random.choice(children)
+            with contextlib.suppress(psutil.NoSuchProcess):
+                process.kill()
+        now = self._clock.get_time()
+        self._record(FaultStart(now, "crash", (name,)))
+        self._record(FaultEnd(now, "crash", (name,)))
+
+    async def wait_for_recovery(self) -> None:
+        """Wait for every voter and worker, every blob's copies, and a newly published version."""
+        await asyncio.to_thread(self._cluster.wait_until_ready, RECOVERY_TIMEOUT_SECONDS)
+        start_time = (await self._injector.wait_for_leader()).cluster_time
+        if self._has_unaudited_disk:
+            # Until a node has listed its blobs, the leader believes in the copies that it lost.
+            await asyncio.sleep(SECOND_INVENTORY_DELAY_SECONDS + 1)
+            self._has_unaudited_disk = False
+        await _wait_until(self._are_all_voters, "an etcd member is not a voter")
+        await _wait_until(self._are_blobs_replicated, "blobs lack copies")
+        await _wait_until(partial(self._has_version_since, start_time), "no version is published")
+
+    async def _are_all_voters(self) -> bool:
+        async with connect_operator(self._cluster.directory) as operator:
+            statuses = await operator.get_member_statuses()
+        return all(status and status.state == "voter" for status in statuses.values())
+
+    async def _are_blobs_replicated(self) -> bool:
+        return (await self._injector.wait_for_leader()).under_replicated_blob_count == 0
+
+    async def _has_version_since(self, cluster_time: float) -> bool:
+        with self._cluster.create_client(RECOVERY_TIMEOUT_SECONDS) as client:
+            reply = await asyncio.to_thread(client.list_recent_versions, cluster_time)
+        return bool(reply.versions)
+
+
+async def _wait_until(condition: Callable[[], Awaitable[bool]], problem: str) -> None:
+    deadline = time.monotonic() + RECOVERY_TIMEOUT_SECONDS
+    while not await condition():
+        if time.monotonic() > deadline:
+            raise LomaraError(
+                "unavailable", f"{problem} {RECOVERY_TIMEOUT_SECONDS:g} s after the last fault"
+            )
+        await asyncio.sleep(0.2)
