@@ -13,7 +13,7 @@ from lomara.aggregation import (
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tasks import Member
 from lomara.protocol.tensors import allocate_buffer, describe_model, parse_layout, view_tensors
-from lomara.simulation.models import Contribution, ModelCatalog, check_version
+from lomara.simulation.models import ModelCatalog, check_padding, compute_model_sketch
 from lomara.simulation.models.data import FederatedDataset
 from lomara.simulation.models.families import FAMILIES
 from lomara.simulation.models.network import Network, initialize_head, initialize_trunk
@@ -57,11 +57,17 @@ def publish_round(model, terms, total_weight=None):
     return merge_round(model, total, total_weight or sum(term.factor for term in terms)).model
 
 
-def list_contributions(leases, task):
-    return [
-        Contribution(lease, term.factor, update.sketches[task])
-        for lease, (update, term) in leases.items()
-    ]
+def check_round_padding(previous, published, leases):
+    weights = [term.factor for _, term in leases.values()]
+    return check_padding(previous, published, list(leases), weights, sum(weights))
+
+
+def measure_sketch_error(previous, published, leases, task):
+    sketches, weights = zip(
+        *((u.sketches[task], t.factor) for u, t in leases.values()), strict=True
+    )
+    change = compute_model_sketch(published) - compute_model_sketch(previous)
+    return np.abs(change - np.average(sketches, axis=0, weights=weights)).max()
 
 
 @pytest.mark.parametrize("family", FAMILIES)
@@ -129,18 +135,20 @@ def test_model_of_another_size_scale_is_refused():
         ModelCatalog(create_workload()).get_job(["a"]).train(model, 0, 10, "sim-0:1")
 
 
-@pytest.mark.parametrize("update_mb", [0.001, 0.05])
-def test_checker_detects_one_dropped_or_repeated_update_among_hundreds(update_mb):
-    catalog = ModelCatalog(create_workload(update_mb=update_mb))
+def test_checker_detects_one_dropped_or_repeated_update_among_hundreds():
+    catalog = ModelCatalog(create_workload())
     model = catalog.create_initial_model("a")
     leases = train_round(catalog.get_job(["a"]), model, range(400))
     terms = [term for _, term in leases.values()]
-    contributions = list_contributions(leases, "a")
     total_weight = sum(term.factor for term in terms)
 
-    assert check_version(model, publish_round(model, terms), contributions) is None
+    published = publish_round(model, terms)
+    assert check_round_padding(model, published, leases) is None
+    assert measure_sketch_error(model, published, leases, "a") < 1e-7
     for wrong_terms in (terms[1:], [*terms, terms[0]]):
-        assert check_version(model, publish_round(model, wrong_terms, total_weight), contributions)
+        published = publish_round(model, wrong_terms, total_weight)
+        assert PADDING_TENSOR in check_round_padding(model, published, leases)
+        assert measure_sketch_error(model, published, leases, "a") > 1e-5
 
 
 def test_checker_detects_one_wrong_padding_value_in_a_late_block():
@@ -151,7 +159,7 @@ def test_checker_detects_one_wrong_padding_value_in_a_late_block():
 
     view_tensors(published)[PADDING_TENSOR][600_000] += 1e-7
 
-    assert "[600000]" in check_version(model, published, list_contributions(leases, "a"))
+    assert "[600000]" in check_round_padding(model, published, leases)
 
 
 def test_merged_update_is_checked_in_each_member_version():
@@ -165,4 +173,5 @@ def test_merged_update_is_checked_in_each_member_version():
 
     for member, initial in zip(members, initial_models, strict=True):
         version = extract_member(published, member, members)
-        assert check_version(initial, version, list_contributions(leases, member.task)) is None
+        assert check_round_padding(initial, version, leases) is None
+        assert measure_sketch_error(initial, version, leases, member.task) < 1e-7

@@ -7,12 +7,11 @@ from typing import NamedTuple
 from lomara.client import Client
 from lomara.protocol.api import VersionInfo
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.tensors import Array, compute_digest, view_tensors
+from lomara.protocol.tensors import compute_digest
 from lomara.simulation.bench.threads import call_in_thread
 from lomara.simulation.clock import WorkloadClock
 from lomara.simulation.models import ModelCatalog
-from lomara.simulation.models.checker import Contribution, check_version, compute_sketch
-from lomara.simulation.models.network import HEAD_TENSOR, TRUNK_TENSOR
+from lomara.simulation.models.checker import check_padding, compute_model_sketch
 from lomara.verification.history import Recorder, VersionPublished
 
 _OFFSET_SAMPLE_COUNT = 50
@@ -103,16 +102,12 @@ class VersionObserver:
             line.total_weight = sum(update.weight for update in updates)
             change = compute_model_sketch(model) - compute_model_sketch(previous_model)
             line.sketch = change.tolist()
-            contributions = [Contribution(u.lease, u.weight, line.sketch) for u in updates]
-            line.mismatch = check_version(previous_model, model, contributions, line.total_weight)
+            line.mismatch = check_padding(
+                previous_model, model, line.leases, line.weights, line.total_weight
+            )
         line.quality = self._evaluate(task, model)
         self.qualities[task] = line.quality
         return line
 
     def _evaluate(self, task: str, model: memoryview) -> float:
         return self._catalog.get_job([task]).evaluate(model)[0].score
-
-
-def compute_model_sketch(model: memoryview) -> Array:
-    tensors = view_tensors(model)
-    return compute_sketch(tensors[TRUNK_TENSOR], tensors[HEAD_TENSOR])

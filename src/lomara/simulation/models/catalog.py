@@ -47,7 +47,7 @@ class SimulatedUpdate(NamedTuple):
     digest: str
     scalars: dict[str, dict[str, float]]  # By task: the base version on the box's data.
     affinity: list[list[float]] | None
-    sketches: dict[str, list[float]]  # By task, for check_version.
+    sketches: dict[str, list[float]]  # By task: compute_sketch of the delta.
 
 
 def _hash_text(text: str) -> int:

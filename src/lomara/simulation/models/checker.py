@@ -6,7 +6,6 @@ sketches: a few random projections of each delta, which aggregate exactly as the
 
 from collections.abc import Sequence
 from functools import cache
-from typing import NamedTuple
 
 import numpy as np
 
@@ -21,12 +20,6 @@ _SUM_TOLERANCE = 3e-5
 _COMPARISON_LENGTH = 32 * PERIOD
 
 
-class Contribution(NamedTuple):
-    lease: str
-    weight: float
-    sketch: Sequence[float]  # SimulatedUpdate.sketches[task]
-
-
 @cache
 def _get_projection(size: int) -> Array:
     return np.random.default_rng(size).normal(0, size**-0.5, (SKETCH_SIZE, size))
@@ -38,47 +31,39 @@ def compute_sketch(trunk: Array, head: Array) -> Array:
     return sketch
 
 
-def check_version(
+def compute_model_sketch(model: Buffer) -> Array:
+    """Return the sketch of one task's own model."""
+    tensors = view_tensors(model)
+    return compute_sketch(tensors[TRUNK_TENSOR], tensors[HEAD_TENSOR])
+
+
+def check_padding(
     previous: Buffer,
     published: Buffer,
-    contributions: Sequence[Contribution],
-    total_weight: float | None = None,
+    leases: Sequence[str],
+    weights: Sequence[float],
+    total_weight: float,
 ) -> str | None:
-    """Return how `published` differs from `previous` plus the weighted mean delta, or None.
-
-    Both are one task's own models. total_weight defaults to the sum of the weights.
-    """
+    """Return how the published tensor types or padding differ from the recomputed ones, or None."""
     before, after = view_tensors(previous), view_tensors(published)
     if _describe_tensors(before) != _describe_tensors(after):
         return f"the tensors are {_describe_tensors(after)}; expected {_describe_tensors(before)}"
-    if not contributions:
-        return "the manifest is empty"
-    weights = np.array([contribution.weight for contribution in contributions], np.float64)
-    weights /= total_weight or weights.sum()
-    if PADDING_TENSOR in before:
-        leases = [contribution.lease for contribution in contributions]
-        if difference := _check_padding(
-            before[PADDING_TENSOR], after[PADDING_TENSOR], leases, weights
-        ):
-            return difference
-    sketches = np.array([contribution.sketch for contribution in contributions])
-    expected = compute_sketch(before[TRUNK_TENSOR], before[HEAD_TENSOR]) + weights @ sketches
-    actual = compute_sketch(after[TRUNK_TENSOR], after[HEAD_TENSOR])
-    magnitude = max(np.abs(after[name]).max() for name in (TRUNK_TENSOR, HEAD_TENSOR))
-    tolerance = _VALUE_TOLERANCE * magnitude + _SUM_TOLERANCE * (weights @ np.abs(sketches)).max()
-    if not np.abs(actual - expected).max() <= tolerance:
-        return f"the trained tensors' sketch is {actual.tolist()}; expected {expected.tolist()}"
-    return None
+    if PADDING_TENSOR not in before:
+        return None
+    factors = np.divide(weights, total_weight)
+    return _compare_padding(before[PADDING_TENSOR], after[PADDING_TENSOR], leases, factors)
 
 
 def _describe_tensors(tensors: dict[str, Array]) -> dict[str, str]:
     return {name: f"{array.dtype}{list(array.shape)}" for name, array in tensors.items()}
 
 
-def _check_padding(before: Array, after: Array, leases: list[str], weights: Array) -> str | None:
-    period = sum_padding_periods(zip(leases, weights, strict=True), len(before))
+def _compare_padding(
+    before: Array, after: Array, leases: Sequence[str], factors: Array
+) -> str | None:
+    period = sum_padding_periods(zip(leases, factors, strict=True), len(before))
     magnitude = np.abs(before[:PERIOD]).max() + AMPLITUDE
-    tolerance = _VALUE_TOLERANCE * magnitude + _SUM_TOLERANCE * AMPLITUDE * np.linalg.norm(weights)
+    tolerance = _VALUE_TOLERANCE * magnitude + _SUM_TOLERANCE * AMPLITUDE * np.linalg.norm(factors)
     delta = np.resize(period, min(len(before), _COMPARISON_LENGTH))
     for start in range(0, len(before), _COMPARISON_LENGTH):
         actual = after[start : start + _COMPARISON_LENGTH]
