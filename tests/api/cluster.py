@@ -39,6 +39,7 @@ OTHER_MEMBER = Identity("member", "omar", "cardiology")
 SITE_ADMIN = Identity("site_admin", "sam", "north")
 BOX = Identity("box", "north-1", "north")
 CAPACITY = Capacity(2, 4.0, 100.0, 100.0, ("scans",), ("trainer",))
+LOG_LATENCY_SECONDS = 0.002
 
 
 async def wait_until(predicate, timeout_seconds=30):
@@ -70,7 +71,7 @@ class MemoryLog:
         self.pause_predicate = lambda: False  # Pauses between an append and its acknowledgement.
 
     async def _get_tail(self):
-        await asyncio.sleep(0)
+        await asyncio.sleep(LOG_LATENCY_SECONDS)
         await wait_until(lambda: not self.is_paused, None)
         if self.is_partitioned:
             raise LomaraError("no_quorum", "the log is unreachable")

@@ -55,7 +55,6 @@ async def test_box_enrols_renews_and_is_revoked(api_cluster, tmp_path):
     reinstatement = {"kind": "box", "name": "box-1", "revoked": False}
     assert (await api_cluster.call(routes.SET_REVOCATION, reinstatement, SITE_ADMIN)).status == 403
     await api_cluster.call(routes.SET_REVOCATION, reinstatement)
-    await api_cluster.wait_for_replicas()
     assert await list_renewal_codes() == ["unauthenticated", "ok"]
 
 

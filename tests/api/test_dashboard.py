@@ -1,6 +1,7 @@
 """The loopback proxy, the share history, and the pages in a real browser."""
 
 import asyncio
+import re
 import shutil
 
 import aiohttp
@@ -91,6 +92,7 @@ async def test_every_view_renders_in_chromium(api_cluster, monkeypatch):
 
         async def expect_text(locator, text):
             await playwright.expect(locator).to_contain_text(text, timeout=30_000)
+            assert not re.search("NaN|undefined|null", await page.locator("body").inner_html())
 
         await page.goto(login_url)
         await expect_text(page.locator("#summary"), "2 / 2")

@@ -114,6 +114,7 @@ def test_openapi_document_describes_every_route_and_resolves():
     references = set(re.findall(r'"#/components/schemas/([^"]+)"', text))
     assert "TaskDetail" in references and references <= document["components"]["schemas"].keys()
     assert "\\Z" not in text
+    assert "prefixItems" not in text  # No internal, positionally encoded record is exposed.
 
 
 def test_manual_lists_every_route():

@@ -3,7 +3,7 @@
 import msgspec
 import pytest
 
-from api.cluster import BOX, MEMBER, OPERATOR, OTHER_MEMBER, SITE_ADMIN, create_spec
+from api.cluster import BOX, MEMBER, OPERATOR, OTHER_MEMBER, SITE_ADMIN, create_spec, wait_until
 from lomara.coordinator.api.calls import Envelope
 from lomara.coordinator.api.routes import SERVED_ROUTES
 from lomara.protocol import routes
@@ -168,6 +168,21 @@ async def test_revocation_holds_on_a_follower_that_has_not_applied_it(api_cluste
     ):
         reply = await api_cluster.call(route, None, MEMBER, follower, task="xray", version=0)
         assert reply.code == "unauthenticated"
+
+
+async def test_reinstatement_holds_on_a_follower_that_has_not_applied_it(api_cluster):
+    revocation, follower = {"kind": "user", "name": MEMBER.name}, api_cluster.follower
+    await api_cluster.call(routes.SET_REVOCATION, revocation)
+    await api_cluster.wait_for_replicas()
+    api_cluster.logs[follower].is_paused = True
+    await api_cluster.call(routes.SET_REVOCATION, revocation | {"revoked": False})
+    assert api_cluster.drivers[follower].controller.state.revoked["user"] == [MEMBER.name]
+    assert (await api_cluster.call(routes.LIST_TASKS, None, MEMBER, follower)).code == "ok"
+
+    api_cluster.logs[follower].is_partitioned = True
+    api_cluster.logs[follower].is_paused = False
+    await wait_until(lambda: api_cluster.drivers[follower].leader is None)
+    assert (await api_cluster.call(routes.GET_STATUS, None, MEMBER, follower)).status == 401
 
 
 async def test_listings_omit_other_tenants_and_sites(api_cluster):

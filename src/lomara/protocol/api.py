@@ -8,7 +8,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 
 from lomara.protocol.errors import ErrorCode
-from lomara.protocol.tasks import ModelInfo, TaskSpec, TaskStatus
+from lomara.protocol.tasks import TaskSpec, TaskStatus
 from lomara.protocol.values import Name, NonNegativeInt, PositiveFloat
 
 MAX_JSON_BYTES = 256 * 1024  # A JSON request body, or the first line of a submission.
@@ -186,10 +186,15 @@ class TaskList(Struct):
     tenant_weights: dict[str, float]
 
 
+class ModelSummary(Struct):
+    parameter_count: int
+    update_bytes: int  # One encoded update on the wire.
+
+
 class TaskDetail(TaskSummary):
     cluster_time: float
     spec: TaskSpec
-    info: ModelInfo
+    info: ModelSummary
     submit_time: float
     open_round: RoundStatus
     pending_count: int  # Acknowledged updates that are in no version yet.

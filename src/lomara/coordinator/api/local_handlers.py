@@ -9,7 +9,7 @@ from aiohttp import web
 
 from lomara.consensus.peers import read_advice
 from lomara.coordinator.api import cluster_operations
-from lomara.coordinator.api.access import can_access_site
+from lomara.coordinator.api.access import can_access_site, check_revocation
 from lomara.coordinator.api.calls import Envelope, list_accessible_tasks
 from lomara.coordinator.api.gateway import LeaderGateway
 from lomara.coordinator.api.requests import decode_query
@@ -48,6 +48,15 @@ class LocalHandlers:
             if self._driver.leader is not None:
                 self._shares.record_sample(self._driver.controller)
             await asyncio.sleep(SAMPLE_POLL_SECONDS)
+
+    async def refuse_if_revoked(self, identity: Identity | None) -> None:
+        """Check this replica, which may lag. The leader checks again for each operation."""
+        try:
+            check_revocation(self._driver.controller.state, identity)
+        except LomaraError:
+            if self._driver.leader is None:
+                raise
+            await self._confirm_access(identity)  # The caller may have just been reinstated.
 
     async def get_health(self, request: web.Request, identity: Identity | None) -> api.Health:
         return api.Health(self._node.name, self._driver.leader)

@@ -16,7 +16,7 @@ from lomara.coordinator.api import (
     task_operations,
     version_operations,
 )
-from lomara.coordinator.api.access import RateLimiter, authorize_request, check_revocation
+from lomara.coordinator.api.access import RateLimiter, authorize_request
 from lomara.coordinator.api.calls import Envelope
 from lomara.coordinator.api.gateway import FORWARDING_PATH, LeaderGateway, encode_result
 from lomara.coordinator.api.local_handlers import PROBE_PATH, LocalHandlers, Probe
@@ -144,8 +144,7 @@ class _ApiServer:
         try:
             identity = authorize_request(request, route.roles)
             self._limiter.admit_request(identity, request.remote or "", time.monotonic())
-            # This replica may lag, so the leader checks again for each operation.
-            check_revocation(self._driver.controller.state, identity)
+            await self._local.refuse_if_revoked(identity)
             result = await handler(request, identity)
         except LomaraError as error:
             return create_error_response(error.code, error.message)

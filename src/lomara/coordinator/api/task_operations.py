@@ -50,7 +50,7 @@ def get_task(call: Call) -> api.TaskDetail:
         **asdict(_summarize_task(call, task)),
         cluster_time=call.state.time,
         spec=task.spec,
-        info=task.info,
+        info=api.ModelSummary(task.info.parameter_count, task.info.update_bytes),
         submit_time=task.submit_time,
         open_round=api.RoundStatus(
             open_time=job.open_round.open_time,

@@ -19,6 +19,7 @@ export function renderSummary(status) {
 
 export async function renderSites(fetchJson) {
   const { sites } = await fetchJson("sites");
+  sites.sort((first, second) => first.name.localeCompare(second.name, "en", { numeric: true }));
   const updateCounts = sites.map((site) => Object.values(site.update_counts).reduce((total, count) => total + count, 0));
   const largestCount = Math.max(...updateCounts);
   const rows = sites.map((site, index) => [

@@ -7,7 +7,7 @@ const compactFormat = new Intl.NumberFormat("en", { notation: "compact", maximum
 
 export const formatCount = (value) => integerFormat.format(value);
 export const formatCompact = (value) => compactFormat.format(value);
-export const formatPercent = (value) => (value === null ? "–" : `${Math.round(100 * value)}%`);
+export const formatPercent = (value) => (value === null ? "–" : `${Math.floor(100 * value + 1e-9)}%`);
 export const formatSeconds = (value) => `${formatCount(value)} s`;
 
 export function formatBytes(byteCount) {

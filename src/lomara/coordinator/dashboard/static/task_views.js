@@ -105,6 +105,7 @@ export async function renderTask(fetchJson, encodedName) {
       "div",
       "tiles",
       createTile("Share in the window", formatPercent(task.share.window_share), getShareClass(task.share)),
+      createTile("Dominant resource", task.share.dominant_resource),
       createTile("Eligible boxes", formatCount(task.share.eligible_box_count)),
       createTile("Open round: boxes / minimum", `${formatCount(round.box_count)} / ${formatCount(task.spec.min_updates)}`),
       createTile("Open round: age", formatSeconds(task.cluster_time - round.open_time)),
@@ -136,7 +137,7 @@ export async function renderTask(fetchJson, encodedName) {
 function createAffinityMatrix({ affinity, affinity_tasks: tasks }) {
   const largestMagnitude = Math.max(...affinity.flat().map(Math.abs)) || 1;
   const createCell = (value) => {
-    const cell = createElement("td", "", formatCompact(value));
+    const cell = createElement("td", "", value.toFixed(3));
     const percent = (55 * Math.abs(value)) / largestMagnitude;
     cell.style.background = `color-mix(in srgb, var(${value < 0 ? "--secondary" : "--primary"}) ${percent}%, transparent)`;
     return cell;
@@ -155,11 +156,14 @@ export async function renderGroups(fetchJson) {
   const cards = families.map((family) =>
     createElement(
       "section",
-      "card family",
+      "card",
       createElement("h3", "", family.name + (family.measuring ? " (measuring affinity)" : "")),
       createElement("p", "", ...family.groups.map((group) => createElement("span", "badge", group.join(" + ")))),
       family.affinity.length ? createAffinityMatrix(family) : createElement("p", "muted", "No affinity measured."),
     ),
   );
-  return [createElement("h2", "", "Groups and affinity"), ...(cards.length ? cards : ["No task names a merge family."])];
+  return [
+    createElement("h2", "", "Groups and affinity"),
+    cards.length ? createElement("div", "families", ...cards) : "No task names a merge family.",
+  ];
 }
