@@ -1,7 +1,6 @@
-"""The requests of the bulk port: authorization, downloads and blob transfers between nodes."""
+"""The requests of the bulk port: authorization, rate limits and downloads."""
 
 import time
-from contextlib import AsyncExitStack
 from functools import partial
 
 from lomara.aggregator.access import Peer
@@ -10,25 +9,19 @@ from lomara.aggregator.forecast import ArrivalForecast
 from lomara.aggregator.tickets import Ticket
 from lomara.aggregator.uploads import UploadReceiver, is_ticket_expired
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.values import Blob, parse_lease_id
-from lomara.storage.buffers import ByteLimiter
-from lomara.storage.peers import receive_blob
+from lomara.protocol.values import parse_lease_id
+from lomara.storage.blob_service import BlobService
 from lomara.transport.connection import Connection
 from lomara.transport.messages import (
     AnyRequest,
     Body,
-    Continue,
     Download,
     GetBlob,
     PutBlob,
-    Stored,
     Upload,
 )
-from lomara.transport.node_client import PEER_TIMEOUT_SECONDS
 from lomara.transport.server import RequestHandler, send_pending_frames
 
-# The optimizer state of the largest model with the narrowest dtype is under this.
-MAX_BLOB_BYTES = 32 * 2**30
 # A lease may start this many transfers a second on one worker.
 MAX_REQUESTS_PER_SECOND = 50
 
@@ -40,7 +33,9 @@ class TransferService:
         self._context = context
         self._uploads = uploads
         self._forecast = forecast
-        self._copy_limiter = ByteLimiter(context.get_memory_share(SUM_MEMORY_SHARE))
+        self._blob_service = BlobService(
+            context.blobs, context.buffers, context.get_memory_share(SUM_MEMORY_SHARE)
+        )
         self._box_requests: dict[Connection, tuple[Peer, Ticket]] = {}
         self._request_counts: dict[str, int] = {}  # By lease ID, in request_second.
         self._request_second = 0
@@ -62,12 +57,7 @@ class TransferService:
         context = self._context
         if isinstance(request, PutBlob | GetBlob):
             context.access.check_role(peer, "node")
-            if request.size > MAX_BLOB_BYTES:
-                raise LomaraError("too_large", f"{request.size=} exceeds {MAX_BLOB_BYTES}")
-            if isinstance(request, PutBlob):
-                await self._receive_copy(connection, request)
-            else:
-                await self._send_blob(connection, request)
+            await self._blob_service.handle_request(connection, request)
             return
         ticket = context.tickets.decode_ticket(request.ticket)
         self._check_access(peer, ticket)
@@ -110,28 +100,3 @@ class TransferService:
             await connection.send_body(model[offset:])
         finally:
             self._forecast.record_download(ticket, time.monotonic(), is_finished=True)
-
-    async def _send_blob(self, connection: Connection, request: GetBlob) -> None:
-        blobs = self._context.blobs
-        blob = Blob(request.id, request.digest, request.size, request.fetch_nodes)
-        with send_pending_frames(connection):
-            if request.fetch_nodes:
-                data = await blobs.load(blob, blob.id, is_shared=True)
-            else:
-                data = await blobs.load_local(blob)
-        connection.send_header(Body(len(data)))
-        await connection.send_body(data)
-
-    async def _receive_copy(self, connection: Connection, request: PutBlob) -> None:
-        blob = Blob(request.id, request.digest, request.size, [])
-        async with AsyncExitStack() as stack:
-            with send_pending_frames(connection):
-                await stack.enter_async_context(self._copy_limiter.reserve(blob.size))
-            data = self._context.buffers.allocate(blob.size)
-            connection.send_header(Continue(0))
-            # A paused sender must not hold the memory that other copies wait for.
-            with connection.override_timeout(PEER_TIMEOUT_SECONDS):
-                await receive_blob(connection, blob, data)
-            with send_pending_frames(connection):
-                await self._context.blobs.write_copy(blob, data)
-        connection.send_header(Stored())

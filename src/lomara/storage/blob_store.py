@@ -30,7 +30,8 @@ FORMAT_VERSION = 1
 RESERVED_DISK_BYTES = 256 * 10**6
 
 _MAGIC = b"LOMARABL"
-_TRAILER = struct.Struct("<16sQI8s")  # Digest, size, format version, magic.
+# Digest, size, format version, its complement (which tells damage from a later version), magic.
+_TRAILER = struct.Struct("<16sQhh8s")
 _BLOB_ID = re.compile(r"[0-9]+-[A-Za-z0-9_-]+")
 _TEMPORARY_PREFIX = ".incomplete-"
 _MIN_DIRECT_BYTES = 256 * 1024
@@ -62,7 +63,9 @@ class BlobStore:
         path = self.get_path(blob.id)
         if get_usable_disk_bytes(self.directory) < blob.size:
             raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC), str(self.directory))
-        trailer = _TRAILER.pack(bytes.fromhex(blob.digest), blob.size, FORMAT_VERSION, _MAGIC)
+        trailer = _TRAILER.pack(
+            bytes.fromhex(blob.digest), blob.size, FORMAT_VERSION, ~FORMAT_VERSION, _MAGIC
+        )
         descriptor, temporary_path = tempfile.mkstemp(dir=self.directory, prefix=_TEMPORARY_PREFIX)
         try:
             _transfer_file(os.pwritev, descriptor, data)
@@ -135,12 +138,14 @@ class BlobStore:
 def _read_trailer(descriptor: int, blob_id: str) -> tuple[str, int]:
     offset = os.fstat(descriptor).st_size - _TRAILER.size
     if offset >= 0:
-        digest, size, version, magic = _TRAILER.unpack(os.pread(descriptor, _TRAILER.size, offset))
-        if magic == _MAGIC and version > FORMAT_VERSION:
+        trailer = os.pread(descriptor, _TRAILER.size, offset)
+        digest, size, version, inverted_version, magic = _TRAILER.unpack(trailer)
+        is_intact = magic == _MAGIC and version == ~inverted_version
+        if is_intact and version != FORMAT_VERSION:
             raise LomaraError(
                 "invalid", f"blob {blob_id} has format version {version}; expected {FORMAT_VERSION}"
             )
-        if magic == _MAGIC and size == offset:
+        if is_intact and size == offset:
             return digest.hex(), size
     raise LomaraError("corrupt", f"blob {blob_id} has no valid trailer")
 

@@ -1,0 +1,53 @@
+"""Serving other nodes' requests to store and to read blobs."""
+
+from contextlib import AsyncExitStack
+
+from lomara.protocol.errors import LomaraError
+from lomara.protocol.values import Blob
+from lomara.storage.buffers import BufferPool, ByteLimiter
+from lomara.storage.node_blobs import NodeBlobs
+from lomara.storage.peers import receive_blob
+from lomara.transport.connection import Connection
+from lomara.transport.messages import Body, Continue, GetBlob, PutBlob, Stored
+from lomara.transport.node_client import PEER_TIMEOUT_SECONDS
+from lomara.transport.server import send_pending_frames
+
+# The optimizer state of the largest model with the narrowest dtype is under this.
+MAX_BLOB_BYTES = 32 * 2**30
+
+
+class BlobService:
+    """receive_bytes bounds the memory of the copies that are being received."""
+
+    def __init__(self, blobs: NodeBlobs, buffers: BufferPool, receive_bytes: int) -> None:
+        self._blobs = blobs
+        self._buffers = buffers
+        self._limiter = ByteLimiter(receive_bytes)
+
+    async def handle_request(self, connection: Connection, request: PutBlob | GetBlob) -> None:
+        if request.size > MAX_BLOB_BYTES:
+            raise LomaraError("too_large", f"{request.size=} exceeds {MAX_BLOB_BYTES}")
+        if isinstance(request, PutBlob):
+            await self._receive_copy(connection, Blob(request.id, request.digest, request.size, []))
+            return
+        blob = Blob(request.id, request.digest, request.size, request.fetch_nodes)
+        with send_pending_frames(connection):
+            if request.fetch_nodes:
+                data = await self._blobs.load(blob, blob.id, is_shared=True)
+            else:
+                data = await self._blobs.load_local(blob)
+        connection.send_header(Body(len(data)))
+        await connection.send_body(data)
+
+    async def _receive_copy(self, connection: Connection, blob: Blob) -> None:
+        async with AsyncExitStack() as stack:
+            with send_pending_frames(connection):
+                await stack.enter_async_context(self._limiter.reserve(blob.size))
+            data = self._buffers.allocate(blob.size)
+            connection.send_header(Continue(0))
+            # A paused sender must not hold the memory that other copies wait for.
+            with connection.override_timeout(PEER_TIMEOUT_SECONDS):
+                await receive_blob(connection, blob, data)
+            with send_pending_frames(connection):
+                await self._blobs.write_copy(blob, data)
+        connection.send_header(Stored())

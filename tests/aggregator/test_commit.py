@@ -1,0 +1,79 @@
+from lomara.aggregator.commit import RETRY_SECONDS, Batch, SumCommitter
+from lomara.protocol.box import Receipt, Rejection
+from lomara.protocol.link import SumVerdict, Update
+from lomara.protocol.values import Blob
+
+
+def add_updates(committer: SumCommitter[str], leases: str, key: str = "model") -> None:
+    for lease in leases:
+        committer.add_update(key, Update(lease, 1, 1.0, 1.0, {}), flush_time=10.0)
+
+
+def take_batches(committer: SumCommitter[str], now: float, is_expected: bool) -> list[Batch[str]]:
+    return committer.take_batches(now, lambda key, flush_time: is_expected)
+
+
+def list_leases(batches: list[Batch[str]]) -> list[str]:
+    return ["".join(update.lease for update in batch.updates) for batch in batches]
+
+
+def create_blob(blob_id: str) -> Blob:
+    return Blob(blob_id, "", 1, ["node0", "node1"])
+
+
+def test_batch_waits_only_for_an_expected_update_and_only_until_its_flush_time() -> None:
+    committer: SumCommitter[str] = SumCommitter()
+    add_updates(committer, "ab", "first")
+    assert list_leases(take_batches(committer, 0.0, is_expected=False)) == ["ab"]
+
+    add_updates(committer, "cd", "second")
+    assert take_batches(committer, 9.9, is_expected=True) == []
+    assert list_leases(take_batches(committer, 10.0, is_expected=True)) == ["cd"]
+
+
+def test_updates_of_different_keys_never_share_a_sum() -> None:
+    committer: SumCommitter[str] = SumCommitter()
+    add_updates(committer, "a", "first")
+    add_updates(committer, "b", "second")
+    add_updates(committer, "c", "first")
+
+    assert list_leases(take_batches(committer, 0.0, is_expected=False)) == ["ac", "b"]
+
+
+def test_raw_replication_stores_each_update_at_once() -> None:
+    committer: SumCommitter[str] = SumCommitter(max_batch_size=1)
+    add_updates(committer, "abc")
+
+    assert list_leases(take_batches(committer, 0.0, is_expected=True)) == ["a", "b", "c"]
+
+
+def test_refused_sum_is_rebuilt_from_its_undecided_members() -> None:
+    committer: SumCommitter[str] = SumCommitter()
+    add_updates(committer, "abcd")
+    (batch,) = take_batches(committer, 0.0, is_expected=False)
+    report = committer.record_stored(batch, create_blob("1-x"))
+    assert committer.list_unanswered_reports() == [report]
+    assert not committer.withdraw_update("model", "c")
+
+    rejection = Rejection("b", "stale", "")
+    verdict = SumVerdict("1-x", ["a"], [rejection])
+
+    assert committer.apply_verdict(verdict, 1.0) == [Receipt("a"), rejection]
+    assert committer.apply_verdict(verdict, 1.0) == []
+    assert committer.list_unanswered_reports() == []
+    assert list_leases(take_batches(committer, 1.0, is_expected=True)) == ["cd"]
+
+
+def test_failed_batch_is_retried_with_later_updates_and_without_withdrawn_ones() -> None:
+    committer: SumCommitter[str] = SumCommitter()
+    add_updates(committer, "ab")
+    (batch,) = take_batches(committer, 0.0, is_expected=False)
+    add_updates(committer, "c")
+    assert take_batches(committer, 0.0, is_expected=False) == []
+
+    committer.record_failure(batch, 1.0)
+    assert committer.withdraw_update("model", "b")
+
+    assert take_batches(committer, 1.0, is_expected=False) == []
+    assert list_leases(take_batches(committer, 1.0 + RETRY_SECONDS, is_expected=True)) == ["ac"]
+    assert not committer.has_waiting_updates

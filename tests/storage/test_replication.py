@@ -1,0 +1,228 @@
+"""Replication, fetching and spooling between in-process nodes with real sockets and files."""
+
+import asyncio
+import random
+import shutil
+from collections.abc import AsyncIterator
+from functools import partial
+from pathlib import Path
+
+import pytest
+
+from lomara.deployment.config import NodeConfig, get_bulk_offset, load_node_config
+from lomara.deployment.local import LocalCluster
+from lomara.protocol.errors import LomaraError
+from lomara.protocol.link import CopyLost, CopyStored, Directory, Report, WorkerInfo
+from lomara.protocol.values import Blob
+from lomara.storage.blob_service import BlobService
+from lomara.storage.blob_store import BLOB_DIRECTORY_NAME, BlobStore
+from lomara.storage.buffers import BufferPool
+from lomara.storage.node_blobs import NodeBlobs
+from lomara.storage.peers import BlobPeers, create_blob
+from lomara.storage.spool import Spool
+from lomara.transport.connection import Connection
+from lomara.transport.messages import GetBlob, PutBlob
+from lomara.transport.server import BulkServer, send_pending_frames
+
+DATA = memoryview(random.Random(3).randbytes(600_000))
+
+
+class Node:
+    def __init__(self, config: NodeConfig, directory: Directory) -> None:
+        self.config = config
+        self.directory = directory
+        self.reports: list[Report] = []
+        self.store = BlobStore(config.data_directory / BLOB_DIRECTORY_NAME)
+        self.blobs = self.create_worker()
+        self.fault = ""
+        self.get_count = 0
+        self.service = BlobService(self.blobs, BufferPool(10**8), 10**7)
+        self.server = BulkServer(lambda connection: partial(self.handle_request, connection), 100)
+
+    def create_worker(self) -> NodeBlobs:
+        pool = BufferPool(10**8)
+        return NodeBlobs(self.config, pool, 10**7, lambda: self.directory, self.reports.append)
+
+    async def handle_request(self, connection: Connection, request: PutBlob | GetBlob) -> None:
+        self.get_count += isinstance(request, GetBlob)
+        if self.fault == "paused":
+            await asyncio.Event().wait()
+        if self.fault == "slow":
+            with send_pending_frames(connection):
+                await asyncio.Event().wait()
+        await self.service.handle_request(connection, request)
+
+    async def start_fault(self, fault: str) -> None:
+        self.fault = fault
+        if fault == "dead":
+            await self.server.close()
+        elif fault == "failed_disk":
+            shutil.rmtree(self.store.directory)
+
+    def corrupt_copy(self, blob: Blob) -> None:
+        with self.store.get_path(blob.id).open("r+b") as file:
+            file.write(b"damage")
+        self.blobs.memory_cache.remove(blob.id)
+
+
+@pytest.fixture
+async def nodes(tmp_path: Path) -> AsyncIterator[dict[str, Node]]:
+    cluster = LocalCluster.create(tmp_path, worker_count=2, insecure=True)
+    directory = Directory([], [], 2, [], [], [])
+    nodes = {}
+    for spec in cluster.config.nodes:
+        config = load_node_config(cluster.directory.get_node_directory(spec.name))
+        nodes[spec.name] = node = Node(config, directory)
+        await node.server.listen("127.0.0.1", config.get_listen_port(get_bulk_offset(0)), None)
+        address = spec.get_peer_address(get_bulk_offset(0))
+        directory.workers.append(WorkerInfo(f"{spec.name}/0", spec.name, "", address, address, 0))
+    yield nodes
+    for node in nodes.values():
+        await node.server.close()
+        await node.blobs.close()
+    cluster.close()
+
+
+def find_other_node(nodes: dict[str, Node], blob: Blob) -> Node:
+    (name,) = nodes.keys() - set(blob.nodes)
+    return nodes[name]
+
+
+@pytest.mark.parametrize("fault", ["dead", "paused", "slow", "failed_disk"])
+@pytest.mark.parametrize("faulty_name", ["node1", "node2"])
+async def test_store_avoids_a_faulty_peer(nodes, fault: str, faulty_name: str) -> None:
+    await nodes[faulty_name].start_fault(fault)
+
+    blob = await nodes["node0"].blobs.store(DATA, 0.0, "job")
+
+    assert set(blob.nodes) == nodes.keys() - {faulty_name}
+    assert all(nodes[name].store.read(blob.id) == DATA for name in blob.nodes)
+
+
+async def test_store_avoids_its_own_failed_disk(nodes) -> None:
+    await nodes["node0"].start_fault("failed_disk")
+
+    blob = await nodes["node0"].blobs.store(DATA, 0.0, "job")
+
+    assert sorted(blob.nodes) == ["node1", "node2"]
+
+
+async def test_store_fails_rather_than_keep_one_copy(nodes) -> None:
+    await nodes["node1"].start_fault("dead")
+    await nodes["node2"].start_fault("failed_disk")
+
+    with pytest.raises(LomaraError, match="fewer than copy_count=2") as caught:
+        await nodes["node0"].blobs.store(DATA, 0.0, "job")
+    assert caught.value.code == "unavailable"
+
+
+async def test_draining_node_receives_no_copy(nodes) -> None:
+    nodes["node0"].directory.draining_nodes.append("node0")
+
+    blob = await nodes["node0"].blobs.store(DATA, 0.0, "job")
+
+    assert sorted(blob.nodes) == ["node1", "node2"]
+
+
+async def test_copy_with_another_digest_is_not_stored(nodes) -> None:
+    peers = BlobPeers(nodes["node0"].config)
+    address = peers.get_address(nodes["node0"].directory.workers[1])
+
+    with pytest.raises(LomaraError, match="another digest"):
+        await peers.client.put_blob(address, create_blob(0.0, "0" * 32, len(DATA)), DATA)
+
+    assert nodes["node1"].store.list_ids() == []
+    peers.close()
+
+
+async def test_corrupt_copy_is_reported_on_read_and_repaired(nodes) -> None:
+    node = nodes["node0"]
+    blob = await node.blobs.store(DATA, 0.0, "job")
+    node.corrupt_copy(blob)
+
+    assert await node.blobs.load(blob, "job") == DATA
+    assert node.reports == [CopyLost(blob.id)]
+    assert node.store.list_ids() == []
+
+    await node.blobs.repair_copy(blob)
+    assert node.reports[-1] == CopyStored(blob.id)
+    assert node.store.read(blob.id) == DATA
+
+
+async def test_scrub_finds_a_corrupt_copy(nodes) -> None:
+    node = nodes["node0"]
+    intact, damaged = [await node.blobs.store(DATA, 0.0, "job") for _ in range(2)]
+    node.corrupt_copy(damaged)
+
+    await node.blobs.scrub_blobs(min_age_seconds=0)
+
+    assert node.reports == [CopyLost(damaged.id)]
+    assert node.store.list_ids() == [intact.id]
+
+
+async def test_workers_of_a_node_fetch_a_model_once(nodes) -> None:
+    blob = await nodes["node0"].blobs.store(DATA, 0.0, "job")
+    workers = [find_other_node(nodes, blob).create_worker() for _ in range(3)]
+
+    results = await asyncio.gather(
+        *(worker.load(blob, "job", is_shared=True) for worker in workers * 10)
+    )
+
+    assert all(result == DATA for result in results)
+    assert sum(node.get_count for node in nodes.values()) == 1
+    for worker in workers:
+        await worker.close()
+
+
+async def test_deleted_blob_is_not_found_but_unreachable_one_is_unavailable(nodes) -> None:
+    blob = await nodes["node0"].blobs.store(DATA, 0.0, "job")
+    reader = find_other_node(nodes, blob).blobs
+    for node in nodes.values():
+        await node.blobs.delete([blob.id])
+
+    with pytest.raises(LomaraError) as deleted:
+        await reader.load(blob, "job")
+    await nodes["node0"].start_fault("dead")
+    with pytest.raises(LomaraError) as unreachable:
+        await reader.load(blob, "job")
+
+    assert (deleted.value.code, unreachable.value.code) == ("not_found", "unavailable")
+
+
+class StubConnection:
+    """Supplies `data`, and fails once at failure_offset."""
+
+    def __init__(self, data: memoryview, failure_offset: int) -> None:
+        self.data, self.failure_offset, self.offset = data, failure_offset, 0
+
+    async def receive_into(self, destination: memoryview, consume=len) -> None:
+        size = min(len(destination), self.failure_offset - self.offset)
+        destination[:size] = self.data[self.offset : self.offset + size]
+        consume(destination[:size])
+        self.offset += size
+        if size < len(destination):
+            self.failure_offset = len(self.data)
+            raise ConnectionResetError
+
+
+async def test_spool_uses_memory_then_reused_files_then_refuses(tmp_path: Path) -> None:
+    size = 2**21
+    spool = Spool(tmp_path, BufferPool(10**8), memory_bytes=size, file_bytes=2 * size)
+    for seed in range(3):
+        slots = [spool.allocate(size) for _ in range(3)]
+        assert spool.allocate(size) is None
+        contents = [random.Random(3 * seed + index).randbytes(size) for index in range(3)]
+        for slot, content in zip(slots, contents, strict=True):
+            connection = StubConnection(memoryview(content), failure_offset=1_500_000)
+            with pytest.raises(ConnectionResetError):
+                await slot.receive(connection)
+            assert 0 < slot.received_bytes <= connection.offset
+            connection.offset = slot.received_bytes
+            await slot.receive(connection)
+        for slot, content in zip(slots, contents, strict=True):
+            assert bytes(await slot.map_data()) == content
+            slot.release()
+
+    assert len(list(tmp_path.iterdir())) == 2
+    assert spool.written_bytes == 6 * size
+    await spool.close()
