@@ -44,6 +44,10 @@ MISSED_HEARTBEAT_COUNT = 3
 MIN_HEARTBEAT_SECONDS = 0.5
 MAX_HEARTBEATS_PER_SECOND = 2000
 SILENCE_MARGIN_SECONDS = 0.5
+# When this many boxes of an accelerated cluster are silent together, the likely cause is a busy
+# simulator, which their reconnection would make busier. They get the timeout of real time.
+MASS_SILENCE_COUNT = 8
+MASS_SILENCE_FRACTION = 0.02
 HELLO_TIMEOUT_SECONDS = 10.0
 _CLOSE_TIMEOUT_SECONDS = 1.0
 _MAX_CLOSE_REASON_BYTES = 123
@@ -66,6 +70,10 @@ class _Connection:
     token_count: float = MESSAGE_BURST_COUNT
     box: str = ""  # Empty until the Hello.
     site: str = ""
+
+
+def _get_timeout_seconds(heartbeat_seconds: float) -> float:
+    return MISSED_HEARTBEAT_COUNT * heartbeat_seconds + SILENCE_MARGIN_SECONDS
 
 
 def create_error_response(error: LomaraError) -> web.Response:
@@ -153,9 +161,7 @@ class ControlService:
         self._joining.remove(connection)
         self._by_box[connection.box] = connection
         heartbeat_seconds = self._get_heartbeat_seconds()
-        connection.timeout_seconds = (
-            MISSED_HEARTBEAT_COUNT * heartbeat_seconds + SILENCE_MARGIN_SECONDS
-        )
+        connection.timeout_seconds = _get_timeout_seconds(heartbeat_seconds)
         connection.last_message_time = context.clock.get_time()
         directory = context.directory
         addresses = [
@@ -232,13 +238,7 @@ class ControlService:
 
     def check_connections(self, drain_fraction: float) -> None:
         """Drop silent boxes, and shed the others while this worker should have none."""
-        context = self._context
-        now = context.clock.get_time()
-        for connection in [
-            connection
-            for connection in self._connections.values()
-            if now - connection.last_message_time > connection.timeout_seconds
-        ]:
+        for connection in self._find_silent_connections():
             self._abort(connection)
         try:
             self._check_serving()
@@ -254,6 +254,17 @@ class ControlService:
     def abort_connections(self) -> None:
         for connection in list(self._connections.values()):
             self._abort(connection)
+
+    def _find_silent_connections(self) -> list[_Connection]:
+        now = self._context.clock.get_time()
+        connections = self._connections.values()
+        silent = [
+            item for item in connections if now - item.last_message_time > item.timeout_seconds
+        ]
+        if len(silent) < max(MASS_SILENCE_COUNT, MASS_SILENCE_FRACTION * len(connections)):
+            return silent
+        timeout_seconds = _get_timeout_seconds(HEARTBEAT_CLUSTER_SECONDS)
+        return [item for item in silent if now - item.last_message_time > timeout_seconds]
 
     def _check_serving(self) -> None:
         context = self._context
