@@ -14,8 +14,8 @@ from lomara.protocol.box import Receipt
 
 
 class Auditor:
-    def __init__(self, copy_count, machines):
-        self.state = ClusterState(copy_count)
+    def __init__(self, machines):
+        self.state = ClusterState(copy_count=1)
         self._context = Context(self.state, StateObserver())
         self._machines = machines
         self._terms = {}

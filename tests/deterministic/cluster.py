@@ -35,7 +35,7 @@ class Cluster:
         node_count = generator.choice((3, 3, 5))
         self.copy_count = node_count // 2 + 1
         self.machines = {f"node{index}": Machine(f"node{index}") for index in range(node_count)}
-        self.auditor = Auditor(self.copy_count, list(self.machines.values()))
+        self.auditor = Auditor(list(self.machines.values()))
         self.store = LogStore(self.auditor.record_batch)
         self.drivers, self.workers, self.node_tasks = {}, {}, {}
         self.boxes = [

@@ -39,8 +39,8 @@ class Driver:
         self.leader: str | None = None  # None while there is no quorum.
 
     def _create_controller(self) -> Controller:
-        cluster = self._config.cluster
-        return Controller(ClusterState(cluster.copy_count, cluster.time_scale))
+        """Every replica starts from the same state. The first leader logs the copy count."""
+        return Controller(ClusterState(copy_count=1, time_scale=self._config.cluster.time_scale))
 
     @property
     def is_leader(self) -> bool:

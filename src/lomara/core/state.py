@@ -56,7 +56,7 @@ class Box(Record):
 
 
 class ManifestEntry(Struct, gc=False):
-    """One update of a round. Its delta enters the mean with `weight`."""
+    """One update of a round. Its delta enters the mean as `weight` over the total weight."""
 
     lease: str
     sample_count: int
@@ -88,6 +88,7 @@ class Round(Struct):
     entries: list[ManifestEntry] = []
     boxes: set[str] = set()  # Distinct contributors. Never iterated: the order is not stable.
     norms: list[float] = []
+    total_weight: float = 0.0  # Of the entries before their staleness discount.
     metrics: dict[str, dict[str, Mean]] = {}  # By task, then scalar.
     affinity_total: list[list[float]] = []
     affinity_count: int = 0

@@ -20,6 +20,7 @@ from lomara.protocol.box import Evaluation, Receipt, Rejection
 from lomara.protocol.link import SumStored, SumVerdict, Update, UpdateRejected
 from lomara.protocol.tasks import Member
 
+# The discount is not normalized away, so a round of stale updates takes a shorter step.
 STALENESS_EXPONENT = 0.5
 
 
@@ -76,6 +77,7 @@ def _add_sum(state: ClusterState, job: Job, report: SumStored, leases: list[Leas
         entry = ManifestEntry(lease.id, update.sample_count, staleness, update.weight * scale)
         current.entries.append(entry)
         current.boxes.add(lease.box)
+        current.total_weight += update.weight
         current.norms.append(update.norm)
         if is_latest:
             job.contributors.add(lease.box)

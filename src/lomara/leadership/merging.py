@@ -165,10 +165,14 @@ class MergeDispatcher:
     def _create_merge(self, job: Job) -> MergeRound:
         sealed, state_id = job.sealed_round, job.optimizer_state_id
         assert sealed is not None
-        manifest = {"format_version": MANIFEST_FORMAT_VERSION, "updates": sealed.entries}
+        manifest = {
+            "format_version": MANIFEST_FORMAT_VERSION,
+            "total_weight": sealed.total_weight,
+            "updates": sealed.entries,
+        }
         return MergeRound(
             inputs=self._create_inputs(job, sealed),
-            total_weight=sum(entry.weight for entry in sealed.entries),
+            total_weight=sealed.total_weight,
             optimizer=job.spec.optimizer,
             optimizer_state=get_blob(self._state, state_id) if state_id else None,
             optimizer_members=job.optimizer_members,

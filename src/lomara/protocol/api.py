@@ -286,6 +286,7 @@ class ManifestUpdate(Struct):
 
 class Manifest(Struct):
     format_version: int
+    total_weight: float  # The mean delta is the sum of weight * delta over this.
     updates: list[ManifestUpdate]
 
 

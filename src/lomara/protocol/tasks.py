@@ -27,6 +27,8 @@ class OptimizerSpec(Struct, frozen=True, forbid_unknown_fields=True):
     momentum: Annotated[float, Meta(ge=0, lt=1)] = 0.9
     second_moment_decay: Annotated[float, Meta(ge=0, lt=1)] = 0.99
     epsilon: PositiveFloat = 1e-3
+    # fnmatch patterns of tensors that take the plain mean delta, as normalization statistics do.
+    buffer_tensors: tuple[str, ...] = ()
 
 
 class TaskSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

@@ -87,7 +87,8 @@ class VersionObserver:
             time, task, number, [], due_time, info.digest, info.node, commit_time
         )
         try:
-            updates = self._client.get_manifest(task, number).updates
+            manifest = self._client.get_manifest(task, number)
+            updates = manifest.updates
             line.leases = [update.lease for update in updates]
             line.weights = [update.weight for update in updates]
             model = self._client.pull_model(task, number).content
@@ -99,7 +100,7 @@ class VersionObserver:
         if (digest := compute_digest(model)) != info.digest:
             line.mismatch = f"its bytes have digest {digest}, not {info.digest}"
         elif previous_number == number - 1 and updates:
-            line.total_weight = sum(update.weight for update in updates)
+            line.total_weight = manifest.total_weight
             change = compute_model_sketch(model) - compute_model_sketch(previous_model)
             line.sketch = change.tolist()
             line.mismatch = check_padding(
