@@ -7,6 +7,7 @@ then runs the example's submit.py. The operator's profile is LOMARA_PROFILE or t
 import argparse
 import contextlib
 import os
+import signal
 import subprocess
 import sys
 import tempfile
@@ -38,6 +39,7 @@ def start_agent(example: Path, directory: Path, index: int, token: str) -> subpr
 
 
 def main() -> int:
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that the agents are stopped.
     root = Path(__file__).absolute().parent
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("example", choices=[path.parent.name for path in root.glob("*/submit.py")])

@@ -19,7 +19,7 @@ specs = [
         round_seconds=60,
         min_updates=3,
         target_updates=3,
-        max_versions=20,
+        max_versions=40,
         merge_family="outcomes",
         head_tensors=("head",),
     )

@@ -6,8 +6,8 @@ from lomara.grouping.affinity import measure_cosine_affinity
 from lomara.trainer import MergedResult, Model, TaskContext, TrainResult
 
 FEATURE_COUNT = 12
-HIDDEN_SIZE = 2
-LEARNING_RATE = 0.1
+HIDDEN_SIZE = 1
+LEARNING_RATE = 0.02
 # The inputs that each task depends on: two related pairs, which the cluster has to discover.
 TASK_FEATURES = {
     "sepsis": slice(0, 5),

@@ -49,13 +49,13 @@ async def test_transfers_share_a_slower_link_by_their_limits(clock):
     assert clock.time == pytest.approx(400)
 
 
-async def test_stall_earns_at_most_one_burst_and_does_not_end_the_transfer(clock):
+async def test_stall_earns_little_credit_and_does_not_end_the_transfer(clock):
     with Pacer(Link(8, 0.5), 8, SIZE, 161, 1) as pacer:
         await transfer_bytes(pacer, SIZE // 2)
         clock.time += 60
         await transfer_bytes(pacer)
 
-    assert clock.time == pytest.approx(159.5, abs=0.01)
+    assert clock.time == pytest.approx(159.75, abs=0.01)
 
 
 async def test_throttled_transfer_is_abandoned_long_before_its_deadline(clock):

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import random
+import time
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -40,6 +41,8 @@ _MAX_RETRY_SECONDS = 5.0
 _MIN_CONNECT_TIMEOUT_SECONDS = 3.0
 _MAX_CONNECT_TIMEOUT_SECONDS = 20.0
 _RESOLVE_INTERVAL_SECONDS = 2.0
+# A connection that ends sooner counts as a failure, as when two agents share one identity.
+_STABLE_CONNECTION_SECONDS = 10.0
 
 _MAX_UNANSWERED_COUNT = 1024  # The limit of Hello.uploaded.
 _RECENT_LEASE_COUNT = 16
@@ -54,32 +57,23 @@ class _UnansweredUpdate:
 
 
 class Box:
-    """Keeps a control connection and runs leases, which outlive any one connection.
-
-    chunk_seconds is the real time that one burst of a paced transfer stands for.
-    """
+    """Keeps a control connection and runs leases, which outlive any one connection."""
 
     def __init__(
-        self,
-        name: str,
-        site: str,
-        capacity: Capacity,
-        host: BoxHost,
-        connector: Connector,
-        chunk_seconds: float = 0.05,
+        self, name: str, site: str, capacity: Capacity, host: BoxHost, connector: Connector
     ) -> None:
         self.name = name
         self.site = site
         self.capacity = capacity
         self.connected = asyncio.Event()  # Set from a Welcome until its connection ends.
         self.disconnect_reason = ""
-        self.uplink = Link(capacity.uplink_mbps, chunk_seconds)
+        self.uplink = Link(capacity.uplink_mbps)
+        self.downlink = Link(capacity.downlink_mbps)
         self.transfers = connector.create_transfer_client(capacity.slot_count)
         self._host = host
         self._connector = connector
-        downlink = Link(capacity.downlink_mbps, chunk_seconds)
         self._context = LeaseContext(
-            host, self.transfers, self.uplink, downlink, self._send_evaluation
+            host, self.transfers, self.uplink, self.downlink, self._send_evaluation
         )
         self._connection: ControlConnection | None = None
         self._deferred_messages: list[BoxMessage] = []  # Produced between Hello and Welcome.
@@ -143,6 +137,7 @@ class Box:
         failure_count = 0
         while True:
             backoff = 2 ** min(failure_count, 10)
+            start_time = time.monotonic()
             try:
                 candidates = candidates or await self._list_candidates(address, failure_count)
                 address = candidates.pop()
@@ -161,7 +156,7 @@ class Box:
                 self._connection = None
                 self._deferred_messages.clear()
             failure_count += 1
-            if was_welcomed:
+            if was_welcomed and time.monotonic() - start_time > _STABLE_CONNECTION_SECONDS:
                 candidates, failure_count, backoff = [], 0, 1
             max_delay = min(_MIN_RETRY_SECONDS * backoff, _MAX_RETRY_SECONDS)
             await asyncio.sleep(random.uniform(0, max_delay))

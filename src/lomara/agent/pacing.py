@@ -9,6 +9,7 @@ from typing import Self
 BYTES_PER_MEGABIT = 125_000
 
 _MAX_CHUNK_BYTES = 1 << 20
+_MAX_CREDIT_SECONDS = 0.25
 _MIN_SLEEP_SECONDS = 0.001  # The resolution of the event loop's timers.
 # A transfer is abandoned after _SLOW_WINDOW_LIMIT consecutive windows whose measured rate needs
 # _SLOW_MARGIN times the remaining time. One stall, however long, spans a single window.
@@ -26,7 +27,7 @@ class Link:
     """One direction of a box's network link, which its transfers share in proportion."""
 
     mbps: float
-    chunk_seconds: float  # Real seconds of traffic in one burst.
+    chunk_seconds: float = 0.05  # Real seconds of traffic in one burst.
     demand_mbps: float = 0.0  # The sum of the limits of the transfers in progress.
 
 
@@ -70,8 +71,9 @@ class Pacer:
         rate = self._max_rate * min(1.0, link.mbps / link.demand_mbps)
         size = min(remaining_bytes, _MAX_CHUNK_BYTES, int(rate * link.chunk_seconds) + 1)
         # Due times accumulate, so a late timer does not slow the transfer. The credit that a
-        # stall leaves is limited to one burst.
-        self._due_time = max(self._due_time, now - link.chunk_seconds) + size / rate
+        # stall leaves is limited.
+        credit_seconds = min(link.chunk_seconds, _MAX_CREDIT_SECONDS)
+        self._due_time = max(self._due_time, now - credit_seconds) + size / rate
         if self._due_time - now >= _MIN_SLEEP_SECONDS:
             await asyncio.sleep(self._due_time - now)
         self.moved_bytes += size

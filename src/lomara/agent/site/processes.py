@@ -132,9 +132,12 @@ class TrainerPool:
     ) -> TrainerProcess:
         thread_count = min(max(1, int(compute_units)), len(self._lease_counts))
         self._truncate_log(name)
+        for process in [process for process in self._idle if not process.is_alive]:
+            self._idle.remove(process)
+            process.kill()  # Ends its children, before its process ID can be reused.
         for process in reversed(self._idle):
             is_suitable = (process.name, process.thread_count) == (name, thread_count)
-            if is_suitable and process.tenants in (None, tenants) and process.is_alive:
+            if is_suitable and process.tenants in (None, tenants):
                 self._idle.remove(process)
                 break
         else:

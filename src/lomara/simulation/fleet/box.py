@@ -17,7 +17,8 @@ from lomara.simulation.models import ModelCatalog
 from lomara.simulation.population import SimulatedBox
 from lomara.verification import history
 
-# One burst of a paced transfer stands for this much traffic, whichever is less.
+# A transfer ends on time with bursts of any length, so bursts are long to save wake-ups. They
+# are shorter where the rate can change: on a shared downlink and on a throttled uplink.
 _CHUNK_REAL_SECONDS = 2.0
 _CHUNK_WORKLOAD_SECONDS = 5.0
 
@@ -37,7 +38,9 @@ class FleetBox(BoxHost):
         self._spec = spec
         self._context = context
         chunk_seconds = min(_CHUNK_REAL_SECONDS, _CHUNK_WORKLOAD_SECONDS / context.clock.time_scale)
-        self.box = Box(spec.name, spec.site, spec.capacity, self, context.connector, chunk_seconds)
+        self.box = Box(spec.name, spec.site, spec.capacity, self, context.connector)
+        self.box.downlink.chunk_seconds = chunk_seconds
+        self.box.uplink.chunk_seconds = chunk_seconds if spec.throttles else _CHUNK_REAL_SECONDS
         self._runner: asyncio.Task[None] | None = None
         self._uploads: dict[str, SketchedUpdate] = {}  # By lease.
 

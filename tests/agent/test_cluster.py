@@ -1,0 +1,223 @@
+"""Real agents, from enrolment to published versions, on a real cluster."""
+
+import contextlib
+import os
+import socket
+import socketserver
+import subprocess
+import sys
+import threading
+import time
+from collections.abc import Callable, Iterator
+from datetime import timedelta
+from pathlib import Path
+from typing import Any
+
+import ml_dtypes
+import numpy as np
+import pytest
+from support.policies import MARKER, write_policy
+
+from lomara.client import Client, TaskSpec
+from lomara.deployment.local import LocalCluster
+from lomara.protocol.addresses import parse_address
+from lomara.protocol.values import parse_lease_id
+from lomara.security.certificates import (
+    Authority,
+    encode_certificate,
+    load_certificate,
+    load_private_key,
+)
+from lomara.security.credentials import Credentials
+
+TIMEOUT_SECONDS = 120
+MODEL = {"weight": np.linspace(1, 2, 50_000, dtype=np.float32)}
+
+
+def wait_until(condition: Callable[[], object]) -> None:
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while not condition():
+        assert time.monotonic() < deadline
+        time.sleep(0.05)
+
+
+@pytest.fixture
+def client(cluster: LocalCluster) -> Iterator[Client]:
+    with cluster.create_client() as operator:
+        yield operator
+        for task in operator.list_tasks():
+            if task.status == "running":
+                operator.cancel_task(task.name)
+
+
+@contextlib.contextmanager
+def run_agent(policy_path: Path, token: str | None = None) -> Iterator[subprocess.Popen[bytes]]:
+    """The box is named after the policy's directory, where agent.log receives its output."""
+    command = [sys.executable, "-m", "lomara", "agent", str(policy_path)]
+    environment = {**os.environ, **({"LOMARA_TOKEN": token} if token else {})}
+    with (
+        policy_path.with_name("agent.log").open("ab") as log,
+        subprocess.Popen(
+            [*command, "--name", policy_path.parent.name], env=environment, stderr=log
+        ) as process,
+    ):
+        try:
+            yield process
+        finally:
+            process.terminate()
+
+
+def submit_task(client: Client, name: str, model: Any = MODEL, **fields: Any) -> None:
+    defaults = {"min_updates": 1, "target_updates": 1, "max_versions": 1}
+    spec = TaskSpec(
+        name=name,
+        tenant="tenant",
+        dataset="data",
+        trainer="trainer",
+        train_seconds=1,
+        round_seconds=100,
+        **{**defaults, **fields},
+    )
+    client.submit_task(spec, model)
+
+
+def wait_for_end(client: Client, task: str) -> list[int]:
+    return [version.number for version in client.watch_task(task, timeout_seconds=TIMEOUT_SECONDS)]
+
+
+def create_token(client: Client) -> str:
+    return client.admin.create_site_token("hospital").token
+
+
+def test_version_equals_numpy_fedavg_of_its_manifest(client, tmp_path):
+    boxes = {
+        "small": {"step": 0.5, "sample_count": 10},
+        "large": {"step": -0.125, "sample_count": 25},
+    }
+    model = {
+        "weight": np.arange(12, dtype=np.float32).reshape(3, 4).T,
+        "half": np.ones(3, ml_dtypes.bfloat16),
+        "count": np.array(5),
+    }
+    fields = {"min_updates": 2, "target_updates": 2, "max_staleness": 0, "max_versions": 3}
+    submit_task(client, "fedavg", model, evaluation_box_count=2, **fields)
+    with contextlib.ExitStack() as stack:
+        for name, options in boxes.items():
+            policy_path = write_policy(tmp_path / name, options=options)
+            stack.enter_context(run_agent(policy_path, create_token(client)))
+        assert wait_for_end(client, "fedavg") == [1, 2, 3]
+        wait_until(lambda: client.get_version("fedavg").evaluation_count == 2)
+
+    expected = model["weight"]
+    for version in (1, 2, 3):
+        updates = client.get_manifest("fedavg", version).updates
+        sources = [boxes[parse_lease_id(update.lease)[0]] for update in updates]
+        assert len(sources) == 2
+        expected = np.average(
+            [expected + source["step"] for source in sources],
+            axis=0,
+            weights=[source["sample_count"] for source in sources],
+        )
+        actual = client.pull_model("fedavg", version).to_numpy()
+        np.testing.assert_allclose(actual["weight"], expected, rtol=1e-6)
+        assert actual["count"] == 5 + version
+        assert all(actual[name].dtype == model[name].dtype for name in model)
+    assert client.get_version("fedavg").evaluation == {"loss": pytest.approx(expected.mean())}
+
+
+def test_samples_and_exception_text_reach_no_server(cluster, client, tmp_path):
+    policy_path = write_policy(tmp_path / "marked")
+    submit_task(client, "working")
+    submit_task(client, "raising", config={"mode": "raise"})
+    submit_task(client, "undeclared", config={"mode": "extra_tensor"})
+    with run_agent(policy_path, create_token(client)):
+        wait_for_end(client, "working")
+        wait_until(lambda: client.get_task("raising").error_counts.get("ValueError"))
+        wait_until(lambda: client.get_task("undeclared").error_counts.get("invalid_tensors"))
+
+    state_path = policy_path.with_name("lomara-agent")
+    assert MARKER in (state_path / "trainer-logs/trainer.log").read_text()
+    server_paths = [path for path in cluster.directory.path.rglob("*") if path.is_file()]
+    assert any(path.name == "node.log" for path in server_paths)
+    for path in [*server_paths, state_path / "egress.jsonl", policy_path.with_name("agent.log")]:
+        with contextlib.suppress(FileNotFoundError):
+            assert MARKER.encode() not in path.read_bytes(), path
+
+
+def test_restarted_agent_renews_its_certificate_and_works_again(cluster, client, tmp_path):
+    policy_path = write_policy(tmp_path / "restarted")
+    state_path = policy_path.with_name("lomara-agent")
+    submit_task(client, "hanging", config={"mode": "hang"}, compute_units=2)
+    with run_agent(policy_path, create_token(client)) as agent:
+        wait_until((state_path / "tasks/hanging/child").exists)
+        agent.kill()
+    client.cancel_task("hanging")
+    credentials = Credentials(state_path / "identity")
+    expiring = Authority.load(cluster.directory.client_authority_path).issue_certificate(
+        credentials.load_identity(),
+        load_private_key(credentials.key_path).public_key(),
+        timedelta(days=2),
+    )
+    credentials.save_certificate(encode_certificate(expiring))
+
+    with run_agent(policy_path):
+        wait_until(lambda: load_certificate(credentials.certificate_path) != expiring)
+        submit_task(client, "after-restart", compute_units=2)
+        assert wait_for_end(client, "after-restart") == [1]
+
+    renewed = load_certificate(credentials.certificate_path)
+    assert renewed.not_valid_after_utc > expiring.not_valid_after_utc + timedelta(days=30)
+
+
+def test_agent_without_a_valid_token_exits_with_the_cause(client, tmp_path):
+    policy_path = write_policy(tmp_path / "unenrolled")
+    token = client.admin.create_site_token("closed-site").token
+    client.admin.delete_site_tokens("closed-site")
+
+    with run_agent(policy_path, token) as agent:
+        assert agent.wait(TIMEOUT_SECONDS) == 1
+
+    assert "token" in policy_path.with_name("agent.log").read_text()
+
+
+class TunnelHandler(socketserver.StreamRequestHandler):
+    """An HTTP CONNECT proxy that records its targets."""
+
+    def handle(self) -> None:
+        target = self.rfile.readline().split()[1].decode()
+        while self.rfile.readline().strip():
+            pass
+        self.server.targets.add(target)
+        with socket.create_connection(parse_address(target)) as upstream:
+            self.wfile.write(b"HTTP/1.1 200 OK\r\n\r\n")
+            thread = threading.Thread(target=relay_bytes, args=(upstream, self.connection))
+            thread.start()
+            relay_bytes(self.connection, upstream)
+            thread.join()
+
+
+def relay_bytes(source: socket.socket, destination: socket.socket) -> None:
+    with contextlib.suppress(OSError):
+        while data := source.recv(65536):
+            destination.sendall(data)
+    with contextlib.suppress(OSError):
+        destination.shutdown(socket.SHUT_RDWR)
+
+
+def test_agent_works_through_an_http_proxy(client, tmp_path):
+    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), TunnelHandler) as proxy:
+        proxy.targets = set()
+        threading.Thread(target=proxy.serve_forever).start()
+        try:
+            url = f"http://127.0.0.1:{proxy.server_address[1]}"
+            submit_task(client, "proxied")
+            with run_agent(write_policy(tmp_path / "proxied", proxy=url), create_token(client)):
+                assert wait_for_end(client, "proxied") == [1]
+        finally:
+            proxy.shutdown()
+
+    coordinators = set(client.profile.coordinators)
+    control_addresses = {worker.control_address for worker in client.get_status().workers}
+    assert proxy.targets & coordinators
+    assert proxy.targets & control_addresses
+    assert proxy.targets - coordinators - control_addresses  # A bulk port.
