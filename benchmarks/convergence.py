@@ -40,7 +40,8 @@ class Setting(NamedTuple):
     encoding: Encoding
     max_staleness: int
     round_seconds: float
-    # Divide by the weights before the staleness discount, so that a stale round is a smaller step.
+    # True, as in production: divide by the weights before the staleness discount, so that a stale
+    # round is a smaller step. False: the alternative of journal/staleness.md.
     is_damped: bool
 
 
@@ -116,7 +117,7 @@ def publish_round(
 
 
 SETTINGS = [
-    *(Setting("native", 0, seconds, False) for seconds in (180, 240, 300, 420)),
+    *(Setting("native", 0, seconds, True) for seconds in (180, 240, 300, 420)),
     *(
         Setting("native", staleness, seconds, is_damped)
         for staleness, seconds, is_damped in product((1, 2, 4), (60, 120, 180, 300), (False, True))

@@ -153,6 +153,15 @@ def test_normalization_statistics_take_no_momentum(optimizer, name):
         assert get_values(model) == {name: [0.125]}
 
 
+def test_declared_buffer_takes_the_plain_mean_delta():
+    optimizer = OptimizerSpec("fedavgm", learning_rate=0.5, buffer_tensors=("code*",))
+    model = serialize_tensors({"codebook": np.zeros(1), "weight": np.zeros(1)})
+
+    result = run_round(model, [{"codebook": np.ones(1), "weight": np.ones(1)}], (1,), optimizer)
+
+    assert get_values(result.model) == {"codebook": [1], "weight": [0.5]}
+
+
 def test_stale_delta_cannot_make_a_variance_negative():
     base = serialize_tensors({"running_var": np.array([1, 1], "f4")})
     latest = serialize_tensors({"running_var": np.array([0.25, 0.25], "f4")})

@@ -22,15 +22,11 @@ from lomara.protocol.tensors import (
     parse_layout,
     project_name,
 )
+from lomara.protocol.tensors.buffers import STATISTIC_TENSORS, VARIANCE_TENSORS
 from lomara.protocol.tensors.dtypes import get_sum_dtype, is_integer
 from lomara.protocol.tensors.layout import view_components, write_header
 from lomara.protocol.tensors.members import matches_any
 from lomara.protocol.tensors.norms import BLOCK_SIZE, sum_block_squares
-
-# Normalization statistics under their PyTorch, Keras and Flax names. They are estimates, not
-# trained parameters, so they take the mean delta without learning rate or momentum.
-VARIANCE_TENSORS = ("*running_var", "*moving_variance", "*moving_variance:0", "*batch_stats*var")
-MEAN_TENSORS = ("*running_mean", "*moving_mean", "*moving_mean:0", "*batch_stats*mean")
 
 _STATE_METADATA = {"format": "lomara-optimizer-state", "format_version": "1"}
 _MOMENT_NAMES = {"fedavg": (), "fedavgm": ("momentum",), "fedadam": ("momentum", "second_moment")}
@@ -111,7 +107,8 @@ def merge_round(
 def _choose_optimizer(name: str, dtype: str, optimizer: OptimizerSpec) -> OptimizerSpec | None:
     if is_integer(dtype):
         return None
-    is_buffer = matches_any(name, (*VARIANCE_TENSORS, *MEAN_TENSORS))
+    # Momentum or a learning rate would carry an estimate past what the boxes measured.
+    is_buffer = matches_any(name, STATISTIC_TENSORS + optimizer.buffer_tensors)
     return _PLAIN_AVERAGE if is_buffer else optimizer
 
 
