@@ -56,6 +56,9 @@ def test_cluster_grows_to_five_coordinators_and_shrinks_again(start_cluster: Sta
         with pytest.raises(LomaraError, match="at least 3"):
             run_command(cluster, "remove", "node2")
         assert digests.items() <= wait_for_new_version(cluster).items()
+    # A coordinator that was added later must replay the log from the same initial state.
+    for name in cluster.node_names:
+        assert "the process failed" not in cluster.get_log_path(name).read_text()
 
 
 def test_destroyed_node_is_replaced_and_an_aggregator_comes_and_goes(

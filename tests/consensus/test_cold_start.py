@@ -1,0 +1,53 @@
+"""The choice of the members that start, checked against every placement of a committed write."""
+
+import itertools
+
+import pytest
+
+from lomara.consensus.cold_start import get_required_report_count, list_safe_groups
+from lomara.consensus.peers import DiskReport
+from lomara.consensus.wal import LogRank
+
+EMPTY = DiskReport(0, LogRank(), may_bootstrap=False)
+NEW = DiskReport(0, LogRank(), may_bootstrap=True)
+WRITE_INDEX = 3
+
+
+def create_report(last_index: int, generation: int = 0) -> DiskReport:
+    return DiskReport(generation, LogRank(1, last_index, 1), False) if last_index else EMPTY
+
+
+@pytest.mark.parametrize("node_count", [3, 5])
+def test_no_group_can_elect_a_leader_that_lacks_a_committed_write(node_count: int) -> None:
+    names = [f"node{index}" for index in range(node_count)]
+    quorum_count = node_count // 2 + 1
+    checked_count = 0
+    for last_indexes in itertools.product(range(WRITE_INDEX + 2), repeat=node_count):
+        disks = dict(zip(names, last_indexes, strict=True))
+        holders = {name for name in names if disks[name] >= WRITE_INDEX}
+        if len(holders) < quorum_count - 1:  # A majority held it, and one disk may be old.
+            continue
+        for reporters in itertools.combinations(names, get_required_report_count(node_count)):
+            reports = {name: create_report(disks[name]) for name in reporters}
+            for group in list_safe_groups(reports, node_count):
+                # A member that did not report may be running. No holder votes for a shorter log.
+                voters = set(group) | (set(names) - set(reporters))
+                assert len(voters - holders) < quorum_count, (disks, reporters, group)
+                checked_count += 1
+    assert checked_count > 100
+
+
+def test_groups_start_with_the_highest_logs() -> None:
+    reports = {"a": create_report(5), "b": create_report(9), "c": create_report(7)}
+    assert list_safe_groups(reports, 3) == [("b", "c"), ("b", "a")]
+
+
+def test_bootstrap_needs_the_marker_on_every_node() -> None:
+    assert list_safe_groups({"a": NEW, "b": NEW, "c": NEW}, 3) == [("a", "b", "c")]
+    assert list_safe_groups({"a": NEW, "b": NEW, "c": EMPTY}, 3) == []
+    assert list_safe_groups({"a": EMPTY, "b": EMPTY, "c": EMPTY}, 3) == []
+
+
+def test_disks_from_before_a_forced_recovery_never_start() -> None:
+    reports = {"a": create_report(5, generation=1), "b": create_report(9), "c": create_report(9)}
+    assert list_safe_groups(reports, 3) == []
