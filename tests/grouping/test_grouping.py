@@ -5,7 +5,12 @@ import pytest
 
 from lomara.core.state import RoundSummary
 from lomara.grouping.affinity import measure_cosine_affinity, measure_lookahead_affinity
-from lomara.grouping.decision import MAX_ROUND_COUNT, MIN_PLATEAU_ROUND_COUNT, decide_split
+from lomara.grouping.decision import (
+    MAX_ROUND_COUNT,
+    MAX_STALLED_ROUND_COUNT,
+    MIN_PLATEAU_ROUND_COUNT,
+    decide_split,
+)
 from lomara.grouping.partition import find_partition, search_locally
 from lomara.simulation.learning.grouping_runs import (
     LAYOUTS,
@@ -93,9 +98,11 @@ def test_lookahead_is_indexed_by_recipient_then_source():
     np.testing.assert_allclose(matrix, [[0.75, -3], [1 - 2.5**2 / 4, 0.75]])
 
 
-@pytest.mark.parametrize(("fall_per_round", "expected_round"), [(0.04, 5), (0.004, 39)])
+@pytest.mark.parametrize(
+    ("fall_per_round", "expected_round"), [(0.04, 5), (0.004, 39), (0.0005, MAX_ROUND_COUNT)]
+)
 def test_split_time_follows_training_progress(fall_per_round, expected_round):
-    assert run_decision(1 - fall_per_round * np.arange(50)) == (expected_round, GROUPS)
+    assert run_decision(1 - fall_per_round * np.arange(200)) == (expected_round, GROUPS)
 
 
 def test_small_rounds_are_pooled_before_deciding():
@@ -111,11 +118,11 @@ def test_loss_that_levels_off_early_still_leads_to_a_decision():
 
 @pytest.mark.parametrize("loss", [None, 0.0, 1.0, -1.0])
 def test_job_without_loss_progress_is_decided_at_the_round_limit(loss):
-    assert run_decision([loss] * 100) == (MAX_ROUND_COUNT, GROUPS)
+    assert run_decision([loss] * 100) == (MAX_STALLED_ROUND_COUNT, GROUPS)
 
 
 def test_job_whose_trainer_measures_no_affinity_stays_merged():
-    assert run_decision(0.9 ** np.arange(100), affinity=None) == (MAX_ROUND_COUNT, [TASKS])
+    assert run_decision(0.9 ** np.arange(100), affinity=None) == (MAX_STALLED_ROUND_COUNT, [TASKS])
 
 
 def test_task_without_gradient_is_separated():

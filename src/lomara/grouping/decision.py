@@ -17,11 +17,13 @@ AFFINITY_THRESHOLD = 0.01
 # Training has progressed far enough once the mean loss has fallen by this fraction.
 SPLIT_PROGRESS = 0.15
 # A smaller fall suffices if it has levelled off: the later half of the rounds added little to it.
-MIN_PLATEAU_PROGRESS = 0.02
+MIN_PROGRESS = 0.02
 MIN_PLATEAU_ROUND_COUNT = 20
 MAX_PLATEAU_GAIN = 0.2
-# The decision is made after this many rounds even if boxes report no loss.
-MAX_ROUND_COUNT = 60
+# The decision is overdue after this many rounds without MIN_PROGRESS, as when boxes report no
+# loss, and after MAX_ROUND_COUNT in any case. The state keeps more summaries than that.
+MAX_STALLED_ROUND_COUNT = 60
+MAX_ROUND_COUNT = 150
 MIN_ROUND_COUNT = 4
 # The affinity estimate needs this many measurements or, in a small fleet, this many rounds.
 MIN_MEASUREMENT_COUNT = 100
@@ -37,7 +39,7 @@ def decide_split(tasks: Sequence[str], summaries: Sequence[RoundSummary]) -> lis
     """
     window = _select_window(summaries)
     measured = [summary for summary in window if summary.affinity and summary.affinity_count]
-    is_overdue = len(summaries) >= MAX_ROUND_COUNT
+    is_overdue = bool(window) and len(summaries) >= MAX_STALLED_ROUND_COUNT
     if not measured:
         # A trainer that measures nothing gives no reason to split.
         return [list(tasks)] if is_overdue else None
@@ -70,14 +72,15 @@ def _select_window(summaries: Sequence[RoundSummary]) -> Sequence[RoundSummary]:
         return []
     half = len(summaries) // 2
     progress = _measure_progress(summaries)
-    if progress >= SPLIT_PROGRESS:
+    if progress < MIN_PROGRESS:
+        return summaries if len(summaries) >= MAX_STALLED_ROUND_COUNT else []
+    if progress >= SPLIT_PROGRESS or len(summaries) >= MAX_ROUND_COUNT:
         return summaries[half:]
     has_plateaued = (
         len(summaries) >= MIN_PLATEAU_ROUND_COUNT
-        and progress >= MIN_PLATEAU_PROGRESS
         and progress - _measure_progress(summaries[:half]) <= MAX_PLATEAU_GAIN * progress
     )
-    return summaries if has_plateaued or len(summaries) >= MAX_ROUND_COUNT else []
+    return summaries if has_plateaued else []
 
 
 def _measure_progress(summaries: Sequence[RoundSummary]) -> float:

@@ -140,7 +140,7 @@ def run_measured_split(
         curve.append(run.measure_point())
         if groups := decide_split(federation.task_names, run.summaries):
             break
-    assert groups is not None, "the budget covers more rounds than the decision may take"
+    groups = groups or [federation.task_names]  # The budget ended before the decision.
     run.split(groups)
     if not stop_at_split:
         curve.extend(run.measure_point() for _ in run.run_rounds())
