@@ -253,7 +253,8 @@ class ApiCluster:
         await self.acknowledge_update(task, **update_fields)
         job = self.get_job(task)
         sealed = await wait_until(lambda: job.sealed_round)
-        manifest = msgspec.json.encode({"format_version": 1, "updates": sealed.entries})
+        content = {"format_version": 1, "total_weight": 10.0, "updates": sealed.entries}
+        manifest = msgspec.json.encode(content)
         members = [self.store_blob(model) for _ in job.tasks] if len(job.tasks) > 1 else []
         model_blob, manifest_blob = self.store_blob(model), self.store_blob(manifest)
         self.report(

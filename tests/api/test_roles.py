@@ -68,7 +68,8 @@ PERMITTED_CALLERS = {
     "resume_task": "operator member",
     "cancel_task": "operator member",
     "delete_task": "operator member",
-    "probe": "coordinator aggregator",
+    "probe": "coordinator",
+    "save_replica": "coordinator",
     "forward": "coordinator",
 }
 ROUTES_BY_NAME = {route.name: route for route in SERVED_ROUTES}
@@ -110,6 +111,8 @@ async def prepare_requests(cluster):
         if name == "forward":
             data = msgspec.msgpack.encode(Envelope("get_audit_log", OPERATOR, body=b"{}"))
             return await cluster.send("POST", route.path, identity, cluster.leader, data=data)
+        if name == "save_replica":
+            return await cluster.send("POST", route.path, identity, json={"cluster_time": 0})
         path = "/dashboard/" if name == "get_asset" else route.format_path(**parameters)
         options = {"params" if route.method == "GET" else "json": bodies.get(name)}
         return await cluster.send(route.method, path, identity, node, **options)

@@ -158,6 +158,15 @@ async def test_backup_reads_a_blob_that_was_released_after_the_snapshot(api_clus
     assert reply.body == create_model()
 
 
+async def test_snapshot_comes_from_a_follower_that_has_caught_up(api_cluster, monkeypatch):
+    leader = api_cluster.leader
+    monkeypatch.setattr(api_cluster.drivers[leader].controller, "save", None)
+    for node in (leader, api_cluster.follower):
+        await api_cluster.submit(create_spec(node))
+        reply = await api_cluster.call(routes.CREATE_SNAPSHOT, node=node)
+        assert node in Controller.load(reply.body).state.tasks
+
+
 async def test_draining_never_leaves_fewer_nodes_than_copies(api_cluster):
     async def drain_node(name):
         return await api_cluster.send("PUT", routes.DRAIN_NODE.format_path(node=name))

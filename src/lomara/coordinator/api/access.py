@@ -6,6 +6,7 @@ from collections import OrderedDict
 from aiohttp import hdrs, web
 
 from lomara.core.state import ClusterState
+from lomara.deployment.config import ClusterConfig
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.routes import ANONYMOUS
 from lomara.security.identity import Identity, get_peer_expiry_time, get_peer_identity
@@ -39,6 +40,13 @@ def authorize_request(request: web.Request, roles: frozenset[str]) -> Identity |
             f"but {identity.name!r} has the role {identity.role!r}",
         )
     return identity
+
+
+def check_coordinator(cluster: ClusterConfig, identity: Identity | None) -> None:
+    """Refuse an aggregator node, which may neither vouch for a caller nor read the state."""
+    assert identity is not None
+    if all(node.name != identity.name for node in cluster.coordinators):
+        raise LomaraError("forbidden", f"node {identity.name!r} is not a coordinator")
 
 
 def check_revocation(state: ClusterState, identity: Identity | None) -> None:

@@ -21,6 +21,10 @@ class BlobLocation(msgspec.Struct):
     version: int | None = None
 
 
+class BackupStart(msgspec.Struct):
+    cluster_time: float  # Blobs that a later state references are not deleted during the backup.
+
+
 class StorageTargets(msgspec.Struct):
     cluster_time: float
     copy_count: int
@@ -67,7 +71,7 @@ def download_blob(call: Call) -> BlobLocation:
 
 def create_snapshot(call: Call) -> Change:
     call.controller.hold_deletions(BACKUP_HOLD_SECONDS)
-    return Change([], "cluster", response=call.controller.save())
+    return Change([], "cluster", response=BackupStart(call.state.time))
 
 
 def list_storage_targets(call: Call) -> StorageTargets:

@@ -86,13 +86,13 @@ class Change:
     commands: list[Command]
     target: str
     detail: str = ""
-    response: msgspec.Struct | bytes = field(default_factory=api.Empty)
+    response: msgspec.Struct = field(default_factory=api.Empty)
     # False keeps routine actions of boxes from displacing the bounded audit log's other entries.
     # They still appear in the leader's process log.
     is_audited: bool = True
 
 
-Query = Callable[[Call], msgspec.Struct | bytes]
+Query = Callable[[Call], msgspec.Struct]
 Action = Callable[[Call], Change]
 
 

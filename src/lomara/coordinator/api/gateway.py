@@ -26,10 +26,6 @@ POLL_INTERVAL_SECONDS = 0.05
 logger = logging.getLogger(__name__)
 
 
-def encode_result(result: msgspec.Struct | bytes) -> bytes:
-    return result if isinstance(result, bytes) else msgspec.json.encode(result)
-
-
 class LeaderGateway:
     def __init__(
         self,
@@ -44,9 +40,6 @@ class LeaderGateway:
         self._actions = {action.__name__: action for action in actions}
         self._session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(ssl=node.credentials.create_client_context(), limit=0),
-            timeout=aiohttp.ClientTimeout(
-                connect=SILENCE_TIMEOUT_SECONDS, sock_read=SILENCE_TIMEOUT_SECONDS
-            ),
         )
 
     async def close(self) -> None:
@@ -103,13 +96,17 @@ class LeaderGateway:
         finally:
             attempt.cancel()
 
-    async def post_to_coordinator(self, name: str, path: str, body: bytes) -> bytes:
+    async def post_to_coordinator(
+        self, name: str, path: str, body: bytes, read_timeout: float = SILENCE_TIMEOUT_SECONDS
+    ) -> bytes:
         """Make one attempt. Raise aiohttp.ClientError or OSError if no answer arrives."""
         try:
             address = self._node.get_address(self._node.cluster.get_node(name), COORDINATOR_PORT)
         except LomaraError as error:
             raise ConnectionError(error.message) from error  # The membership is being refreshed.
-        async with self._session.post(f"https://{address}{path}", data=body) as response:
+        url = f"https://{address}{path}"
+        timeout = aiohttp.ClientTimeout(connect=SILENCE_TIMEOUT_SECONDS, sock_read=read_timeout)
+        async with self._session.post(url, data=body, timeout=timeout) as response:
             content = await response.read()
         if response.ok:
             return content
@@ -128,7 +125,7 @@ class LeaderGateway:
         if query := self._queries.get(envelope.operation):
             # Encoding at once keeps later, uncommitted changes out of the response.
             return await self._driver.read(
-                lambda _: encode_result(query(self._create_call(envelope)))
+                lambda _: msgspec.json.encode(query(self._create_call(envelope)))
             )
         raise LomaraError("not_found", f"the leader has no operation {envelope.operation!r}")
 
@@ -143,7 +140,7 @@ class LeaderGateway:
             call = self._create_call(envelope)
             if any(entry.request_id == envelope.request_id for entry in call.state.audit_log):
                 await term.wait_for_commit()
-                return encode_result(api.Empty())
+                return msgspec.json.encode(api.Empty())
             change = action(call)
         except LomaraError:
             await term.wait_for_commit()  # A refusal also reveals the state.
@@ -161,4 +158,4 @@ class LeaderGateway:
         audit_commands = [RecordAudit(entry)] if change.is_audited else []
         await self._driver.execute(*change.commands, *audit_commands)
         logger.info("audit", extra=msgspec.structs.asdict(entry))
-        return encode_result(change.response)
+        return msgspec.json.encode(change.response)

@@ -16,9 +16,10 @@ from lomara.coordinator.api import (
     task_operations,
     version_operations,
 )
-from lomara.coordinator.api.access import RateLimiter, authorize_request
+from lomara.coordinator.api.access import RateLimiter, authorize_request, check_coordinator
+from lomara.coordinator.api.backup import REPLICA_PATH, SnapshotExporter
 from lomara.coordinator.api.calls import Envelope
-from lomara.coordinator.api.gateway import FORWARDING_PATH, LeaderGateway, encode_result
+from lomara.coordinator.api.gateway import FORWARDING_PATH, LeaderGateway
 from lomara.coordinator.api.local_handlers import PROBE_PATH, LocalHandlers, Probe
 from lomara.coordinator.api.metrics import ApiMetrics
 from lomara.coordinator.api.openapi import create_openapi_document
@@ -58,11 +59,19 @@ _ACTIONS = (
 _NODES = frozenset({"node"})
 _FORWARD = Route("forward", "POST", FORWARDING_PATH, _NODES, bytes, "Run an operation.")
 _PROBE = Route("probe", "POST", PROBE_PATH, _NODES, Probe, "Get this coordinator's role.")
+_SAVE_REPLICA = Route("save_replica", "POST", REPLICA_PATH, _NODES, bytes, "Encode the state.")
 _GET_ROOT = Route("get_root", "GET", "/", routes.USERS, str, "Redirect to the dashboard.")
 _GET_ASSET = Route(
     "get_asset", "GET", DASHBOARD_PATH + "{name:[^/]*}", routes.USERS, str, "Get a dashboard file."
 )
-SERVED_ROUTES: tuple[Route[object], ...] = (*routes.ROUTES, _FORWARD, _PROBE, _GET_ROOT, _GET_ASSET)
+SERVED_ROUTES: tuple[Route[object], ...] = (
+    *routes.ROUTES,
+    _FORWARD,
+    _PROBE,
+    _SAVE_REPLICA,
+    _GET_ROOT,
+    _GET_ASSET,
+)
 
 
 def add_routes(app: web.Application, driver: Driver, node_config: NodeConfig) -> None:
@@ -94,6 +103,7 @@ class _ApiServer:
         self._gateway = LeaderGateway(driver, node, _QUERIES, _ACTIONS)
         self._local = local = LocalHandlers(driver, node, self._gateway)
         self._transfers = transfers = BlobTransfers(self._gateway, node)
+        snapshots = SnapshotExporter(driver, node, self._gateway)
         # Every other route runs the leader's operation of the same name.
         self._handlers: dict[Route[object], Handler] = {
             routes.GET_HEALTH: local.get_health,
@@ -106,9 +116,11 @@ class _ApiServer:
             routes.PULL_MODEL: partial(transfers.send_blob, routes.PULL_MODEL),
             routes.GET_MANIFEST: partial(transfers.send_blob, routes.GET_MANIFEST),
             routes.DOWNLOAD_BLOB: partial(transfers.send_blob, routes.DOWNLOAD_BLOB),
+            routes.CREATE_SNAPSHOT: snapshots.create_snapshot,
             routes.GET_METRICS: self._get_metrics,
             routes.GET_OPENAPI: self._get_openapi,
             _FORWARD: self._run_forwarded_operation,
+            _SAVE_REPLICA: snapshots.save_replica,
             _PROBE: local.probe_self,
             _GET_ROOT: self._redirect_to_dashboard,
             _GET_ASSET: self._get_asset,
@@ -143,6 +155,8 @@ class _ApiServer:
     ) -> web.StreamResponse:
         try:
             identity = authorize_request(request, route.roles)
+            if route.roles == _NODES:
+                check_coordinator(self._node.cluster, identity)
             self._limiter.admit_request(identity, request.remote or "", time.monotonic())
             await self._local.refuse_if_revoked(identity)
             result = await handler(request, identity)
@@ -153,7 +167,8 @@ class _ApiServer:
         if isinstance(result, web.StreamResponse):
             return result
         content_type = "application/octet-stream" if route.response is bytes else "application/json"
-        return web.Response(body=encode_result(result), content_type=content_type)
+        body = result if isinstance(result, bytes) else msgspec.json.encode(result)
+        return web.Response(body=body, content_type=content_type)
 
     async def _call_operation(
         self, route: Route[object], request: web.Request, identity: Identity | None
@@ -163,10 +178,6 @@ class _ApiServer:
     async def _run_forwarded_operation(
         self, request: web.Request, identity: Identity | None
     ) -> Result:
-        # The envelope asserts a caller's identity, for which an aggregator node cannot vouch.
-        assert identity is not None
-        if all(node.name != identity.name for node in self._node.cluster.coordinators):
-            raise LomaraError("forbidden", f"node {identity.name!r} is not a coordinator")
         envelope = msgspec.msgpack.decode(await request.read(), type=Envelope)
         return await self._gateway.run_operation(envelope)
 

@@ -9,7 +9,8 @@ import logging
 import mmap
 import tempfile
 from collections.abc import AsyncGenerator, Iterator
-from contextlib import aclosing, contextmanager
+from contextlib import aclosing, contextmanager, suppress
+from pathlib import Path
 from typing import IO
 
 import msgspec
@@ -81,17 +82,28 @@ class BlobTransfers:
             # This first call refuses a forbidden submission before its model is read.
             await self._list_targets(identity, spec)
             model = await self._receive_model(request)
-            info = await asyncio.to_thread(describe_model, model, spec)
-            digest = await asyncio.to_thread(compute_digest, model)
-            # A blob's ID must be recent, so the time is read again after the upload.
-            targets = await self._list_targets(identity, spec)
-            blob = create_blob(targets.cluster_time, digest, len(model))
+            try:
+                command = await self._store_model(identity, spec, model)
+            finally:
+                # Freeing the file can wait for the disk. If a view remains, its release does that.
+                with suppress(BufferError):
+                    await asyncio.to_thread(model.close)
+        operation, body = blob_operations.submit_task.__name__, msgspec.json.encode(command)
+        return await self._gateway.call_leader(Envelope(operation, identity, body=body))
+
+    async def _store_model(
+        self, identity: Identity | None, spec: TaskSpec, model: mmap.mmap
+    ) -> SubmitTask:
+        info = await asyncio.to_thread(describe_model, model, spec)
+        digest = await asyncio.to_thread(compute_digest, model)
+        # A blob's ID must be recent, so the time is read again after the upload.
+        targets = await self._list_targets(identity, spec)
+        blob = create_blob(targets.cluster_time, digest, len(model))
+        with memoryview(model) as view:
             blob = await self._peers.store(
-                blob, memoryview(model), targets.workers, targets.copy_count, spec.name
+                blob, view, targets.workers, targets.copy_count, spec.name
             )
-            body = msgspec.json.encode(SubmitTask(spec, info, blob))
-            operation = blob_operations.submit_task.__name__
-            return await self._gateway.call_leader(Envelope(operation, identity, body=body))
+        return SubmitTask(spec, info, blob)
 
     async def _list_targets(self, identity: Identity | None, spec: TaskSpec) -> StorageTargets:
         operation = blob_operations.list_storage_targets.__name__
@@ -100,15 +112,16 @@ class BlobTransfers:
 
     async def _receive_model(self, request: web.Request) -> mmap.mmap:
         """Spool the rest of the body to an unnamed file, which lasts as long as the mapping."""
-        with _report_disk_errors():
-            self._node.spool_directory.mkdir(parents=True, exist_ok=True)
-            file = tempfile.TemporaryFile(dir=self._node.spool_directory)  # noqa: SIM115
-        with file:
+        file = await asyncio.to_thread(_create_spool_file, self._node.spool_directory)
+        try:
             while chunk := await _read_chunk(request):
                 await asyncio.to_thread(_write_chunk, file, chunk)
             if file.tell() == 0:
                 raise LomaraError("invalid", "the body has no model after the spec's line")
             return mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
+        finally:
+            with _report_disk_errors():
+                await asyncio.to_thread(file.close)
 
     async def send_blob(
         self, route: Route[object], request: web.Request, identity: Identity | None
@@ -178,6 +191,12 @@ def _report_disk_errors() -> Iterator[None]:
         yield
     except OSError as error:
         raise LomaraError("unavailable", f"cannot spool the model: {error.strerror}") from error
+
+
+def _create_spool_file(directory: Path) -> IO[bytes]:
+    with _report_disk_errors():
+        directory.mkdir(parents=True, exist_ok=True)
+        return tempfile.TemporaryFile(dir=directory)
 
 
 def _write_chunk(file: IO[bytes], chunk: bytes) -> None:
