@@ -43,7 +43,8 @@ from lomara.runtime.process import run_process
 from lomara.storage.buffers import BufferPool
 from lomara.storage.node_blobs import NodeBlobs
 from lomara.storage.spool import Spool
-from lomara.transport.server import LISTEN_BACKLOG, BulkServer
+from lomara.transport.listener import Listener
+from lomara.transport.server import BulkServer
 
 CONTROL_PATH = "/v1/control"
 
@@ -197,13 +198,9 @@ class Worker:
         stack.push_async_callback(runner.cleanup)
         stack.callback(self._control.abort_connections)
         control_port = config.get_listen_port(get_control_offset(self._index))
-        await web.TCPSite(
-            runner,
-            config.listen_host,
-            control_port,
-            ssl_context=ssl_context,
-            backlog=LISTEN_BACKLOG,
-        ).start()
+        assert runner.server is not None
+        listener = Listener(config.listen_host, control_port, runner.server, ssl_context)
+        stack.push_async_callback(listener.close)
 
     async def _handle_statistics(self, request: web.Request) -> web.Response:
         context = self._context

@@ -5,13 +5,14 @@ import logging
 import random
 import ssl
 from collections.abc import Awaitable, Callable, Sequence
+from contextlib import nullcontext
 from typing import TypeVar
 
 from lomara.protocol.box import Receipt, Rejection
 from lomara.protocol.errors import RETRYABLE_CODES, LomaraError
 from lomara.transport.connection import Connection, Consumer, Pacer
 from lomara.transport.messages import AnyReply, Body, Continue, Download, Query, Received, Upload
-from lomara.transport.pool import ConnectionPool, expect_reply, receive_reply
+from lomara.transport.pool import ConnectionPool, ConnectLimiter, expect_reply, receive_reply
 
 logger = logging.getLogger(__name__)
 
@@ -82,6 +83,7 @@ class BoxTransferClient:
         max_idle_count: int = 2,
         proxy: str | None = None,
         local_host: str | None = None,
+        connect_limiter: ConnectLimiter = nullcontext,
     ) -> None:
         self._pool = ConnectionPool(
             ssl_context,
@@ -89,6 +91,7 @@ class BoxTransferClient:
             max_idle_count=max_idle_count,
             proxy=proxy,
             local_host=local_host,
+            connect_limiter=connect_limiter,
         )
 
     def set_ssl_context(self, ssl_context: ssl.SSLContext) -> None:

@@ -14,8 +14,6 @@ from lomara.protocol.errors import LomaraError
 from lomara.transport.messages import MAX_HEADER_BYTES
 
 CHUNK_BYTES = 256 * 1024
-# aiofastnet allocates two buffers of this size for every TLS connection.
-TLS_BUFFER_BYTES = 4 * (16 * 1024 + 64)
 
 _LENGTH = struct.Struct("!I")
 _INPUT_LIMIT_BYTES = 4096
@@ -61,7 +59,6 @@ class Connection(asyncio.BufferedProtocol):
         # Bytes that arrive outside a body read. Reading pauses once there are input_limit.
         self._input = bytearray()
         self._input_limit = _INPUT_LIMIT_BYTES
-        self._input_read_size = _INPUT_LIMIT_BYTES
         self._reading_paused = False
         self._writing_paused = False
         # The body read in progress.
@@ -106,7 +103,7 @@ class Connection(asyncio.BufferedProtocol):
 
     def send_header(self, header: msgspec.Struct) -> None:
         """Queue a header. On a closed connection, the next read or write reports the error."""
-        if self._error is None:
+        if self._error is None and not self._transport.is_closing():
             encoded = _encode_json(header)
             self._transport.write(_LENGTH.pack(len(encoded)) + encoded)
 
@@ -116,6 +113,8 @@ class Connection(asyncio.BufferedProtocol):
         while offset < len(data):
             if pace is not None and offset == allowed_end:
                 allowed_end = offset + await pace(len(data) - offset)
+            if self._transport.is_closing():
+                self.connection_lost(None)
             self._check_open()
             end = min(offset + CHUNK_BYTES, allowed_end)
             self._transport.write(data[offset:end])
@@ -156,10 +155,6 @@ class Connection(asyncio.BufferedProtocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
-        if transport.get_extra_info("sslcontext"):
-            # aiofastnet 1.2 stalls if reading pauses while its buffer holds a complete record,
-            # so a read that can be followed by a pause takes more than that buffer's size.
-            self._input_read_size = CHUNK_BYTES
         if self._on_open is not None:
             self._on_open(self)
 
@@ -177,7 +172,7 @@ class Connection(asyncio.BufferedProtocol):
 
     def get_buffer(self, sizehint: int) -> memoryview:
         if not self._remaining:
-            return _scratch.view[: self._input_read_size]
+            return _scratch.view[: self._input_limit]
         if self._destination is None:
             return _scratch.view[: self._remaining]
         return self._destination[-self._remaining :]

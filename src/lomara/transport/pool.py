@@ -4,22 +4,23 @@ import asyncio
 import base64
 import socket
 import ssl
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections.abc import Callable, Iterator
+from contextlib import AbstractAsyncContextManager, contextmanager, nullcontext
+from functools import partial
 from typing import TypeVar
 
-import aiofastnet
 import msgspec
 from yarl import URL
 
 from lomara.protocol.addresses import parse_address
 from lomara.protocol.errors import LomaraError
-from lomara.transport.connection import TLS_BUFFER_BYTES, Connection
+from lomara.transport.connection import Connection
 from lomara.transport.messages import AnyReply, Failure, Pending, Request
 
 _MAX_PROXY_REPLY_BYTES = 16 * 1024
 _reply_decoder: msgspec.json.Decoder[AnyReply] = msgspec.json.Decoder(AnyReply)
 _Expected = TypeVar("_Expected")
+ConnectLimiter = Callable[[], AbstractAsyncContextManager[object]]
 
 
 async def receive_reply(connection: Connection) -> AnyReply:
@@ -41,7 +42,8 @@ class ConnectionPool:
     """Keeps up to max_idle_count finished connections for later requests.
 
     `proxy` is the http:// URL of a CONNECT proxy, optionally with a user and a password.
-    `local_host` is the source address of direct connections.
+    `local_host` is the source address of direct connections. Each connection attempt runs inside
+    `connect_limiter()`, and its timeout starts there.
     """
 
     def __init__(
@@ -52,12 +54,14 @@ class ConnectionPool:
         max_idle_count: int,
         proxy: str | None = None,
         local_host: str | None = None,
+        connect_limiter: ConnectLimiter = nullcontext,
     ) -> None:
         self.ssl_context = ssl_context
         self._timeout_seconds = timeout_seconds
         self._max_idle_count = max_idle_count
         self._proxy = URL(proxy) if proxy else None
         self._local_host = local_host
+        self._connect_limiter = connect_limiter
         self._idle: dict[Connection, str] = {}  # Addresses, least recently used first.
         self._active: dict[Connection, str] = {}
 
@@ -120,21 +124,19 @@ class ConnectionPool:
 
     async def _connect(self, address: str) -> Connection:
         host, port = parse_address(address)
-        use_tls = self.ssl_context is not None
-        async with asyncio.timeout(self._timeout_seconds):
-            tunnel = await self._open_tunnel(self._proxy, address) if self._proxy else None
-            _, connection = await aiofastnet.create_connection(
-                asyncio.get_running_loop(),
-                lambda: Connection(self._timeout_seconds),
-                None if tunnel else host,
-                None if tunnel else port,
-                sock=tunnel,
-                local_addr=(self._local_host, 0) if self._local_host and not tunnel else None,
-                ssl=self.ssl_context,
-                server_hostname=host if use_tls else None,
-                ssl_incoming_bio_size=TLS_BUFFER_BYTES if use_tls else None,
-                ssl_outgoing_bio_size=TLS_BUFFER_BYTES if use_tls else None,
-            )
+        connect = partial(
+            asyncio.get_running_loop().create_connection,
+            partial(Connection, self._timeout_seconds),
+            ssl=self.ssl_context,
+            server_hostname=host if self.ssl_context else None,
+        )
+        connection: Connection
+        async with self._connect_limiter(), asyncio.timeout(self._timeout_seconds):
+            if self._proxy is not None:
+                _, connection = await connect(sock=await self._open_tunnel(self._proxy, address))
+            else:
+                local_address = (self._local_host, 0) if self._local_host else None
+                _, connection = await connect(host, port, local_addr=local_address)
         return connection
 
     async def _open_tunnel(self, proxy: URL, address: str) -> socket.socket:

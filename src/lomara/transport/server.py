@@ -5,12 +5,13 @@ import logging
 import ssl
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import contextmanager
+from functools import partial
 
-import aiofastnet
 import msgspec
 
 from lomara.protocol.errors import LomaraError
-from lomara.transport.connection import TLS_BUFFER_BYTES, Connection
+from lomara.transport.connection import Connection
+from lomara.transport.listener import Listener
 from lomara.transport.messages import (
     PENDING_INTERVAL_SECONDS,
     SERVER_TIMEOUT_SECONDS,
@@ -20,9 +21,6 @@ from lomara.transport.messages import (
 )
 
 logger = logging.getLogger(__name__)
-
-HANDSHAKE_TIMEOUT_SECONDS = 20.0
-LISTEN_BACKLOG = 4096
 
 _request_decoder: msgspec.json.Decoder[AnyRequest] = msgspec.json.Decoder(AnyRequest)
 # Serves one request. It may raise LomaraError only while no body is partly transferred.
@@ -56,27 +54,17 @@ class BulkServer:
         self._create_handler = create_handler
         self._max_connection_count = max_connection_count
         self._tasks: dict[Connection, asyncio.Task[None]] = {}
-        self._servers: list[asyncio.Server] = []
+        self._listeners: list[Listener] = []
 
     async def listen(self, host: str, port: int, ssl_context: ssl.SSLContext | None) -> int:
         """Start accepting connections, and return the bound port."""
-        server = await aiofastnet.create_server(
-            asyncio.get_running_loop(),
-            lambda: Connection(SERVER_TIMEOUT_SECONDS, self._accept),
-            host,
-            port,
-            backlog=LISTEN_BACKLOG,
-            ssl=ssl_context,
-            ssl_handshake_timeout=HANDSHAKE_TIMEOUT_SECONDS if ssl_context else None,
-            ssl_incoming_bio_size=TLS_BUFFER_BYTES if ssl_context else None,
-            ssl_outgoing_bio_size=TLS_BUFFER_BYTES if ssl_context else None,
-        )
-        self._servers.append(server)
-        return int(server.sockets[0].getsockname()[1])
+        create_connection = partial(Connection, SERVER_TIMEOUT_SECONDS, self._accept)
+        self._listeners.append(Listener(host, port, create_connection, ssl_context))
+        return self._listeners[-1].port
 
     async def close(self) -> None:
-        for server in self._servers:
-            server.close()
+        for listener in self._listeners:
+            await listener.close()
         tasks = list(self._tasks.values())
         for connection, task in self._tasks.items():
             connection.abort()

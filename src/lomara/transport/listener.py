@@ -1,0 +1,71 @@
+"""Accepting connections at a pace that leaves the event loop responsive."""
+
+import asyncio
+import logging
+import socket
+import ssl
+from collections.abc import Callable
+
+from lomara.runtime.concurrency import BackgroundTasks
+
+logger = logging.getLogger(__name__)
+
+LISTEN_BACKLOG = 16_384  # The kernel caps it at net.core.somaxconn.
+MAX_HANDSHAKE_COUNT = 8
+# Real seconds. A slow or idle client stops counting against MAX_HANDSHAKE_COUNT after the first.
+HANDSHAKE_SLOT_SECONDS = 0.05
+HANDSHAKE_TIMEOUT_SECONDS = 20.0
+_ACCEPT_RETRY_SECONDS = 0.5
+
+
+class Listener:
+    """A TLS handshake takes milliseconds of CPU, so a crowd of clients waits in the backlog."""
+
+    def __init__(
+        self,
+        host: str,
+        port: int,
+        create_protocol: Callable[[], asyncio.BaseProtocol],
+        ssl_context: ssl.SSLContext | None,
+    ) -> None:
+        family = socket.AF_INET6 if ":" in host else socket.AF_INET
+        self._socket = socket.create_server((host, port), family=family, backlog=LISTEN_BACKLOG)
+        self._socket.setblocking(False)
+        self.port: int = self._socket.getsockname()[1]
+        self._create_protocol = create_protocol
+        self._ssl_context = ssl_context
+        self._slots = asyncio.Semaphore(MAX_HANDSHAKE_COUNT)
+        self._tasks = BackgroundTasks()
+        self._tasks.start(self._accept_connections())
+
+    async def close(self) -> None:
+        """Stop accepting. Established connections stay open."""
+        await self._tasks.close()
+        self._socket.close()
+
+    async def _accept_connections(self) -> None:
+        loop = asyncio.get_running_loop()
+        while True:
+            await self._slots.acquire()
+            try:
+                accepted, _ = await loop.sock_accept(self._socket)
+            except OSError as error:
+                logger.warning("cannot accept a connection: %s", error)
+                loop.call_later(_ACCEPT_RETRY_SECONDS, self._slots.release)
+            else:
+                self._tasks.start(self._hold_slot(self._tasks.start(self._open(accepted))))
+
+    async def _hold_slot(self, opening: asyncio.Task[None]) -> None:
+        await asyncio.wait([opening], timeout=HANDSHAKE_SLOT_SECONDS)
+        self._slots.release()
+
+    async def _open(self, accepted: socket.socket) -> None:
+        try:
+            await asyncio.get_running_loop().connect_accepted_socket(
+                self._create_protocol,
+                accepted,
+                ssl=self._ssl_context,
+                ssl_handshake_timeout=HANDSHAKE_TIMEOUT_SECONDS if self._ssl_context else None,
+            )
+        except OSError as error:
+            logger.debug("a handshake failed: %r", error)
