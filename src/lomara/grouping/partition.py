@@ -4,8 +4,10 @@ import numpy as np
 
 from lomara.protocol.tensors import Array
 
-# The exact search takes 3^n / 2 steps: about 10 ms at this size.
+# The exact search takes 3^n / 2 steps: about 15 ms at this size.
 MAX_EXACT_SIZE = 11
+# The search runs on the leader's event loop. This many starts take 60 ms at 64 tasks.
+_MAX_PIVOT_COUNT = 10
 _MIN_GAIN = 1e-12
 
 
@@ -62,7 +64,9 @@ def search_locally(scores: Array) -> list[list[int]]:
     """Return the best local optimum from several starts. The diagonal must be zero."""
     size = len(scores)
     # Each further start groups one member with all those that it has a positive score with.
-    starts = [np.arange(size), *(np.where(scores[i] > 0, i, np.arange(size)) for i in range(size))]
+    pivots = range(0, size, -(-size // _MAX_PIVOT_COUNT))
+    singletons = np.arange(size)
+    starts = [singletons.copy(), *(np.where(scores[i] > 0, i, singletons) for i in pivots)]
     optima = [_improve_labels(scores, labels) for labels in starts]
     return _group_by_label(max(optima, key=lambda labels: scores[labels[:, None] == labels].sum()))
 
