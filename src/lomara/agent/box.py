@@ -177,14 +177,14 @@ class Box:
         )
 
     async def _serve_connection(self, address: str, timeout_seconds: float) -> None:
+        socket = await self._connector.open_control_socket(address, timeout_seconds)
+        self._connection = connection = ControlConnection(socket)
+        uploaded = list(self._unanswered)[:_MAX_UNANSWERED_COUNT]
+        hello = Hello(
+            PROTOCOL_VERSION, self.name, self.site, self.capacity, list(self._leases), uploaded
+        )
+        self._write_message(connection, hello)
         async with asyncio.timeout(timeout_seconds):
-            connection = ControlConnection(await self._connector.open_control_socket(address))
-            self._connection = connection
-            uploaded = list(self._unanswered)[:_MAX_UNANSWERED_COUNT]
-            hello = Hello(
-                PROTOCOL_VERSION, self.name, self.site, self.capacity, list(self._leases), uploaded
-            )
-            self._write_message(connection, hello)
             while not isinstance(welcome := await connection.receive_message(), Welcome):
                 pass
         connection.start_heartbeats(welcome.heartbeat_seconds / welcome.time_scale)

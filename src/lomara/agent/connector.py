@@ -1,10 +1,11 @@
 """A box's way to the cluster: credentials, coordinator requests and control connections."""
 
 import asyncio
+import contextlib
 import random
 import ssl
 import time
-from collections.abc import Sequence
+from collections.abc import AsyncIterator, Sequence
 from typing import Self, TypeVar
 
 import aiohttp
@@ -23,12 +24,43 @@ CONTROL_PATH = "/v1/control"
 _REQUEST_TIMEOUT_SECONDS = 5.0
 _MIN_REFRESH_INTERVAL_SECONDS = 1.0
 _TRANSFER_TIMEOUT_SECONDS = 5.0
+_MAX_PERMIT_SECONDS = 0.25
+_HANDSHAKE_PERMIT_COUNT = 8
 
 _Response = TypeVar("_Response")
 
 
 def describe_error(error: BaseException) -> str:
     return describe_tls_error(error) or str(error) or type(error).__name__
+
+
+class HandshakeLimiter:
+    """Queues connection attempts, because a TLS handshake takes milliseconds of CPU.
+
+    Thousands at once would block the event loop until they, and every heartbeat, timed out.
+    """
+
+    def __init__(self) -> None:
+        self._semaphore = asyncio.Semaphore(_HANDSHAKE_PERMIT_COUNT)
+
+    @contextlib.asynccontextmanager
+    async def hold_permit(self) -> AsyncIterator[None]:
+        """The permit expires, so that attempts at a silent worker do not block the others."""
+        await self._semaphore.acquire()
+        is_held = True
+
+        def release_permit() -> None:
+            nonlocal is_held
+            if is_held:
+                is_held = False
+                self._semaphore.release()
+
+        timer = asyncio.get_running_loop().call_later(_MAX_PERMIT_SECONDS, release_permit)
+        try:
+            yield
+        finally:
+            timer.cancel()
+            release_permit()
 
 
 class Connector:
@@ -53,6 +85,9 @@ class Connector:
         self._insecure = insecure
         self._proxy = proxy
         self._local_host = local_host
+        # Separate queues keep a reconnection from waiting behind transfers.
+        self._control_limiter = HandshakeLimiter()
+        self._bulk_limiter = HandshakeLimiter()
         self._refresh_lock = asyncio.Lock()
         self._next_refresh_time = 0.0
         self._session = aiohttp.ClientSession(
@@ -78,13 +113,15 @@ class Connector:
             max_idle_count=slot_count,
             proxy=self._proxy,
             local_host=self._local_host,
+            connect_limiter=self._bulk_limiter.hold_permit,
         )
 
-    async def open_control_socket(self, address: str) -> ControlSocket:
+    async def open_control_socket(self, address: str, timeout_seconds: float) -> ControlSocket:
         scheme = "http" if self._insecure else "https"
-        socket = await self._session.ws_connect(
-            f"{scheme}://{address}{CONTROL_PATH}", ssl=self.ssl_context, decode_text=False
-        )
+        async with self._control_limiter.hold_permit(), asyncio.timeout(timeout_seconds):
+            socket = await self._session.ws_connect(
+                f"{scheme}://{address}{CONTROL_PATH}", ssl=self.ssl_context, decode_text=False
+            )
         assert isinstance(socket, ControlSocket)
         return socket
 

@@ -94,7 +94,7 @@ class ControlConnection:
         try:
             while self._outbox:
                 await self.socket.send_frame(self._outbox.popleft(), aiohttp.WSMsgType.TEXT)
-        except (OSError, aiohttp.ClientError):
+        except (OSError, RuntimeError):  # RuntimeError: uvloop has closed the transport.
             self.socket.abort()
         else:
             self._writer = None
