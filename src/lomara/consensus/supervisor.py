@@ -43,7 +43,10 @@ ADVICE_DELAY_SECONDS = 3.0
 # timeout doubles each time, so a large database is transferred in the end.
 INITIAL_CATCH_UP_SECONDS = 15.0
 INITIAL_START_SECONDS = 4.0  # For one group of a cold start. It doubles likewise.
-MAX_TIMEOUT_SECONDS = 240.0
+MAX_TIMEOUT_SECONDS = 120.0
+# Between rejoins that fail, as on a full disk. It doubles likewise.
+INITIAL_REJOIN_DELAY_SECONDS = 0.25
+MAX_REJOIN_DELAY_SECONDS = 15.0
 MAINTENANCE_INTERVAL_SECONDS = 60.0
 RECOVERY_COMMAND = "`lomara cluster recover --accept-data-loss`"
 
@@ -68,6 +71,8 @@ class Supervisor:
         self._maintenance_time = time.monotonic()
         self._catch_up_timeout = INITIAL_CATCH_UP_SECONDS
         self._start_timeout = INITIAL_START_SECONDS
+        self._rejoin_delay = INITIAL_REJOIN_DELAY_SECONDS
+        self._next_rejoin_time = 0.0
 
     async def run(self) -> None:
         self._set_advice("")
@@ -97,7 +102,7 @@ class Supervisor:
         while True:
             was_voter, self._is_voter = self._is_voter, await self._check_local_quorum()
             if self._is_voter != was_voter:
-                logger.info("the member is a voter" if self._is_voter else "the member is down")
+                logger.info("the member votes" if self._is_voter else "the member has no quorum")
             if self._is_voter:
                 self._member.end_bootstrap()
                 self._voter_time = self._quorum_time = time.monotonic()
@@ -105,6 +110,7 @@ class Supervisor:
                 self._attempt_deadline = 0.0
                 self._catch_up_timeout = INITIAL_CATCH_UP_SECONDS
                 self._start_timeout = INITIAL_START_SECONDS
+                self._rejoin_delay = INITIAL_REJOIN_DELAY_SECONDS
                 self._set_advice("")
             await asyncio.sleep(0.5 if self._is_voter else 0.05)
 
@@ -142,7 +148,7 @@ class Supervisor:
             membership = await read_membership(self._etcd, endpoint, self._config.cluster)
             if self._member.is_running:
                 await self._catch_up(membership)
-            else:
+            elif time.monotonic() >= self._next_rejoin_time:
                 await self._rejoin(membership)
 
     async def _rejoin(self, membership: Membership) -> None:
@@ -152,6 +158,8 @@ class Supervisor:
         self._attempt_id = None
         # The disk is needed for a cold start until the removal has committed.
         await membership.remove_member(node)
+        self._next_rejoin_time = time.monotonic() + self._rejoin_delay
+        self._rejoin_delay = min(2 * self._rejoin_delay, MAX_REJOIN_DELAY_SECONDS)
         await asyncio.to_thread(self._member.delete_data)
         self._member.write_generation(membership.generation)
         self._member.start_as_learner(await membership.add_learner(node))

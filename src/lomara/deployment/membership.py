@@ -45,7 +45,9 @@ from lomara.security.credentials import Credentials
 from lomara.security.identity import Identity
 from lomara.security.profile import load_profile
 
-QUORUM_TIMEOUT_SECONDS = 3.0
+# A check that is sent during an election is never answered, so it is repeated.
+QUORUM_CHECK_SECONDS = 1.0
+QUORUM_CHECK_COUNT = 8
 RECOVERY_START_SECONDS = 15.0
 RECOVERY_ATTEMPT_COUNT = 3
 MIN_COORDINATOR_COUNT = 3
@@ -167,8 +169,11 @@ class ClusterOperator:
         nodes = [other for other in membership.cluster.nodes if other.name != node.name]
         if node.is_coordinator:
             remaining = [other for other in nodes if other.is_coordinator]
-            statuses = await self._supervisors.get_statuses(remaining)
-            voter_count = sum(status.state == "voter" for status in statuses.values())
+            checks = [
+                self._etcd.check_quorum(endpoint, QUORUM_CHECK_SECONDS)
+                for endpoint in _list_endpoints(remaining)
+            ]
+            voter_count = sum(await asyncio.gather(*checks))
             if len(remaining) < MIN_COORDINATOR_COUNT or voter_count <= len(remaining) // 2:
                 raise LomaraError(
                     "conflict",
@@ -212,11 +217,12 @@ class ClusterOperator:
 
     async def _read_membership(self, excluded_name: str = "") -> Membership:
         cluster = self._directory.load_config()
-        nodes = [node for node in cluster.coordinators if node.name != excluded_name]
-        endpoint = await self._etcd.find_quorum(_list_endpoints(nodes), QUORUM_TIMEOUT_SECONDS)
-        if endpoint is None:
-            raise LomaraError("no_quorum", "no quorum; see `lomara cluster members`")
-        return await read_membership(self._etcd, endpoint, cluster)
+        endpoints = _list_endpoints([n for n in cluster.coordinators if n.name != excluded_name])
+        for _ in range(QUORUM_CHECK_COUNT):
+            if endpoint := await self._etcd.find_quorum(endpoints, QUORUM_CHECK_SECONDS):
+                return await read_membership(self._etcd, endpoint, cluster)
+            await asyncio.sleep(0.3)
+        raise LomaraError("no_quorum", "no quorum; see `lomara cluster members`")
 
     def _save_cluster(self, cluster: ClusterConfig) -> None:
         save_toml(self._directory.path / CLUSTER_FILE_NAME, cluster)
