@@ -1,6 +1,7 @@
 """Scenarios on the state machine alone. The invariants are checked after every command."""
 
 import itertools
+from collections import defaultdict
 
 import pytest
 from deterministic.invariants import validate_state
@@ -12,6 +13,7 @@ from lomara.core.machine import apply_command
 from lomara.core.observer import StateObserver
 from lomara.core.state import ClusterState
 from lomara.leadership.formats import decode_snapshot, encode_snapshot
+from lomara.leadership.merging import MergeDispatcher
 from lomara.protocol import link
 from lomara.protocol.box import Capacity, Evaluation, Hello, Receipt, Release, Resolve
 from lomara.protocol.errors import LomaraError
@@ -277,6 +279,20 @@ def test_cancelled_member_leaves_the_others_their_leases(scenario):
     assert scenario.upload(lease).acknowledged == [lease]
     assert scenario.get_job("x").tasks == ("x", "y")
     assert scenario.publish("x") == [lease]
+
+
+def test_composition_and_first_merge_are_distinct_orders(scenario):
+    for name in ("x", "y"):
+        scenario.submit(name, **FAMILY)
+    orders = defaultdict(list)
+    dispatcher = MergeDispatcher(scenario.state, orders)
+    dispatcher.plan(scenario.state.workers)
+    scenario.compose("x")
+    scenario.upload(scenario.grant("a", "x"))
+    scenario.advance(60)
+    scenario.state.time_scale = 100  # No order has timed out in real time.
+    dispatcher.plan(scenario.state.workers)
+    assert [type(order) for order in orders[WORKER]] == [link.ComposeJob, link.MergeRound]
 
 
 def test_late_member_trains_apart(scenario):
