@@ -1,11 +1,13 @@
 """Leases as arrays, for the metrics."""
 
 import bisect
+from array import array
 from dataclasses import dataclass
 
 import numpy as np
 
 from lomara.verification.eligibility import BoolArray, Eligibility, FloatArray, IntArray
+from lomara.verification.history import LeaseStart
 from lomara.verification.run import Run
 
 
@@ -26,34 +28,29 @@ class LeaseTable:
 
 def tabulate_leases(run: Run, eligibility: Eligibility) -> LeaseTable:
     task_indexes = {name: index for index, name in enumerate(run.tasks)}
-    phase_start_times = [phase.start_time for phase in run.phases]
-    values: list[float] = []
+    values = array("d")
     for lease in run.leases.values():
         if lease.session is None:
             continue
         start = lease.start
-        weights = [1.0]
-        if len(start.tasks) > 1:
-            index = max(0, bisect.bisect(phase_start_times, start.time) - 1)
-            effective_weights = run.phases[index].effective_weights if run.phases else {}
-            weights = [effective_weights.get(task, 0.0) for task in start.tasks]
-            if not all(weights):  # A member's task_start line can follow its first lease.
-                weights = [run.tasks[task].weight for task in start.tasks]
-        for task, weight in zip(start.tasks, weights, strict=True):
-            values += (
-                task_indexes[task],
-                lease.session.declaration_index,
-                start.time,
-                lease.stop_time,
-                weight / sum(weights),
-                start.slot_count,
-                start.compute_units,
-                start.uplink_mbps,
-                lease.outcome != "revoked",
-                lease.outcome == "uploaded",
-                lease.ack_time is not None,
+        fractions = _divide_lease(run, start) if len(start.tasks) > 1 else {start.tasks[0]: 1.0}
+        for task, fraction in fractions.items():
+            values.fromlist(
+                [
+                    task_indexes[task],
+                    lease.session.declaration_index,
+                    start.time,
+                    lease.stop_time,
+                    fraction,
+                    start.slot_count,
+                    start.compute_units,
+                    start.uplink_mbps,
+                    lease.outcome != "revoked",
+                    lease.outcome == "uploaded",
+                    lease.ack_time is not None,
+                ]
             )
-    columns = np.array(values, float).reshape(-1, 11).T.copy()
+    columns = np.asarray(values).reshape(-1, 11).T.copy()
     tasks, declarations = columns[:2].astype(np.int64)
     # A lease counts for several slots only if the slice that its task declares fills the box.
     slot_counts = np.minimum(columns[5], eligibility.lease_slot_counts[declarations, tasks])
@@ -68,3 +65,15 @@ def tabulate_leases(run: Run, eligibility: Eligibility) -> LeaseTable:
         is_uploaded=columns[9] > 0,
         is_acknowledged=columns[10] > 0,
     )
+
+
+def _divide_lease(run: Run, start: LeaseStart) -> dict[str, float]:
+    """Return each member's fraction of a merged lease, by the effective weights at its start."""
+    index = bisect.bisect(run.phases, start.time, key=lambda phase: phase.start_time)
+    # A member's task_start line can follow its first lease, so the next phase may be the first
+    # that has them all.
+    for phase in run.phases[max(0, index - 1) :]:
+        if all(task in phase.effective_weights for task in start.tasks):
+            total = sum(phase.effective_weights[task] for task in start.tasks)
+            return {task: phase.effective_weights[task] / total for task in start.tasks}
+    return dict.fromkeys(start.tasks, 1 / len(start.tasks))

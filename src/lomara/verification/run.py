@@ -63,6 +63,7 @@ class Run:
     pending_periods: dict[str, list[tuple[float, float]]] = field(default_factory=dict)
     phases: list[Phase] = field(default_factory=list)
     leases: dict[str, LeaseRecord] = field(default_factory=dict)  # In order of start time.
+    leases_by_box: dict[str, list[LeaseRecord]] = field(default_factory=lambda: defaultdict(list))
     repeated_leases: list[LeaseStart] = field(default_factory=list)
     unknown_acks: list[history.Ack] = field(default_factory=list)
     refusals: list[history.LeaseRefused] = field(default_factory=list)
@@ -92,6 +93,7 @@ def index_history(events: Iterable[Event]) -> Run:
                 run.repeated_leases.append(event)
             else:
                 leases[event.lease] = LeaseRecord(event, open_sessions.get(event.box))
+                run.leases_by_box[event.box].append(leases[event.lease])
             if not event.tasks:
                 raise LomaraError("invalid", f"lease {event.lease} has an empty list of tasks")
             if groups.get(event.tasks[0]) != event.tasks:

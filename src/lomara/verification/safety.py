@@ -1,12 +1,13 @@
 """The checks that need no entitlement. Each yields one message per violation."""
 
 import bisect
+import heapq
 import itertools
 import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 
-from lomara.verification.history import FaultStart, VersionPublished, VersionRead
+from lomara.verification.history import FaultStart, LeaseStart, VersionPublished, VersionRead
 from lomara.verification.run import LeaseRecord, Run
 
 ROUNDING_TOLERANCE = 1e-6  # Relative, for sums of slices.
@@ -144,21 +145,28 @@ def check_capacity(run: Run) -> Iterator[str]:
     for refusal in run.refusals:
         if refusal.reason == "capacity":
             yield f"{refusal.box} refused lease {refusal.lease} for capacity at {refusal.time:.3f}"
-    held: dict[str, list[LeaseRecord]] = {}
-    for lease in run.leases.values():
+    for leases in run.leases_by_box.values():
+        yield from _check_box_capacity(run, leases)
+
+
+def _check_box_capacity(run: Run, leases: list[LeaseRecord]) -> Iterator[str]:
+    active: list[tuple[float, str, LeaseStart]] = []  # A heap, by release time.
+    slot_count, compute_units, uplink_mbps = 0, 0.0, 0.0
+    for lease in leases:
         start = lease.start
         if lease.session is None:
             yield f"lease {start.lease} started at {start.time:.3f} on offline box {start.box}"
             continue
+        while active and active[0][0] <= start.time:
+            released = heapq.heappop(active)[2]
+            slot_count -= released.slot_count
+            compute_units -= released.compute_units
+            uplink_mbps -= released.uplink_mbps
+        heapq.heappush(active, (lease.release_time, start.lease, start))
+        slot_count += start.slot_count
+        compute_units += start.compute_units
+        uplink_mbps += start.uplink_mbps
         box = run.declarations[lease.session.declaration_index]
-        active = [other for other in held.get(start.box, ()) if other.release_time > start.time]
-        active.append(lease)
-        held[start.box] = active
-        slot_count, compute_units, uplink_mbps = 0, 0.0, 0.0
-        for other in active:
-            slot_count += other.start.slot_count
-            compute_units += other.start.compute_units
-            uplink_mbps += other.start.uplink_mbps
         for key, used, declared in (
             ("slot_count", slot_count, box.slot_count),
             ("compute_units", compute_units, box.compute_units),
@@ -184,22 +192,26 @@ def check_minimum(run: Run) -> Iterator[str]:
                 f"{version.task} version {version.version} has updates from {box_count} boxes; "
                 f"{min_updates=}"
             )
-    latest: dict[tuple[str, str], LeaseRecord] = {}
-    contributions: dict[tuple[str, str, int], str] = {}
-    for lease_id, lease in run.leases.items():
+    for box, leases in run.leases_by_box.items():
+        yield from _check_box_contributions(box, leases)
+
+
+def _check_box_contributions(box: str, leases: list[LeaseRecord]) -> Iterator[str]:
+    latest: dict[str, LeaseRecord] = {}
+    contributions: dict[tuple[str, int], str] = {}  # Lease IDs, by task and base version.
+    for lease in leases:
         start = lease.start
         for task in start.tasks:
-            previous = latest.get((start.box, task))
+            previous = latest.get(task)
             if previous is not None and previous.release_time > start.time:
-                yield f"{start.box} holds two leases of {task}: {previous.start.lease}, {lease_id}"
-            latest[start.box, task] = lease
+                yield f"{box} holds two leases of {task}: {previous.start.lease}, {start.lease}"
+            latest[task] = lease
         if lease.ack_time is not None and start.base_versions is not None:
-            for task, base_version in zip(start.tasks, start.base_versions, strict=False):
-                first = contributions.setdefault((start.box, task, base_version), lease_id)
-                if first != lease_id:
+            for key in zip(start.tasks, start.base_versions, strict=False):
+                if contributions.setdefault(key, start.lease) != start.lease:
                     yield (
-                        f"leases {first} and {lease_id} are both acknowledged for {task} "
-                        f"base version {base_version}"
+                        f"leases {contributions[key]} and {start.lease} are both acknowledged for "
+                        f"{key[0]} base version {key[1]}"
                     )
 
 
@@ -226,10 +238,12 @@ def list_partitions(run: Run) -> list[tuple[str, float, float]]:
 
 def check_minority(run: Run) -> Iterator[str]:
     """Promise 5: a cut-off coordinator grants no lease and publishes no version."""
+    if not (partitions := list_partitions(run)):
+        return
     grace_seconds = IN_FLIGHT_SECONDS * run.end.time_scale
     starts = [lease.start for lease in run.leases.values()]
     start_times = [start.time for start in starts]
-    for node, start_time, end_time in list_partitions(run):
+    for node, start_time, end_time in partitions:
         label = f"{node}, cut off since {start_time:.3f},"
         first_index = bisect.bisect_right(start_times, start_time + grace_seconds)
         for start in itertools.islice(starts, first_index, bisect.bisect(start_times, end_time)):
