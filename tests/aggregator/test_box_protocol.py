@@ -221,7 +221,7 @@ async def test_upload_resumes_and_survives_a_wrong_digest(scenario: Scenario) ->
         connection, reply = await box.pool.send_request(address, box.create_request(update))
         if (offset := reply.offset) == 0:
             await connection.send_body(update[:300_000])
-            connection.close()
+            connection.abort()
     await connection.send_body(update[offset:])
 
     assert await receive_reply(connection) == messages.Received()

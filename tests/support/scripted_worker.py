@@ -162,7 +162,7 @@ class ScriptedWorker:
         if self.upload_reply == "receipt":
             connection.send_header(Receipt(request.ticket))
         elif self.upload_reply == "disconnect":
-            connection.close()
+            connection.abort()
         else:
             with send_pending_frames(connection):
                 await asyncio.Future()

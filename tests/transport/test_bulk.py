@@ -62,7 +62,7 @@ class Service:
                 connection.send_header(messages.Received())
             is_failing |= self.drops_answer
         if is_failing:
-            connection.close()
+            connection.abort()
         elif not isinstance(request, messages.Download):
             connection.send_header(Receipt("box:1"))
 
@@ -128,7 +128,7 @@ async def test_paced_transfers_share_one_connection(service: Service, seed: int)
 async def test_interrupted_download_resumes(service: Service) -> None:
     service.failure_count = 3
 
-    assert await download(service, service.create_client(timeout_seconds=1)) == CONTENT
+    assert await download(service, service.create_client()) == CONTENT
     assert service.requests[-1].offset > 0
 
 

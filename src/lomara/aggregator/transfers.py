@@ -41,7 +41,7 @@ class TransferService:
         self._request_second = 0
 
     def create_handler(self, connection: Connection) -> RequestHandler:
-        peer = self._context.access.identify_peer(connection.transport)
+        peer = self._context.access.identify_peer(connection.stream)
         return partial(self._handle_request, connection, peer)
 
     def abort_revoked_transfers(self) -> None:

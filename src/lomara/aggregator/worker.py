@@ -7,6 +7,7 @@ import math
 import resource
 import time
 from contextlib import AsyncExitStack
+from functools import partial
 from pathlib import Path
 from typing import assert_never
 
@@ -199,7 +200,10 @@ class Worker:
         stack.callback(self._control.abort_connections)
         control_port = config.get_listen_port(get_control_offset(self._index))
         assert runner.server is not None
-        listener = Listener(config.listen_host, control_port, runner.server, ssl_context)
+        open_connection = partial(
+            asyncio.get_running_loop().connect_accepted_socket, runner.server, ssl=ssl_context
+        )
+        listener = Listener(config.listen_host, control_port, open_connection)
         stack.push_async_callback(listener.close)
 
     async def _handle_statistics(self, request: web.Request) -> web.Response:

@@ -46,7 +46,7 @@ class BlobService:
             data = self._buffers.allocate(blob.size)
             connection.send_header(Continue(0))
             # A paused sender must not hold the memory that other copies wait for.
-            with connection.override_timeout(PEER_TIMEOUT_SECONDS):
+            with connection.stream.override_timeout(PEER_TIMEOUT_SECONDS):
                 await receive_blob(connection, blob, data)
             with send_pending_frames(connection):
                 await self._blobs.write_copy(blob, data)

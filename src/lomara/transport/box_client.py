@@ -10,6 +10,7 @@ from typing import TypeVar
 
 from lomara.protocol.box import Receipt, Rejection
 from lomara.protocol.errors import RETRYABLE_CODES, LomaraError
+from lomara.security.credentials import describe_tls_error
 from lomara.transport.connection import Connection, Consumer, Pacer
 from lomara.transport.messages import AnyReply, Body, Continue, Download, Query, Received, Upload
 from lomara.transport.pool import ConnectionPool, ConnectLimiter, expect_reply, receive_reply
@@ -177,13 +178,11 @@ async def _retry_transfer(
         progress = get_progress()
         try:
             return await attempt(address)
-        except ssl.SSLCertVerificationError as error:
-            raise LomaraError(
-                "unauthenticated", f"the certificate of {address} is not trusted: {error}"
-            ) from error
         except (OSError, LomaraError) as error:
             if isinstance(error, LomaraError) and error.code not in RETRYABLE_CODES:
                 raise
+            if problem := describe_tls_error(error):
+                raise LomaraError("unauthenticated", f"{address}: {problem}") from error
             logger.debug("transfer with %s failed: %r", address, error)
             if get_progress() == progress or isinstance(error, LomaraError):
                 address_index += 1

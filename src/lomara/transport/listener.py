@@ -3,8 +3,7 @@
 import asyncio
 import logging
 import socket
-import ssl
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 
 from lomara.runtime.concurrency import BackgroundTasks
 
@@ -19,21 +18,22 @@ _ACCEPT_RETRY_SECONDS = 0.5
 
 
 class Listener:
-    """A TLS handshake takes milliseconds of CPU, so a crowd of clients waits in the backlog."""
+    """A TLS handshake takes milliseconds of CPU, so a crowd of clients waits in the backlog.
+
+    open_connection takes over an accepted socket, and returns when its handshake is complete.
+    """
 
     def __init__(
         self,
         host: str,
         port: int,
-        create_protocol: Callable[[], asyncio.BaseProtocol],
-        ssl_context: ssl.SSLContext | None,
+        open_connection: Callable[[socket.socket], Awaitable[object]],
     ) -> None:
         family = socket.AF_INET6 if ":" in host else socket.AF_INET
         self._socket = socket.create_server((host, port), family=family, backlog=LISTEN_BACKLOG)
         self._socket.setblocking(False)
         self.port: int = self._socket.getsockname()[1]
-        self._create_protocol = create_protocol
-        self._ssl_context = ssl_context
+        self._open_connection = open_connection
         self._slots = asyncio.Semaphore(MAX_HANDSHAKE_COUNT)
         self._tasks = BackgroundTasks()
         self._tasks.start(self._accept_connections())
@@ -61,11 +61,7 @@ class Listener:
 
     async def _open(self, accepted: socket.socket) -> None:
         try:
-            await asyncio.get_running_loop().connect_accepted_socket(
-                self._create_protocol,
-                accepted,
-                ssl=self._ssl_context,
-                ssl_handshake_timeout=HANDSHAKE_TIMEOUT_SECONDS if self._ssl_context else None,
-            )
+            async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS):
+                await self._open_connection(accepted)
         except OSError as error:
             logger.debug("a handshake failed: %r", error)

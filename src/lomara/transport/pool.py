@@ -1,23 +1,19 @@
-"""Outgoing bulk connections: dialling, HTTP proxy tunnels and keep-alive."""
+"""Outgoing bulk connections, kept alive between requests."""
 
 import asyncio
-import base64
-import socket
 import ssl
 from collections.abc import Callable, Iterator
 from contextlib import AbstractAsyncContextManager, contextmanager, nullcontext
-from functools import partial
 from typing import TypeVar
 
 import msgspec
 from yarl import URL
 
-from lomara.protocol.addresses import parse_address
 from lomara.protocol.errors import LomaraError
 from lomara.transport.connection import Connection
+from lomara.transport.dialer import open_stream
 from lomara.transport.messages import AnyReply, Failure, Pending, Request
 
-_MAX_PROXY_REPLY_BYTES = 16 * 1024
 _reply_decoder: msgspec.json.Decoder[AnyReply] = msgspec.json.Decoder(AnyReply)
 _Expected = TypeVar("_Expected")
 ConnectLimiter = Callable[[], AbstractAsyncContextManager[object]]
@@ -42,7 +38,7 @@ class ConnectionPool:
     """Keeps up to max_idle_count finished connections for later requests.
 
     `proxy` is the http:// URL of a CONNECT proxy, optionally with a user and a password.
-    `local_host` is the source address of direct connections. Each connection attempt runs inside
+    `local_host` is the source address of its connections. Each connection attempt runs inside
     `connect_limiter()`, and its timeout starts there.
     """
 
@@ -97,7 +93,7 @@ class ConnectionPool:
         connection.abort()
 
     def list_transports(self) -> list[asyncio.Transport]:
-        return [item.transport for item in (*self._idle, *self._active) if item.is_open]
+        return [item.stream for item in (*self._idle, *self._active) if item.is_open]
 
     def close(self) -> None:
         """Abort every connection, idle or in use. The pool remains usable."""
@@ -123,40 +119,8 @@ class ConnectionPool:
             return await receive_reply(connection)
 
     async def _connect(self, address: str) -> Connection:
-        host, port = parse_address(address)
-        connect = partial(
-            asyncio.get_running_loop().create_connection,
-            partial(Connection, self._timeout_seconds),
-            ssl=self.ssl_context,
-            server_hostname=host if self.ssl_context else None,
-        )
-        connection: Connection
         async with self._connect_limiter(), asyncio.timeout(self._timeout_seconds):
-            if self._proxy is not None:
-                _, connection = await connect(sock=await self._open_tunnel(self._proxy, address))
-            else:
-                local_address = (self._local_host, 0) if self._local_host else None
-                _, connection = await connect(host, port, local_addr=local_address)
-        return connection
-
-    async def _open_tunnel(self, proxy: URL, address: str) -> socket.socket:
-        lines = [f"CONNECT {address} HTTP/1.1", f"Host: {address}"]
-        if proxy.user is not None:
-            credentials = base64.b64encode(f"{proxy.user}:{proxy.password or ''}".encode())
-            lines.append(f"Proxy-Authorization: Basic {credentials.decode()}")
-        reader, writer = await asyncio.open_connection(
-            proxy.host, proxy.port, limit=_MAX_PROXY_REPLY_BYTES
-        )
-        try:
-            writer.write("\r\n".join([*lines, "", ""]).encode())
-            status_line = (await reader.readuntil(b"\r\n\r\n")).partition(b"\r\n")[0]
-            if not status_line.partition(b" ")[2].startswith(b"2"):
-                raise ConnectionRefusedError(
-                    f"proxy {proxy.host} answered CONNECT {address} with {status_line[:100]!r}"
-                )
-            tunnel: socket.socket = writer.get_extra_info("socket").dup()
-            return tunnel
-        except (asyncio.IncompleteReadError, asyncio.LimitOverrunError):
-            raise ConnectionResetError(f"proxy {proxy.host} sent no valid HTTP reply") from None
-        finally:
-            writer.transport.abort()
+            stream = await open_stream(
+                address, self.ssl_context, self._timeout_seconds, self._proxy, self._local_host
+            )
+        return Connection(stream)

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import socket
 import ssl
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import contextmanager
@@ -19,6 +20,8 @@ from lomara.transport.messages import (
     Failure,
     Pending,
 )
+from lomara.transport.stream import SocketStream
+from lomara.transport.tls import TlsStream
 
 logger = logging.getLogger(__name__)
 
@@ -58,8 +61,7 @@ class BulkServer:
 
     async def listen(self, host: str, port: int, ssl_context: ssl.SSLContext | None) -> int:
         """Start accepting connections, and return the bound port."""
-        create_connection = partial(Connection, SERVER_TIMEOUT_SECONDS, self._accept)
-        self._listeners.append(Listener(host, port, create_connection, ssl_context))
+        self._listeners.append(Listener(host, port, partial(self._open_connection, ssl_context)))
         return self._listeners[-1].port
 
     async def close(self) -> None:
@@ -71,7 +73,19 @@ class BulkServer:
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
 
-    def _accept(self, connection: Connection) -> None:
+    async def _open_connection(
+        self, ssl_context: ssl.SSLContext | None, accepted: socket.socket
+    ) -> None:
+        if ssl_context is None:
+            stream = SocketStream(accepted, SERVER_TIMEOUT_SECONDS)
+        else:
+            stream = TlsStream(accepted, SERVER_TIMEOUT_SECONDS, ssl_context)
+            try:
+                await stream.complete_handshake()
+            except BaseException:
+                stream.abort()
+                raise
+        connection = Connection(stream)
         self._tasks[connection] = asyncio.create_task(self._serve(connection))
 
     async def _serve(self, connection: Connection) -> None:
@@ -89,11 +103,9 @@ class BulkServer:
                 except LomaraError as error:
                     connection.send_header(Failure(error.code, error.message))
                 await connection.drain()
-                await asyncio.sleep(0)  # Pipelined requests must not starve other connections.
                 request = await connection.receive_header(_request_decoder)
         except LomaraError as error:
             connection.send_header(Failure(error.code, error.message))
-            connection.close()
         except OSError as error:
             logger.debug("bulk connection ended: %r", error)
         except Exception:

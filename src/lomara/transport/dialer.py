@@ -1,0 +1,84 @@
+"""Opening outgoing streams: directly or through an HTTP proxy, with or without TLS."""
+
+import asyncio
+import base64
+import socket
+import ssl
+
+from yarl import URL
+
+from lomara.protocol.addresses import parse_address
+from lomara.transport.stream import SocketStream
+from lomara.transport.tls import TlsStream
+
+_MAX_PROXY_REPLY_BYTES = 16 * 1024
+
+
+async def open_stream(
+    address: str,
+    ssl_context: ssl.SSLContext | None,
+    timeout_seconds: float,
+    proxy: URL | None = None,
+    local_host: str | None = None,
+) -> SocketStream:
+    """timeout_seconds is the stream's stall timeout. The caller bounds this call."""
+    host, port = parse_address(address)
+    if proxy is None:
+        connected = await _connect_socket(host, port, local_host)
+    else:
+        connected = await _connect_socket(proxy.raw_host, proxy.port, local_host)
+    closeable: socket.socket | SocketStream = connected
+    try:
+        if proxy is not None:
+            await _request_tunnel(connected, proxy, address)
+        if ssl_context is None:
+            return SocketStream(connected, timeout_seconds)
+        closeable = stream = TlsStream(connected, timeout_seconds, ssl_context, host)
+        await stream.complete_handshake()
+    except BaseException:
+        closeable.close()
+        raise
+    return stream
+
+
+async def _connect_socket(
+    host: str | None, port: int | None, local_host: str | None
+) -> socket.socket:
+    """Try each address of the host in turn."""
+    loop = asyncio.get_running_loop()
+    candidates = await loop.getaddrinfo(host, port, type=socket.SOCK_STREAM)
+    for candidate in candidates:
+        family, _, _, _, socket_address = candidate
+        connecting = socket.socket(family)
+        try:
+            connecting.setblocking(False)
+            if local_host is not None:
+                connecting.bind((local_host, 0))
+            await loop.sock_connect(connecting, socket_address)
+        except BaseException as error:
+            connecting.close()
+            if candidate is candidates[-1] or not isinstance(error, OSError):
+                raise
+        else:
+            return connecting
+    raise ConnectionError(f"{host} has no address")
+
+
+async def _request_tunnel(connected: socket.socket, proxy: URL, address: str) -> None:
+    loop = asyncio.get_running_loop()
+    lines = [f"CONNECT {address} HTTP/1.1", f"Host: {address}"]
+    if proxy.user is not None:
+        credentials = base64.b64encode(f"{proxy.user}:{proxy.password or ''}".encode())
+        lines.append(f"Proxy-Authorization: Basic {credentials.decode()}")
+    await loop.sock_sendall(connected, "\r\n".join([*lines, "", ""]).encode())
+    reply = b""
+    while b"\r\n\r\n" not in reply:
+        part = await loop.sock_recv(connected, _MAX_PROXY_REPLY_BYTES)
+        reply += part
+        if not part or len(reply) > _MAX_PROXY_REPLY_BYTES:
+            raise ConnectionResetError(f"proxy {proxy.host} sent no valid HTTP reply")
+    status_line = reply.partition(b"\r\n")[0]
+    if not status_line.partition(b" ")[2].startswith(b"2"):
+        raise ConnectionRefusedError(
+            f"proxy {proxy.host} answered CONNECT {address} with {status_line[:100]!r}"
+        )

@@ -1,0 +1,208 @@
+"""A non-blocking TCP socket with a stall timeout.
+
+Unlike asyncio's transports it reads only on demand, straight into the caller's memory, and it
+releases the GIL in every system call. See journal/bulk-transport.md.
+"""
+
+import asyncio
+import contextlib
+import fcntl
+import socket
+import termios
+from collections import deque
+from collections.abc import Iterator
+from typing import Any
+
+# A reader wakes up once this much has arrived, instead of once per packet.
+LOW_WATER_BYTES = 256 * 1024
+# Unsent bytes that the kernel may hold. Without a limit, each slow download pins megabytes.
+_MAX_UNSENT_BYTES = 512 * 1024
+_CHECKS_PER_TIMEOUT = 4
+
+
+class SocketStream(asyncio.Transport):
+    """One task at a time waits on it. Reads and waits raise OSError once it has failed."""
+
+    # The most that one `write` should be given, and that one `read_into` should be asked for.
+    write_size = 1024 * 1024
+    read_size = 1024 * 1024
+
+    def __init__(self, connected: socket.socket, timeout_seconds: float) -> None:
+        super().__init__()
+        connected.setblocking(False)
+        connected.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        connected.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, _MAX_UNSENT_BYTES)
+        self._socket = connected
+        self._descriptor = connected.fileno()
+        self._timeout_seconds = timeout_seconds
+        self._loop = asyncio.get_running_loop()
+        self._error: OSError | None = None
+        self._output: deque[memoryview] = deque()
+        self._low_water = 1
+        self._is_polling_reads = False
+        self._read_waiter: asyncio.Future[None] | None = None
+        self._write_waiter: asyncio.Future[None] | None = None
+        # The stall detector.
+        self._timer: asyncio.TimerHandle | None = None
+        self._wait_count = 0
+        self._checked_progress: object = None
+        self._stalled_check_count = 0
+
+    def get_extra_info(self, name: str, default: Any = None) -> Any:
+        return self._socket if name == "socket" else default
+
+    def is_closing(self) -> bool:
+        return self._error is not None
+
+    def abort(self) -> None:
+        """Close, and fail the wait in progress. The kernel still delivers what it has taken."""
+        self._fail(ConnectionAbortedError("the connection was closed locally"))
+
+    close = abort
+
+    @contextlib.contextmanager
+    def override_timeout(self, timeout_seconds: float) -> Iterator[None]:
+        previous_seconds, self._timeout_seconds = self._timeout_seconds, timeout_seconds
+        self._cancel_check()
+        try:
+            yield
+        finally:
+            self._timeout_seconds = previous_seconds
+
+    def read_into(self, destination: memoryview) -> int:
+        """Return how many bytes were read. Fewer than len(destination) means none is left."""
+        self._check_open()
+        try:
+            byte_count = self._socket.recv_into(destination)
+        except BlockingIOError:
+            return 0
+        if byte_count == 0:
+            raise ConnectionResetError("the peer closed the connection")
+        return byte_count
+
+    async def wait_until_readable(self, expected_bytes: int) -> None:
+        """Wait for input, of which the peer is to send at least expected_bytes unprompted."""
+        self._check_open()
+        low_water = max(1, min(expected_bytes, LOW_WATER_BYTES))
+        if low_water != self._low_water:
+            self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, low_water)
+            self._low_water = low_water
+        if not self._is_polling_reads:
+            self._is_polling_reads = True
+            self._loop.add_reader(self._descriptor, self._on_readable)
+        self._read_waiter = self._create_waiter()
+        try:
+            await self._read_waiter
+        finally:
+            self._read_waiter = None
+
+    def write(self, data: bytes | bytearray | memoryview) -> None:
+        """Send `data`, which must not change until `drain` returns or raises a failure."""
+        if self._error is None:
+            self._output.append(memoryview(data))
+            if len(self._output) == 1 and not self._send_output():
+                self._loop.add_writer(self._descriptor, self._on_writable)
+
+    async def drain(self) -> bool:
+        """Wait until the kernel has taken all output, and return whether that took a wait."""
+        is_blocked = bool(self._output)
+        while self._output:
+            self._write_waiter = self._create_waiter()
+            try:
+                await self._write_waiter
+            finally:
+                self._write_waiter = None
+        self._check_open()
+        return is_blocked
+
+    def _send_output(self) -> bool:
+        """Return whether no output is left."""
+        try:
+            while self._output:
+                byte_count = self._socket.send(self._output[0])
+                if byte_count < len(self._output[0]):
+                    self._output[0] = self._output[0][byte_count:]
+                    return False
+                self._output.popleft()
+        except BlockingIOError:
+            return False
+        except OSError as error:
+            self._fail(error)
+        return True
+
+    def _on_writable(self) -> None:
+        self._wait_count += 1
+        if self._send_output() and self._error is None:
+            self._loop.remove_writer(self._descriptor)
+            _wake(self._write_waiter)
+
+    def _on_readable(self) -> None:
+        # Polling continues between consecutive waits, which saves two system calls for each.
+        if self._read_waiter is None:
+            self._is_polling_reads = False
+            self._loop.remove_reader(self._descriptor)
+        _wake(self._read_waiter)
+
+    def _check_open(self) -> None:
+        if self._error is not None:
+            # A new exception each time: a stored one would keep its traceback's buffers alive.
+            raise type(self._error)(*self._error.args)
+
+    def _fail(self, error: OSError) -> None:
+        if self._error is not None:
+            return
+        self._error = error.with_traceback(None)
+        self._loop.remove_reader(self._descriptor)
+        self._loop.remove_writer(self._descriptor)
+        self._socket.close()
+        self._output.clear()
+        self._cancel_check()
+        _wake(self._read_waiter)
+        _wake(self._write_waiter)
+
+    def _create_waiter(self) -> asyncio.Future[None]:
+        self._wait_count += 1
+        if self._timer is None:
+            self._schedule_check()
+        return self._loop.create_future()
+
+    def _schedule_check(self) -> None:
+        delay = self._timeout_seconds / _CHECKS_PER_TIMEOUT
+        self._timer = self._loop.call_later(delay, self._check_progress)
+
+    def _cancel_check(self) -> None:
+        if self._timer is not None:
+            self._timer.cancel()
+            self._timer = None
+
+    def _check_progress(self) -> None:
+        # Counting checks instead of reading a clock keeps a pause of this process, however long,
+        # from being mistaken for the peer's.
+        self._timer = None
+        if self._read_waiter is None and self._write_waiter is None:
+            return
+        # The kernel's queues show progress that is too slow to end a wait.
+        progress = (
+            self._wait_count,
+            fcntl.ioctl(self._descriptor, termios.FIONREAD, bytes(4)),
+            _get_unacknowledged_size(self._descriptor),
+        )
+        is_stalled = progress == self._checked_progress
+        self._stalled_check_count = self._stalled_check_count + 1 if is_stalled else 0
+        self._checked_progress = progress
+        if self._stalled_check_count < _CHECKS_PER_TIMEOUT:
+            self._schedule_check()
+        else:
+            self._fail(TimeoutError(f"the peer made no progress for {self._timeout_seconds} s"))
+
+
+def _get_unacknowledged_size(descriptor: int) -> bytes | None:
+    try:
+        return fcntl.ioctl(descriptor, termios.TIOCOUTQ, bytes(4))
+    except OSError:  # Only Linux supports this request on a socket.
+        return None
+
+
+def _wake(waiter: asyncio.Future[None] | None) -> None:
+    if waiter is not None and not waiter.done():
+        waiter.set_result(None)
