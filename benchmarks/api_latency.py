@@ -63,7 +63,6 @@ def fill_bounded_lists(state, sites):
 async def start_synthetic_cluster(box_count, task_count):
     # The replicas share one event loop, so each one's long steps would depose the leader.
     snapshots.SNAPSHOT_INTERVAL_SECONDS = 1e9
-    history.SAMPLE_INTERVAL_SECONDS = 1e9
     with tempfile.TemporaryDirectory() as directory:
         async with start_api_cluster(Path(directory)) as cluster:
             driver.TAKEOVER_SECONDS = 1e9
@@ -86,11 +85,10 @@ async def start_synthetic_cluster(box_count, task_count):
 
 
 def fill_share_histories(controller):
-    history.SAMPLE_INTERVAL_SECONDS = -1e9
+    sample = history.create_sample(controller)
     for recorder in [item for item in gc.get_objects() if type(item) is history.ShareRecorder]:
         for _ in range(history.MAX_SAMPLE_COUNT):
-            recorder.record_sample(controller)
-    history.SAMPLE_INTERVAL_SECONDS = 1e9
+            recorder.record_sample(sample)
 
 
 class RouteTimer:

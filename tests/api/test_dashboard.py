@@ -53,9 +53,8 @@ async def test_share_history_is_bounded_and_starts_at_submission(api_cluster):
     recorder = history.ShareRecorder()
     controller = api_cluster.drivers[api_cluster.leader].controller
     for _ in range(2 * history.MAX_SAMPLE_COUNT):
-        controller.apply(AdvanceTime(controller.state.time + history.SAMPLE_INTERVAL_SECONDS))
-        recorder.record_sample(controller)
-        recorder.record_sample(controller)
+        controller.apply(AdvanceTime(controller.state.time + 10))
+        recorder.record_sample(history.create_sample(controller))
     task = controller.state.tasks["xray"]
     assert len(recorder.get_history([task], 10**6).times) == history.MAX_SAMPLE_COUNT
     task.submit_time = controller.state.time  # As if it had been deleted and submitted again.
@@ -64,10 +63,26 @@ async def test_share_history_is_bounded_and_starts_at_submission(api_cluster):
     assert result.series[0].running_slot_counts == [None] * (len(result.times) - 1) + [0]
 
 
+async def test_follower_reports_only_the_entitlements_that_the_leader_computed(api_cluster):
+    await api_cluster.submit()
+    api_cluster.join_boxes({"north-1": "north"})
+    controller = api_cluster.drivers[api_cluster.leader].controller
+    expected = await wait_until(lambda: controller.scheduler.explain("xray").entitled_slot_count)
+    recorded = []
+    async with asyncio.timeout(30):
+        while not any(recorded):
+            await asyncio.sleep(0.05)
+            reply = await api_cluster.call(routes.GET_SHARE_HISTORY)
+            recorded = [n for item in reply.json["series"] for n in item["entitled_slot_counts"]]
+    assert recorded[-1] == round(expected, 2)
+    for node, is_exported in ((api_cluster.leader, True), (api_cluster.follower, False)):
+        metrics = (await api_cluster.call(routes.GET_METRICS, node=node)).body
+        assert (b"lomara_task_entitled_slots{" in metrics) == is_exported
+
+
 @pytest.mark.skipif(CHROMIUM_PATH is None, reason="Chromium is not on PATH")
-async def test_every_view_renders_in_chromium(api_cluster, monkeypatch):
+async def test_every_view_renders_in_chromium(api_cluster):
     playwright = pytest.importorskip("playwright.async_api")
-    monkeypatch.setattr(history, "SAMPLE_INTERVAL_SECONDS", 0.0)
     for name in ("ct", "xray"):
         await api_cluster.submit(create_spec(name, merge_family="chest", head_tensors=("head",)))
     await api_cluster.submit(create_spec("ecg", tenant="cardiology", dataset="traces"))
@@ -75,9 +90,6 @@ async def test_every_view_renders_in_chromium(api_cluster, monkeypatch):
     await api_cluster.publish_version(loss=0.625, affinity=[[1.0, -0.5], [0.25, 1.0]])
     lease = await wait_until(lambda: next(iter(api_cluster.get_job("xray").leases.values()), None))
     api_cluster.report(link.UpdateRejected(lease, "invalid", MARKUP))
-    async with asyncio.timeout(30):
-        while len((await api_cluster.call(routes.GET_SHARE_HISTORY)).json["series"]) < 3:
-            await asyncio.sleep(0.05)
 
     async with (
         serve_dashboard(api_cluster.create_profile(MEMBER)) as login_url,

@@ -1,5 +1,7 @@
 """Submission, status, versions and model transfers."""
 
+import random
+
 import aiohttp
 import msgspec
 import numpy as np
@@ -178,3 +180,24 @@ async def test_draining_never_leaves_fewer_nodes_than_copies(api_cluster):
     endpoints = (await api_cluster.call(routes.GET_ENDPOINTS, node=api_cluster.leader)).json
     expected = [api_cluster.worker_infos[name].control_address for name in AGGREGATORS[1:]]
     assert endpoints["control_addresses"] == expected
+
+
+async def test_extreme_but_valid_specs_leave_the_leader_running(api_cluster):
+    generator, leader = random.Random(0), api_cluster.leader
+    floats, integers = [5e-324, 1e-9, 1.0, 1e15], [1, 10**15]
+    choices = dict.fromkeys(["train_seconds", "round_seconds", "weight", "compute_units"], floats)
+    choices |= dict.fromkeys(["uplink_mbps", "abort_seconds"], (None, *floats))
+    choices |= dict.fromkeys(["min_updates", "max_leases", "evaluation_box_count"], integers)
+    choices |= {"min_work_fraction": floats[:3], "max_staleness": [0, 100]}
+    api_cluster.join_boxes({f"north-{index}": "north" for index in range(4)})
+    await api_cluster.submit()
+    for index in range(60):
+        keys = {key: generator.choice(choices[key]) for key in generator.sample(list(choices), 3)}
+        name = f"task{index}"
+        reply = await api_cluster.submit(create_spec(name, **keys))
+        assert reply.code in ("ok", "invalid"), (keys, reply.body)
+        for route in (routes.LIST_TASKS, routes.GET_METRICS):
+            assert (await api_cluster.call(route)).code == "ok", keys
+        if index % 3:
+            await api_cluster.call(routes.CANCEL_TASK, task=name)
+    assert (api_cluster.leader, api_cluster.state.epoch) == (leader, 1)

@@ -3,6 +3,7 @@
 from collections import Counter
 
 from lomara.coordinator.api.calls import Action, Call, Change, Query
+from lomara.coordinator.dashboard.history import ShareSample, create_sample
 from lomara.core.commands import SetDraining
 from lomara.core.state import ClusterState
 from lomara.deployment.config import NodeConfig
@@ -83,6 +84,10 @@ def get_status(call: Call) -> api.ClusterStatus:
     return summarize_cluster(call.state, call.node)
 
 
+def sample_shares(call: Call) -> ShareSample:
+    return create_sample(call.controller)
+
+
 def confirm_access(call: Call) -> api.Empty:
     """Like every query, succeed only if the leader has a quorum and the caller is not revoked."""
     return api.Empty()
@@ -103,5 +108,5 @@ def drain_node(call: Call) -> Change:
     return Change([SetDraining(name, draining)], name, f"{draining=}")
 
 
-QUERIES: tuple[Query, ...] = (get_status, confirm_access)
+QUERIES: tuple[Query, ...] = (get_status, sample_shares, confirm_access)
 ACTIONS: tuple[Action, ...] = (drain_node,)

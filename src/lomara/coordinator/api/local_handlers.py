@@ -1,6 +1,7 @@
 """Requests that a coordinator answers from its own replica, to spare the leader or without one."""
 
 import asyncio
+import contextlib
 from typing import Literal
 
 import aiohttp
@@ -13,7 +14,7 @@ from lomara.coordinator.api.access import can_access_site, check_revocation
 from lomara.coordinator.api.calls import Envelope, list_accessible_tasks
 from lomara.coordinator.api.gateway import LeaderGateway
 from lomara.coordinator.api.requests import decode_query
-from lomara.coordinator.dashboard.history import ShareRecorder
+from lomara.coordinator.dashboard.history import ShareRecorder, ShareSample
 from lomara.coordinator.dashboard.sites import SiteCounter
 from lomara.coordinator.driver import Driver
 from lomara.deployment.config import NodeConfig
@@ -25,7 +26,9 @@ PROBE_PATH = "/v1/internal/probe"
 # Real seconds.
 PROBE_TIMEOUT_SECONDS = 0.7
 STATUS_TIMEOUT_SECONDS = 2.0  # After this, the status comes from the local replica.
-SAMPLE_POLL_SECONDS = 0.25
+MIN_SAMPLE_INTERVAL_SECONDS = 0.5
+
+SAMPLE_INTERVAL_SECONDS = 10.0  # Cluster seconds.
 
 
 class Probe(msgspec.Struct):
@@ -44,10 +47,13 @@ class LocalHandlers:
         self._shares = ShareRecorder()
 
     async def record_shares(self) -> None:
+        envelope = Envelope(cluster_operations.sample_shares.__name__, identity=None)
+        interval = SAMPLE_INTERVAL_SECONDS / self._node.cluster.time_scale
         while True:
-            if self._driver.leader is not None:
-                self._shares.record_sample(self._driver.controller)
-            await asyncio.sleep(SAMPLE_POLL_SECONDS)
+            await asyncio.sleep(max(MIN_SAMPLE_INTERVAL_SECONDS, interval))
+            with contextlib.suppress(LomaraError):  # Without a leader, the history has a gap.
+                encoded = await self._gateway.call_leader(envelope)
+                self._shares.record_sample(msgspec.json.decode(encoded, type=ShareSample))
 
     async def refuse_if_revoked(self, identity: Identity | None) -> None:
         """Check this replica, which may lag. The leader checks again for each operation."""

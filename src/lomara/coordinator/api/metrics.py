@@ -67,7 +67,7 @@ class ApiMetrics(Collector):
             status = summarize_cluster(driver.controller.state, self._node)
             yield from _collect_cluster_metrics(status)
             yield from _collect_node_metrics(status, self._node)
-            yield from _collect_task_metrics(driver.controller)
+            yield from _collect_task_metrics(driver.controller, is_leader=driver.is_leader)
 
 
 def _collect_cluster_metrics(status: api.ClusterStatus) -> Iterator[Metric]:
@@ -117,7 +117,7 @@ _TASK_GAUGES = {
 }
 
 
-def _collect_task_metrics(controller: Controller) -> Iterator[Metric]:
+def _collect_task_metrics(controller: Controller, *, is_leader: bool) -> Iterator[Metric]:
     labels = ["task", "tenant"]
     gauges = {
         name: GaugeMetricFamily(f"lomara_task_{name}", description, labels=labels)
@@ -137,8 +137,9 @@ def _collect_task_metrics(controller: Controller) -> Iterator[Metric]:
             "round_seconds": task.spec.round_seconds,
             "publish_lag_seconds": latest.publish_time - latest.due_time,
             "running_slots": share.running_slot_count,
-            "entitled_slots": share.entitled_slot_count,
-            "window_share": share.window_share,
+            # Only the leader computes entitlements.
+            "entitled_slots": share.entitled_slot_count if is_leader else None,
+            "window_share": share.window_share if is_leader else None,
         }
         for gauge_name, value in values.items():
             if value is not None:
