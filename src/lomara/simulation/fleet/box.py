@@ -9,6 +9,7 @@ from dataclasses import dataclass
 
 from lomara.agent.box import Box
 from lomara.agent.connector import Connector
+from lomara.agent.pacing import BYTES_PER_MEGABIT, Link
 from lomara.agent.work import BoxHost, Outcome, Update, Work
 from lomara.protocol.box import Grant, Receipt, Rejection
 from lomara.simulation.clock import WorkloadClock
@@ -17,10 +18,12 @@ from lomara.simulation.models import ModelCatalog
 from lomara.simulation.population import SimulatedBox
 from lomara.verification import history
 
-# A transfer ends on time with bursts of any length, so bursts are long to save wake-ups. They
-# are shorter where the rate can change: on a shared downlink and on a throttled uplink.
+# A transfer ends on time with bursts of any length, so bursts are long to save wake-ups. Their
+# length bounds how late a box notices a failed worker or a changed rate.
 _CHUNK_REAL_SECONDS = 2.0
-_CHUNK_WORKLOAD_SECONDS = 5.0
+_MIN_CHUNK_BYTES = 16 * 1024  # One TLS record.
+_MAX_CHUNK_WORKLOAD_SECONDS = 20.0
+_MAX_VARIABLE_RATE_CHUNK_WORKLOAD_SECONDS = 5.0
 
 
 @dataclass
@@ -33,14 +36,26 @@ class ShardContext:
     clock: WorkloadClock  # Stays at 0 until the shard is given its start time.
 
 
+def _set_chunk_seconds(link: Link, time_scale: float, is_rate_variable: bool) -> None:
+    limit_seconds = (
+        _MAX_VARIABLE_RATE_CHUNK_WORKLOAD_SECONDS
+        if is_rate_variable
+        else _MAX_CHUNK_WORKLOAD_SECONDS
+    )
+    min_chunk_seconds = _MIN_CHUNK_BYTES / (link.mbps * BYTES_PER_MEGABIT * time_scale)
+    link.chunk_seconds = min(
+        max(_CHUNK_REAL_SECONDS, min_chunk_seconds), limit_seconds / time_scale
+    )
+
+
 class FleetBox(BoxHost):
     def __init__(self, spec: SimulatedBox, context: ShardContext) -> None:
         self._spec = spec
         self._context = context
-        chunk_seconds = min(_CHUNK_REAL_SECONDS, _CHUNK_WORKLOAD_SECONDS / context.clock.time_scale)
         self.box = Box(spec.name, spec.site, spec.capacity, self, context.connector)
-        self.box.downlink.chunk_seconds = chunk_seconds
-        self.box.uplink.chunk_seconds = chunk_seconds if spec.throttles else _CHUNK_REAL_SECONDS
+        # The downlink is shared by concurrent downloads, so its rate per transfer varies.
+        _set_chunk_seconds(self.box.downlink, context.clock.time_scale, is_rate_variable=True)
+        _set_chunk_seconds(self.box.uplink, context.clock.time_scale, bool(spec.throttles))
         self._runner: asyncio.Task[None] | None = None
         self._uploads: dict[str, SketchedUpdate] = {}  # By lease.
 
