@@ -37,7 +37,7 @@ from lomara.protocol.link import (
 from lomara.scheduling.scheduler import Scheduler
 
 # Bounds the time of one plan() and the size of one log batch.
-MAX_DECISIONS_PER_PLAN = 2000
+MAX_DECISIONS_PER_PLAN = 1000
 
 
 class Controller:
