@@ -16,15 +16,19 @@ from lomara.simulation.fleet.shard import READY_LINE
 from lomara.simulation.workload import Scale
 
 MAX_BOXES_PER_SHARD = 2500  # A box takes up to 5 descriptors.
+_BOXES_PER_CORE = 1000  # At a time scale of 1, with headroom for bursts of TLS handshakes.
 # Beyond this many boxes, one source address has too few ephemeral ports.
 _MAX_BOXES_PER_ADDRESS = 12_000
 
 
+def count_usable_cores() -> int:
+    return len(os.sched_getaffinity(0))
+
+
 def choose_shard_count(box_count: int, time_scale: float) -> int:
-    by_load = min(
-        math.ceil(box_count * time_scale / MAX_BOXES_PER_SHARD), (os.cpu_count() or 1) // 2
-    )
-    return max(by_load, math.ceil(box_count / MAX_BOXES_PER_SHARD))
+    by_load = math.ceil(box_count * time_scale / _BOXES_PER_CORE)
+    by_descriptors = math.ceil(box_count / MAX_BOXES_PER_SHARD)
+    return max(by_descriptors, min(by_load, count_usable_cores() // 2))
 
 
 class LocalFleet:

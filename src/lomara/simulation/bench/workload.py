@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import math
-import os
 import tempfile
 import time
 from collections.abc import Callable, Coroutine, Iterator
@@ -12,7 +11,7 @@ from pathlib import Path
 from typing import Any
 
 from lomara.simulation.bench.driver import WorkloadDriver, run_with_background
-from lomara.simulation.bench.shards import LocalFleet, choose_shard_count
+from lomara.simulation.bench.shards import LocalFleet, choose_shard_count, count_usable_cores
 from lomara.simulation.bench.usage import UsageMonitor
 from lomara.simulation.clock import WorkloadClock
 from lomara.simulation.faults.injector import FaultInjector, has_partitions, run_cluster
@@ -99,7 +98,7 @@ async def _drive_run(
 def _choose_worker_count(box_count: int, aggregator_count: int, time_scale: float) -> int:
     by_connections = math.ceil(box_count / aggregator_count / BOXES_PER_WORKER)
     by_load = math.ceil(box_count * time_scale / aggregator_count / BOXES_PER_WORKER)
-    return max(by_connections, min(by_load, (os.cpu_count() or 1) // 2 // aggregator_count))
+    return max(by_connections, min(by_load, count_usable_cores() // 2 // aggregator_count))
 
 
 @contextlib.contextmanager
