@@ -2,11 +2,8 @@ import json
 import signal
 import subprocess
 import sys
-from pathlib import Path
 
 import pytest
-
-from lomara.deployment.initialize import create_cluster, plan_nodes
 
 SERVER = """
 import asyncio, logging
@@ -22,22 +19,6 @@ async def main():
         print("stopped")
 
 run_process("node0/1", main)
-"""
-TLS_SERVER = """
-import asyncio, pathlib, sys
-import aiofastnet
-from lomara.runtime.process import run_process
-from lomara.security.credentials import Credentials
-
-async def main():
-    context = Credentials(pathlib.Path(sys.argv[1])).create_server_context()
-    loop = asyncio.get_running_loop()
-    server = await aiofastnet.create_server(loop, asyncio.Protocol, "127.0.0.1", 0, ssl=context)
-    reader, writer = await asyncio.open_connection(*server.sockets[0].getsockname())
-    writer.write_eof()
-    await reader.read()
-
-run_process("node0", main)
 """
 FAILING_SERVER = """
 from lomara.runtime.process import run_process
@@ -69,11 +50,3 @@ def test_failure_is_one_log_line_and_a_nonzero_status() -> None:
 
     assert result.returncode == 1
     assert "KeyError: 'missing'" in json.loads(result.stderr)["exception"]
-
-
-def test_abandoned_handshake_is_not_logged(tmp_path: Path) -> None:
-    directory = create_cluster(tmp_path, plan_nodes(1)).get_node_directory("node0")
-
-    result = subprocess.run([sys.executable, "-c", TLS_SERVER, directory], capture_output=True)
-
-    assert (result.returncode, result.stderr) == (0, b"")

@@ -38,13 +38,10 @@ def run_fault_campaign(
     history_path: HistoryOption = None,
 ) -> None:
     """Inject random faults into a local cluster under load, and verify the history."""
-    import os
     import signal
     import tempfile
     from collections import Counter
 
-    # Before NumPy loads: spinning BLAS threads make the checker fall behind the cluster.
-    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     import tomli_w
 
     from lomara.protocol.errors import LomaraError

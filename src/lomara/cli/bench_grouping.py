@@ -25,8 +25,6 @@ def run_grouping(
     ] = None,
 ) -> None:
     """Compare merge-and-split with tuned baselines at equal cost. A seed takes 100 CPU-seconds."""
-    # A BLAS thread pool in every worker costs more than it saves on models this small.
-    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
     from concurrent.futures import ProcessPoolExecutor
 

@@ -35,8 +35,6 @@ def run_fleet(
     time_scale: Annotated[float, typer.Option(help="The cluster's time scale.")] = 1.0,
 ) -> None:
     """Run simulated boxes against a running cluster, over real throttled connections."""
-    # A BLAS thread pool in every shard costs more than it saves on models this small.
-    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
     from lomara.runtime.process import run_process
     from lomara.security.profile import load_profile

@@ -5,6 +5,7 @@ and a box needs none of the server's packages.
 """
 
 import io
+import os
 import sys
 from typing import Annotated
 
@@ -93,6 +94,8 @@ def handle_global_options(
 
 
 def main() -> None:
+    # Parallelism comes from processes. OpenBLAS would spin a thread per core in each of them.
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(errors="backslashreplace")
     try:

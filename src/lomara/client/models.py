@@ -2,14 +2,12 @@
 
 import mmap
 import os
-import sys
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-import numpy as np
-
+from lomara.protocol.arrays import convert_tensors
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.files import write_file_atomically
 from lomara.protocol.tensors import (
@@ -58,7 +56,7 @@ def encode_model(source: ModelSource) -> memoryview:
         except LomaraError as error:
             raise LomaraError(error.code, f"{source}: {error.message}") from error
     if isinstance(source, Mapping):
-        content = serialize_tensors({name: _convert_tensor(name, source[name]) for name in source})
+        content = serialize_tensors(convert_tensors(source))
     elif isinstance(source, bytes | bytearray | memoryview):
         content = memoryview(source)
     else:
@@ -83,15 +81,3 @@ def _map_file(path: Path) -> memoryview:
         raise LomaraError("invalid", error.strerror or str(error)) from error
     except ValueError as error:
         raise LomaraError("invalid", "the file is empty; expected safetensors") from error
-
-
-def _convert_tensor(name: object, tensor: object) -> Array:
-    if not isinstance(name, str):
-        raise LomaraError("invalid", f"tensor name {name!r} is not a string")
-    if isinstance(tensor, np.ndarray | np.generic):
-        return np.asarray(tensor)
-    if "torch" not in sys.modules:
-        raise LomaraError("invalid", f"{name!r} is a {type(tensor).__name__}; expected a tensor")
-    from lomara.protocol.pytorch import convert_to_array
-
-    return convert_to_array(name, tensor)

@@ -32,10 +32,6 @@ def convert_to_array(name: str, tensor: object) -> Array:
     return flat.view(torch.uint8).numpy().view(dtype).reshape(tuple(tensor.shape))
 
 
-def convert_to_arrays(state_dict: Mapping[str, object]) -> dict[str, Array]:
-    return {name: convert_to_array(name, tensor) for name, tensor in state_dict.items()}
-
-
 def convert_to_tensor(array: Array) -> torch.Tensor:
     """Return a copy of the array with the same dtype."""
     tensor = torch.empty(array.shape, dtype=getattr(torch, array.dtype.name), device="cpu")

@@ -48,17 +48,7 @@ def run_process(name: str, main: Callable[[], Coroutine[Any, Any, object]]) -> N
         raise SystemExit(1) from error
 
 
-def _handle_loop_exception(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
-    # aiofastnet 1.2 reports a peer that disconnects during a handshake with this class instead of
-    # an instance, which bypasses its filter of routine errors and cannot be formatted.
-    if context.get("exception") is ConnectionResetError:
-        logger.debug("a peer disconnected during the TLS handshake")
-    else:
-        loop.default_exception_handler(context)
-
-
 async def _run_until_signal(main: Callable[[], Coroutine[Any, Any, object]]) -> None:
-    asyncio.get_running_loop().set_exception_handler(_handle_loop_exception)
     task = asyncio.create_task(main())
     is_stopping = False
 

@@ -7,7 +7,7 @@ import mmap
 import operator
 from collections.abc import Mapping
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import TypeVar
 
 import numpy as np
 
@@ -23,6 +23,7 @@ from lomara.agent.training.messages import (
 )
 from lomara.agent.work import MAX_SCALAR_MAGNITUDE, WorkError
 from lomara.grouping.affinity import measure_cosine_affinity
+from lomara.protocol.arrays import convert_tensors
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.files import write_file_atomically
 from lomara.protocol.tensors import (
@@ -42,7 +43,6 @@ from lomara.trainer import (
     Model,
     Scalars,
     TaskContext,
-    Tensors,
     TrainResult,
 )
 
@@ -127,7 +127,7 @@ class Execution:
             context = dataclasses.replace(context, work_fraction=work_fraction)
             trained = self._trainer.train(self._load_models()[task], context)
             trained = _require_type(trained, TrainResult)
-            models[task] = _convert_tensors(trained.model)
+            models[task] = convert_tensors(trained.model)
             if len(self._contexts) > 1:  # The trainer may reuse its tensors for the next member.
                 models[task] = {name: array.copy() for name, array in models[task].items()}
             scalars[task] = trained.scalars
@@ -151,7 +151,7 @@ class Execution:
 
     def _save_update(self, result: MergedResult) -> UpdateSummary:
         request = self._request
-        models = [_convert_tensors(result.models[member.task]) for member in request.members]
+        models = [convert_tensors(result.models[member.task]) for member in request.members]
         residual_path = Path(request.residual_path)
         residual = view_tensors(map_file(residual_path)) if residual_path.exists() else None
         trained = combine_member_tensors(models, request.members)
@@ -194,15 +194,3 @@ def _require_type(result: object, expected_type: type[_Result]) -> _Result:
             f"expected a lomara.trainer.{expected_type.__name__}"
         )
     return result
-
-
-def _convert_tensors(tensors: Tensors) -> dict[str, Array]:
-    return {name: _convert_tensor(name, tensor) for name, tensor in tensors.items()}
-
-
-def _convert_tensor(name: str, tensor: Any) -> Array:
-    if isinstance(tensor, np.ndarray | np.generic):
-        return np.asarray(tensor)
-    from lomara.protocol.pytorch import convert_to_array
-
-    return convert_to_array(name, tensor)

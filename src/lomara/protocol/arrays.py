@@ -1,0 +1,26 @@
+"""Users' tensors as NumPy arrays."""
+
+import sys
+from collections.abc import Mapping
+
+import numpy as np
+
+from lomara.protocol.errors import LomaraError
+from lomara.protocol.tensors import Array
+
+
+def convert_tensors(tensors: Mapping[str, object]) -> dict[str, Array]:
+    """Accept NumPy arrays and PyTorch tensors. The results may share memory with them."""
+    return {name: _convert_tensor(name, tensor) for name, tensor in tensors.items()}
+
+
+def _convert_tensor(name: object, tensor: object) -> Array:
+    if not isinstance(name, str):
+        raise LomaraError("invalid", f"tensor name {name!r} is not a string")
+    if isinstance(tensor, np.ndarray | np.generic):
+        return np.asarray(tensor)
+    if "torch" not in sys.modules:
+        raise LomaraError("invalid", f"{name!r} is a {type(tensor).__name__}; expected a tensor")
+    from lomara.protocol.pytorch import convert_to_array
+
+    return convert_to_array(name, tensor)
