@@ -1,7 +1,7 @@
 """The models of a workload's tasks, and the local work of a simulated box on them."""
 
 from collections.abc import Sequence
-from functools import cached_property
+from functools import cached_property, lru_cache
 from typing import NamedTuple
 
 import numpy as np
@@ -21,8 +21,14 @@ from lomara.protocol.tensors import (
     view_tensor,
 )
 from lomara.simulation.models.checker import compute_sketch
-from lomara.simulation.models.data import OUTPUT_SIZE, Batch, FederatedDataset
-from lomara.simulation.models.families import FAMILIES
+from lomara.simulation.models.data import (
+    HELD_OUT_SIZE,
+    OUTPUT_SIZE,
+    POOL_SIZE,
+    Batch,
+    FederatedDataset,
+)
+from lomara.simulation.models.families import FAMILIES, Samples
 from lomara.simulation.models.network import (
     HEAD_TENSOR,
     HIDDEN_SIZE,
@@ -52,6 +58,13 @@ class SimulatedUpdate(NamedTuple):
 
 def _hash_text(text: str) -> int:
     return xxhash.xxh3_64_intdigest(text.encode())
+
+
+@lru_cache(maxsize=len(FAMILIES))
+def _draw_family_samples(model: str, seed: int) -> Samples:
+    """All tasks of a model family label the same inputs, which are most of a dataset's memory."""
+    generator = np.random.default_rng([seed, _hash_text(model)])
+    return FAMILIES[model].draw_samples(generator, POOL_SIZE + HELD_OUT_SIZE)
 
 
 class _TaskGroup:
@@ -86,7 +99,8 @@ class _TaskGroup:
         distinct_keys = list(dict.fromkeys(keys))
         clusters = [distinct_keys.index(key) for key in keys]
         alpha = self._workload.fleet.label_skew_alpha
-        return FederatedDataset(self.family, clusters, self.seed, alpha)
+        samples = _draw_family_samples(self._tasks[0].model, self._workload.seed)
+        return FederatedDataset(self.family, clusters, self.seed, alpha, shared_samples=samples)
 
 
 class JobModel:
@@ -201,7 +215,7 @@ class ModelCatalog:
         self._jobs: dict[tuple[str, ...], JobModel] = {}
 
     def generate_datasets(self) -> None:
-        """Generate all data now instead of on first use, which takes tens of milliseconds each."""
+        """Generate all data now instead of on first use, which would block an event loop."""
         for group in self._groups.values():
             _ = group.dataset
 

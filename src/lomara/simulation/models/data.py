@@ -10,11 +10,13 @@ from typing import NamedTuple
 import numpy as np
 
 from lomara.protocol.tensors import Array
-from lomara.simulation.models.families import ModelFamily
+from lomara.simulation.models.families import ModelFamily, Samples
 
 OUTPUT_SIZE = 4  # Classes, or forecast quantities.
 FACTOR_COUNT = 4
 MAX_LOCAL_SAMPLE_COUNT = 512  # A larger box reports its full count and trains on this many.
+POOL_SIZE = 16384
+HELD_OUT_SIZE = 2048
 _TEACHER_COLUMN_NORM = 4.0
 _FORECAST_SCALE = 0.35
 _FORECAST_NOISE = 0.5
@@ -40,14 +42,20 @@ class FederatedDataset:
         clusters: Sequence[int],
         seed: Sequence[int],
         label_skew_alpha: float,
-        pool_size: int = 16384,
-        held_out_size: int = 2048,
+        pool_size: int = POOL_SIZE,
+        held_out_size: int = HELD_OUT_SIZE,
+        shared_samples: Samples | None = None,
     ) -> None:
-        """`clusters` gives the cluster of each task, numbered from 0."""
+        """`clusters` gives the cluster of each task, numbered from 0.
+
+        shared_samples, of pool_size + held_out_size rows, replaces a private draw to save memory.
+        """
         self._seed = seed
         self._label_skew_alpha = label_skew_alpha
         generator = np.random.default_rng([*seed, 0])
-        inputs, factors = family.draw_samples(generator, pool_size + held_out_size)
+        inputs, factors = shared_samples or family.draw_samples(
+            generator, pool_size + held_out_size
+        )
         outputs = _compute_teacher_outputs(generator, factors, clusters)
         if family.is_regression:
             targets = _FORECAST_SCALE * outputs + generator.normal(
