@@ -151,7 +151,7 @@ class LocalMember:
         self._process = start_child(
             [str(self._executable), *(f"--{name}={value}" for name, value in options.items())],
             # Nothing is inherited: an ETCD_* or proxy variable would change etcd's behavior.
-            env={"GOMAXPROCS": str(min(4, os.cpu_count() or 1))},
+            env={"GOMAXPROCS": "2"},  # More threads only spin between its few requests.
             pass_fds=[self._lock_descriptor],
         )
 

@@ -112,7 +112,7 @@ class Supervisor:
                 self._start_timeout = INITIAL_START_SECONDS
                 self._rejoin_delay = INITIAL_REJOIN_DELAY_SECONDS
                 self._set_advice("")
-            await asyncio.sleep(0.5 if self._is_voter else 0.05)
+            await asyncio.sleep(1.0 if self._is_voter else 0.05)
 
     async def _check_local_quorum(self) -> bool:
         return self._member.is_running and await self._etcd.check_quorum(
@@ -130,7 +130,7 @@ class Supervisor:
             await asyncio.sleep(0.1)
 
     async def _reconcile(self) -> None:
-        if self._is_voter:
+        if self._is_voter and self._member.is_running:
             if time.monotonic() - self._maintenance_time > MAINTENANCE_INTERVAL_SECONDS:
                 self._maintenance_time = time.monotonic()
                 await reclaim_space(self._etcd, self._member.client_url)
@@ -156,6 +156,7 @@ class Supervisor:
         if node not in membership.cluster.coordinators:
             raise LomaraError("conflict", f"{node.name} was removed or replaced; stop this node")
         self._attempt_id = None
+        self._is_voter = False
         # The disk is needed for a cold start until the removal has committed.
         await membership.remove_member(node)
         self._next_rejoin_time = time.monotonic() + self._rejoin_delay
