@@ -19,7 +19,7 @@ const getShareClass = ({ window_share: share }) => (share === null ? "" : share 
 const getScalar = (scalars, name) => (Object.hasOwn(scalars, name) ? scalars[name] : null);
 
 function createCaption(title, ...legend) {
-  return createElement("div", "row muted", title, createElement("span", "", ...legend));
+  return createElement("div", "row muted caption", title, createElement("span", "", ...legend));
 }
 
 function createShareChart(history, task, height) {
@@ -59,7 +59,7 @@ function createTaskCard(task, history, versions) {
   const link = createElement("a", "", task.name);
   link.href = `#tasks/${encodeURIComponent(task.name)}`;
   const shareText = task.status === "running" ? `${formatPercent(task.share.window_share)} of share` : task.status;
-  const facts = [task.tenant, `version ${task.latest.number}`, `${formatCount(task.acknowledged_count)} updates`];
+  const facts = [task.tenant, `v${task.latest.number}`, `${formatCount(task.acknowledged_count)} updates`];
   if (task.group.length > 1) facts.push("merged");
   return createElement(
     "section",
