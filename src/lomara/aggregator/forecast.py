@@ -10,7 +10,7 @@ from lomara.storage.spool import Slot
 # A worker that receives ten times this rate for a job then makes sums of ten updates.
 _WAIT_BYTES_PER_SECOND = 20e6
 # Real seconds.
-_MIN_WAIT_SECONDS = 0.05
+_MIN_WAIT_SECONDS = 0.4
 _MAX_WAIT_SECONDS = 2.0
 _TURNAROUND_SECONDS = 0.05  # From the end of a box's training to its upload request.
 _MAX_WAIT_CLUSTER_SECONDS = 4.0

@@ -23,6 +23,8 @@ from lomara.protocol.link import (
     OrderFrame,
     Report,
     ReportFrame,
+    RoundMerged,
+    SumStored,
     WorkerInfo,
 )
 from lomara.runtime.concurrency import BackgroundTasks
@@ -37,6 +39,8 @@ PROBE_INTERVAL_SECONDS = 0.05
 SLOW_PROBE_INTERVAL_SECONDS = 0.2
 PROBE_TIMEOUT_SECONDS = 1.0
 HANDSHAKE_TIMEOUT_SECONDS = 3.0
+# Real seconds for which reports collect after a frame, unless a round waits for one of them.
+MIN_FRAME_INTERVAL_SECONDS = 0.02
 MAX_REPORTS_PER_FRAME = 2000
 # Past this many uncommitted reports, the worker admits no new box.
 MAX_BACKLOG_COUNT = 50_000
@@ -86,6 +90,7 @@ class LeaderLink:
         self._backlog_count = 0
         self._sequence = 0
         self._has_output = asyncio.Event()
+        self._is_collecting = False
 
     @property
     def has_quorum(self) -> bool:
@@ -107,7 +112,8 @@ class LeaderLink:
     def send_report(self, report: Report) -> None:
         self._queued.append(report)
         self._backlog_count += 1
-        self._has_output.set()
+        if isinstance(report, SumStored | RoundMerged) or not self._is_collecting:
+            self._has_output.set()
 
     async def run(self) -> None:
         timeout = aiohttp.ClientTimeout()
@@ -205,17 +211,28 @@ class LeaderLink:
             self._listener.on_order(order)
 
     async def _send_frames(self, socket: aiohttp.ClientWebSocketResponse) -> None:
-        loop = asyncio.get_running_loop()
         with contextlib.suppress(*_LINK_ERRORS):
             for sent in list(self._uncommitted):
                 await socket.send_bytes(sent.encoded)
             while True:
                 self._has_output.clear()
+                self._is_collecting = bool(self._queued)
                 await socket.send_bytes(self._create_frame())
-                if not self._queued:
-                    timer = loop.call_later(LINK_HEARTBEAT_SECONDS, self._has_output.set)
-                    await self._has_output.wait()
-                    timer.cancel()
+                if len(self._queued) < MAX_REPORTS_PER_FRAME:
+                    await self._wait_for_output()
+
+    async def _wait_for_output(self) -> None:
+        if self._is_collecting:
+            await self._wait_for_wakeup(MIN_FRAME_INTERVAL_SECONDS)
+            self._is_collecting = False
+        if not self._queued:
+            await self._wait_for_wakeup(LINK_HEARTBEAT_SECONDS)
+
+    async def _wait_for_wakeup(self, timeout_seconds: float) -> None:
+        timer = asyncio.get_running_loop().call_later(timeout_seconds, self._has_output.set)
+        await self._has_output.wait()
+        self._has_output.clear()
+        timer.cancel()
 
     def _create_frame(self) -> bytes:
         reports = self._queued[:MAX_REPORTS_PER_FRAME]

@@ -163,7 +163,7 @@ class Controller:
                 self.apply(decision)
                 continue
             job = state.jobs[decision.job]
-            upload_worker = self._router.choose_worker(job)
+            upload_worker = self._router.choose_worker(job, decision.uplink_mbps)
             if upload_worker is None:
                 self.scheduler.defer_job(job)
                 continue

@@ -18,12 +18,15 @@ from lomara.protocol.link import (
     RoundInputs,
     SumInput,
 )
+from lomara.storage.placement import rank_workers
 
 MANIFEST_FORMAT_VERSION = 1
 # A round is compacted at this many bytes of sums, which bounds the work of redoing its merge.
 COMPACTION_BYTES = 2 * 10**9
 MIN_COMPACTION_SUM_COUNT = 8
 MAX_COMPACTION_SUM_COUNT = 64
+# A worker whose jobs' models total less than this, or than the mean, takes another job.
+LIGHT_ASSIGNMENT_BYTES = 50 * 10**6
 # Real seconds.
 RETRY_DELAY_SECONDS = 0.2
 ORDER_TIMEOUT_SECONDS = 60.0
@@ -100,23 +103,21 @@ class MergeDispatcher:
         return assignment
 
     def _choose_worker(self, job: Job, workers: list[Worker]) -> str:
-        """Prefer the least loaded worker, then the node that holds the most of the job's sums."""
+        """Follow the job's rank, which also places its uploads and copies, within a load bound."""
         state = self._state
         assigned_bytes: Counter[str] = Counter()
         for job_name, assignment in self._assignments.items():
             if job_name != job.name:
                 assigned_bytes[assignment.worker] += state.jobs[job_name].download_bytes
-        sums = (job.sealed_round or job.open_round).sums
-        local_counts = Counter(node for item in sums for node in state.blobs[item.blob_id].copies)
+        max_bytes = max(LIGHT_ASSIGNMENT_BYTES, assigned_bytes.total() / len(workers))
+        nodes = {worker.info.name: worker.info.node for worker in workers}
         return min(
-            (
-                worker.info.node in state.draining_nodes,
-                assigned_bytes[worker.info.name],
-                -local_counts[worker.info.node],
-                worker.info.name,
-            )
-            for worker in workers
-        )[-1]
+            rank_workers(job.name, nodes),
+            key=lambda name: (
+                nodes[name] in state.draining_nodes,
+                assigned_bytes[name] > max_bytes,
+            ),
+        )
 
     def _create_order(self, job: Job, assignment: Assignment) -> Order | None:
         state = self._state

@@ -1,19 +1,21 @@
 """Choosing the worker that serves a lease's download and upload."""
 
 import math
-from collections import defaultdict
 from dataclasses import dataclass
 
 from lomara.core.state import ClusterState, Job, Worker
 from lomara.storage.placement import rank_workers
 
-# Real seconds over which a worker's granted bytes are averaged into its load.
-LOAD_TIME_CONSTANT_SECONDS = 10.0
 # A worker takes more leases while its load is under this, or under MAX_LOAD_RATIO times the mean.
-LIGHT_LOAD_BYTES_PER_SECOND = 250e6
+LIGHT_LOAD_BYTES_PER_SECOND = 400e6
 MAX_LOAD_RATIO = 1.15
+# What a lease costs besides its bytes (mostly a TLS handshake), in equally costly bytes.
+LEASE_OVERHEAD_BYTES = 2e6
+# Real seconds. A faster lease counts as if it took this long.
+MIN_LEASE_SECONDS = 0.5
 # Consecutive leases of a job tend to finish together, so this many share a worker and a sum.
-MIN_RUN_LENGTH = 16
+MIN_RUN_LENGTH = 8
+_BYTES_PER_MEGABIT = 125_000
 
 
 @dataclass
@@ -21,6 +23,14 @@ class _Route:
     preference: list[str]  # Every usable worker.
     current: str = ""
     run_length: int = 0
+
+
+@dataclass
+class _Load:
+    """The traffic of a worker's undecided leases, which shrinks with its reserved bytes."""
+
+    bytes_per_second: float = 0.0
+    reserved_bytes: int = 0
 
 
 class UploadRouter:
@@ -32,57 +42,62 @@ class UploadRouter:
 
     def __init__(self, state: ClusterState) -> None:
         self._state = state
-        self._worker_names: set[str] = set()
         self._routes: dict[str, _Route] = {}
-        self._loads: defaultdict[str, float] = defaultdict(float)  # Bytes per real second.
-        self._total_load = 0.0
-        self._load_time = state.time
+        self._loads: dict[str, _Load] = {}  # Of every usable worker.
+        self._total_bytes_per_second = 0.0
 
     def plan(self, responsive_workers: dict[str, Worker]) -> None:
         """Call before each pass of choose_worker."""
         state = self._state
-        names = {
-            name
-            for name, worker in responsive_workers.items()
-            if worker.info.node not in state.draining_nodes
-        }
-        if names != self._worker_names or len(self._routes) > len(state.jobs):
-            self._worker_names = names
+        loads = {}
+        for name, worker in responsive_workers.items():
+            if worker.info.node not in state.draining_nodes:
+                load = loads[name] = self._loads.get(name) or _Load()
+                if worker.reserved_bytes < load.reserved_bytes:
+                    load.bytes_per_second *= worker.reserved_bytes / load.reserved_bytes
+                load.reserved_bytes = worker.reserved_bytes
+        if loads.keys() != self._loads.keys() or len(self._routes) > len(state.jobs):
             self._routes.clear()
-        elapsed_seconds = (state.time - self._load_time) / state.time_scale
-        decay = math.exp(-elapsed_seconds / LOAD_TIME_CONSTANT_SECONDS)
-        self._load_time = state.time
-        self._loads = defaultdict(float, {name: self._loads[name] * decay for name in names})
-        self._total_load = math.fsum(self._loads.values())
+        self._loads = loads
+        self._total_bytes_per_second = math.fsum(load.bytes_per_second for load in loads.values())
 
-    def choose_worker(self, job: Job) -> str | None:
+    def choose_worker(self, job: Job, uplink_mbps: float) -> str | None:
         """Return None if no worker has spool space for another upload of the job."""
         route = self._routes.get(job.name)
         if route is None:
-            route = self._routes[job.name] = _Route(rank_workers(job.name, self._worker_names))
-        if 0 < route.run_length < MIN_RUN_LENGTH and self._has_space(route.current, job):
+            route = self._routes[job.name] = _Route(rank_workers(job.name, self._loads))
+        size = job.upload_bytes if job.demand == "train" else 0
+        if (
+            job.leases
+            and 0 < route.run_length < MIN_RUN_LENGTH
+            and self._has_space(route.current, size)
+        ):
             route.run_length += 1
-        elif worker_name := self._find_worker(route.preference, job):
+        elif worker_name := self._find_worker(route.preference, size):
             route.current, route.run_length = worker_name, 1
         else:
             return None
-        load = job.upload_bytes / LOAD_TIME_CONSTANT_SECONDS
-        self._loads[route.current] += load
-        self._total_load += load
+        if size:
+            seconds = job.spec.train_seconds + size / (uplink_mbps * _BYTES_PER_MEGABIT)
+            seconds = max(seconds / self._state.time_scale, MIN_LEASE_SECONDS)
+            bytes_per_second = (size + LEASE_OVERHEAD_BYTES) / seconds
+            load = self._loads[route.current]
+            load.bytes_per_second += bytes_per_second
+            load.reserved_bytes += size
+            self._total_bytes_per_second += bytes_per_second
         return route.current
 
-    def _find_worker(self, preference: list[str], job: Job) -> str | None:
-        mean_load = self._total_load / max(1, len(preference))
+    def _find_worker(self, preference: list[str], size: int) -> str | None:
+        mean_load = self._total_bytes_per_second / max(1, len(preference))
         max_load = max(LIGHT_LOAD_BYTES_PER_SECOND, MAX_LOAD_RATIO * mean_load)
         overloaded = []
         for name in preference:
-            if self._has_space(name, job):
-                if self._loads[name] < max_load:
+            if self._has_space(name, size):
+                if self._loads[name].bytes_per_second < max_load:
                     return name
                 overloaded.append(name)
-        return min(overloaded, key=self._loads.__getitem__, default=None)
+        return min(overloaded, key=lambda name: self._loads[name].bytes_per_second, default=None)
 
-    def _has_space(self, worker_name: str, job: Job) -> bool:
+    def _has_space(self, worker_name: str, size: int) -> bool:
         worker = self._state.workers[worker_name]
-        needed_bytes = job.upload_bytes if job.demand == "train" else 0
-        return worker.reserved_bytes + needed_bytes <= worker.info.spool_bytes
+        return worker.reserved_bytes + size <= worker.info.spool_bytes

@@ -121,6 +121,7 @@ async def run_shard(options: ShardOptions) -> None:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(_DRAIN_TIMEOUT_SECONDS):
                     await asyncio.gather(*(box.drain() for box in boxes))
+                    await asyncio.gather(*(box.wait_for_answers() for box in boxes))
             for task in tasks:
                 task.cancel()
     sys.stdout.buffer.write(msgspec.msgpack.encode(result))
