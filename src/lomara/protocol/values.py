@@ -7,7 +7,7 @@ from msgspec import Meta, Struct
 Name = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,63}\Z")]
 LeaseId = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,63}:[0-9]{1,18}\Z")]
 # The upper bounds also refuse infinity and NaN.
-PositiveFloat = Annotated[float, Meta(gt=0, le=1e15)]
+PositiveFloat = Annotated[float, Meta(ge=1e-15, le=1e15)]
 NonNegativeFloat = Annotated[float, Meta(ge=0, le=1e15)]
 FiniteFloat = Annotated[float, Meta(ge=-1e30, le=1e30)]
 PositiveInt = Annotated[int, Meta(ge=1, le=10**15)]
