@@ -18,6 +18,8 @@ LOW_WATER_BYTES = 256 * 1024
 # Unsent bytes that the kernel may hold. Without a limit, each slow download pins megabytes.
 _MAX_UNSENT_BYTES = 512 * 1024
 _CHECKS_PER_TIMEOUT = 4
+# Python builds for old C libraries lack the name; 25 is its value on Linux.
+_TCP_NOTSENT_LOWAT: int = getattr(socket, "TCP_NOTSENT_LOWAT", 25)
 
 
 class SocketStream(asyncio.Transport):
@@ -31,7 +33,7 @@ class SocketStream(asyncio.Transport):
         super().__init__()
         connected.setblocking(False)
         connected.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        connected.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, _MAX_UNSENT_BYTES)
+        connected.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, _MAX_UNSENT_BYTES)
         self._socket = connected
         self._descriptor = connected.fileno()
         self._timeout_seconds = timeout_seconds
