@@ -149,6 +149,20 @@ async def test_corrupt_copy_is_reported_on_read_and_repaired(nodes) -> None:
     assert node.store.read(blob.id) == DATA
 
 
+@pytest.mark.parametrize("fault", ["dead", "paused", "slow"])
+async def test_fetch_avoids_a_faulty_holder(nodes, fault: str, monkeypatch) -> None:
+    blob = await nodes["node0"].blobs.store(DATA, 0.0, "job")
+    await nodes["node0"].start_fault(fault)
+    order_workers = BlobPeers.order_workers
+    monkeypatch.setattr(
+        BlobPeers,
+        "order_workers",
+        lambda *args, **_: sorted(order_workers(*args), key=lambda worker: worker.node),
+    )
+
+    assert await find_other_node(nodes, blob).blobs.load(blob, "job") == DATA
+
+
 async def test_scrub_finds_a_corrupt_copy(nodes) -> None:
     node = nodes["node0"]
     intact, damaged = [await node.blobs.store(DATA, 0.0, "job") for _ in range(2)]
@@ -220,7 +234,7 @@ async def test_spool_uses_memory_then_reused_files_then_refuses(tmp_path: Path) 
             connection.offset = slot.received_bytes
             await slot.receive(connection)
         for slot, content in zip(slots, contents, strict=True):
-            assert bytes(await slot.map_data()) == content
+            assert bytes(slot.map_data()) == content
             slot.release()
 
     assert len(list(tmp_path.iterdir())) == 2

@@ -1,8 +1,10 @@
 """Summing validated updates, storing the sums, and turning verdicts into answers."""
 
 import asyncio
+import contextlib
 import logging
 import time
+from functools import partial
 from typing import NamedTuple
 
 from lomara.aggregation import Term, accumulate, get_sum_layout
@@ -13,9 +15,10 @@ from lomara.aggregator.tickets import SumKey, Ticket
 from lomara.protocol.box import Receipt, Rejection
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import SumVerdict, Update
-from lomara.protocol.tensors import Layout
+from lomara.protocol.tensors import Layout, compute_digest
 from lomara.protocol.values import Blob
 from lomara.storage.buffers import ByteLimiter
+from lomara.storage.spool import Slot
 
 logger = logging.getLogger(__name__)
 
@@ -28,8 +31,36 @@ _STORE_GRACE_SECONDS = 60.0
 class _Member(NamedTuple):
     ticket: Ticket
     layout: Layout
-    data: memoryview
+    slot: Slot
+    digest: str
     answer: asyncio.Future[Receipt | Rejection | None]
+
+
+class _LostUpdateError(LomaraError):
+    def __init__(self, lease_id: str) -> None:
+        super().__init__("corrupt", f"the spool file of lease {lease_id} is lost or damaged")
+        self.lease_id = lease_id
+
+
+def _map_update(member: _Member) -> memoryview:
+    """A disk can change a file after its validation, so the digest is checked again."""
+    with contextlib.suppress(OSError):
+        data = member.slot.map_data()
+        if compute_digest(data) == member.digest:
+            return data
+    raise _LostUpdateError(member.ticket.lease)
+
+
+def _compute_sum(total: memoryview, members: list[tuple[_Member, float]]) -> None:
+    """Add the updates in memory in one pass, and the files one at a time to bound the memory."""
+    add_terms = partial(accumulate, total, members[0][0].layout, thread_count=THREADS_PER_OPERATION)
+    terms = [
+        Term(item.slot.map_data(), weight) for item, weight in members if not item.slot.is_file
+    ]
+    add_terms(terms)
+    for member, weight in members:
+        if member.slot.is_file:
+            add_terms([Term(_map_update(member), weight)], add=True)
 
 
 class SumWriter:
@@ -45,11 +76,11 @@ class SumWriter:
         self._timer: asyncio.TimerHandle | None = None
 
     async def commit_update(
-        self, ticket: Ticket, layout: Layout, data: memoryview, update: Update
+        self, ticket: Ticket, layout: Layout, slot: Slot, digest: str, update: Update
     ) -> Receipt | Rejection | None:
-        """Return the answer, or None if the update could not be stored. `data` is then unused."""
+        """Return the answer, or None if the update could not be stored. The slot is then free."""
         answer = asyncio.get_running_loop().create_future()
-        self._members[ticket.lease] = _Member(ticket, layout, data, answer)
+        self._members[ticket.lease] = _Member(ticket, layout, slot, digest, answer)
         cluster_time = self._context.link.get_cluster_time()
         flush_time = time.monotonic() + self._forecast.get_wait_seconds(ticket, cluster_time)
         self._committer.add_update(ticket.sum_key, update, flush_time)
@@ -61,7 +92,7 @@ class SumWriter:
         for answer in self._committer.apply_verdict(verdict, time.monotonic()):
             if isinstance(answer, Receipt):
                 statistics.acknowledged_count += 1
-                statistics.acknowledged_bytes += len(self._members[answer.lease].data)
+                statistics.acknowledged_bytes += self._members[answer.lease].slot.size
             self._finish_update(answer.lease, answer)
         self._start_batches()
 
@@ -101,10 +132,13 @@ class SumWriter:
             is_expected = isinstance(error, LomaraError)
             logger.warning("cannot store a sum: %s", error, exc_info=not is_expected)
             self._committer.record_failure(batch, time.monotonic())
+            if isinstance(error, _LostUpdateError):
+                self.withdraw_update(error.lease_id)
             min_deadline = context.link.get_cluster_time()
             min_deadline -= _STORE_GRACE_SECONDS * context.time_scale
             for update in batch.updates:
-                if self._members[update.lease].ticket.deadline < min_deadline:
+                member = self._members.get(update.lease)
+                if member and member.ticket.deadline < min_deadline:
                     self.withdraw_update(update.lease)
         else:
             context.statistics.sum_count += 1
@@ -114,12 +148,11 @@ class SumWriter:
     async def _store_sum(self, batch: Batch[SumKey]) -> Blob:
         context = self._context
         context.link.check_quorum()
-        ticket, layout, _, _ = self._members[batch.updates[0].lease]
-        terms = [Term(self._members[item.lease].data, item.weight) for item in batch.updates]
-        size = get_sum_layout(layout).size
+        members = [(self._members[update.lease], update.weight) for update in batch.updates]
+        first = members[0][0]
+        size = get_sum_layout(first.layout).size
         async with self._limiter.reserve(size):
             total = context.buffers.allocate(size)
-            await context.compute_threads.run(
-                accumulate, total, layout, terms, thread_count=THREADS_PER_OPERATION
-            )
-            return await context.blobs.store(total, context.link.get_cluster_time(), ticket.job)
+            await context.compute_threads.run(_compute_sum, total, members)
+            cluster_time = context.link.get_cluster_time()
+            return await context.blobs.store(total, cluster_time, first.ticket.job)

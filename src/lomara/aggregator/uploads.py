@@ -6,7 +6,7 @@ from collections import OrderedDict
 from dataclasses import dataclass, field
 from typing import TypeVar
 
-from lomara.aggregation import get_max_update_size, validate_update
+from lomara.aggregation import ValidatedUpdate, get_max_update_size, validate_update
 from lomara.aggregator.context import WorkerContext
 from lomara.aggregator.forecast import ArrivalForecast
 from lomara.aggregator.sums import SumWriter
@@ -74,6 +74,16 @@ def check_declared_values(ticket: Ticket, request: Upload) -> None:
             )
         if len(request.affinity) != size or any(len(row) != size for row in request.affinity):
             raise LomaraError("invalid", f"the update's affinity is not a {size} by {size} matrix")
+
+
+def _validate_upload(upload: _Upload, layout: Layout) -> ValidatedUpdate:
+    return validate_update(
+        upload.slot.map_data(),
+        layout,
+        upload.ticket.encoding,
+        max_norm=upload.ticket.max_update_norm,
+        expected_digest=upload.digest,
+    )
 
 
 class UploadReceiver:
@@ -187,15 +197,7 @@ class UploadReceiver:
         context, ticket = self._context, upload.ticket
         try:
             try:
-                data = await upload.slot.map_data()
-                validated = await context.compute_threads.run(
-                    validate_update,
-                    data,
-                    layout,
-                    ticket.encoding,
-                    max_norm=ticket.max_update_norm,
-                    expected_digest=request.digest,
-                )
+                validated = await context.compute_threads.run(_validate_upload, upload, layout)
             finally:
                 self._forecast.remove(ticket)
             weight = float(min(request.sample_count, ticket.max_sample_count))
@@ -207,7 +209,9 @@ class UploadReceiver:
                 request.scalars,
                 request.affinity,
             )
-            answer = await self._sums.commit_update(ticket, layout, data, update)
+            answer = await self._sums.commit_update(
+                ticket, layout, upload.slot, upload.digest, update
+            )
             if answer is None:
                 answer = await asyncio.shield(context.resolver.resolve_lease(ticket.lease))
             _add_bounded(self._recent_answers, ticket.lease, answer, _RECENT_ANSWER_COUNT)

@@ -14,7 +14,7 @@ from lomara.runtime.concurrency import BackgroundTasks, SingleFlight, ThreadPool
 from lomara.storage.blob_store import BLOB_DIRECTORY_NAME, BlobStore
 from lomara.storage.buffers import BufferPool
 from lomara.storage.memory_cache import MemoryCache
-from lomara.storage.peers import BlobPeers, create_blob
+from lomara.storage.peers import BlobPeers, create_blob, get_response_timeout
 from lomara.storage.placement import find_relay_node
 from lomara.storage.shared_cache import SharedCache
 
@@ -165,8 +165,9 @@ class NodeBlobs:
 
     async def _load(self, blob: Blob, key: str, is_shared: bool) -> memoryview:
         if self._node in blob.nodes:
-            with contextlib.suppress(LomaraError):
-                return await self.load_local(blob)
+            with contextlib.suppress(LomaraError, TimeoutError):
+                async with asyncio.timeout(get_response_timeout(blob)):
+                    return await self.load_local(blob)
         cache = self._shared_cache if is_shared else None
         data = await cache.read_or_claim(blob) if cache else None
         if data is None:

@@ -20,11 +20,13 @@ from lomara.transport.node_client import NodeTransferClient
 # Real seconds.
 PENALTY_SECONDS = 5.0
 MIN_HEDGE_SECONDS = 0.25
+MIN_RESPONSE_SECONDS = 1.0
 MIN_TRANSFER_TIMEOUT_SECONDS = 30.0
 # A copy that takes this many times the recent mean is also started on a spare node.
 HEDGE_FACTOR = 4.0
 # Transfers slower than this, beyond MIN_TRANSFER_TIMEOUT_SECONDS, fail.
 MIN_BYTES_PER_SECOND = 2e6
+MIN_READ_BYTES_PER_SECOND = 100e6
 # The fixed cost of a copy, as the number of bytes that take equally long.
 _COPY_OVERHEAD_BYTES = 2e6
 _INITIAL_SECONDS_PER_BYTE = 1 / 400e6
@@ -36,6 +38,11 @@ LocalWriter = Callable[[Blob, memoryview], Awaitable[None]]
 def create_blob(cluster_time: float, digest: str, size: int) -> Blob:
     """Name a new blob, which has no copies yet."""
     return Blob(create_blob_id(cluster_time, secrets.token_hex(12)), digest, size, [])
+
+
+def get_response_timeout(blob: Blob) -> float:
+    """Return the real seconds after which a reader prefers another copy to a slow disk."""
+    return MIN_RESPONSE_SECONDS + blob.size / MIN_READ_BYTES_PER_SECOND
 
 
 async def receive_blob(connection: Connection, blob: Blob, destination: memoryview) -> None:
@@ -54,7 +61,7 @@ class BlobPeers:
         self.client = NodeTransferClient(
             None if insecure else config.credentials.create_client_context()
         )
-        self._penalty_end_times: dict[str, float] = {}  # By worker name.
+        self._penalty_end_times: dict[str, float] = {}  # By worker name and by node name.
         self._seconds_per_byte = _INITIAL_SECONDS_PER_BYTE
 
     def close(self) -> None:
@@ -80,6 +87,7 @@ class BlobPeers:
             ranked,
             key=lambda worker: (
                 worker.name in penalized,
+                worker.node in penalized,
                 worker is not first_by_node.get(worker.node),
                 worker.node != self._config.name,
                 random.random() if shuffle_nodes else 0.0,
@@ -87,7 +95,9 @@ class BlobPeers:
         )
 
     def record_failure(self, worker: WorkerInfo) -> None:
-        self._penalty_end_times[worker.name] = time.monotonic() + PENALTY_SECONDS
+        """The node's other workers probably share the fault, so they lose priority too."""
+        end_time = time.monotonic() + PENALTY_SECONDS
+        self._penalty_end_times[worker.name] = self._penalty_end_times[worker.node] = end_time
 
     async def store(
         self,
@@ -165,13 +175,21 @@ class BlobPeers:
         """
         nodes_without_copy = {self._config.name}
         errors = []
-        for worker in self.order_workers(key, workers, shuffle_nodes=True):
+        candidates = self.order_workers(key, workers, shuffle_nodes=True)
+        for index, worker in enumerate(candidates, 1):
             if worker.node in nodes_without_copy:
                 continue
+            has_alternative = any(
+                other.node != worker.node and other.node not in nodes_without_copy
+                for other in candidates[index:]
+            )
+            response_seconds = get_response_timeout(blob) if has_alternative else None
             try:
                 async with (
                     asyncio.timeout(_get_timeout(blob)),
-                    self.client.open_blob(self.get_address(worker), blob, fetch_nodes) as source,
+                    self.client.open_blob(
+                        self.get_address(worker), blob, fetch_nodes, response_seconds
+                    ) as source,
                 ):
                     await receive_blob(source, blob, destination)
                 return

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import logging
-import time
 from pathlib import Path
 
 from lomara.protocol.errors import LomaraError
@@ -11,14 +10,13 @@ from lomara.protocol.values import Blob
 from lomara.runtime.concurrency import ThreadPool
 from lomara.storage.blob_store import BlobStore
 from lomara.storage.buffers import BufferPool
+from lomara.storage.peers import get_response_timeout
 
 logger = logging.getLogger(__name__)
 
 # Real seconds.
 _POLL_SECONDS = 0.003
-_MIN_WAIT_SECONDS = 0.5
 _RETENTION_SECONDS = 120.0
-_EXPECTED_FETCH_BYTES_PER_SECOND = 100e6
 
 
 class SharedCache:
@@ -31,15 +29,14 @@ class SharedCache:
 
     async def read_or_claim(self, blob: Blob) -> memoryview | None:
         """Return the blob, or None if the caller is to fetch it and then call `finish_fetch`."""
-        # The timeout covers a fetching worker that is paused or dead.
-        end_time = time.monotonic() + _MIN_WAIT_SECONDS
-        end_time += blob.size / _EXPECTED_FETCH_BYTES_PER_SECOND
+        # The timeout covers a stalled disk, and a fetching worker that is paused or dead.
         with contextlib.suppress(OSError, LomaraError):
-            while time.monotonic() < end_time:
-                try:
-                    return await self._threads.run(self._read_or_claim, blob)
-                except FileExistsError:
-                    await asyncio.sleep(_POLL_SECONDS)
+            async with asyncio.timeout(get_response_timeout(blob)):
+                while True:
+                    try:
+                        return await self._threads.run(self._read_or_claim, blob)
+                    except FileExistsError:
+                        await asyncio.sleep(_POLL_SECONDS)
         return None
 
     async def finish_fetch(self, blob: Blob, data: memoryview | None) -> None:

@@ -1,5 +1,6 @@
 """Bounded space for unacknowledged uploads: memory first, then reused files."""
 
+import errno
 import logging
 import mmap
 import os
@@ -32,6 +33,8 @@ _MAP_POPULATE: int = getattr(mmap, "MAP_POPULATE", 0)
 class Slot(ABC):
     """The space of one upload."""
 
+    is_file: bool
+
     def __init__(self, size: int) -> None:
         self.size = size
         self.received_bytes = 0
@@ -41,8 +44,8 @@ class Slot(ABC):
         """Receive the bytes from received_bytes to the end. After an OSError it can resume."""
 
     @abstractmethod
-    async def map_data(self) -> memoryview:
-        """Return the complete upload, which is valid until `release`."""
+    def map_data(self) -> memoryview:
+        """Return the complete upload. For a file this blocks, and takes memory while it is held."""
 
     @abstractmethod
     def release(self) -> None:
@@ -125,6 +128,8 @@ class Spool:
 
 
 class _MemorySlot(Slot):
+    is_file = False
+
     def __init__(self, spool: Spool, data: memoryview) -> None:
         super().__init__(len(data))
         self._spool = spool
@@ -133,7 +138,7 @@ class _MemorySlot(Slot):
     async def receive(self, connection: Connection) -> None:
         await connection.receive_into(self._data[self.received_bytes :], self._count_part)
 
-    async def map_data(self) -> memoryview:
+    def map_data(self) -> memoryview:
         return self._data
 
     def release(self) -> None:
@@ -146,6 +151,8 @@ class _MemorySlot(Slot):
 
 class _FileSlot(Slot):
     """Holds no descriptor between writes, since a worker can have thousands of slots."""
+
+    is_file = True
 
     def __init__(self, spool: Spool, size: int, path: Path) -> None:
         super().__init__(size)
@@ -168,8 +175,12 @@ class _FileSlot(Slot):
             self.received_bytes += len(chunk)
             spool.written_bytes += len(chunk)
 
-    async def map_data(self) -> memoryview:
-        return await self._spool._threads.run(self._map_file)
+    def map_data(self) -> memoryview:
+        with self._path.open("rb") as file:
+            if os.fstat(file.fileno()).st_size < self.size:
+                raise SpoolError(errno.EIO, "the spool file is truncated")
+            flags = mmap.MAP_SHARED | _MAP_POPULATE
+            return memoryview(mmap.mmap(file.fileno(), self.size, flags, mmap.PROT_READ))
 
     def release(self) -> None:
         spool, capacity = self._spool, round_to_size_class(self.size)
@@ -184,11 +195,6 @@ class _FileSlot(Slot):
         finally:
             os.close(descriptor)
 
-    def _map_file(self) -> memoryview:
-        with self._path.open("rb") as file:
-            flags = mmap.MAP_SHARED | _MAP_POPULATE
-            return memoryview(mmap.mmap(file.fileno(), self.size, flags, mmap.PROT_READ))
-
 
 class SpoolError(OSError):
-    """The slot cannot take more bytes, so the upload must start again elsewhere."""
+    """The slot's file failed, so the upload must start again."""

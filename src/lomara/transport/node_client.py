@@ -1,5 +1,6 @@
 """Blob transfers from one node to a worker of another."""
 
+import asyncio
 import ssl
 from collections.abc import AsyncIterator, Sequence
 from contextlib import asynccontextmanager
@@ -37,11 +38,19 @@ class NodeTransferClient:
 
     @asynccontextmanager
     async def open_blob(
-        self, address: str, blob: Blob, fetch_nodes: Sequence[str] = ()
+        self,
+        address: str,
+        blob: Blob,
+        fetch_nodes: Sequence[str] = (),
+        response_seconds: float | None = None,
     ) -> AsyncIterator[Connection]:
-        """Yield a connection from which the block reads all blob.size bytes."""
+        """Yield a connection from which the block reads all blob.size bytes.
+
+        response_seconds bounds the wait for the first of them.
+        """
         request = GetBlob(blob.id, blob.digest, blob.size, list(fetch_nodes))
-        connection, reply = await self._pool.send_request(address, request)
+        async with asyncio.timeout(response_seconds):
+            connection, reply = await self._pool.send_request(address, request)
         with self._pool.use(connection):
             size = expect_reply(reply, Body).size
             if size != blob.size:
