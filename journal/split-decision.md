@@ -77,3 +77,16 @@ was tuned for cosine only. The tuning seeds suggest a true rate near 98%.
 Merging does not pay for unrelated tasks: they end 2.1% above independent training, and the worst
 single task 5.8%. In the clustered layouts the worst task lost 2.6%. With expensive heads, groups
 of two save only 16%.
+
+## On a real cluster
+
+`tests/grouping/test_cluster_split.py` runs a family of each model type on three nodes and 80
+boxes, with dropouts and stale updates, and kills the leader as soon as each split is visible. The
+kill follows the split's commit by tens of milliseconds or more. All nine tasks split as planted
+in the five runs that reached a decision.
+
+The first run never reached one: a merged job's first round waited for an order timeout, which
+was a bug in the leader. The next two broke the share promise (at most 0.884 at time scale 10, and
+0.897 at 3), with the first scheduler. With its next version, `worst_share` was 0.912 and 0.902 at
+time scale 10, and 0.926 at 5. The margin is thin at 10, where each failover lasts ten times longer
+in workload seconds.

@@ -178,6 +178,8 @@ def test_trunk_signature_depends_only_on_the_trunk():
     ("model", "head_tensors", "expected"),
     [
         (serialize_tensors({"w": np.array([1, np.nan], "f4")}), ("w",), "'w' has NaN"),
+        (b"PK\x03\x04 a zip archive from torch.save", ("w",), "not a valid safetensors"),
+        (create_file(b"{}".ljust(5 << 20)), ("w",), "the model's header has"),
         (create_model(empty=0), ("empty",), "no parameters"),
         (create_model(__scales__=1), ("w",), "is reserved"),
         (create_model(w=1), (), "needs at least one head_tensors"),

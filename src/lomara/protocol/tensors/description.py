@@ -13,6 +13,7 @@ from lomara.protocol.tensors.layout import (
     TensorType,
     compute_digest,
     create_layout,
+    get_header_size,
     parse_layout,
     view_components,
 )
@@ -29,8 +30,10 @@ MAX_MODEL_NAME_LENGTH = 512
 def describe_model(model: Buffer, spec: TaskSpec) -> ModelInfo:
     """Check a task's initial model, a safetensors file, and return the facts about it."""
     _check_limit("the model", len(model), MAX_MODEL_BYTES, "bytes")
+    # A header longer than the file means another file format, which parse_layout reports.
+    if (header_size := get_header_size(model)) <= len(model):
+        _check_limit("the model's header", header_size, MAX_MODEL_HEADER_BYTES, "bytes")
     layout = parse_layout(model)
-    _check_limit("the model's header", len(layout.header), MAX_MODEL_HEADER_BYTES, "bytes")
     for name in layout.tensors:
         _check_limit(f"tensor name {name[:40]!r}", len(name), MAX_MODEL_NAME_LENGTH, "characters")
     if SCALES_TENSOR in layout.tensors:
