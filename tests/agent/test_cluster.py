@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import socket
 import socketserver
 import subprocess
@@ -29,6 +30,7 @@ from lomara.security.certificates import (
     load_private_key,
 )
 from lomara.security.credentials import Credentials
+from lomara.security.identity import NODE_AUTHORITY_NAME
 
 TIMEOUT_SECONDS = 120
 MODEL = {"weight": np.linspace(1, 2, 50_000, dtype=np.float32)}
@@ -178,6 +180,22 @@ def test_agent_without_a_valid_token_exits_with_the_cause(client, tmp_path):
         assert agent.wait(TIMEOUT_SECONDS) == 1
 
     assert "token" in policy_path.with_name("agent.log").read_text()
+
+
+def test_agent_names_a_revocation_and_a_wrong_authority(client, tmp_path):
+    policy_path = write_policy(tmp_path / "revoked")
+    log_path = policy_path.with_name("agent.log")
+    with run_agent(policy_path, create_token(client)):
+        wait_until(lambda: '"connected"' in log_path.read_text())
+        client.admin.set_revocation("box", "revoked")
+        wait_until(lambda: re.search(r"disconnected: [^\"]*revoked", log_path.read_text()))
+
+    credentials = Credentials(policy_path.with_name("lomara-agent") / "identity")
+    other_authority = Authority.create(NODE_AUTHORITY_NAME, "other-cluster")
+    credentials.authority_path.write_text(encode_certificate(other_authority.certificate))
+    with run_agent(policy_path) as agent:
+        assert agent.wait(TIMEOUT_SECONDS) == 1
+    assert "was not issued by the cluster" in log_path.read_text()
 
 
 class TunnelHandler(socketserver.StreamRequestHandler):

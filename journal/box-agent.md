@@ -1,0 +1,83 @@
+# The box agent and the simulated fleet
+
+One protocol client (`agent/box.py`) serves a hospital's box and thousands of simulated boxes in a
+process. The figures below come from a shared 32-core machine whose load average was 30 to 80, so CPU
+times are upper bounds, and each is from one run.
+
+## Trainer processes
+
+A trainer must be killable, and importing it is slow: 1.7 s for NumPy and `ml_dtypes` alone on the
+loaded machine, and several seconds with PyTorch.
+
+| Option | Verdict |
+| --- | --- |
+| A new process for each lease | Simple, but it pays the import every time. Not built. |
+| A fork server | No start-up cost, but a module that starts OpenMP, gRPC or CUDA at import hangs or fails in the child, and Flower clients must run unedited. Not built. |
+| Reused processes, killed on overrun, revocation or error | Chosen. A cold start overlaps the download. In the merged-family example a whole lease on a warm process took 14 to 18 ms. |
+
+Reuse lets state leak between leases, so a process serves only one set of tenants. Tensors pass
+through safetensors files. The agent does not trust the process: it requires the exact header that
+the base model implies, and filters the scalars again.
+
+A trainer that knows nothing of merging runs once per member from the same base, and the cosines of
+its trunk deltas stand in for gradient cosines. That saves the upload but not the compute.
+
+## When a lease counts as uploaded
+
+A box can vanish, or reach its deadline, after writing its last byte and before reading `Received`.
+The worker may then commit the update. Ending such a lease as expired would drop the residual of an
+update that was published, and put a lease that the history calls failed in a manifest. It ends as
+uploaded, and the box asks with `Resolve`.
+
+## Silent dropouts
+
+Closing a socket sends FIN or RST, which tells the worker at once, as no power cut would. The box
+duplicates each descriptor before it aborts its transports, and closes the duplicates on its return.
+The protocol client needs no simulation mode for this.
+
+## The drain
+
+The first shard cut off its running leases at `duration_seconds`. Their device time then counted as
+not useful in the last window, so leases now finish.
+
+## Pacing
+
+The pacer sleeps before each burst and accumulates due times, so a transfer ends on time whatever the
+burst length and however late timers fire. Burst length therefore only trades wake-ups against how
+soon a box notices a failed worker or a changed rate.
+
+The first simulated bursts were 2 s. At `--size-scale 0.0001` that is a write of a few hundred bytes,
+and uploads were 24% of a shard's samples. Bursts now grow to one TLS record, up to 20 s of workload
+time.
+
+Paced downloads exposed a bug in aiofastnet 1.2, which stalls or raises when reading resumes with
+records left in its buffer. Unpaced benchmarks never paused, and so had passed.
+
+## TLS handshakes
+
+The wrong guess was that a lease costs mostly its bytes and its training (0.4 ms). Uploads are routed
+by job, so with many workers nearly every lease opens a connection, and that dominates:
+
+| Mutual TLS 1.3, P-256, CPU ms | Client | Server |
+| --- | --- | --- |
+| OpenSSL 3.0.19 | 4.4 | 4.0 |
+| OpenSSL 3.0.19, resumed session | 2.9 | 2.8 |
+| OpenSSL 3.6.5 (conda-forge Python) | 0.9 | 0.8 |
+| OpenSSL 3.6.5, resumed session | 0.5 | 0.4 |
+
+Resumption gains little where it is needed, and stays off. A pool shared by a shard's boxes would
+remove the cost, but would also hide it from the servers under test.
+
+The first 12,000-box run collapsed: 24,000 grants started 24,000 handshakes at once, each turn of the
+event loop took seconds, heartbeats and transfers timed out, and the retries kept it so. Jittered
+backoff did not help, because the queue was the loop's own. A process now runs 8 control and 8 bulk
+handshakes at a time, and a timeout starts when its permit is granted. A permit expires after 0.25 s,
+so that a paused worker cannot hold them all. With this and a like limit in the workers, the 12,000
+boxes stayed online.
+
+## Cost of a shard
+
+2,400 consortium boxes in one process, in real time at `--size-scale 0.0001` on OpenSSL 3.6.5, took
+0.3 cores at about 30 leases a second, 640 MB and 7,000 descriptors. Descriptors, up to five a box,
+limit a shard before CPU does. A headroom shard first took 1.5 GB; the guess was TLS buffers, but
+770 MB of it was one synthetic dataset for each of the 140 tasks, which now share their inputs.
