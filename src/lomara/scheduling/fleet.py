@@ -2,6 +2,7 @@
 
 import math
 from array import array
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import TYPE_CHECKING
 
@@ -35,6 +36,8 @@ class RunningLease(Struct, gc=False):
     end_time: float  # Expected.
     # Each job that is charged, with its slots. There are several after a split.
     charges: "list[tuple[JobState, float]]"
+    # Each job that it keeps from the box, with the slots that the job loses on average.
+    exclusions: "Sequence[tuple[JobState, float]]"
 
 
 class Reservation(Struct, gc=False):
@@ -42,7 +45,6 @@ class Reservation(Struct, gc=False):
 
     job: "JobState"
     start_by: float
-    is_for_next_version: bool
 
 
 class Backoff(Struct, gc=False):
@@ -79,6 +81,7 @@ class BoxState:
         "uplink_bin",
         "uplink_limit",
         "uplink_limit_expiry",
+        "wake_time",
     )
 
     def __init__(self, box: Box, index: int, group: BoxGroup) -> None:
@@ -95,6 +98,7 @@ class BoxState:
         self.is_speed_measured = False
         self.uplink_limit = math.inf  # The measured uplink, while it is below the declared one.
         self.uplink_limit_expiry = 0.0
+        self.wake_time = 0.0  # When a box that waits for a job is examined again.
 
 
 @dataclass(frozen=True, slots=True)

@@ -5,7 +5,7 @@ import math
 from lomara.core.state import Job
 from lomara.scheduling.entitlement import Supply
 from lomara.scheduling.fleet import RunningLease
-from lomara.scheduling.ledger import Ledger
+from lomara.scheduling.ledger import WINDOW_SECONDS, Ledger
 from lomara.scheduling.requirements import MEGABITS_PER_BYTE, Requirements
 
 # An upload ends this long before its round is sealed, so that it is committed in time.
@@ -20,6 +20,19 @@ TARGET_SLOPE = 6.0
 FLOOR_SLOPE = 14.0
 # Evaluations are few and short, so they go first.
 EVALUATION_COST = -1e3
+
+# In a conflict, a slot-second is worth e times more to a job whose share is this much lower.
+PRICE_SHARE_SCALE = 0.02
+MAX_PRICE = 1e30
+MIN_RATE_WEIGHT = 0.3
+MAX_RATE_WEIGHT = 1.0
+HISTORY_WEIGHT = 1.0
+# A job that holds less than this fraction of its slots is usually about to get them elsewhere.
+MIN_PRICED_FILL = 0.75
+# Boxes to spare count less than missing ones, since the job may fail to get them.
+SPARE_REACH_WEIGHT = 0.4
+# The fraction of the boxes that it can reach which a job gets in practice.
+REACH_EFFICIENCY = 0.92
 
 
 class JobState:
@@ -38,6 +51,7 @@ class JobState:
         self.declared_uplink = spec.uplink_mbps or 0.0
         self.download_megabits = job.download_bytes * MEGABITS_PER_BYTE
         self.upload_megabits = job.upload_bytes * MEGABITS_PER_BYTE
+        self.time_limit = self.requirements.time_limit
         self.commit_margin = min(
             MAX_COMMIT_MARGIN_SECONDS, COMMIT_MARGIN_FRACTION * spec.round_seconds
         )
@@ -62,17 +76,21 @@ class JobState:
         self.drf_slot_count = 0.0
         self.burst_factor = 1.0  # Slots while it can start leases, over its mean slots.
         self.paced_lease_count = math.inf
-        self.forecast_share = 1.0
+        self.forecast_share = 1.0  # Of its worst open window, if it gets its entitlement from now.
+        self.share_deficit = 0.0
         self.slow_box_credit = 0.0  # Grants that the job owes to slow boxes.
 
-        # Reservations.
+        # Conflicts with other jobs.
         self.reserved_count = 0  # Boxes that are draining for it.
-        self.next_version_reserved_count = 0
-        self.next_version_quota = 0.0
-        self.needs_every_box = False
-        self.wait_limit = 0.0  # The longest that a slot may stay idle for it.
+        self.starving_since = math.inf  # Since when it has been well under its floor.
         self.is_starving = False
-        self.starving_since = math.inf
+        self.lookahead_end_time = 0.0  # Until then, decisions consider its next rounds.
+        self.reachable_slot_count = 0.0  # Its mean slots if it had every box in every round.
+        self.needed_box_fraction = 0.0  # Of its boxes, in each round.
+        self.excluded_slot_count = 0.0  # The part of those that running leases keep from it.
+        self.pool_slot_count = 1.0  # The entitlement over which a loss of its slots is spread.
+        self.entitlement_rise_time = now
+        self.preemption_time = -math.inf  # Of the last search for leases to preempt.
 
         # The search for idle boxes.
         self.is_open = False  # It takes another lease now.
@@ -110,3 +128,27 @@ class JobState:
         if slot_count < self.floor_slot_count:
             cost += FLOOR_SLOPE * (slot_count / self.floor_slot_count - 1)
         return cost
+
+    def get_reach(self) -> float:
+        """Return the slots that the job can still reach, over its entitlement."""
+        slot_count = (self.reachable_slot_count - self.excluded_slot_count) * REACH_EFFICIENCY
+        return slot_count / max(self.ledger.entitled_slot_count, 1e-6)
+
+    def get_slot_price(self, seconds: float = WINDOW_SECONDS / 4) -> float:
+        """Return the worth, to the least share of all jobs, of each slot-second of a new lease."""
+        if not self.is_pending:
+            return MAX_PRICE
+        expected = max(self.ledger.entitled_slot_count * self.burst_factor, 1e-6)
+        fill = (self.ledger.slot_count + 0.5) / expected
+        return self._get_price(min(max(fill, MIN_PRICED_FILL), 2.0) - 1, seconds)
+
+    def get_reach_price(self, seconds: float = WINDOW_SECONDS / 4) -> float:
+        """Return the worth of each slot-second that a lease of `seconds` keeps from the job."""
+        excess = min(self.get_reach(), 3.0) - 1
+        return self._get_price(excess * SPARE_REACH_WEIGHT if excess > 0 else excess, seconds)
+
+    def _get_price(self, rate_excess: float, seconds: float) -> float:
+        """Price the share that results if the slots differ from the entitlement for `seconds`."""
+        weight = min(max(seconds / WINDOW_SECONDS, MIN_RATE_WEIGHT), MAX_RATE_WEIGHT)
+        shortfall = min((1 - self.forecast_share) * HISTORY_WEIGHT - rate_excess * weight, 1.0)
+        return math.exp(shortfall / PRICE_SHARE_SCALE) / self.pool_slot_count

@@ -69,10 +69,12 @@ class Ledger:
         sample = np.array([[now], *([total] for total in self._get_totals(now))])
         self._samples = np.hstack([self._samples[:, 1 - SAMPLE_COUNT :], sample])
 
-    def compute_outlook(self, now: float, floor: float, slot_count: float) -> tuple[float, float]:
-        """Return the slots that bring every open window to `floor`, and the worst forecast share.
+    def compute_outlook(
+        self, now: float, floor: float, critical_share: float
+    ) -> tuple[float, float, float]:
+        """Return the extra slots that bring every open window to each share, and the worst share.
 
-        The forecast assumes `slot_count` for CATCH_UP_SECONDS, and the entitlement after that.
+        The worst share assumes that the job gets exactly its entitlement from now on.
         """
         times, received, entitled = self._samples
         first = min(int(times.searchsorted(now - WINDOW_SECONDS)), len(times) - 1)
@@ -80,12 +82,11 @@ class Ledger:
         received, entitled = total_received - received[first:], total_entitled - entitled[first:]
         remaining = np.maximum(times[first:] + (WINDOW_SECONDS - now), CATCH_UP_SECONDS)
         rate = self.entitled_slot_count
-        catch_up = max(0.0, ((floor * entitled - received) / remaining).max())
+        catch_ups = (np.outer((floor, critical_share), entitled) - received) / remaining
+        catch_up, critical_catch_up = catch_ups.max(axis=1, initial=0.0).tolist()
         future = rate * remaining
-        forecast = (received + future + (slot_count - rate) * CATCH_UP_SECONDS) / (
-            entitled + future
-        )
-        return floor * rate + catch_up, float(forecast.min())
+        forecast = (received + future) / (entitled + future)
+        return catch_up, critical_catch_up, float(forecast.min())
 
     def compute_surplus(self, now: float, floor: float, age: float) -> float:
         """Return the slot-seconds that leases started `age` ago can lose while `floor` holds."""

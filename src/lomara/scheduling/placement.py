@@ -6,18 +6,16 @@ from collections.abc import Sequence
 import numpy as np
 
 from lomara.core.commands import GrantLease
+from lomara.scheduling.arbiter import Arbiter
 from lomara.scheduling.fleet import BoxState
 from lomara.scheduling.jobs import JobState
-from lomara.scheduling.reservations import ReservationBook, is_backfill, propose_reservation
+from lomara.scheduling.reservations import ReservationBook
 from lomara.scheduling.slicing import size_lease
 from lomara.scheduling.suitability import GroupProfile, Suitability
 
 # A box is no longer idle when less than this fraction of its uplink is free.
 MIN_FREE_UPLINK_FRACTION = 1e-6
-# A job ignores the reservation of a job whose forecast share is this much higher than its own.
-OVERRIDE_MARGIN = 0.02
-# Each decision considers reservations for at most this many jobs, the neediest first.
-MAX_PROPOSAL_COUNT = 3
+FLEXIBLE_REACH = 1.3
 
 
 def has_free_capacity(box: BoxState) -> bool:
@@ -35,7 +33,9 @@ class Placer:
     def __init__(self, jobs: Sequence[JobState], reservations: ReservationBook) -> None:
         self.jobs = jobs
         self.suitability = Suitability(jobs)
-        self.protected_jobs: list[JobState] = []  # Those that may reserve, the neediest first.
+        self.reserving_jobs: list[JobState] = []  # The neediest first.
+        self._lookahead_jobs: list[JobState] = []
+        self.exclusions: Sequence[tuple[JobState, float]] = ()  # Of the last chosen lease.
         self._reservations = reservations
         self._costs = np.full(len(jobs), math.inf)
         self._open_count = 0
@@ -58,20 +58,52 @@ class Placer:
             self._open_count += 1 if is_open else -1
         self._costs[job.index] = job.get_cost() if is_open else math.inf
 
+    def rank_jobs(self, now: float) -> None:
+        """List the jobs that decisions must consider beyond the cost of the next lease."""
+        jobs = [job for job in self.jobs if job.ledger.entitled_slot_count and not job.obstacles]
+        # Jobs that have boxes to spare trade slots freely, so they bear a loss together.
+        flexible_slot_count = sum(
+            job.ledger.entitled_slot_count
+            for job in jobs
+            if not job.is_starving and job.get_reach() > FLEXIBLE_REACH
+        )
+        for job in jobs:
+            is_flexible = not job.is_starving and job.get_reach() > FLEXIBLE_REACH
+            job.pool_slot_count = (
+                flexible_slot_count if is_flexible else job.ledger.entitled_slot_count
+            )
+        self._lookahead_jobs = sorted(
+            (job for job in jobs if job.lookahead_end_time > now),
+            key=JobState.get_reach_price,
+            reverse=True,
+        )
+        self.reserving_jobs = sorted(
+            (job for job in jobs if job.is_starving or _is_limited(job)),
+            key=JobState.get_slot_price,
+            reverse=True,
+        )
+
     def choose_lease(self, box: BoxState, now: float) -> GrantLease | None:
         """Return the next lease for a box that has free capacity. May reserve the box."""
+        self.exclusions = ()
         profile = self.suitability.get_profile(box.group)
         if profile.job_count == 0:
             return None
         if box.uplink_limit_expiry < now:
             box.uplink_limit = math.inf
         fractions = self.suitability.get_uplink_fractions(box, profile)
+        arbiter = None
         if box.reservation is not None and (grant := self._honor(box, profile, fractions, now)):
-            return grant
+            job = box.reservation.job
+            arbiter = self._create_arbiter(box, profile, fractions, now)
+            if arbiter.consider(grant, job):
+                grant, self.exclusions = arbiter.decide()
+                return grant
 
         costs = self.suitability.get_costs(box, profile)
         costs += self._costs
         jobs, name, offered = self.jobs, box.box.name, profile.offered
+        is_contested = self._lookahead_jobs or self.reserving_jobs or box.reservation
         for index in costs.argsort().tolist():
             job = jobs[index]
             if not (job.is_open and offered[index]):
@@ -81,16 +113,23 @@ class Placer:
             grant = size_lease(box, job, profile, fractions[index], now)
             if grant is None:
                 continue
-            if self.protected_jobs and box.reservation is None:
-                self._reserve(box, profile, grant, job, now)
-                if box.reservation and (reserved := self._honor(box, profile, fractions, now)):
-                    return reserved
-            if box.reservation is None or is_backfill(box, grant, job, now):
+            if not is_contested:
                 return grant
-            if _outranks(job, box.reservation.job):
-                self._reservations.remove(box)
-                return grant
-        return None
+            if arbiter is None:
+                arbiter = self._create_arbiter(box, profile, fractions, now)
+            if arbiter.consider(grant, job):
+                break
+        if arbiter is None:
+            return None
+        grant, self.exclusions = arbiter.decide()
+        return grant
+
+    def _create_arbiter(
+        self, box: BoxState, profile: GroupProfile, fractions: list[float], now: float
+    ) -> Arbiter:
+        arbiter = Arbiter(box, self._reservations, profile.offered, fractions, now)
+        arbiter.add_demands(self._lookahead_jobs, self.reserving_jobs)
+        return arbiter
 
     def _honor(
         self, box: BoxState, profile: GroupProfile, fractions: list[float], now: float
@@ -108,24 +147,8 @@ class Placer:
             return None
         return size_lease(box, job, profile, fractions[job.index], now)
 
-    def _reserve(
-        self, box: BoxState, profile: GroupProfile, grant: GrantLease, job: JobState, now: float
-    ) -> None:
-        """Reserve the box for the neediest job that the lease of `job` would lock out."""
-        proposal_count = 0
-        for other in self.protected_jobs:
-            if other is job or not profile.offered[other.index]:
-                continue
-            if proposal_count == MAX_PROPOSAL_COUNT or _outranks(job, other):
-                return
-            proposal_count += 1
-            if reservation := propose_reservation(box, other, now):
-                self._reservations.add(box, reservation)
-                if not is_backfill(box, grant, job, now):
-                    self._reservations.keep(box)
-                    return
-                self._reservations.remove(box)
 
-
-def _outranks(job: JobState, other: JobState) -> bool:
-    return job.forecast_share < min(other.forecast_share, 0.95) - OVERRIDE_MARGIN
+def _is_limited(job: JobState) -> bool:
+    """Return whether max_leases leaves the job no way to make up for a wait."""
+    limit = job.job.spec.max_leases
+    return limit is not None and job.floor_slot_count >= 0.9 * limit * job.supply.slots_per_lease

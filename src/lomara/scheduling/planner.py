@@ -22,6 +22,9 @@ MAX_SOLUTION_AGE_SECONDS = 120.0
 # Small changes use at most this fraction of the time on new solutions.
 MAX_SOLVER_DUTY = 0.01
 LARGE_FLEET_DRIFT = 0.2
+# A job may preempt the leases that were granted before its entitlement rose by this factor.
+RISE_FACTOR = 1.1
+MAX_HOLD_BACK_SECONDS = 60.0
 DRF_INTERVAL_SECONDS = 20.0
 # The dropout rate is averaged over about this long.
 HAZARD_SECONDS = 600.0
@@ -100,14 +103,20 @@ class Planner:
         if now >= self._next_drf_time and self.capacity.all() and jobs:
             self._next_drf_time = now + DRF_INTERVAL_SECONDS
             update_drf_allocations(jobs, self._claims, self.capacity, hazard)
+        # A merged model takes a moment to compose. Its slots are not given away meanwhile.
+        is_holding_back = any(
+            job.job.model_id is None and now < job.pending_since + MAX_HOLD_BACK_SECONDS
+            for job in jobs
+        )
         for job in jobs:
             job.update_times(now)
             # Estimates expire and rounds become late without any event on a box.
             job.needs_scan |= job.ledger.slot_count < job.floor_slot_count or job.is_round_late(now)
             update_targets(job, hazard, now)
+            if is_holding_back:
+                job.paced_lease_count = job.floor_slot_count / job.supply.slots_per_lease
             placer.update_job(job, now)
-        protected = [job for job in jobs if job.is_starving or job.next_version_quota > 0]
-        placer.protected_jobs = sorted(protected, key=lambda job: job.forecast_share)
+        placer.rank_jobs(now)
         placer.suitability.refresh()
         self._check_drift(box_counts)
 
@@ -152,10 +161,9 @@ class Planner:
             job.supply, job.needs_scan = supply, True
             if job.grant_count == 0:
                 job.lease_seconds = supply.lease_seconds
-            # A job that cannot publish can use each box only once, so it is owed nothing.
             is_short = supply.box_count < job.job.spec.min_updates
             job.obstacles = find_obstacles(job.requirements, fleet) if is_short else []
-            maximums[job.index] = supply.slot_count if job.is_pending and not job.obstacles else 0
+            maximums[job.index] = supply.slot_count if job.is_pending else 0.0
         if not maximums.any():
             self._adopt(maximums, box_counts)
             return
@@ -178,7 +186,10 @@ class Planner:
     def _adopt(self, slot_counts: FloatArray, box_counts: FloatArray) -> None:
         # Only a leader refreshes, so after a takeover the recent entitlement is unknown.
         is_takeover = self._state.time - self.last_refresh_time > DRF_INTERVAL_SECONDS
+        is_changed = not self.has_targets
         for job, slot_count in zip(self._placer.jobs, slot_counts.tolist(), strict=True):
+            if is_changed and slot_count > RISE_FACTOR * job.ledger.entitled_slot_count:
+                job.entitlement_rise_time = self._state.time
             job.entitled_slot_count = slot_count
             if is_takeover:
                 since_time = max(self.last_refresh_time, job.pending_since)

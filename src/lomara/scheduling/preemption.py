@@ -6,58 +6,112 @@ no job that loses a lease can preempt because of it.
 
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
+from statistics import median
+
+import numpy as np
 
 from lomara.core.commands import PreemptLease
-from lomara.scheduling.estimates import estimate_lease_seconds
-from lomara.scheduling.fleet import BoxState, Reservation, RunningLease
+from lomara.scheduling.fleet import BoxState, Fleet, Reservation, RunningLease
 from lomara.scheduling.jobs import JobState
 from lomara.scheduling.ledger import WINDOW_SECONDS
-from lomara.scheduling.reservations import ReservationBook, find_fit_time
+from lomara.scheduling.lookahead import Demand, create_demand, find_start_time, list_slices
+from lomara.scheduling.placement import Placer
+from lomara.scheduling.reservations import ReservationBook
 from lomara.scheduling.slicing import get_slot_count
 from lomara.scheduling.suitability import Suitability
 
 # A job waits for leases to end as long as its forecast share stays above this.
 WAITING_SHARE = 0.93
-MIN_WAIT_SECONDS = 20.0
+MIN_WAIT_SECONDS = 10.0
+# It waits at most this multiple of the age of the leases that it would preempt.
+WAIT_PER_AGE = 2.0
 # A victim's windows stay above this share after they lose the preempted device time.
 VICTIM_SHARE = 0.915
 # A preempted box waits this long for the revocation's confirmation and the new lease.
 HANDOVER_SECONDS = 10.0
+# One pass examines about this many boxes, and one job is served at most every RETRY_SECONDS.
+SAMPLE_SIZE = 1500
+RETRY_SECONDS = 4.0
 
 
-def plan_preemptions(
+class Preemptor:
+    def __init__(self, fleet: Fleet, reservations: ReservationBook) -> None:
+        self._fleet = fleet
+        self._reservations = reservations
+        self._generator = np.random.default_rng(0)
+
+    def plan(self, placer: Placer, now: float) -> Iterator[PreemptLease]:
+        """Serve the starving jobs that have waited longest, within SAMPLE_SIZE boxes."""
+        jobs = [
+            job
+            for job in placer.reserving_jobs
+            if job.is_starving and now < job.entitlement_rise_time + WINDOW_SECONDS
+        ]
+        total_missing = sum(map(_count_missing_slots, jobs))
+        budget = SAMPLE_SIZE
+        for job in sorted(jobs, key=lambda job: job.preemption_time):
+            missing = _count_missing_slots(job)
+            if budget <= 0 or now < job.preemption_time + RETRY_SECONDS:
+                return
+            if missing < 0.5 or job.job.demand != "train" or job.is_at_lease_limit():
+                continue
+            job.preemption_time = now
+            groups = placer.suitability.list_groups(job, self._fleet)
+            indices = self._fleet.list_online_indices(groups)
+            sample = self._generator.choice(indices, min(len(indices), SAMPLE_SIZE), replace=False)
+            budget -= len(sample)
+            if boxes := [self._fleet.indexed_boxes[index] for index in sample.tolist()]:
+                supply_weight = len(indices) / len(boxes) * missing / total_missing
+                yield from _plan_for_job(
+                    job, boxes, supply_weight, placer.suitability, self._reservations, now
+                )
+
+
+def _count_missing_slots(job: JobState) -> float:
+    needed = min(job.floor_slot_count, job.ledger.entitled_slot_count * job.burst_factor)
+    return max(
+        0.0, needed - job.ledger.slot_count - job.reserved_count * job.supply.slots_per_lease
+    )
+
+
+def _plan_for_job(
     job: JobState,
     boxes: Sequence[BoxState],
-    sampled_fraction: float,
+    supply_weight: float,
     suitability: Suitability,
     reservations: ReservationBook,
     now: float,
 ) -> Iterator[PreemptLease]:
-    """Preempt the leases with the least work lost, on `boxes`: a sample of the job's boxes."""
+    """Preempt the leases with the least work lost, on `boxes`: a sample of the job's boxes.
+
+    Each slot in the sample that becomes free by itself stands for `supply_weight` slots of the job.
+    """
     entitled = job.ledger.entitled_slot_count
-    wanted = min(job.floor_slot_count, entitled * max(1.0, job.burst_factor))
-    missing = wanted - job.ledger.slot_count
-    if missing < 0.5 or job.job.demand != "train" or job.is_at_lease_limit():
-        return
-    _, share = job.ledger.compute_outlook(now, 1.0, entitled)
-    affordable = max(0.0, share - WAITING_SHARE) * WINDOW_SECONDS * entitled
+    missing = _count_missing_slots(job)
+    affordable = max(0.0, job.forecast_share - WAITING_SHARE) * WINDOW_SECONDS * entitled
     wait_seconds = max(MIN_WAIT_SECONDS, 2 * affordable / missing)
+
+    # Right after a submission, the leases to preempt have done almost no work.
+    wait_seconds = min(
+        wait_seconds, max(MIN_WAIT_SECONDS, WAIT_PER_AGE * _get_victim_age(boxes, job, now))
+    )
 
     candidates: list[tuple[float, int, BoxState, list[RunningLease]]] = []
     for box in boxes:
-        name = box.box.name
-        if name in job.job.leases or name in job.job.contributors or job.job.name in box.failures:
+        profile = suitability.get_profile(box.group)
+        fraction = suitability.get_uplink_fractions(box, profile)[job.index]
+        demand = create_demand(box, job, fraction, now)
+        if (
+            demand is None
+            or demand.release_time > now
+            or demand.seconds + now + 1 > job.finish_time
+        ):
             continue
-        if not suitability.get_profile(box.group).offered[job.index]:
-            continue
-        uplink = job.declared_uplink or box.capacity.uplink_mbps
-        last_start = job.finish_time - estimate_lease_seconds(box, job, uplink, 1.0) * 1.05
-        if last_start < now + 1:
-            continue
-        if find_fit_time(box, job, now) <= min(now + wait_seconds, last_start):
-            if box.reservation is None or box.reservation.job is job:
-                missing -= get_slot_count(box, job) / sampled_fraction
-        elif victims := _select_victims(box, job, now):
+        start_time = find_start_time(box, list_slices(box, now), demand)
+        if start_time <= min(now + wait_seconds, job.finish_time - demand.seconds):
+            if box.reservation is None:
+                missing -= get_slot_count(box, job) * supply_weight
+        elif box.reservation is None and (victims := _select_victims(box, demand, now)):
             lost = sum((now - item.lease.start_time) * item.lease.slot_count for item in victims)
             candidates.append((lost, box.index, box, victims))
 
@@ -65,28 +119,31 @@ def plan_preemptions(
         if missing < 0.5:
             return
         if _can_afford(victims, job, now):
-            reservations.add(box, Reservation(job, now + HANDOVER_SECONDS, False))
-            reservations.keep(box)
+            reservations.add(box, Reservation(job, now + HANDOVER_SECONDS))
             missing -= get_slot_count(box, job)
             for victim in victims:
                 yield PreemptLease(victim.lease.id)
 
 
-def _select_victims(box: BoxState, job: JobState, now: float) -> list[RunningLease]:
-    """Return the youngest leases above their floor whose removal lets `job` start now."""
-    running = box.leases
-    victims: list[RunningLease] = []
-    try:
-        box.leases = dict(running)
-        for item in reversed(running.values()):
-            if all(_is_above_entitlement(owner, slots) for owner, slots in item.charges):
-                victims.append(item)
-                del box.leases[item.lease.id]
-                if find_fit_time(box, job, now) <= now:
-                    return victims
-        return []
-    finally:
-        box.leases = running
+def _get_victim_age(boxes: Sequence[BoxState], job: JobState, now: float) -> float:
+    start_times = [item.lease.start_time for box in boxes for item in box.leases.values()]
+    preemptible = [time for time in start_times if time <= job.entitlement_rise_time]
+    return now - median(preemptible) if preemptible else 0.0
+
+
+def _select_victims(box: BoxState, demand: Demand, now: float) -> list[RunningLease]:
+    """Return the youngest preemptible leases whose removal lets the demand start now."""
+    slices = list_slices(box, now)
+    victims = []
+    for index, running in reversed(list(enumerate(box.leases.values()))):
+        if running.lease.start_time <= demand.job.entitlement_rise_time and all(
+            _is_above_entitlement(owner, slot_count) for owner, slot_count in running.charges
+        ):
+            victims.append(running)
+            del slices[index]
+            if find_start_time(box, slices, demand) <= now:
+                return victims
+    return []
 
 
 def _is_above_entitlement(job: JobState, lost_slot_count: float) -> bool:

@@ -1,139 +1,78 @@
-"""Reservations with backfill: a box grants nothing that would lock out a job that needs it."""
+"""Reservations with backfill: a box drains for a job whose lease does not fit beside the others."""
 
 import heapq
-import math
 from collections.abc import Iterator
 
-from lomara.core.commands import GrantLease
-from lomara.core.state import CAPACITY_TOLERANCE
-from lomara.scheduling.estimates import estimate_lease_seconds
 from lomara.scheduling.fleet import BoxState, Reservation
-from lomara.scheduling.jobs import JobState
-from lomara.scheduling.slicing import (
-    LANE_RESERVE,
-    MEASURED_SPEED_MARGIN,
-    compute_least_uplink,
-    get_slot_count,
-)
+from lomara.scheduling.lookahead import Demand, Slice, find_start_time
 
 # A backfilled lease may delay the reserved job by this fraction of that job's lease.
-BACKFILL_SLACK = 0.15
+BACKFILL_SLACK = 0.1
 # A reservation that was not used lapses this long after its time.
 EXPIRY_SECONDS = 5.0
+# A box drains for at most this fraction of the reserved lease, and more for each unit of share
+# that the job lacks. So the boxes that drain soonest are reserved first.
+BASE_WAIT_FRACTION = 0.3
+WAIT_FRACTION_PER_DEFICIT = 20.0
+# A job at its max_leases reserves boxes for the leases that follow, if it has at most this many.
+MAX_PIPELINED_LEASE_COUNT = 32
 
 
-def _get_needed_uplink(box: BoxState, job: JobState) -> float:
-    if job.declared_uplink:
-        return job.declared_uplink
-    seconds = job.requirements.time_limit - job.commit_margin
-    least = compute_least_uplink(box, job, seconds, MEASURED_SPEED_MARGIN)
-    if least > box.uplink_limit:
-        return math.inf
-    return max(least, LANE_RESERVE * box.capacity.uplink_mbps / box.capacity.slot_count)
-
-
-def find_fit_time(
-    box: BoxState, job: JobState, now: float, extra: tuple[float, GrantLease] | None = None
-) -> float:
-    """Return when enough of the box's leases will have ended for `job`, or infinity if never.
-
-    `extra` is a proposed lease with its end time.
-    """
-    capacity, slack = box.capacity, 1 + CAPACITY_TOLERANCE
-    slots = capacity.slot_count - get_slot_count(box, job)
-    compute = capacity.compute_units * slack - job.compute_units
-    uplink = capacity.uplink_mbps * slack - _get_needed_uplink(box, job)
-    if compute < 0 or uplink < 0:
-        return math.inf
-    slices = [
-        (item.end_time, item.lease.slot_count, item.lease.compute_units, item.lease.uplink_mbps)
-        for item in box.leases.values()
-    ]
-    if extra:
-        end_time, grant = extra
-        slices.append((end_time, grant.slot_count, grant.compute_units, grant.uplink_mbps))
-    for end_time, slot_count, compute_units, uplink_mbps in sorted(slices, reverse=True):
-        slots, compute, uplink = slots - slot_count, compute - compute_units, uplink - uplink_mbps
-        if slots < 0 or compute < 0 or uplink < 0:
-            return max(now, end_time)
-    return now
-
-
-def propose_reservation(box: BoxState, job: JobState, now: float) -> Reservation | None:
-    """Return the reservation that `job` would make on the box, if the idle time is acceptable."""
-    name, core = box.box.name, job.job
-    if name in core.leases or job.is_deferred or core.name in box.failures:
-        return None
-    fit_time = find_fit_time(box, job, now)
-    if fit_time - now > job.wait_limit:
-        return None
-    # Once the box's other leases have ended, the job can have most of the uplink.
-    uplink = job.declared_uplink or box.capacity.uplink_mbps
-    seconds = estimate_lease_seconds(box, job, uplink, 1.0) * MEASURED_SPEED_MARGIN
-    slack = BACKFILL_SLACK * seconds
-
-    last_start = min(job.finish_time - seconds, math.inf if core.demand == "train" else -math.inf)
-    if name not in core.contributors and fit_time <= last_start:
-        slot_count = job.ledger.slot_count + job.reserved_count * job.supply.slots_per_lease
-        if job.is_starving and slot_count < job.floor_slot_count and not job.is_at_lease_limit():
-            return Reservation(job, min(last_start, fit_time + slack), False)
-        start_by = min(last_start, job.next_version_time - job.commit_margin)
-        if job.next_version_quota > 0 and fit_time <= start_by:
-            is_needed = slot_count < job.floor_slot_count or job.needs_every_box
-            return Reservation(job, start_by, False) if is_needed else None
-
-    spec = core.spec
-    window = min(spec.round_seconds, job.requirements.time_limit - seconds) - job.commit_margin
-    if (
-        job.next_version_reserved_count < job.next_version_quota
-        and max(fit_time, now) <= job.next_version_time + window
-        and job.next_version_time - now <= job.wait_limit
-        and window > 0
+def propose_reservation(
+    box: BoxState, slices: list[Slice], demand: Demand, now: float
+) -> Reservation | None:
+    """Return a reservation if the job lacks slots and the box can drain for it soon enough."""
+    job = demand.job
+    limit = job.job.spec.max_leases
+    excess_count = len(job.leases) + job.reserved_count - limit if limit else -1
+    if excess_count >= 0:
+        if not excess_count < len(job.leases) <= MAX_PIPELINED_LEASE_COUNT:
+            return None
+        end_times = sorted(running.end_time for running in job.leases.values())
+        demand.release_time = max(demand.release_time, end_times[excess_count])
+    elif (
+        job.ledger.slot_count + job.reserved_count * job.supply.slots_per_lease + 0.5
+        >= job.floor_slot_count
     ):
-        return Reservation(job, job.next_version_time + window, True)
-    return None
-
-
-def is_backfill(box: BoxState, grant: GrantLease, job: JobState, now: float) -> bool:
-    """Return whether the lease of `job` leaves the box's reserved job able to start in time."""
-    reservation = box.reservation
-    assert reservation is not None
-    seconds = estimate_lease_seconds(box, job, grant.uplink_mbps, grant.work_fraction)
-    fit_time = find_fit_time(box, reservation.job, now, (now + seconds, grant))
-    return fit_time <= max(reservation.start_by, find_fit_time(box, reservation.job, now))
+        return None
+    start_time = find_start_time(box, slices, demand)
+    wait_fraction = BASE_WAIT_FRACTION + WAIT_FRACTION_PER_DEFICIT * job.share_deficit
+    if start_time - now > wait_fraction * demand.seconds:
+        return None
+    is_this_version = demand.release_time <= job.next_version_time
+    is_too_late = (
+        start_time + demand.seconds > job.finish_time
+        if is_this_version
+        else (start_time + demand.seconds > job.next_version_time + job.time_limit)
+    )
+    if is_too_late and not job.is_round_late(now):
+        return None
+    return Reservation(job, start_time + BACKFILL_SLACK * demand.seconds)
 
 
 class ReservationBook:
-    """Keeps the jobs' counts of reservations, and finds those that have lapsed."""
+    """Keeps the jobs' counts of reservations, and the times at which boxes are examined again."""
 
     def __init__(self) -> None:
-        self._expiries: list[tuple[float, int, BoxState]] = []
+        self._wake_times: list[tuple[float, int, BoxState]] = []
 
     def add(self, box: BoxState, reservation: Reservation) -> None:
         self.remove(box)
         box.reservation = reservation
-        _count(reservation, 1)
-
-    def keep(self, box: BoxState) -> None:
-        """Schedule the expiry of a reservation that outlasts the decision that made it."""
-        assert box.reservation is not None
-        heapq.heappush(self._expiries, (box.reservation.start_by + EXPIRY_SECONDS, box.index, box))
+        reservation.job.reserved_count += 1
+        self.wake_at(box, reservation.start_by + EXPIRY_SECONDS)
 
     def remove(self, box: BoxState) -> None:
         if box.reservation is not None:
-            _count(box.reservation, -1)
+            box.reservation.job.reserved_count -= 1
             box.reservation = None
 
-    def take_expired(self, now: float) -> Iterator[BoxState]:
-        while self._expiries and self._expiries[0][0] <= now:
-            box = heapq.heappop(self._expiries)[2]
+    def wake_at(self, box: BoxState, time: float) -> None:
+        heapq.heappush(self._wake_times, (time, box.index, box))
+
+    def take_due_boxes(self, now: float) -> Iterator[BoxState]:
+        while self._wake_times and self._wake_times[0][0] <= now:
+            box = heapq.heappop(self._wake_times)[2]
             if box.reservation and box.reservation.start_by + EXPIRY_SECONDS <= now:
                 self.remove(box)
-                yield box
-
-
-def _count(reservation: Reservation, increment: int) -> None:
-    if reservation.is_for_next_version:
-        reservation.job.next_version_reserved_count += increment
-    else:
-        reservation.job.reserved_count += increment
+            yield box

@@ -26,7 +26,7 @@ from lomara.scheduling.jobs import JobState
 from lomara.scheduling.ledger import SAMPLE_SECONDS, SavedLedger
 from lomara.scheduling.placement import Placer, has_free_capacity
 from lomara.scheduling.planner import Planner, list_claims
-from lomara.scheduling.preemption import plan_preemptions
+from lomara.scheduling.preemption import Preemptor
 from lomara.scheduling.queue import BoxQueue
 from lomara.scheduling.requirements import Requirements
 from lomara.scheduling.reservations import ReservationBook
@@ -35,8 +35,7 @@ FORMAT_VERSION = 1
 REFRESH_SECONDS = 2.0
 # A burst of grants within one instant also refreshes the targets.
 REFRESH_GRANT_COUNT = 1000
-PREEMPTION_INTERVAL_SECONDS = 4.0
-PREEMPTION_SAMPLE_SIZE = 1500
+PREEMPTION_INTERVAL_SECONDS = 1.0
 # One plan() examines at most this many boxes without a grant.
 MAX_IDLE_VISIT_COUNT = 1000
 # The fraction of a job's grants that go to slow boxes, relative to their part of its boxes.
@@ -68,7 +67,7 @@ class Scheduler(StateObserver):
         self._deferred_jobs: list[JobState] = []
         self._next_sample_time = self._next_preemption_time = state.time
         self._grant_count = 0
-        self._generator = np.random.default_rng(0)
+        self._preemptor = Preemptor(self._fleet, self._reservations)
         self.has_pending_work = False  # plan() stopped at a bound on its time: call it again.
 
         for job in state.jobs.values():
@@ -130,7 +129,7 @@ class Scheduler(StateObserver):
                 return
         if now >= self._next_preemption_time and not planner.is_solving:
             self._next_preemption_time = now + PREEMPTION_INTERVAL_SECONDS
-            yield from self._preempt(now)
+            yield from self._preemptor.plan(placer, now)
         self.has_pending_work = planner.is_solving
 
     def defer_job(self, job: Job) -> None:
@@ -176,29 +175,12 @@ class Scheduler(StateObserver):
         ):
             self._refresh()
         planner.advance_solver()
-        for box in self._reservations.take_expired(now):
+        for box in self._reservations.take_due_boxes(now):
             self._queue.add(box)
 
     def _refresh(self) -> None:
         self._grant_count = 0
         self._planner.refresh()
-
-    def _preempt(self, now: float) -> Iterator[PreemptLease]:
-        """Serve one starving job in each call, chosen at random so that none blocks the rest."""
-        placer = self._placer
-        starving = [job for job in placer.protected_jobs if job.is_starving]
-        for index in self._generator.permutation(len(starving))[:3].tolist():
-            job = starving[index]
-            indices = self._fleet.list_online_indices(
-                placer.suitability.list_groups(job, self._fleet)
-            )
-            size = min(len(indices), PREEMPTION_SAMPLE_SIZE)
-            sample = self._generator.choice(indices, size, replace=False).tolist()
-            boxes = [self._fleet.indexed_boxes[box_index] for box_index in sample]
-            if boxes:
-                yield from plan_preemptions(
-                    job, boxes, size / len(indices), placer.suitability, self._reservations, now
-                )
 
     def _record_samples(self, now: float) -> None:
         self._next_sample_time = now + SAMPLE_SECONDS
@@ -257,7 +239,12 @@ class Scheduler(StateObserver):
             credit = job.slow_box_credit + SLOW_BOX_PARTICIPATION * job.supply.slow_fraction
             is_slow = box.capacity.uplink_mbps < self._placer.suitability.slow_uplink_mbps
             job.slow_box_credit = max(credit - is_slow, -1.0)
-        running = box.leases[lease.id] = RunningLease(lease, lease.start_time + seconds, charges)
+        running = box.leases[lease.id] = RunningLease(
+            lease, lease.start_time + seconds, charges, self._placer.exclusions
+        )
+        self._placer.exclusions = ()
+        for excluded_job, slot_count in running.exclusions:
+            excluded_job.excluded_slot_count += slot_count
         if box.reservation is not None and box.reservation.job is job:
             self._reservations.remove(box)
         for job, slot_count in charges:
@@ -271,7 +258,10 @@ class Scheduler(StateObserver):
         box = self._fleet.boxes[lease.box]
         if reason in ("failed", "refused", "expired"):
             record_failure(box, lease.job, time)
-        for job, slot_count in box.leases.pop(lease.id).charges:
+        running = box.leases.pop(lease.id)
+        for job, slot_count in running.exclusions:
+            job.excluded_slot_count -= slot_count
+        for job, slot_count in running.charges:
             del job.leases[lease.id]
             job.ledger.add_slots(-slot_count, time)
             if reason == "uploaded" and release is not None:

@@ -37,7 +37,7 @@ class Suitability:
         self.slow_uplink_mbps = 0.0
         self._profiles: dict[BoxGroup, GroupProfile] = {}
         self._throughput_costs: dict[tuple[int, bool], FloatArray] = {}
-        self._compute_units = np.array([job.compute_units for job in jobs])
+        self._compute_units = np.array([job.compute_units for job in jobs], dtype=float)
         self._declared_uplinks = np.array([job.declared_uplink for job in jobs])
         self._upload_megabits = np.array([job.upload_megabits for job in jobs])
         self._class_indices: list[int] = []  # By box index; -1 if unknown.

@@ -14,16 +14,24 @@ from lomara.scheduling.ledger import WINDOW_SECONDS
 FLOOR_SHARE = 0.95
 # The floor makes up for at most this fraction of device time that is lost to dropouts.
 MAX_LOSS_COMPENSATION = 0.05
+# A job makes up a deficit below the floor with at most this fraction of its entitlement, and one
+# below the critical share with all that it takes. A job that runs in bursts needs more margin.
+MAX_GENTLE_CATCH_UP = 0.06
+CRITICAL_SHARE = 0.93
+BURST_CRITICAL_SHARE = 0.96
 # A job in deficit holds at most this multiple of its entitlement.
 MAX_CATCH_UP_FACTOR = 3.0
 # A job may reserve boxes after it has been this far under its floor for STARVATION_SECONDS.
 STARVATION_FILL = 0.85
 STARVATION_SECONDS = 4.0
+# It is less tolerant once its forecast share has fallen to WARNING_SHARE.
+WARNING_SHARE = 0.96
+WARNED_STARVATION_FILL = 0.97
 # A job that needs this fraction of its boxes in each round must not miss their rounds.
 SCARCE_FRACTION = 0.6
-# Slots may idle for this fraction of a job's lease, and more for each unit of missing share.
-BASE_WAIT_FRACTION = 0.3
-WAIT_FRACTION_PER_DEFICIT = 20.0
+SCARCE_FRACTION_IN_DEFICIT = 0.4
+# Decisions consider a job's next rounds for this long after it last needed that.
+LOOKAHEAD_SECONDS = 300.0
 # Pacing keeps the worst window of a job that runs in bursts at this fraction of the mean.
 PACED_SHARE = 0.98
 PACING_HEADROOM = 1.05
@@ -68,35 +76,46 @@ def update_targets(job: JobState, hazard: float, now: float) -> None:
     job.paced_lease_count = math.inf
     if entitled <= 0:
         job.floor_slot_count = job.target_slot_count = 1e-6
-        job.forecast_share, job.is_starving, job.next_version_quota = 1.0, False, 0.0
+        job.forecast_share, job.is_starving, job.lookahead_end_time = 1.0, False, 0.0
         return
 
     floor = _get_floor(job, hazard)
-    is_bursty = burst_factor > 1 or entitled < 2
-    expected_slot_count = entitled if is_bursty else min(ledger.slot_count, 1.1 * entitled)
-    required, job.forecast_share = ledger.compute_outlook(now, floor, expected_slot_count)
+    critical_share = BURST_CRITICAL_SHARE if burst_factor > 1 else CRITICAL_SHARE
+    catch_up, critical_catch_up, job.forecast_share = ledger.compute_outlook(
+        now, floor, critical_share
+    )
+    required = max(
+        floor * entitled + min(catch_up, MAX_GENTLE_CATCH_UP * entitled),
+        critical_share * entitled + critical_catch_up,
+    )
+    job.share_deficit = max(0.0, FLOOR_SHARE - job.forecast_share)
     job.floor_slot_count = min(required, MAX_CATCH_UP_FACTOR * entitled) * burst_factor
     job.target_slot_count = max(job.floor_slot_count, job.drf_slot_count * burst_factor)
     if spread_seconds > job.lease_seconds and spec.target_updates is None:
         paced = job.supply.box_count * job.lease_seconds / spread_seconds * PACING_HEADROOM
-        job.paced_lease_count = max(paced, job.floor_slot_count / job.supply.slots_per_lease)
+        # It also reaches the boxes that are left before its start window closes.
+        left_count = job.supply.box_count - len(job.job.contributors)
+        left_seconds = min(job.next_version_time, job.finish_time - job.lease_seconds) - now
+        needed = left_count / (1 + max(0.0, left_seconds) / job.lease_seconds)
+        job.paced_lease_count = max(
+            paced, needed, job.floor_slot_count / job.supply.slots_per_lease
+        )
 
-    if ledger.slot_count + 0.5 >= STARVATION_FILL * job.floor_slot_count:
+    least_fill = STARVATION_FILL if job.forecast_share > WARNING_SHARE else WARNED_STARVATION_FILL
+    if ledger.slot_count + 0.5 >= least_fill * job.floor_slot_count:
         job.starving_since = math.inf
     else:
         job.starving_since = min(job.starving_since, now)
     job.is_starving = now - job.starving_since >= STARVATION_SECONDS
 
-    leases_per_round = (
-        required / job.supply.slots_per_lease * spec.round_seconds / max(job.lease_seconds, 1e-3)
-    )
-    job.needs_every_box = leases_per_round >= SCARCE_FRACTION * job.supply.box_count
-    is_timed = spec.target_updates is None and (job.needs_every_box or burst_factor > 1)
-    job.next_version_quota = leases_per_round if is_timed else 0.0
-    deficit = max(0.0, FLOOR_SHARE - job.forecast_share)
-    job.wait_limit = job.lease_seconds * (BASE_WAIT_FRACTION + WAIT_FRACTION_PER_DEFICIT * deficit)
-    if job.needs_every_box:
-        job.wait_limit = max(job.wait_limit, spec.round_seconds)
+    duty = min(1.0, job.lease_seconds / spec.round_seconds)
+    job.reachable_slot_count = job.supply.box_count * duty * job.supply.slots_per_lease
+    job.needed_box_fraction = min(1.0, entitled / max(job.reachable_slot_count, 1e-6))
+    scarce_fraction = SCARCE_FRACTION_IN_DEFICIT if job.share_deficit > 0 else SCARCE_FRACTION
+    if spec.target_updates is None and (
+        job.needed_box_fraction >= scarce_fraction or burst_factor > 1
+    ):
+        job.lookahead_end_time = now + LOOKAHEAD_SECONDS
 
 
 def _get_floor(job: JobState, hazard: float) -> float:

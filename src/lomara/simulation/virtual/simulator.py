@@ -27,6 +27,8 @@ from lomara.verification import history
 
 # Any node fault stops the control plane for this long. A leader's also moves the leadership.
 OUTAGE_SECONDS = 4.0
+# Without reports, the controller plans only this often.
+IDLE_PLAN_SECONDS = 1.0
 
 
 class Simulator:
@@ -95,6 +97,8 @@ class Simulator:
         if self.timeline.now < self._outage_end_time:
             return
         controller, worker = self.controller, self._worker
+        if not worker.reports and self.timeline.now % IDLE_PLAN_SECONDS:
+            return
         controller.advance(self.timeline.now)
         reports, worker.reports = worker.reports, []
         self._sequence += bool(reports)

@@ -1,0 +1,67 @@
+"""Simulate many workloads, and print the worst shares of each.
+
+python benchmarks/share_sweep.py --seeds 1000-1199
+python benchmarks/share_sweep.py hard-late-arrivals hard-synchronous
+"""
+
+import argparse
+import os
+import statistics
+from concurrent.futures import ProcessPoolExecutor
+
+os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+
+from lomara.simulation.virtual.generator import generate_workload
+from lomara.simulation.virtual.simulator import Simulator
+from lomara.simulation.workload import load_workload
+from lomara.verification.report import Report, create_report
+from lomara.verification.share import PROMISED_SHARE
+
+
+def simulate_workload(name_or_seed: str | int) -> Report:
+    is_seed = isinstance(name_or_seed, int)
+    workload = generate_workload(name_or_seed) if is_seed else load_workload(name_or_seed)
+    return create_report(Simulator(workload).run(), include_bound=False)
+
+
+def format_row(name: str | int, report: Report) -> str:
+    judged = {name: task for name, task in report.tasks.items() if task.worst_share is not None}
+    worst_task = min(judged, key=lambda name: judged[name].worst_share, default="-")
+    versions = sorted(task.version_count for task in report.tasks.values())
+    broken = [name for name, result in report.promises.items() if result.verdict == "broken"]
+    return (
+        f"{name!s:<26}{report.box_count:>6}{report.worst_share or 0:>7.3f}"
+        f"{report.worst_useful_share or 0:>7.3f}  {worst_task:<14}"
+        f"{f'{versions[0]}-{versions[-1]}':>8}{len(report.tasks) - len(judged):>9}  "
+        + ",".join(broken)
+    )
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("workloads", nargs="*", help="Files or built-in names.")
+    parser.add_argument("--seeds", help="An inclusive range A-B of generated workloads.")
+    parser.add_argument("--processes", type=int, default=os.cpu_count())
+    arguments = parser.parse_args()
+    names = list(arguments.workloads)
+    if arguments.seeds:
+        first, last = map(int, arguments.seeds.split("-"))
+        names += range(first, last + 1)
+
+    print(f"{'workload':<26} boxes  share useful  worst task    versions excluded  broken")
+    reports = []
+    with ProcessPoolExecutor(arguments.processes) as executor:
+        for name, report in zip(names, executor.map(simulate_workload, names), strict=True):
+            print(format_row(name, report), flush=True)
+            reports.append(report)
+    for key in ("worst_share", "worst_useful_share"):
+        shares = [share for report in reports if (share := getattr(report, key)) is not None]
+        print(
+            f"{key}: {sum(share >= PROMISED_SHARE for share in shares)} of {len(shares)} at or "
+            f"above {PROMISED_SHARE}; median {statistics.median(shares):.3f}, "
+            f"mean {statistics.mean(shares):.3f}, least {min(shares):.3f}"
+        )
+
+
+if __name__ == "__main__":
+    main()

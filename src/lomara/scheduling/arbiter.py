@@ -1,0 +1,139 @@
+"""The choice among leases for a box on which other jobs depend."""
+
+from collections.abc import Sequence
+
+from lomara.core.commands import GrantLease
+from lomara.scheduling.estimates import estimate_lease_seconds
+from lomara.scheduling.fleet import BoxState, Reservation
+from lomara.scheduling.jobs import JobState
+from lomara.scheduling.lookahead import (
+    Demand,
+    Slice,
+    compute_crowding_losses,
+    compute_losses,
+    create_demand,
+    find_start_time,
+    list_demands,
+    list_slices,
+)
+from lomara.scheduling.reservations import ReservationBook, propose_reservation
+
+# Each decision considers a reservation for at most this many jobs, and this many leases.
+MAX_PROPOSAL_COUNT = 3
+MAX_CANDIDATE_COUNT = 8
+# The first lease whose harm is at most this fraction of its own worth is granted.
+HARMLESS_FRACTION = 0.3
+# A box that is kept idle is examined again after at most this long, since prices change.
+MAX_WAIT_SECONDS = 15.0
+MIN_WORTH_FRACTION = 0.2
+
+
+class Arbiter:
+    """Weighs each candidate's worth against the device time that it takes from other jobs.
+
+    Both are priced by their effect on the least share, so a conflict that cannot be resolved is
+    borne by the jobs that can best afford it.
+    """
+
+    def __init__(
+        self,
+        box: BoxState,
+        book: ReservationBook,
+        offered: list[bool],
+        uplink_fractions: list[float],
+        now: float,
+    ) -> None:
+        self._box = box
+        self._book = book
+        self._offered = offered
+        self._uplink_fractions = uplink_fractions
+        self._now = now
+        self._slices = list_slices(box, now)
+        self._demands: list[Demand] = []
+        self._base_losses: list[float] | None = None
+        self._reservation: tuple[Reservation, Demand] | None = None
+        self._blocking_jobs: set[str] = set()  # Candidates that would break the reservation.
+        self._candidate_count = 0
+        self._best_gain = 0.0
+        self._best: tuple[GrantLease | None, Sequence[tuple[JobState, float]]] = (None, ())
+
+    def add_demands(
+        self, lookahead_jobs: Sequence[JobState], reserving_jobs: Sequence[JobState]
+    ) -> None:
+        box, now, fractions = self._box, self._now, self._uplink_fractions
+        self._demands = list_demands(box, lookahead_jobs, self._offered, fractions, now)
+        reserved = box.reservation
+        jobs = [reserved.job] if reserved else reserving_jobs
+        for job in [job for job in jobs if self._offered[job.index]][:MAX_PROPOSAL_COUNT]:
+            demand = create_demand(box, job, fractions[job.index], now)
+            if demand and (
+                reservation := reserved or propose_reservation(box, self._slices, demand, now)
+            ):
+                demand.last_start_time = reservation.start_by
+                self._reservation = (reservation, demand)
+                return
+
+    def consider(self, grant: GrantLease, job: JobState) -> bool:
+        """Weigh one candidate, in order of cost. Return whether the search is over."""
+        seconds = estimate_lease_seconds(self._box, job, grant.uplink_mbps, grant.work_fraction)
+        box, demands, now = self._box, self._demands, self._now
+        slices = [
+            *self._slices,
+            (now + seconds, now, grant.slot_count, grant.compute_units, grant.uplink_mbps),
+        ]
+        worth = job.get_slot_price(seconds) * seconds * grant.slot_count
+        harm = self._weigh_reservation(slices, job)
+        exclusions = []
+        if demands:
+            losses = compute_losses(box, slices, demands, job)
+            if any(losses):
+                if self._base_losses is None:
+                    self._base_losses = compute_losses(box, self._slices, demands, None)
+                losses = [loss - base for loss, base in zip(losses, self._base_losses, strict=True)]
+            crowding = compute_crowding_losses(box, demands, job, grant.slot_count, seconds, now)
+            for demand, loss, crowding_loss in zip(demands, losses, crowding, strict=True):
+                other = demand.job
+                if other is job:
+                    # A job that needs this box in this round anyway gains little by starting now.
+                    if loss == 0:
+                        worth *= max(MIN_WORTH_FRACTION, 1 - 1 / max(job.get_reach(), 1e-6))
+                    continue
+                loss = max(loss, crowding_loss)
+                if loss > 0:
+                    harm += loss * other.get_reach_price(seconds)
+                    exclusions.append((other, min(loss / seconds, demand.slot_count)))
+        is_harmless = harm <= HARMLESS_FRACTION * worth
+        if worth - harm > self._best_gain or (is_harmless and self._best[0] is None):
+            self._best_gain, self._best = worth - harm, (grant, exclusions)
+        elif self._reservation and self._reservation[0].job is job:
+            self._book.remove(box)
+            self._reservation = None
+        self._candidate_count += 1
+        return is_harmless or self._candidate_count == MAX_CANDIDATE_COUNT
+
+    def decide(self) -> tuple[GrantLease | None, Sequence[tuple[JobState, float]]]:
+        """Return the best lease, or None to wait, and the slots that it keeps from each job."""
+        box, now, (grant, _) = self._box, self._now, self._best
+        if self._reservation is not None:
+            reservation, _ = self._reservation
+            if grant is not None and grant.job in self._blocking_jobs:
+                self._book.remove(box)
+            elif self._blocking_jobs and box.reservation is None:
+                self._book.add(box, reservation)
+        if grant is None and box.wake_time <= now:
+            box.wake_time = now + MAX_WAIT_SECONDS
+            self._book.wake_at(box, box.wake_time)
+        return self._best
+
+    def _weigh_reservation(self, slices: list[Slice], job: JobState) -> float:
+        if self._reservation is None or self._reservation[0].job is job:
+            return 0.0
+        reservation, demand = self._reservation
+        start_time = find_start_time(self._box, slices, demand)
+        if start_time <= reservation.start_by:
+            return 0.0
+        if start_time <= find_start_time(self._box, self._slices, demand):
+            return 0.0
+        self._blocking_jobs.add(job.job.name)
+        seconds = max(demand.seconds, slices[-1][0] - self._now)
+        return reservation.job.get_slot_price(seconds) * seconds * demand.slot_count
