@@ -79,7 +79,7 @@ def run_demo(
     history_path: HistoryOption = None,
 ) -> None:
     """Train 14 tasks on 300 simulated boxes, kill the leader, and check every promise."""
-    from lomara.simulation.bench.demo import kill_merging_leader
+    from lomara.simulation.bench.demo import drive_demo_faults
     from lomara.simulation.bench.progress import console, show_progress
     from lomara.simulation.bench.workload import BenchOptions
     from lomara.simulation.workload import BUILTIN_DIRECTORY, Scale, load_workload
@@ -94,7 +94,7 @@ def run_demo(
     )
     options = BenchOptions(
         directory=directory,
-        drive_faults=partial(kill_merging_leader, workload.events[0]),
+        drive_faults=partial(drive_demo_faults, workload),
         show_progress=show_progress,
     )
     _run_and_report(path, scale, options, report_path, history_path)

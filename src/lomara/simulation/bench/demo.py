@@ -1,4 +1,4 @@
-"""The demo's fault: the leader is killed between sealing a round and publishing it."""
+"""The demo's faults. The first kills the leader between sealing a round and publishing it."""
 
 import asyncio
 
@@ -8,7 +8,7 @@ from lomara.simulation.bench.progress import announce_event
 from lomara.simulation.bench.threads import call_in_thread
 from lomara.simulation.clock import WorkloadClock
 from lomara.simulation.faults.injector import FaultInjector
-from lomara.simulation.workload import WorkloadEvent
+from lomara.simulation.workload import Workload, WorkloadEvent
 from lomara.verification.history import FaultEnd, FaultStart, Recorder
 
 # The merge of a small model lasts a few milliseconds, so polling begins before the round is due.
@@ -16,7 +16,15 @@ _POLL_LEAD_SECONDS = 0.2
 _MAX_ATTEMPT_COUNT = 10
 
 
-async def kill_merging_leader(
+async def drive_demo_faults(
+    workload: Workload, injector: FaultInjector, clock: WorkloadClock, record: Recorder
+) -> None:
+    kill_event, *later_events = workload.events
+    await _kill_merging_leader(kill_event, injector, clock, record)
+    await injector.run_events(later_events, clock, record)
+
+
+async def _kill_merging_leader(
     event: WorkloadEvent, injector: FaultInjector, clock: WorkloadClock, record: Recorder
 ) -> None:
     """Apply a `kill` of the leader at the first merge that is observed after event.at_seconds."""
