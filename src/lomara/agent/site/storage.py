@@ -20,12 +20,19 @@ from lomara.protocol.files import write_file_atomically
 from lomara.protocol.tensors import compute_digest
 
 _RECORD_FILE_NAME = "lease.json"
+_TASK_RECORD_FILE_NAME = ".lomara-task.json"
 _MAX_RESIDUAL_AGE_SECONDS = 7 * 86400
 
 
 class _LeaseRecord(msgspec.Struct):
     lease: str
     residual_name: str
+    format_version: Literal[1] = 1
+
+
+class _TaskRecord(msgspec.Struct):
+    tenants: set[str]  # The task's tenant is one of these.
+    base_version: int
     format_version: Literal[1] = 1
 
 
@@ -85,9 +92,22 @@ class StateDirectory:
         residual_path = self._residual_root / compute_digest(msgspec.json.encode(job))
         return LeaseFiles(grant.lease, Path(tempfile.mkdtemp(dir=self._lease_root)), residual_path)
 
-    def create_task_directory(self, task: str) -> Path:
+    def prepare_task_directory(self, task: str, tenants: list[str], base_version: int) -> Path:
+        """Return the task's directory, emptied if a deleted task of the same name used it.
+
+        A new task shows in a lower version, or in a job without any of the recorded tenants.
+        """
         directory = self._task_root / task
+        record_path = directory / _TASK_RECORD_FILE_NAME
+        record = _TaskRecord(set(tenants), base_version)
+        if record_path.exists():
+            previous = msgspec.json.decode(record_path.read_bytes(), type=_TaskRecord)
+            if base_version < previous.base_version or previous.tenants.isdisjoint(tenants):
+                shutil.rmtree(directory)
+            else:
+                record.tenants &= previous.tenants
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        write_file_atomically(record_path, msgspec.json.encode(record))
         return directory
 
     def recover_leases(self) -> Iterator[LeaseFiles]:

@@ -82,7 +82,8 @@ class TrainerWork:
             lease_directory=str(self._files.directory),
             residual_path=str(self._files.residual_path),
             state_directories=[
-                str(self._state.create_task_directory(member.task)) for member in grant.members
+                str(self._state.prepare_task_directory(member.task, grant.tenants, version))
+                for member, version in zip(grant.members, grant.base_versions, strict=True)
             ],
             members=grant.members,
             base_versions=grant.base_versions,
