@@ -32,3 +32,7 @@ A member that arrives after its family's first acknowledged update trains apart.
 | 1 in 100 | A cancelled member that still shared leases with its group published repeatedly and accepted updates past `max_staleness`. |
 | 1 in 100 | A group inherited revoked leases that named none of its tasks, and kept them after they ended. |
 | 3 in 1,000 | A new leader sent repair orders before any worker had linked, then waited 10 s for them. With a failover every few seconds, repair never ran. |
+
+## Cancelling
+
+Cancelling first revoked the running leases. A revoked lease counts for nothing, so the task's last window lost half a lease: shares of 0.72 to 0.87 with 200 to 400 s leases, which no scheduler can foresee. Cancelling now only stops new leases, and the last round seals when no running lease is left. Deleting revokes.

@@ -227,6 +227,19 @@ def test_cancelled_task_publishes_only_with_its_minimum(scenario, min_updates, i
     assert len(scenario.get_job().open_round.entries) == (0 if is_published else 1)
 
 
+def test_cancelled_task_finishes_its_leases_and_deletion_revokes_them(scenario):
+    for name in ("task", "other"):
+        scenario.submit(name)
+    leases = [scenario.grant(box) for box in "ab"]
+    other_lease = scenario.grant("c", "other")
+    for name in ("task", "other"):
+        assert scenario.apply(commands.ChangeTask(name, "cancel")) == []
+    for lease in leases:
+        scenario.upload(lease)
+    assert [entry.lease for entry in scenario.get_job().sealed_round.entries] == leases
+    assert scenario.apply(commands.ChangeTask("other", "delete")) == [link.RevokeLease(other_lease)]
+
+
 def test_retention_and_deletion_free_every_blob(scenario):
     scenario.submit(retain_versions=2, max_versions=5)
     for _ in range(5):

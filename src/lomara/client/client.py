@@ -203,6 +203,7 @@ def _has_ended(detail: api.TaskDetail) -> bool:
     open_round = detail.open_round
     return (
         detail.status == "cancelled"
+        and detail.running_count == 0
         and not open_round.merging
         and open_round.box_count < detail.spec.min_updates
     )

@@ -16,19 +16,13 @@ def can_publish(state: ClusterState, job: Job) -> bool:
     return job.spec.max_versions is None or get_open_version(state, job) <= job.spec.max_versions
 
 
-def is_accepting_updates(state: ClusterState, job: Job) -> bool:
-    return can_publish(state, job) and any(
-        state.tasks[task].status in ("running", "paused") for task in job.tasks
-    )
-
-
 def compute_demand(state: ClusterState, job: Job) -> Literal["train", "evaluate", "none"]:
     statuses = {state.tasks[task].status for task in job.tasks}
     if job.model_id is None:
         return "none"
     if statuses == {"finished"}:
         return "evaluate" if job.evaluation_count < job.spec.evaluation_box_count else "none"
-    if statuses != {"running"} or not is_accepting_updates(state, job):
+    if statuses != {"running"} or not can_publish(state, job):
         return "none"
     if job.measure_affinity and len(job.tasks) < job.spec.merge_size:
         return "none"

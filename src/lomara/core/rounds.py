@@ -2,7 +2,7 @@
 
 from lomara.core.blobs import add_blob, discard_blobs, is_referenceable, release_blob
 from lomara.core.context import Context
-from lomara.core.demand import can_publish, get_open_version, is_accepting_updates, refresh_demand
+from lomara.core.demand import can_publish, get_open_version, refresh_demand
 from lomara.core.leases import get_base_version, get_job_leases, get_lease_jobs, revoke_lease
 from lomara.core.state import ClusterState, Job, Round, Sum
 from lomara.protocol.link import SumsCompacted
@@ -38,9 +38,14 @@ def advance_round(context: Context, job: Job) -> None:
 
 
 def _is_drained(state: ClusterState, job: Job) -> bool:
-    """Whether the job is cancelled and no further update can arrive."""
-    return all(state.tasks[task].status == "cancelled" for task in job.tasks) and all(
-        state.boxes[box].leases[lease_id].decision != "open" for box, lease_id in job.leases.items()
+    """Whether the job is cancelled and expects no further update.
+
+    Cancelling lets running leases finish: revoking them would erase device time from windows in
+    which the task was still owed its share.
+    """
+    leases = (state.boxes[box].leases[lease_id] for box, lease_id in job.leases.items())
+    return all(state.tasks[task].status == "cancelled" for task in job.tasks) and not any(
+        lease.decision == "open" and (lease.running or not lease.holding) for lease in leases
     )
 
 
@@ -48,16 +53,15 @@ def revoke_unusable_leases(context: Context, job: Job) -> None:
     """Revoke the job's training leases whose update no round could accept any more."""
     state = context.state
     oldest_base_version = get_open_version(state, job) - 1 - job.spec.max_staleness
-    is_publishing, is_accepting = can_publish(state, job), is_accepting_updates(state, job)
+    is_publishing = can_publish(state, job)
     for lease in get_job_leases(state, job):
         if lease.decision != "open" or not lease.train:
             continue
-        if is_publishing and get_base_version(lease, job) < oldest_base_version:
-            revoke_lease(context, lease, "stale")
+        if is_publishing:
+            if get_base_version(lease, job) < oldest_base_version:
+                revoke_lease(context, lease, "stale")
         # A lease granted before a split continues while any of its tasks can use it.
-        elif not is_accepting and not any(
-            is_accepting_updates(state, other) for other in get_lease_jobs(state, lease)
-        ):
+        elif not any(can_publish(state, other) for other in get_lease_jobs(state, lease)):
             revoke_lease(context, lease)
 
 

@@ -8,9 +8,9 @@ from lomara.core.context import Context
 from lomara.core.demand import refresh_demand
 from lomara.core.families import find_joinable_job, validate_family_member
 from lomara.core.jobs import create_job, remove_job, split_job
-from lomara.core.leases import get_job_leases, revoke_lease
+from lomara.core.leases import get_job_leases, get_lease_jobs, revoke_lease
 from lomara.core.publication import release_version
-from lomara.core.rounds import advance_round, revoke_unusable_leases
+from lomara.core.rounds import advance_round
 from lomara.core.state import ClusterState, Job, Task, Version
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tasks import TaskStatus
@@ -98,7 +98,6 @@ def change_task(context: Context, command: ChangeTask) -> None:
     if len(job.tasks) > 1 and status != "running":
         split_job(context, job, _isolate_task(job.pending_split or [list(job.tasks)], command.task))
     else:
-        revoke_unusable_leases(context, job)
         refresh_demand(context, job, changed=True)
         advance_round(context, job)
 
@@ -119,7 +118,7 @@ def _delete_task(context: Context, task: Task) -> None:
         split_job(context, job, _isolate_task([list(job.tasks)], name))
     job = state.jobs[task.job]
     for lease in get_job_leases(state, job):
-        if lease.tasks == job.tasks:
+        if len(get_lease_jobs(state, lease)) == 1:
             revoke_lease(context, lease)
     remove_job(context, job)
     for version in task.versions:
