@@ -2,7 +2,7 @@ from collections import Counter
 from types import SimpleNamespace
 
 from lomara.core.state import ClusterState, Worker
-from lomara.leadership.routing import UploadRouter
+from lomara.leadership.routing import UploadRouter, assign_mergers
 from lomara.protocol.link import WorkerInfo
 
 
@@ -50,3 +50,13 @@ def test_no_lease_exceeds_the_spool_or_reaches_a_draining_node() -> None:
     counts = route_leases(state, 100, 60, mbps=5.0)
 
     assert counts == {"node0/0": 10, "node2/0": 10, None: 40}
+
+
+def test_large_jobs_get_separate_mergers_whatever_their_order() -> None:
+    model_sizes = {f"job{index}": 200 * 10**6 for index in range(6)} | {"small": 1000}
+    worker_names = list(create_state(8).workers)
+
+    mergers = assign_mergers(model_sizes, worker_names)
+
+    assert len(set(mergers.values())) == 7
+    assert assign_mergers(dict(reversed(model_sizes.items())), worker_names[::-1]) == mergers

@@ -11,7 +11,7 @@ from lomara.storage.spool import Slot
 _WAIT_BYTES_PER_SECOND = 20e6
 # Real seconds.
 _MIN_WAIT_SECONDS = 0.4
-_MAX_WAIT_SECONDS = 2.0
+_MAX_WAIT_SECONDS = 4.0
 _TURNAROUND_SECONDS = 0.05  # From the end of a box's training to its upload request.
 _MAX_WAIT_CLUSTER_SECONDS = 4.0
 _BYTES_PER_MEGABIT = 125_000

@@ -243,8 +243,8 @@ class Worker:
             self._forecast.remove_expired(time.monotonic())
             self._merger.drop_idle_totals()
             context.blobs.memory_cache.evict_idle_blobs()
-            # A traceback's reference cycle can hold a large buffer; young cycles are cheap to find.
-            gc.collect(1)
+            if not context.buffers.has_space(0):
+                gc.collect(1)  # A traceback's reference cycle can hold a large buffer.
             context.buffers.release_idle_buffers()
             await self._spool.refresh_capacity()
             spool_bytes = self._spool.capacity_bytes

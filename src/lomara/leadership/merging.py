@@ -1,13 +1,14 @@
 """Assigning each job's accumulation, compaction and merge to a worker."""
 
 import logging
-from collections import Counter, defaultdict
+from collections import defaultdict
 from dataclasses import dataclass, field
 
 import msgspec
 
 from lomara.core.blobs import get_blob
 from lomara.core.state import ClusterState, Job, Round, Worker
+from lomara.leadership.routing import assign_mergers
 from lomara.protocol.link import (
     AccumulateSums,
     CompactSums,
@@ -25,8 +26,6 @@ MANIFEST_FORMAT_VERSION = 1
 COMPACTION_BYTES = 2 * 10**9
 MIN_COMPACTION_SUM_COUNT = 8
 MAX_COMPACTION_SUM_COUNT = 64
-# A worker whose jobs' models total less than this, or than the mean, takes another job.
-LIGHT_ASSIGNMENT_BYTES = 50 * 10**6
 # Real seconds.
 RETRY_DELAY_SECONDS = 0.2
 ORDER_TIMEOUT_SECONDS = 60.0
@@ -47,6 +46,7 @@ class Assignment:
     compacting: tuple[int, int] = (0, 0)
     compaction_order_time: float = 0.0
     failed_workers: set[str] = field(default_factory=set)
+    round_id: int = 0  # The round in progress, during which the job does not move voluntarily.
 
 
 class MergeDispatcher:
@@ -54,6 +54,8 @@ class MergeDispatcher:
         self._state = state
         self._orders = orders
         self._assignments: dict[str, Assignment] = {}
+        self._preferred_workers: dict[str, str] = {}  # By job name.
+        self._preference_worker_names: set[str] = set()
 
     def reissue_orders(self, worker_name: str) -> None:
         """The worker reconnected, so orders that were sent to it may be lost."""
@@ -74,6 +76,7 @@ class MergeDispatcher:
             return
         for job_name in self._assignments.keys() - state.jobs.keys():
             del self._assignments[job_name]
+        self._refresh_preferences(workers)
         for job in state.jobs.values():
             if job.model_id is None or job.sealed_round or job.open_round.sums:
                 assignment = self._get_assignment(job, workers)
@@ -82,42 +85,47 @@ class MergeDispatcher:
                 ):
                     self._orders[assignment.worker].append(order)
 
+    def _refresh_preferences(self, workers: dict[str, Worker]) -> None:
+        state = self._state
+        names = {
+            name for name, item in workers.items() if item.info.node not in state.draining_nodes
+        }
+        names = names or set(workers)
+        if (
+            names != self._preference_worker_names
+            or state.jobs.keys() != self._preferred_workers.keys()
+        ):
+            model_sizes = {job.name: job.download_bytes for job in state.jobs.values()}
+            self._preferred_workers = assign_mergers(model_sizes, names)
+            self._preference_worker_names = names
+
     def _get_assignment(self, job: Job, workers: dict[str, Worker]) -> Assignment:
-        """A job stays with its worker, which has its model and running total in memory."""
+        """Within a round a job stays with its worker, which has the running total in memory."""
         state = self._state
         current = self._assignments.get(job.name)
         failed = current.failed_workers if current else set()
+        round_id = (job.sealed_round or job.open_round).id
         if current and (job.sealed_round or job.model_id is None):
             timeout_time = current.final_order_time + ORDER_TIMEOUT_SECONDS * state.time_scale
-            round_id = (job.sealed_round or job.open_round).id
             if current.final_round_id == round_id and state.time > timeout_time:
                 failed.add(current.worker)
-        if current and current.worker in workers and current.worker not in failed:
+        is_usable = (
+            current is not None and current.worker in workers and current.worker not in failed
+        )
+        if current and is_usable and current.round_id in (0, round_id):
+            current.round_id = round_id
             return current
         if failed >= workers.keys():
             failed = set()
-        delay_seconds = RETRY_DELAY_SECONDS * state.time_scale if current else 0.0
-        worker_name = self._choose_worker(job, [workers[name] for name in workers.keys() - failed])
-        assignment = Assignment(worker_name, state.time + delay_seconds, failed_workers=failed)
+        worker_name = self._preferred_workers[job.name]
+        if worker_name in failed:
+            worker_name = rank_workers(job.name, workers.keys() - failed)[0]
+        delay_seconds = RETRY_DELAY_SECONDS * state.time_scale if current and not is_usable else 0.0
+        assignment = Assignment(
+            worker_name, state.time + delay_seconds, failed_workers=failed, round_id=round_id
+        )
         self._assignments[job.name] = assignment
         return assignment
-
-    def _choose_worker(self, job: Job, workers: list[Worker]) -> str:
-        """Follow the job's rank, which also places its uploads and copies, within a load bound."""
-        state = self._state
-        assigned_bytes: Counter[str] = Counter()
-        for job_name, assignment in self._assignments.items():
-            if job_name != job.name:
-                assigned_bytes[assignment.worker] += state.jobs[job_name].download_bytes
-        max_bytes = max(LIGHT_ASSIGNMENT_BYTES, assigned_bytes.total() / len(workers))
-        nodes = {worker.info.name: worker.info.node for worker in workers}
-        return min(
-            rank_workers(job.name, nodes),
-            key=lambda name: (
-                nodes[name] in state.draining_nodes,
-                assigned_bytes[name] > max_bytes,
-            ),
-        )
 
     def _create_order(self, job: Job, assignment: Assignment) -> Order | None:
         state = self._state

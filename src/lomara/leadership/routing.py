@@ -1,6 +1,8 @@
-"""Choosing the worker that serves a lease's download and upload."""
+"""Choosing the workers that serve a job's leases and merge its rounds."""
 
 import math
+from collections import Counter
+from collections.abc import Collection
 from dataclasses import dataclass
 
 from lomara.core.state import ClusterState, Job, Worker
@@ -12,10 +14,28 @@ MAX_LOAD_RATIO = 1.15
 # What a lease costs besides its bytes (mostly a TLS handshake), in equally costly bytes.
 LEASE_OVERHEAD_BYTES = 2e6
 # Real seconds. A faster lease counts as if it took this long.
-MIN_LEASE_SECONDS = 0.5
+MIN_LEASE_SECONDS = 0.1
 # Consecutive leases of a job tend to finish together, so this many share a worker and a sum.
-MIN_RUN_LENGTH = 8
+MIN_RUN_LENGTH = 4
 _BYTES_PER_MEGABIT = 125_000
+# A worker whose jobs' models total less than this, or than the mean, merges another job.
+LIGHT_MERGE_BYTES = 50 * 10**6
+
+
+def assign_mergers(model_sizes: dict[str, int], worker_names: Collection[str]) -> dict[str, str]:
+    """Return each job's merging worker: the first in its rank that has room.
+
+    The rank also places the job's uploads and copies, so most sums reach the merger unasked. The
+    result depends on nothing else, so a new leader finds the running totals where they are.
+    """
+    max_bytes = max(LIGHT_MERGE_BYTES, sum(model_sizes.values()) / len(worker_names))
+    assigned_bytes: Counter[str] = Counter()
+    mergers = {}
+    for job_name in sorted(model_sizes, key=lambda name: (-model_sizes[name], name)):
+        ranked = rank_workers(job_name, worker_names)
+        mergers[job_name] = min(ranked, key=lambda name: assigned_bytes[name] >= max_bytes)
+        assigned_bytes[mergers[job_name]] += model_sizes[job_name]
+    return mergers
 
 
 @dataclass

@@ -24,7 +24,7 @@ _FILE_CHUNK_BYTES = 1024 * 1024
 _SMALL_FILE_CHUNK_BYTES = 128 * 1024
 # Real seconds.
 _FAILURE_PAUSE_SECONDS = 5.0
-_IDLE_FILE_SECONDS = 10.0
+_IDLE_FILE_SECONDS = 60.0
 # Size classes round up by at most this factor.
 _ROUNDING_FACTOR = 17 / 16
 _MAP_POPULATE: int = getattr(mmap, "MAP_POPULATE", 0)
