@@ -44,7 +44,10 @@ def test_byte_order_mark_and_crlf_are_accepted(path: Path, encoding: str, newlin
     ("addition", "expected"),
     [
         ("weight = 0", "key `weight`: expected a number (at least 1e-15, at most 1e+15), got 0"),
-        ("weight = nan", "key `weight`: expected a number (at least 1e-15, at most 1e+15), got nan"),
+        (
+            "weight = nan",
+            "key `weight`: expected a number (at least 1e-15, at most 1e+15), got nan",
+        ),
         ('max_leases = "3"', "key `max_leases`: expected an integer (at least 1"),
         (
             'encoding = "zip"',
