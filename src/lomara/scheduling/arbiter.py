@@ -20,11 +20,11 @@ from lomara.scheduling.reservations import ReservationBook, propose_reservation
 
 # Each decision considers a reservation for at most this many jobs, and this many leases.
 MAX_PROPOSAL_COUNT = 3
-MAX_CANDIDATE_COUNT = 8
+MAX_CANDIDATE_COUNT = 6
 # The first lease whose harm is at most this fraction of its own worth is granted.
 HARMLESS_FRACTION = 0.3
 # A box that is kept idle is examined again after at most this long, since prices change.
-MAX_WAIT_SECONDS = 15.0
+MAX_WAIT_SECONDS = 20.0
 MIN_WORTH_FRACTION = 0.2
 
 
@@ -82,7 +82,7 @@ class Arbiter:
             (now + seconds, now, grant.slot_count, grant.compute_units, grant.uplink_mbps),
         ]
         worth = job.get_slot_price(seconds) * seconds * grant.slot_count
-        harm = self._weigh_reservation(slices, job)
+        harm = self._weigh_reservation(slices, job) if self._reservation else 0.0
         exclusions = []
         if demands:
             losses = compute_losses(box, slices, demands, job)
@@ -126,9 +126,10 @@ class Arbiter:
         return self._best
 
     def _weigh_reservation(self, slices: list[Slice], job: JobState) -> float:
-        if self._reservation is None or self._reservation[0].job is job:
-            return 0.0
+        assert self._reservation is not None
         reservation, demand = self._reservation
+        if reservation.job is job:
+            return 0.0
         start_time = find_start_time(self._box, slices, demand)
         if start_time <= reservation.start_by:
             return 0.0

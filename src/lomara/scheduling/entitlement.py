@@ -22,8 +22,8 @@ MAX_VARIABLE_COUNT = 12_000
 # Above this many configurations, a class is bounded by its total compute and uplink only.
 MAX_CONFIGURATION_COUNT = 300
 _UPLINK_CLASSES_PER_OCTAVE = 4
-# Uplink slices are rounded up to this fraction of the box, so that similar ones form one shape.
-_UPLINK_STEP = 1 / 24
+# Uplink slices are rounded to this fraction of the box, so that similar ones form one shape.
+_UPLINK_STEP = 1 / 48
 
 # A model of CPU time, as in max_min.
 _SECONDS_PER_JOB = 1e-4
@@ -198,7 +198,7 @@ def _add_class(
         index: (
             slots,
             compute * binds_compute,
-            min(1.0, np.ceil(uplink / _UPLINK_STEP - 1e-6) * _UPLINK_STEP) * binds_uplink,
+            min(1.0, round(uplink / _UPLINK_STEP) * _UPLINK_STEP) * binds_uplink,
         )
         for index, (slots, compute, uplink) in shapes.items()
     }

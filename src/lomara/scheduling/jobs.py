@@ -90,12 +90,13 @@ class JobState:
         self.excluded_slot_count = 0.0  # The part of those that running leases keep from it.
         self.pool_slot_count = 1.0  # The entitlement over which a loss of its slots is spread.
         self.entitlement_rise_time = now
-        self.preemption_time = -math.inf  # Of the last search for leases to preempt.
+        self.next_preemption_time = now
 
         # The search for idle boxes.
         self.is_open = False  # It takes another lease now.
         self.is_deferred = False
         self.needs_scan = True
+        self.has_new_version = True
         self.next_scan_time = 0.0
 
     def update_times(self, now: float) -> None:

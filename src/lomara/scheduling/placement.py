@@ -7,7 +7,7 @@ import numpy as np
 
 from lomara.core.commands import GrantLease
 from lomara.scheduling.arbiter import Arbiter
-from lomara.scheduling.fleet import BoxState
+from lomara.scheduling.fleet import BoxGroup, BoxState
 from lomara.scheduling.jobs import JobState
 from lomara.scheduling.reservations import ReservationBook
 from lomara.scheduling.slicing import size_lease
@@ -36,6 +36,7 @@ class Placer:
         self.reserving_jobs: list[JobState] = []  # The neediest first.
         self._lookahead_jobs: list[JobState] = []
         self.exclusions: Sequence[tuple[JobState, float]] = ()  # Of the last chosen lease.
+        self._contested_groups: dict[BoxGroup, bool] = {}  # Whether either list has a job there.
         self._reservations = reservations
         self._costs = np.full(len(jobs), math.inf)
         self._open_count = 0
@@ -72,6 +73,7 @@ class Placer:
             job.pool_slot_count = (
                 flexible_slot_count if is_flexible else job.ledger.entitled_slot_count
             )
+        self._contested_groups.clear()
         self._lookahead_jobs = sorted(
             (job for job in jobs if job.lookahead_end_time > now),
             key=JobState.get_reach_price,
@@ -103,7 +105,11 @@ class Placer:
         costs = self.suitability.get_costs(box, profile)
         costs += self._costs
         jobs, name, offered = self.jobs, box.box.name, profile.offered
-        is_contested = self._lookahead_jobs or self.reserving_jobs or box.reservation
+        is_contested = self._contested_groups.get(box.group)
+        if is_contested is None:
+            contenders = (*self._lookahead_jobs, *self.reserving_jobs)
+            is_contested = any(offered[job.index] for job in contenders)
+            self._contested_groups[box.group] = is_contested
         for index in costs.argsort().tolist():
             job = jobs[index]
             if not (job.is_open and offered[index]):
@@ -113,7 +119,7 @@ class Placer:
             grant = size_lease(box, job, profile, fractions[index], now)
             if grant is None:
                 continue
-            if not is_contested:
+            if not is_contested and box.reservation is None:
                 return grant
             if arbiter is None:
                 arbiter = self._create_arbiter(box, profile, fractions, now)
@@ -123,6 +129,15 @@ class Placer:
             return None
         grant, self.exclusions = arbiter.decide()
         return grant
+
+    def can_start(self, box: BoxState, job: JobState, now: float) -> bool:
+        profile = self.suitability.get_profile(box.group)
+        if not profile.offered[job.index] or box.box.name in job.job.leases:
+            return False
+        if box.uplink_limit_expiry < now:
+            box.uplink_limit = math.inf
+        fraction = self.suitability.get_uplink_fractions(box, profile)[job.index]
+        return size_lease(box, job, profile, fraction, now) is not None
 
     def _create_arbiter(
         self, box: BoxState, profile: GroupProfile, fractions: list[float], now: float

@@ -29,9 +29,10 @@ WAIT_PER_AGE = 2.0
 VICTIM_SHARE = 0.915
 # A preempted box waits this long for the revocation's confirmation and the new lease.
 HANDOVER_SECONDS = 10.0
-# One pass examines about this many boxes, and one job is served at most every RETRY_SECONDS.
-SAMPLE_SIZE = 1500
-RETRY_SECONDS = 4.0
+# One pass examines about this many boxes.
+SAMPLE_SIZE = 1000
+MIN_RETRY_SECONDS = 0.5
+RETRY_FRACTION = 0.15
 
 
 class Preemptor:
@@ -47,19 +48,25 @@ class Preemptor:
             for job in placer.reserving_jobs
             if job.is_starving and now < job.entitlement_rise_time + WINDOW_SECONDS
         ]
+        if not any(_is_above_entitlement(job, 1.0) for job in placer.jobs):
+            return
         total_missing = sum(map(_count_missing_slots, jobs))
         budget = SAMPLE_SIZE
-        for job in sorted(jobs, key=lambda job: job.preemption_time):
+        for job in sorted(jobs, key=lambda job: job.next_preemption_time):
             missing = _count_missing_slots(job)
-            if budget <= 0 or now < job.preemption_time + RETRY_SECONDS:
+            if budget <= 0 or now < job.next_preemption_time:
                 return
             if missing < 0.5 or job.job.demand != "train" or job.is_at_lease_limit():
                 continue
-            job.preemption_time = now
+            # The older the leases that it may preempt, the less a few seconds matter.
+            elapsed = now - job.entitlement_rise_time
+            job.next_preemption_time = now + MIN_RETRY_SECONDS + RETRY_FRACTION * elapsed
             groups = placer.suitability.list_groups(job, self._fleet)
             indices = self._fleet.list_online_indices(groups)
             sample = self._generator.choice(indices, min(len(indices), SAMPLE_SIZE), replace=False)
             budget -= len(sample)
+            if len(sample) < len(indices):
+                job.next_preemption_time = now + MIN_RETRY_SECONDS
             if boxes := [self._fleet.indexed_boxes[index] for index in sample.tolist()]:
                 supply_weight = len(indices) / len(boxes) * missing / total_missing
                 yield from _plan_for_job(

@@ -35,11 +35,11 @@ FORMAT_VERSION = 1
 REFRESH_SECONDS = 2.0
 # A burst of grants within one instant also refreshes the targets.
 REFRESH_GRANT_COUNT = 1000
-PREEMPTION_INTERVAL_SECONDS = 1.0
+PREEMPTION_INTERVAL_SECONDS = 0.25
 # One plan() examines at most this many boxes without a grant.
-MAX_IDLE_VISIT_COUNT = 1000
+MAX_IDLE_VISIT_COUNT = 500
 # The fraction of a job's grants that go to slow boxes, relative to their part of its boxes.
-SLOW_BOX_PARTICIPATION = 0.57
+SLOW_BOX_PARTICIPATION = 0.6
 
 
 class SavedJob(msgspec.Struct, array_like=True):
@@ -111,22 +111,24 @@ class Scheduler(StateObserver):
         placer = self._placer
         idle_visit_count = 0
         for box in queue.iterate(placer, now):
-            while has_free_capacity(box) and (grant := placer.choose_lease(box, now)):
+            idle_visit_count += 1
+            if idle_visit_count > MAX_IDLE_VISIT_COUNT:
+                return
+            if box is None:
+                continue
+            while (is_idle := has_free_capacity(box)) and (grant := placer.choose_lease(box, now)):
                 sequence = box.box.next_sequence
                 yield grant
                 if box.box.next_sequence == sequence:
                     self.defer_job(self._state.jobs[grant.job])
                 self._grant_count += 1
                 idle_visit_count -= 1
-            if has_free_capacity(box):
+            if is_idle:
                 box.group.idle[box] = None
             else:
                 box.group.idle.pop(box, None)
             if self._grant_count >= REFRESH_GRANT_COUNT:
                 self._refresh()
-            idle_visit_count += 1
-            if idle_visit_count >= MAX_IDLE_VISIT_COUNT:
-                return
         if now >= self._next_preemption_time and not planner.is_solving:
             self._next_preemption_time = now + PREEMPTION_INTERVAL_SECONDS
             yield from self._preemptor.plan(placer, now)
@@ -296,7 +298,7 @@ class Scheduler(StateObserver):
         if (is_pending or job.demand != "none") != (state.index >= 0):
             self._are_jobs_changed = True
         state.update_times(now)
-        state.needs_scan, state.next_scan_time = True, now
+        state.needs_scan, state.has_new_version, state.next_scan_time = True, True, now
         self._placer.update_job(state, now)
 
     def on_job_removed(self, job: Job) -> None:

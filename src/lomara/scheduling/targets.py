@@ -28,7 +28,7 @@ STARVATION_SECONDS = 4.0
 WARNING_SHARE = 0.96
 WARNED_STARVATION_FILL = 0.97
 # A job that needs this fraction of its boxes in each round must not miss their rounds.
-SCARCE_FRACTION = 0.6
+SCARCE_FRACTION = 0.7
 SCARCE_FRACTION_IN_DEFICIT = 0.4
 # Decisions consider a job's next rounds for this long after it last needed that.
 LOOKAHEAD_SECONDS = 300.0

@@ -23,7 +23,7 @@ from lomara.simulation.workload import Workload, WorkloadTask
 NODE_NAMES = ("node-0", "node-1", "node-2")
 COPY_COUNT = 2
 WORKER_INFO = WorkerInfo("node-0/0", "node-0", "", "", "", spool_bytes=2**62)
-SUM_SECONDS = 1.0  # Updates of one job and base version are summed for this long.
+SUM_SECONDS = 2.0  # Updates of one job and base version are summed for this long.
 MERGE_SECONDS = 0.5
 # A synthetic model: the affinity of two tasks, and the rounds in which the loss falls by 1/e.
 RELATED_AFFINITY, UNRELATED_AFFINITY = 0.3, -0.05

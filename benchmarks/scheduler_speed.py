@@ -1,0 +1,82 @@
+"""Measure the scheduler's decisions per second, and its longest pause, inside a simulation.
+
+python benchmarks/scheduler_speed.py headroom --seconds 150
+
+The time covers plan() and every observer call, but neither the state machine nor the boxes.
+"""
+
+import argparse
+import gc
+import os
+import time
+from collections.abc import Callable, Iterator
+from functools import wraps
+
+os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+
+from lomara.core.observer import StateObserver
+from lomara.scheduling.scheduler import Scheduler
+from lomara.simulation.virtual.simulator import Simulator
+from lomara.simulation.workload import load_workload
+
+
+class Meter:
+    def __init__(self, scheduler: Scheduler) -> None:
+        self.seconds = 0.0
+        self.decision_count = 0
+        self.pauses: list[float] = []  # From the start of plan(), or a decision, to the next.
+        for name in vars(StateObserver):
+            if name.startswith("on_"):
+                setattr(scheduler, name, self._time_observer(getattr(scheduler, name)))
+        self._plan = scheduler.plan
+        scheduler.plan = self._time_plan
+
+    def _time_observer(self, method: Callable[..., None]) -> Callable[..., None]:
+        @wraps(method)
+        def call_timed(*arguments: object) -> None:
+            start_time = time.perf_counter()
+            method(*arguments)
+            self.seconds += time.perf_counter() - start_time
+
+        return call_timed
+
+    def _time_plan(self) -> Iterator[object]:
+        decisions = self._plan()
+        while True:
+            start_time = time.perf_counter()
+            decision = next(decisions, None)
+            elapsed = time.perf_counter() - start_time
+            self.seconds += elapsed
+            if elapsed > 1e-3:
+                self.pauses.append(elapsed)
+            if decision is None:
+                return
+            self.decision_count += 1
+            yield decision
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("workload")
+    parser.add_argument("--seconds", type=float, default=150, help="Of virtual time.")
+    arguments = parser.parse_args()
+    workload = load_workload(arguments.workload)
+    simulator = Simulator(workload)
+    meter = Meter(simulator.controller.scheduler)
+    gc.disable()
+    print(f"{workload.fleet.box_count:,} boxes, {len(workload.tasks)} tasks")
+    for label, end_time in (("filling the fleet", 1.0), ("steady state", arguments.seconds)):
+        wall_start, cpu_start = time.perf_counter(), time.process_time()
+        simulator.run_until(end_time)
+        cpu_fraction = (time.process_time() - cpu_start) / (time.perf_counter() - wall_start)
+        pauses = sorted(meter.pauses, reverse=True)
+        print(
+            f"{label}: {meter.decision_count:,} decisions, "
+            f"{meter.decision_count / meter.seconds:,.0f} a second with {cpu_fraction:.0%} of a "
+            f"core; longest pauses {', '.join(f'{pause * 1e3:.0f}' for pause in pauses[:5])} ms"
+        )
+        meter.seconds, meter.decision_count, meter.pauses = 0.0, 0, []
+
+
+if __name__ == "__main__":
+    main()
