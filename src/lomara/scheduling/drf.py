@@ -53,40 +53,31 @@ def compute_drf_allocation(
     consumers that have neither reached their maximum nor need an exhausted resource. A consumer
     holds its minimum until the rising level passes it.
     """
-    unit_shares = (demands / capacity).max(axis=1)
+    shares = demands / capacity
+    tenants = np.unique([claim.tenant for claim in claims], return_inverse=True)[1]
+    consumers = np.array([claim.consumer for claim in claims], dtype=int)
+    tenant_weights = np.array([claim.tenant_weight for claim in claims])
+    # Within a tenant, each task's dominant share is proportional to its weight.
+    units = np.array([claim.task_weight for claim in claims]) / shares.max(axis=1)[consumers]
     maximums = np.maximum(maximums, minimums)
     levels = np.zeros(len(demands))
     active = maximums > minimums
     while True:
         allocation = np.maximum(levels, minimums)
-        free = capacity - allocation @ demands
-        exhausted = free <= _TOLERANCE * capacity
-        active &= (levels < maximums * (1 - _TOLERANCE)) & ~(demands[:, exhausted] > 0).any(axis=1)
+        free = 1 - allocation @ shares
+        needs_exhausted = shares @ (free <= _TOLERANCE) > 0
+        active &= (levels < maximums * (1 - _TOLERANCE)) & ~needs_exhausted
         if not active.any():
             return allocation
-        rates = _compute_growth_rates(demands / capacity, unit_shares, claims, active)
+        active_units = units * active[consumers]
+        usage = [np.bincount(tenants, active_units * column[consumers]) for column in shares.T]
+        tenant_shares = np.maximum(np.max(usage, axis=0), 1e-300)[tenants]
+        rates = np.bincount(consumers, active_units / tenant_shares * tenant_weights, len(levels))
         growing = active & (levels >= minimums * (1 - _TOLERANCE))
         limits = np.where(growing, maximums, minimums)
-        consumption = (rates * growing) @ demands
+        consumption = (rates * growing) @ shares
         step = min(
             ((limits - levels)[active] / rates[active]).min(),
             (free[consumption > 0] / consumption[consumption > 0]).min(initial=np.inf),
         )
         levels += rates * step
-
-
-def _compute_growth_rates(
-    shares: FloatArray, unit_shares: FloatArray, claims: Sequence[Claim], active: NDArray[np.bool_]
-) -> FloatArray:
-    """Return the units per unit of level at which each tenant's dominant share is its weight."""
-    claims_by_tenant: dict[str, list[Claim]] = defaultdict(list)
-    for claim in claims:
-        if active[claim.consumer]:
-            claims_by_tenant[claim.tenant].append(claim)
-    rates = np.zeros(len(active))
-    for tenant_claims in claims_by_tenant.values():
-        consumers = [claim.consumer for claim in tenant_claims]
-        units = np.array([claim.task_weight for claim in tenant_claims]) / unit_shares[consumers]
-        dominant_share = (units @ shares[consumers]).max()
-        np.add.at(rates, consumers, units * tenant_claims[0].tenant_weight / dominant_share)
-    return rates

@@ -14,7 +14,7 @@ from lomara.scheduling.placement import Placer
 from lomara.scheduling.targets import update_drf_allocations, update_targets
 
 # The estimated CPU time that one call may spend on the entitlement.
-MAX_STEP_SECONDS = 0.02
+MAX_STEP_SECONDS = 0.012
 # The entitlement is solved again when any job's boxes have changed by this fraction. In between
 # it is scaled.
 MAX_FLEET_DRIFT = 0.03

@@ -32,9 +32,10 @@ from lomara.scheduling.requirements import Requirements
 from lomara.scheduling.reservations import ReservationBook
 
 FORMAT_VERSION = 1
+# The targets are refreshed after this time or this many grants, and less often for many jobs.
 REFRESH_SECONDS = 2.0
-# A burst of grants within one instant also refreshes the targets.
-REFRESH_GRANT_COUNT = 1000
+REFRESH_GRANT_COUNT = 2000
+REFRESH_JOB_COUNT = 30
 PREEMPTION_INTERVAL_SECONDS = 0.25
 # One plan() examines at most this many boxes without a grant.
 MAX_IDLE_VISIT_COUNT = 500
@@ -66,7 +67,8 @@ class Scheduler(StateObserver):
         self._are_jobs_changed = True
         self._deferred_jobs: list[JobState] = []
         self._next_sample_time = self._next_preemption_time = state.time
-        self._grant_count = 0
+        self._grant_count = 0  # Since the last refresh.
+        self._refresh_factor = 1.0
         self._preemptor = Preemptor(self._fleet, self._reservations)
         self.has_pending_work = False  # plan() stopped at a bound on its time: call it again.
 
@@ -127,7 +129,7 @@ class Scheduler(StateObserver):
                 box.group.idle[box] = None
             else:
                 box.group.idle.pop(box, None)
-            if self._grant_count >= REFRESH_GRANT_COUNT:
+            if self._grant_count >= REFRESH_GRANT_COUNT * self._refresh_factor:
                 self._refresh()
         if now >= self._next_preemption_time and not planner.is_solving:
             self._next_preemption_time = now + PREEMPTION_INTERVAL_SECONDS
@@ -165,6 +167,7 @@ class Scheduler(StateObserver):
                 job for job in self._jobs.values() if job.is_pending or job.job.demand != "none"
             ]
             self._placer = Placer(jobs, self._reservations)
+            self._refresh_factor = min(max(1.0, len(jobs) / REFRESH_JOB_COUNT), 5.0)
             planner.restart(self._placer)
         while self._deferred_jobs:
             job = self._deferred_jobs.pop()
@@ -173,7 +176,8 @@ class Scheduler(StateObserver):
         if now >= self._next_sample_time:
             self._record_samples(now)
         if planner.has_targets and (
-            now >= planner.last_refresh_time + REFRESH_SECONDS or planner.is_fleet_growing()
+            now >= planner.last_refresh_time + REFRESH_SECONDS * self._refresh_factor
+            or planner.is_fleet_growing()
         ):
             self._refresh()
         planner.advance_solver()
