@@ -93,6 +93,12 @@ class VersionObserver:
             line.weights = [update.weight for update in updates]
             model = self._client.pull_model(task, number).content
         except LomaraError as error:
+            if not self._client.get_version(task, number).retained:
+                raise LomaraError(
+                    "overloaded",
+                    f"{task} version {number} was deleted before this process could check it; "
+                    "lower --time-scale or raise round_seconds",
+                ) from error
             line.mismatch = f"it cannot be read: {error.message}"
             return line
         previous_number, previous_model = self._models[task]
