@@ -10,6 +10,7 @@ from support.waiting import wait_until
 from typer.testing import CliRunner, Result
 
 from lomara.cli.main import app
+from lomara.deployment.config import get_port_count
 from lomara.deployment.local import LocalCluster
 from lomara.protocol.errors import LomaraError
 from lomara.simulation.faults.injector import FaultInjector
@@ -69,8 +70,8 @@ def test_destroyed_node_is_replaced_and_an_aggregator_comes_and_goes(
         digests = wait_for_new_version(cluster)
         cluster.kill_nodes(["node1"])
         shutil.rmtree(cluster.directory.get_node_directory("node1"))
-        base_port = cluster.ports.allocate_range(cluster.config.get_node("node1").port_count)
-        run_command(cluster, "replace", "node1", "--base-port", str(base_port))
+        base_port = cluster.ports.allocate_range(get_port_count(worker_count=2))
+        run_command(cluster, "replace", "node1", "--base-port", str(base_port), "--workers", "2")
         run_command(cluster, "add", "storage")
         cluster.start()
         wait_for_voters(cluster)

@@ -95,13 +95,15 @@ def replace_node(
     name: NodeArgument,
     host: HostOption = None,
     base_port: BasePortOption = None,
+    workers: Annotated[int | None, typer.Option(min=1, help="Default: unchanged.")] = None,
     listen: ListenOption = None,
     directory: ClusterDirectoryOption = DEFAULT_CLUSTER_DIRECTORY,
 ) -> None:
     """Create a new node directory for a lost node, at its old address or a new one."""
     _print_start_instruction(
         _run_operation(
-            directory, lambda operator: operator.replace_node(name, host, base_port, listen)
+            directory,
+            lambda operator: operator.replace_node(name, host, base_port, listen, workers),
         )
     )
 

@@ -107,7 +107,7 @@ class ClusterOperator:
         if base_port is None and is_loopback(host or node.host):
             with contextlib.closing(PortAllocator()) as ports:
                 base_port = ports.allocate_range(node.port_count)
-        node = _move_node(node, host, base_port or DEFAULT_BASE_PORT)
+        node = _change_node(node, host, base_port or DEFAULT_BASE_PORT)
         node_directory = await self._admit_node(membership, node, listen_host)
         with Client(self._directory.operator_directory) as client:
             # A removed node of this name was drained.
@@ -120,10 +120,11 @@ class ClusterOperator:
         host: str | None = None,
         base_port: int | None = None,
         listen_host: str | None = None,
+        worker_count: int | None = None,
     ) -> Path:
         """Return a directory for the node's successor, which removes the old member as it joins."""
         membership = await self._read_membership(excluded_name=name)
-        node = _move_node(membership.cluster.get_node(name), host, base_port)
+        node = _change_node(membership.cluster.get_node(name), host, base_port, worker_count)
         return await self._admit_node(membership, node, listen_host)
 
     async def remove_node(self, name: str, drain_timeout: float) -> None:
@@ -266,8 +267,10 @@ def _list_endpoints(nodes: Sequence[NodeSpec]) -> list[str]:
     return [f"https://{node.get_peer_address(ETCD_CLIENT_PORT)}" for node in nodes]
 
 
-def _move_node(node: NodeSpec, host: str | None, base_port: int | None) -> NodeSpec:
-    table = msgspec.to_builtins(node)
+def _change_node(
+    node: NodeSpec, host: str | None, base_port: int | None, worker_count: int | None = None
+) -> NodeSpec:
+    table = msgspec.to_builtins(node) | {"worker_count": worker_count or node.worker_count}
     if host is not None:
         table |= {"host": host, "peer_host": None}
     if base_port is not None:

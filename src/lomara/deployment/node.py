@@ -117,7 +117,10 @@ def _lock_node_directory(directory: Path) -> Iterator[None]:
 
 def find_node_pid(directory: Path) -> int | None:
     """Return the process that runs the node directory on this machine, if any."""
-    descriptor = os.open(directory / LOCK_FILE_NAME, os.O_RDONLY | os.O_CREAT, 0o644)
+    try:
+        descriptor = os.open(directory / LOCK_FILE_NAME, os.O_RDONLY)
+    except FileNotFoundError:
+        return None
     try:
         query = _FILE_LOCK.pack(fcntl.F_WRLCK, os.SEEK_SET, 0, 0, 0)
         lock_type, *_, pid = _FILE_LOCK.unpack(fcntl.fcntl(descriptor, fcntl.F_GETLK, query))
