@@ -3,6 +3,7 @@
 import itertools
 from collections import defaultdict
 
+import msgspec
 import pytest
 from deterministic.invariants import validate_state
 
@@ -13,6 +14,7 @@ from lomara.core.machine import apply_command
 from lomara.core.observer import StateObserver
 from lomara.core.state import ClusterState
 from lomara.leadership.formats import decode_snapshot, encode_snapshot
+from lomara.leadership.grants import create_repeated_orders
 from lomara.leadership.merging import MergeDispatcher
 from lomara.protocol import link
 from lomara.protocol.box import Capacity, Evaluation, Hello, Receipt, Release, Resolve
@@ -50,10 +52,10 @@ class Scenario:
         suffix = str(next(self.counter))
         return Blob(create_blob_id(self.state.time, suffix), suffix, 100, list(nodes))
 
-    def join(self, box, running=(), uploaded=()):
-        capacity = Capacity(2, 4.0, 10.0, 50.0, ("data",), ("trainer",))
+    def join(self, box, running=(), uploaded=(), uplink_mbps=10.0, connection=1):
+        capacity = Capacity(2, 4.0, uplink_mbps, 50.0, ("data",), ("trainer",))
         hello = Hello(1, box, "site", capacity, list(running), list(uploaded))
-        return self.report(link.BoxJoined(1, hello))
+        return self.report(link.BoxJoined(connection, hello))
 
     def submit(self, name="task", trunk_signature="trunk", **keys):
         defaults = {"tenant": "tenant", "dataset": "data", "trainer": "trainer", "min_updates": 1}
@@ -313,6 +315,45 @@ def test_late_member_trains_apart(scenario):
     scenario.upload(scenario.grant("a", "x"))
     scenario.submit("y", **FAMILY)
     assert list(scenario.state.jobs) == ["x", "y"]
+
+
+def test_late_member_does_not_wait_for_members_that_already_train(scenario):
+    scenario.submit("x", merge_size=2, **FAMILY)
+    scenario.submit("y", merge_size=2, **FAMILY)
+    scenario.compose("x")
+    scenario.upload(scenario.grant("a", "x"))
+    scenario.submit("z", merge_size=2, **FAMILY)
+    assert scenario.get_job("z").demand == "train"
+
+
+def test_member_paused_while_its_family_assembles_blocks_nobody(scenario):
+    scenario.submit("x", merge_size=2, **FAMILY)
+    scenario.apply(commands.ChangeTask("x", "pause"))
+    scenario.submit("y", merge_size=2, **FAMILY)
+    scenario.apply(commands.ChangeTask("x", "resume"))
+    assert [scenario.get_job(task).demand for task in "xy"] == ["train", "train"]
+
+
+def test_box_that_declares_less_loses_its_newest_leases(scenario):
+    scenario.submit("x")
+    scenario.submit("y")
+    older, newer = scenario.grant("a", "x"), scenario.grant("a", "y")
+    orders = scenario.join("a", running=[older, newer], uplink_mbps=6.0)
+    assert orders[-1] == link.WelcomeBox("a", 1, [newer])
+
+
+def test_displaced_connection_is_closed_even_if_the_order_is_lost(scenario):
+    worker = scenario.state.workers[WORKER]
+    scenario.join("a", connection=2)
+    assert create_repeated_orders(scenario.state, worker, 0.0) == [link.DisconnectBox("a", 1)]
+    scenario.report(link.BoxLeft("a", 1, 0.0))
+    assert create_repeated_orders(scenario.state, worker, 0.0) == []
+
+
+def test_lease_id_has_one_spelling():
+    """`a:01` would match no open lease, and so be answered with the receipt of a finished one."""
+    with pytest.raises(msgspec.ValidationError):
+        msgspec.convert({"lease": "a:01"}, Resolve)
 
 
 @pytest.mark.parametrize(

@@ -2,13 +2,14 @@
 
 from lomara.core.context import Context
 from lomara.core.leases import (
+    has_free_capacity,
     recompute_free_capacity,
     release_lease,
     revoke_lease,
     start_lease,
     stop_lease,
 )
-from lomara.core.state import Box, Worker
+from lomara.core.state import Box, Lease, Worker
 from lomara.protocol.box import Release
 from lomara.protocol.link import BoxJoined, BoxLeft, DisconnectBox, WelcomeBox, WorkerInfo
 
@@ -45,6 +46,7 @@ def join_box(context: Context, worker: Worker, report: BoxJoined) -> None:
         # Joins through two workers can arrive in either order. Closing the displaced connection
         # makes a box whose newer connection lost the race join again.
         context.send_to_box(box, DisconnectBox(box.name, box.connection))
+        state.workers[box.worker].displaced_connections[box.connection] = box.name
         del state.workers[box.worker].boxes[box.name]
         box.worker = None
 
@@ -52,22 +54,31 @@ def join_box(context: Context, worker: Worker, report: BoxJoined) -> None:
         if lease.id in hello.uploaded:
             release_lease(context, lease, Release(lease.id, "uploaded"))
         elif lease.id not in hello.running or lease.decision == "rejected":
-            stop_lease(context, lease, "vanished", state.time)
-            release_lease(context, lease, Release(lease.id, "revoked"))
+            _drop_lease(context, lease)
         elif lease.holding and not lease.running:
             start_lease(context, lease)
 
     box.site, box.capacity = hello.site, hello.capacity
+    recompute_free_capacity(box)
+    for lease in reversed(list(box.leases.values())):
+        if lease.holding and not has_free_capacity(box, 0, 0.0, 0.0):  # The box declares less.
+            _drop_lease(context, lease)
     box.worker, box.connection = worker.info.name, report.connection
     worker.boxes[box.name] = None
-    recompute_free_capacity(box)
     held_ids = {lease.id for lease in box.leases.values() if lease.holding}
     revoked = [lease_id for lease_id in hello.running if lease_id not in held_ids]
     context.send_to_box(box, WelcomeBox(box.name, box.connection, revoked))
     context.observer.on_box_changed(box)
 
 
+def _drop_lease(context: Context, lease: Lease) -> None:
+    """End a lease that a joining box does not run, or stops on its Welcome."""
+    stop_lease(context, lease, "vanished", context.state.time)
+    release_lease(context, lease, Release(lease.id, "revoked"))
+
+
 def leave_box(context: Context, worker: Worker, report: BoxLeft) -> None:
+    worker.displaced_connections.pop(report.connection, None)
     box = context.state.boxes.get(report.box)
     if box and box.worker == worker.info.name and box.connection == report.connection:
         _set_offline(context, box, context.state.time - report.silent_seconds)

@@ -9,7 +9,7 @@ MAX_FAMILY_SIZE = 64
 _SHARED_KEYS = ("dataset", "trainer", "optimizer", "encoding", "max_versions")
 
 
-def _get_active_members(state: ClusterState, family: str) -> list[Task]:
+def get_active_members(state: ClusterState, family: str) -> list[Task]:
     return [
         task
         for task in state.tasks.values()
@@ -20,7 +20,7 @@ def _get_active_members(state: ClusterState, family: str) -> list[Task]:
 def validate_family_member(state: ClusterState, spec: TaskSpec, info: ModelInfo) -> None:
     if spec.merge_family is None:
         return
-    members = _get_active_members(state, spec.merge_family)
+    members = get_active_members(state, spec.merge_family)
     if len(members) >= MAX_FAMILY_SIZE:
         raise LomaraError(
             "too_large", f"merge_family {spec.merge_family!r} has {MAX_FAMILY_SIZE} tasks"
@@ -62,7 +62,7 @@ def find_joinable_job(state: ClusterState, spec: TaskSpec) -> Job | None:
     """
     if spec.merge_family is None:
         return None
-    for task in _get_active_members(state, spec.merge_family):
+    for task in get_active_members(state, spec.merge_family):
         job = state.jobs[task.job]
         if task.status == "running" and task.acknowledged_count == 0 and job.measure_affinity:
             return job

@@ -120,16 +120,20 @@ def _validate_grant(box: Box, job: Job, grant: GrantLease) -> None:
         or not (capacity.tenants is None or all(name in capacity.tenants for name in job.tenants))
     ):
         reason = "the box lacks the dataset or the trainer, or excludes the tenant"
-    elif (
-        grant.slot_count > box.free_slot_count
-        or grant.compute_units - box.free_compute_units
-        > CAPACITY_TOLERANCE * capacity.compute_units
-        or grant.uplink_mbps - box.free_uplink_mbps > CAPACITY_TOLERANCE * capacity.uplink_mbps
-    ):
+    elif not has_free_capacity(box, grant.slot_count, grant.compute_units, grant.uplink_mbps):
         reason = "the slice exceeds the box's free capacity"
     else:
         return
     raise LomaraError("conflict", f"cannot apply {grant}: {reason}")
+
+
+def has_free_capacity(box: Box, slot_count: int, compute_units: float, uplink_mbps: float) -> bool:
+    capacity = box.capacity
+    return (
+        slot_count <= box.free_slot_count
+        and compute_units - box.free_compute_units <= CAPACITY_TOLERANCE * capacity.compute_units
+        and uplink_mbps - box.free_uplink_mbps <= CAPACITY_TOLERANCE * capacity.uplink_mbps
+    )
 
 
 def recompute_free_capacity(box: Box) -> None:

@@ -187,6 +187,8 @@ class Worker(Struct):
     last_sequence: int = 0
     reserved_bytes: int = 0  # Uploads of undecided leases that are routed here.
     boxes: dict[str, None] = {}
+    # The box of each connection that a later Hello replaced, until the worker reports it closed.
+    displaced_connections: dict[int, str] = {}
 
 
 class AuditEntry(Struct):

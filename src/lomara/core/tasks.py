@@ -6,7 +6,7 @@ from lomara.core.blobs import add_blob, discard_blobs, is_referenceable
 from lomara.core.commands import ChangeTask, SetWeight, SubmitTask
 from lomara.core.context import Context
 from lomara.core.demand import refresh_demand
-from lomara.core.families import find_joinable_job, validate_family_member
+from lomara.core.families import find_joinable_job, get_active_members, validate_family_member
 from lomara.core.jobs import create_job, remove_job, split_job
 from lomara.core.leases import get_job_leases, get_lease_jobs, revoke_lease
 from lomara.core.publication import release_version
@@ -73,6 +73,17 @@ def submit_task(context: Context, command: SubmitTask) -> None:
         job.leases = dict(incumbent.leases)
         remove_job(context, incumbent)
     refresh_demand(context, job, changed=True)
+    if spec.merge_family is not None:
+        _start_complete_family(context, spec.merge_family)
+
+
+def _start_complete_family(context: Context, family: str) -> None:
+    """A job waits for members to be submitted, not for those that are in another job."""
+    members = get_active_members(context.state, family)
+    for job in (context.state.jobs[member.job] for member in members):
+        if len(job.tasks) < job.spec.merge_size <= len(members):
+            job.spec = replace(job.spec, merge_size=1)
+            refresh_demand(context, job, changed=True)
 
 
 def _revoke_leases(context: Context, job: Job) -> None:

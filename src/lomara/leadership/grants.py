@@ -5,7 +5,14 @@ from collections.abc import Iterable, Iterator
 from lomara.core.blobs import get_blob
 from lomara.core.leases import get_lease_jobs
 from lomara.core.state import ClusterState, Lease, Worker
-from lomara.protocol.link import GrantLeases, LeaseOrder, LeaseTerms, Order, RevokeLease
+from lomara.protocol.link import (
+    DisconnectBox,
+    GrantLeases,
+    LeaseOrder,
+    LeaseTerms,
+    Order,
+    RevokeLease,
+)
 from lomara.protocol.tasks import Member
 
 
@@ -65,7 +72,7 @@ def create_grant_orders(
 
 
 def create_repeated_orders(state: ClusterState, worker: Worker, last_time: float) -> list[Order]:
-    """Return the grants and revocations that the worker may have missed since `last_time`."""
+    """Return the orders about its boxes that the worker may have missed since `last_time`."""
     leases = [lease for box in worker.boxes for lease in state.boxes[box].leases.values()]
     recent = (
         lease
@@ -73,6 +80,7 @@ def create_repeated_orders(state: ClusterState, worker: Worker, last_time: float
         if lease.start_time >= last_time and all(task in state.tasks for task in lease.tasks)
     )
     return [
+        *(DisconnectBox(box, number) for number, box in worker.displaced_connections.items()),
         *(RevokeLease(lease.id) for lease in leases if lease.holding and not lease.running),
         *(order for _, order in create_grant_orders(state, recent)),
     ]

@@ -5,7 +5,7 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 Name = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,63}\Z")]
-LeaseId = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,63}:[0-9]{1,18}\Z")]
+LeaseId = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,63}:[1-9][0-9]{0,17}\Z")]
 # The upper bounds also refuse infinity and NaN.
 PositiveFloat = Annotated[float, Meta(ge=1e-15, le=1e15)]
 NonNegativeFloat = Annotated[float, Meta(ge=0, le=1e15)]
