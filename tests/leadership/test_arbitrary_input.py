@@ -124,8 +124,12 @@ class Fuzzer:
                 self.report(link.RoundMerged(job.name, round_id, model, 1, members, manifest, None))
 
     def submit_task(self):
+        name, state = self.random.choice(TASKS), self.leader.state
+        leases = [lease for box in state.boxes.values() for lease in box.leases.values()]
+        if name not in state.tasks and any(name in lease.tasks for lease in leases):
+            return  # validate_state cannot tell the new task from the deleted one of that name.
         spec = TaskSpec(
-            name=self.random.choice(TASKS),
+            name=name,
             tenant=self.random.choice(("north", "south")),
             dataset="data",
             trainer="trainer",
@@ -201,6 +205,17 @@ class Fuzzer:
 def test_leader_survives_arbitrary_well_formed_input(seed):
     fuzzer = Fuzzer(seed)
     fuzzer.run()
+    assert fuzzer.follower.state == fuzzer.leader.state
+
+
+def test_scheduler_failure_leaves_the_leader_able_to_commit(monkeypatch):
+    """Term ends on any exception other than LomaraError."""
+    fuzzer = Fuzzer(0)
+    fuzzer.submit_task()
+    monkeypatch.setattr(fuzzer.leader.scheduler, "plan", lambda: (1 / 0 for _ in range(1)))
+    with pytest.raises(LomaraError, match="the scheduler failed: ZeroDivisionError"):
+        fuzzer.leader.plan()
+    fuzzer.follower.replay(fuzzer.leader.take_output()[0])
     assert fuzzer.follower.state == fuzzer.leader.state
 
 

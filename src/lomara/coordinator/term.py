@@ -110,7 +110,7 @@ class Term:
         try:
             controller.plan()
         except LomaraError:
-            logger.exception("the state machine refused a decision")
+            logger.exception("planning stopped early")
         commands, orders = controller.take_output()
         batch_time, waiter_count = state.time, len(self._commit_waiters)
         deliveries = []

@@ -1,6 +1,7 @@
 """One replica: the state machine, and the decisions that it makes while it leads."""
 
-from collections.abc import Iterable
+import contextlib
+from collections.abc import Iterable, Iterator
 from itertools import islice
 
 from lomara.core.commands import (
@@ -10,6 +11,7 @@ from lomara.core.commands import (
     EndSession,
     ExpireLeases,
     GrantLease,
+    PreemptLease,
     SplitJob,
     StartEpoch,
     StartSession,
@@ -25,6 +27,7 @@ from lomara.leadership.merging import MergeDispatcher
 from lomara.leadership.repair import Repairer
 from lomara.leadership.routing import UploadRouter
 from lomara.leadership.sessions import SessionMonitor, create_directory
+from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import (
     DeleteBlobs,
     Directory,
@@ -38,6 +41,19 @@ from lomara.scheduling.scheduler import Scheduler
 
 # Bounds the time of one plan() and the size of one log batch.
 MAX_DECISIONS_PER_PLAN = 1000
+
+
+@contextlib.contextmanager
+def _contain_failure(policy_name: str) -> Iterator[None]:
+    """Turn a policy's exception into a LomaraError, which ends the plan but not the term.
+
+    A policy only reads the state. Every new leader would fail on the same state, which would
+    leave no API with which to cancel the task that causes the failure.
+    """
+    try:
+        yield
+    except Exception as error:
+        raise LomaraError("unavailable", f"the {policy_name} failed: {error!r}") from error
 
 
 class Controller:
@@ -136,6 +152,7 @@ class Controller:
 
     def plan(self) -> None:
         """Make every decision that is due at the current cluster time."""
+        self.has_more_decisions = False
         for worker_name in self.sessions.find_expired():
             self.apply(EndSession(worker_name))
         if lease_ids := self._expiry.take_expired():
@@ -153,12 +170,18 @@ class Controller:
             if job.sealed_round or self._evaluated_splits.get(job.name) == round_id:
                 continue
             self._evaluated_splits[job.name] = round_id
-            if groups := decide_split(list(job.tasks), job.summaries):
+            with _contain_failure("split decision"):
+                groups = decide_split(list(job.tasks), job.summaries)
+            if groups:
                 self.apply(SplitJob(groups))
+
+    def _generate_decisions(self) -> Iterator[GrantLease | PreemptLease]:
+        with _contain_failure("scheduler"):
+            yield from self.scheduler.plan()
 
     def _plan_leases(self) -> None:
         state = self.state
-        for decision in islice(self.scheduler.plan(), MAX_DECISIONS_PER_PLAN):
+        for decision in islice(self._generate_decisions(), MAX_DECISIONS_PER_PLAN):
             if not isinstance(decision, GrantLease):
                 self.apply(decision)
                 continue
