@@ -1,22 +1,20 @@
 """Real agents, from enrolment to published versions, on a real cluster."""
 
 import contextlib
-import os
+import dataclasses
 import re
 import socket
 import socketserver
-import subprocess
-import sys
 import threading
 import time
 from collections.abc import Callable, Iterator
 from datetime import timedelta
-from pathlib import Path
 from typing import Any
 
 import ml_dtypes
 import numpy as np
 import pytest
+from support.agents import run_agent
 from support.policies import MARKER, write_policy
 
 from lomara.client import Client, TaskSpec
@@ -31,6 +29,7 @@ from lomara.security.certificates import (
 )
 from lomara.security.credentials import Credentials
 from lomara.security.identity import NODE_AUTHORITY_NAME
+from lomara.security.profile import load_profile
 
 TIMEOUT_SECONDS = 120
 MODEL = {"weight": np.linspace(1, 2, 50_000, dtype=np.float32)}
@@ -50,23 +49,6 @@ def client(cluster: LocalCluster) -> Iterator[Client]:
         for task in operator.list_tasks():
             if task.status == "running":
                 operator.cancel_task(task.name)
-
-
-@contextlib.contextmanager
-def run_agent(policy_path: Path, token: str | None = None) -> Iterator[subprocess.Popen[bytes]]:
-    """The box is named after the policy's directory, where agent.log receives its output."""
-    command = [sys.executable, "-m", "lomara", "agent", str(policy_path)]
-    environment = {**os.environ, **({"LOMARA_TOKEN": token} if token else {})}
-    with (
-        policy_path.with_name("agent.log").open("ab") as log,
-        subprocess.Popen(
-            [*command, "--name", policy_path.parent.name], env=environment, stderr=log
-        ) as process,
-    ):
-        try:
-            yield process
-        finally:
-            process.terminate()
 
 
 def submit_task(client: Client, name: str, model: Any = MODEL, **fields: Any) -> None:
@@ -196,6 +178,18 @@ def test_agent_names_a_revocation_and_a_wrong_authority(client, tmp_path):
     with run_agent(policy_path) as agent:
         assert agent.wait(TIMEOUT_SECONDS) == 1
     assert "was not issued by the cluster" in log_path.read_text()
+
+
+def test_agent_saves_the_current_coordinators(cluster, client, tmp_path):
+    policy_path = write_policy(tmp_path / "outdated")
+    directory = policy_path.with_name("lomara-agent") / "identity"
+    with run_agent(policy_path, create_token(client)):
+        wait_until((directory / "profile.toml").exists)
+    expected = cluster.directory.load_config().coordinator_addresses
+    dataclasses.replace(load_profile(directory), coordinators=expected[:1]).save()
+
+    with run_agent(policy_path):
+        wait_until(lambda: load_profile(directory).coordinators == expected)
 
 
 class TunnelHandler(socketserver.StreamRequestHandler):

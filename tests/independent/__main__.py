@@ -1,0 +1,89 @@
+"""The long check: `PYTHONPATH=tests python -m independent [SCENARIO...]`."""
+
+import argparse
+import json
+import logging
+import random
+import shutil
+import sys
+import tempfile
+from collections import Counter
+from pathlib import Path
+
+from independent.checker import compute_worst_shares, find_violations
+from independent.record import Json, Record
+from independent.scenario import Scenario, create_spec, run_scenario
+
+NODE_ACTIONS = ("kill", "pause", "partition", "wipe", "rollback")
+FAULTS = [
+    *((action, target) for action in NODE_ACTIONS for target in ("minority", "follower")),
+    ("partition_inbound", "leader"),
+    ("partition_outbound", "leader"),
+    ("full_disk", "minority"),
+    ("slow_disk", "minority"),
+    ("clock_forward", "leader"),
+    ("clock_backward", "leader"),
+    ("kill", "all"),
+    ("pause", "all"),
+]
+
+
+def create_scenarios(seed: int) -> dict[str, Scenario]:
+    # Corruption comes last: until a scrub finds it, a second disk fault exceeds the fault model.
+    faults = [*random.Random(seed).sample(FAULTS, len(FAULTS)), ("corrupt", "minority")]
+    return {
+        "three": Scenario(faults, coordinator_count=3, seed=seed),
+        "five": Scenario(faults, coordinator_count=5, seed=seed),
+        # Longer than one 600 s window, in real time, with a leader fault every two minutes.
+        "share": Scenario(
+            [(action, "leader") for action in NODE_ACTIONS],
+            min_interval_seconds=120,
+            box_count=40,
+            specs=[
+                create_spec("heavy", "radiology", 20, weight=2.0, round_seconds=10),
+                create_spec("light", "radiology", 30, round_seconds=20),
+                create_spec("short", "pathology", 10, round_seconds=8),
+                create_spec("long", "pathology", 40, round_seconds=30),
+            ],
+            behaviour_weights={"normal": 8, "duplicate": 1, "lost_answer": 1},
+            seed=seed,
+        ),
+    }
+
+
+def summarize_record(record: Record) -> Json:
+    leases = record.leases.values()
+    return {
+        "seconds": round(record.end_time - record.start_time),
+        "fault_count": len(record.faults),
+        "lease_outcomes": Counter(lease.outcome for lease in leases),
+        "receipt_count": sum(lease.receipt_time is not None for lease in leases),
+        "answers": Counter(answer for lease in leases for _, answer in lease.answers),
+        "read_count": len(record.reads),
+        "version_count": sum(len(versions) - 1 for versions in record.versions.values()),
+        "worst_shares": compute_worst_shares(record),
+    }
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("scenarios", nargs="*", help="three, five or share; default: all")
+    parser.add_argument("--seed", type=int, default=1)
+    arguments = parser.parse_args()
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
+    scenarios = create_scenarios(arguments.seed)
+    has_failed = False
+    for name in arguments.scenarios or scenarios:
+        directory = Path(tempfile.mkdtemp(prefix="lomara-independent-"))
+        logging.info("scenario %s in %s, which is kept if the check fails", name, directory)
+        record = run_scenario(scenarios[name], directory)
+        violations = find_violations(record)
+        print(json.dumps({"scenario": name, **summarize_record(record), "violations": violations}))
+        has_failed |= bool(violations)
+        if not violations:
+            shutil.rmtree(directory)
+    return int(has_failed)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

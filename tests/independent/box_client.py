@@ -1,0 +1,266 @@
+"""A box written from docs/protocol.md, which also repeats, abandons and damages its uploads."""
+
+import asyncio
+import contextlib
+import json
+import random
+import time
+from functools import partial
+
+import aiohttp
+import numpy as np
+from safetensors.numpy import load, save
+
+from independent import bulk_client
+from independent.api_client import ApiClient, RetryableError
+from independent.record import Json, Lease, Record
+
+BEHAVIOUR_WEIGHTS = {
+    "normal": 60,
+    "duplicate": 15,  # Uploads to two workers at once.
+    "lost_answer": 10,  # Closes the connection after the last byte, and retries elsewhere.
+    "early_resolve": 5,  # Races a `resolve` against the commit.
+    "not_finite": 3,
+    "no_samples": 3,
+    "failed": 4,
+}
+REPEAT_PROBABILITY = 0.25
+WELCOME_TIMEOUT_SECONDS = 5.0
+
+
+class Box:
+    def __init__(
+        self,
+        name: str,
+        api: ApiClient,
+        record: Record,
+        bulk_addresses: set[str],
+        behaviour_weights: dict[str, int],
+        seed: int,
+    ) -> None:
+        """`bulk_addresses` is shared by all boxes, which add each address that they learn."""
+        self.name = name
+        self._api = api
+        self._record = record
+        self._bulk_addresses = bulk_addresses
+        self._behaviour_weights = behaviour_weights
+        self._random = random.Random(f"{seed}-{name}")
+        self._outbox: asyncio.Queue[Json] = asyncio.Queue()
+        self._running: dict[str, asyncio.Task[None]] = {}
+        self._uploaded: set[str] = set()
+        self._revoked: set[str] = set()
+        self._control_addresses: list[str] = []
+        self._home_address = ""
+        self._tasks = asyncio.TaskGroup()
+
+    async def run(self) -> None:
+        async with self._tasks:
+            endpoints = await self._api.get_json("/v1/endpoints")
+            self._control_addresses = endpoints["control_addresses"]
+            while True:
+                with contextlib.suppress(aiohttp.ClientError, OSError):
+                    await self._run_connection(self._random.choice(self._control_addresses))
+                await asyncio.sleep(self._random.uniform(0.05, 0.4))
+
+    async def _run_connection(self, address: str) -> None:
+        async with asyncio.timeout(WELCOME_TIMEOUT_SECONDS) as timeout:
+            connection = self._api.session.ws_connect(
+                f"wss://{address}/v1/control",
+                ssl=self._api.tls,
+                timeout=aiohttp.ClientWSTimeout(ws_close=0.1),
+            )
+            async with connection as socket:
+                self._outbox = asyncio.Queue()  # The hello replaces every unsent release.
+                await socket.send_json(self._create_hello())
+                silence_seconds, sender = WELCOME_TIMEOUT_SECONDS, None
+                try:
+                    async for frame in socket:
+                        if frame.type != aiohttp.WSMsgType.TEXT:
+                            break
+                        message = json.loads(frame.data)
+                        if message["type"] == "welcome":
+                            interval = message["heartbeat_seconds"]
+                            silence_seconds = 4 * interval
+                            sender = asyncio.create_task(self._send_messages(socket, interval))
+                        timeout.reschedule(asyncio.get_running_loop().time() + silence_seconds)
+                        self._handle_message(message)
+                finally:
+                    if sender:
+                        sender.cancel()
+                if socket.close_code == aiohttp.WSCloseCode.POLICY_VIOLATION:
+                    self._record.protocol_errors.append(f"{address} refused {self.name}")
+
+    def _create_hello(self) -> Json:
+        return {
+            "type": "hello",
+            "protocol_version": 1,
+            "box": self.name,
+            "site": "north",
+            "capacity": self._record.capacity,
+            "running": list(self._running),
+            "uploaded": list(self._uploaded),
+        }
+
+    async def _send_messages(
+        self, socket: aiohttp.ClientWebSocketResponse, heartbeat_seconds: float
+    ) -> None:
+        with contextlib.suppress(aiohttp.ClientError, OSError):
+            while True:
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(heartbeat_seconds):
+                        while True:
+                            await socket.send_json(await self._outbox.get())
+                await socket.send_json({"type": "heartbeat"})
+
+    def _handle_message(self, message: Json) -> None:
+        match message["type"]:
+            case "welcome":
+                self._home_address = message["bulk_address"]
+                self._bulk_addresses.add(self._home_address)
+                addresses = {*self._control_addresses, *message["control_addresses"]}
+                self._control_addresses = sorted(addresses)
+                for lease_id in message["revoked"]:
+                    self._stop_lease(lease_id)
+            case "grant":
+                self._start_lease(message)
+            case "revoke":
+                self._stop_lease(message["lease"])
+            case "receipt" | "rejection":
+                self._record_answer(message)
+
+    def _start_lease(self, grant: Json) -> None:
+        """Accept even a grant beyond the capacity: the checker reports it."""
+        lease_id = grant["lease"]
+        if seen := self._record.leases.get(lease_id):
+            if any(seen.grant[key] != grant[key] for key in ("members", "model_digest")):
+                self._record.protocol_errors.append(f"lease ID {lease_id} was reused")
+        elif lease_id not in self._revoked:
+            lease = self._record.leases[lease_id] = Lease(self.name, grant, time.monotonic())
+            self._running[lease_id] = self._tasks.create_task(self._run_lease(lease))
+
+    def _stop_lease(self, lease_id: str) -> None:
+        self._revoked.add(lease_id)
+        if task := self._running.get(lease_id):
+            task.cancel()
+            self._release_lease(self._record.leases[lease_id], "revoked")
+        elif lease_id not in self._record.leases:
+            self._outbox.put_nowait({"type": "release", "lease": lease_id, "outcome": "revoked"})
+
+    def _release_lease(self, lease: Lease, outcome: str) -> None:
+        lease_id = lease.grant["lease"]
+        if self._running.pop(lease_id, None):
+            lease.end_time, lease.outcome = time.monotonic(), outcome
+            self._outbox.put_nowait({"type": "release", "lease": lease_id, "outcome": outcome})
+            if outcome == "uploaded" and not lease.answers:
+                self._uploaded.add(lease_id)
+
+    def _record_answer(self, message: Json) -> None:
+        answer = "receipt" if message["type"] == "receipt" else message["code"]
+        self._record.leases[message["lease"]].answers.append((time.monotonic(), answer))
+        self._uploaded.discard(message["lease"])
+
+    async def _run_lease(self, lease: Lease) -> None:
+        weights = self._behaviour_weights
+        (behaviour,) = self._random.choices(list(weights), list(weights.values()))
+        try:
+            async with asyncio.timeout(lease.grant["timeout_seconds"]):
+                model = await self._download_model(lease)
+                await asyncio.sleep(lease.grant["train_seconds"] * self._random.uniform(0.7, 1.3))
+                if behaviour == "failed":
+                    self._release_lease(lease, "failed")
+                    return
+                self._create_update(lease, model, behaviour)
+                await self._deliver_update(lease, behaviour)
+        except TimeoutError:
+            self._release_lease(lease, "expired")
+        self._release_lease(lease, "uploaded" if lease.answers else "failed")
+        if lease.update and not lease.answers:
+            await self.resolve_lease(lease)
+        if lease.update and self._random.random() < REPEAT_PROBABILITY:
+            # Usually after the publication. Other bytes must not replace the first ones.
+            await asyncio.sleep(self._random.uniform(0, 4))
+            update = self._random.choice([lease.update, self._create_delta(model)])
+            await self._upload_once(lease, self._choose_any_address(), update)
+
+    def _choose_any_address(self) -> str:
+        return self._random.choice(sorted(self._bulk_addresses))
+
+    async def _download_model(self, lease: Lease) -> bytes:
+        address = lease.grant["bulk_address"]
+        while True:
+            try:
+                ticket = lease.grant["ticket"]
+                model = await bulk_client.download_model(self._api.tls, address, ticket)
+            except RetryableError:
+                address = self._home_address
+                await asyncio.sleep(0.2)
+            else:
+                lease.download_digest = bulk_client.compute_digest(model)
+                return model
+
+    def _create_delta(self, model: bytes, *, is_finite: bool = True) -> bytes:
+        generator = np.random.default_rng(self._random.getrandbits(64))
+        deltas = {
+            name: generator.integers(0, 1000, tensor.shape)
+            if tensor.dtype == np.int64
+            else generator.standard_normal(tensor.shape, np.float32)
+            for name, tensor in sorted(load(model).items())
+        }
+        if not is_finite:
+            deltas["weight"][-1] = np.nan
+        return save(deltas)
+
+    def _create_update(self, lease: Lease, model: bytes, behaviour: str) -> None:
+        lease.update = self._create_delta(model, is_finite=behaviour != "not_finite")
+        lease.sample_count = 0 if behaviour == "no_samples" else self._random.randint(20, 150)
+        lease.is_valid = behaviour not in ("not_finite", "no_samples")
+
+    async def _deliver_update(self, lease: Lease, behaviour: str) -> None:
+        address, lease_id = lease.grant["bulk_address"], lease.grant["lease"]
+        if behaviour == "duplicate":
+            addresses = (address, self._choose_any_address())
+            await asyncio.gather(*(self._upload_once(lease, a, lease.update) for a in addresses))
+        elif behaviour in ("lost_answer", "early_resolve"):
+            await self._upload_once(lease, address, lease.update, wait_for_answer=False)
+            if behaviour == "early_resolve":
+                await asyncio.sleep(self._random.uniform(0, 0.3))
+                self._release_lease(lease, "uploaded")
+                return
+            address = self._choose_any_address()
+        while lease_id in self._running and not lease.answers:
+            await self._upload_once(lease, address, lease.update)
+            if lease_id in self._running and not lease.answers:
+                address = self._home_address
+                await asyncio.sleep(0.2)
+        if not lease.answers:
+            with contextlib.suppress(RetryableError):
+                ticket = lease.grant["ticket"]
+                self._record_answer(await bulk_client.query_answer(self._api.tls, address, ticket))
+
+    async def _upload_once(
+        self, lease: Lease, address: str, update: bytes, *, wait_for_answer: bool = True
+    ) -> None:
+        release = partial(self._release_lease, lease, "uploaded")
+        with contextlib.suppress(RetryableError):
+            answer = await bulk_client.upload_update(
+                self._api.tls,
+                address,
+                lease.grant["ticket"],
+                update,
+                lease.sample_count,
+                release if wait_for_answer else _drop_connection,
+            )
+            self._record_answer(answer)
+
+    async def resolve_lease(self, lease: Lease) -> None:
+        """Return once a `resolve` is answered."""
+        answer_count, retry_time = len(lease.answers), 0.0
+        while len(lease.answers) == answer_count:
+            if time.monotonic() > retry_time:
+                self._outbox.put_nowait({"type": "resolve", "lease": lease.grant["lease"]})
+                retry_time = time.monotonic() + 1
+            await asyncio.sleep(0.1)
+
+
+def _drop_connection() -> None:
+    raise ConnectionAbortedError("the box drops the connection before the answer")

@@ -1,0 +1,74 @@
+"""The faults of the check. Starting clusters and cutting links is left to the product's tools."""
+
+import asyncio
+import contextlib
+import os
+import resource
+from collections.abc import AsyncIterator, Sequence
+from pathlib import Path
+from unittest import mock
+
+import psutil
+
+from lomara.simulation.faults.injector import FaultInjector
+
+HOST_FAULTS_DIRECTORY = Path(__file__).parent / "host_faults"
+MARKER_ACTIONS = ("slow_disk", "clock_forward", "clock_backward")
+ONE_WAY_DIRECTIONS = {"partition_inbound": "inbound", "partition_outbound": "outbound"}
+ROLLBACK_AGE_SECONDS = 3.0
+
+
+def enable_host_faults() -> contextlib.AbstractContextManager[object]:
+    """Make the processes that start in this context obey the marker files of MARKER_ACTIONS."""
+    paths = [str(HOST_FAULTS_DIRECTORY), *filter(None, [os.environ.get("PYTHONPATH")])]
+    return mock.patch.dict(os.environ, PYTHONPATH=os.pathsep.join(paths))
+
+
+@contextlib.asynccontextmanager
+async def inject_fault(
+    injector: FaultInjector, action: str, nodes: Sequence[str]
+) -> AsyncIterator[None]:
+    directories = [injector.cluster.directory.get_node_directory(name) for name in nodes]
+    if action in MARKER_ACTIONS:
+        for directory in directories:
+            (directory / action).touch()
+        yield
+        for directory in directories:
+            (directory / action).unlink()
+    elif action == "full_disk":
+        _limit_file_size(injector, nodes, 0)
+        yield
+        _limit_file_size(injector, nodes, resource.RLIM_INFINITY)
+    elif action == "corrupt":
+        for directory in directories:
+            await asyncio.to_thread(_corrupt_files, directory / "data" / "blobs")
+        yield
+    elif action == "rollback":
+        async with injector.copy_disks(nodes) as images:
+            await asyncio.sleep(ROLLBACK_AGE_SECONDS)
+            await injector.start_fault(action, nodes, images=images)
+        yield
+        injector.end_fault(action, nodes)
+    else:
+        direction = ONE_WAY_DIRECTIONS.get(action, "both")
+        action = "partition" if action in ONE_WAY_DIRECTIONS else action
+        await injector.start_fault(action, nodes, direction=direction)
+        yield
+        injector.end_fault(action, nodes)
+
+
+def _limit_file_size(injector: FaultInjector, nodes: Sequence[str], size: int) -> None:
+    """With size 0, every write to a file fails, in etcd too. A full filesystem would need root."""
+    for name in nodes:
+        for process in injector.cluster.list_processes(name):
+            with contextlib.suppress(psutil.NoSuchProcess):
+                process.rlimit(psutil.RLIMIT_FSIZE, (size, resource.RLIM_INFINITY))
+
+
+def _corrupt_files(directory: Path) -> None:
+    paths = [path for path in directory.rglob("*") if path.is_file()]
+    assert paths, f"{directory} has no blob to corrupt"
+    for path in paths:
+        with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
+            file.seek(path.stat().st_size // 2)
+            file.write(b"corrupt!")

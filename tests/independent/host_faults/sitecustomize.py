@@ -1,0 +1,33 @@
+"""Slows fsync and moves the wall clock in a node or an agent, as marker files say."""
+
+import os
+import sys
+import time
+from pathlib import Path
+
+FSYNC_DELAY_SECONDS = 3.0
+CLOCK_OFFSETS = {"clock_forward": 30 * 86_400.0, "clock_backward": -30 * 86_400.0}
+
+
+def install_faults(directory: Path) -> None:
+    def delay_sync(sync):
+        def call(descriptor):
+            if (directory / "slow_disk").exists():
+                time.sleep(FSYNC_DELAY_SECONDS)
+            sync(descriptor)
+
+        return call
+
+    def get_time(get_real_time=time.time) -> float:
+        active = [name for name in CLOCK_OFFSETS if os.path.exists(directory / name)]
+        return get_real_time() + sum(CLOCK_OFFSETS[name] for name in active)
+
+    os.fsync, os.fdatasync = delay_sync(os.fsync), delay_sync(os.fdatasync)
+    time.time = get_time
+
+
+for argument in sys.orig_argv:
+    if os.path.isfile(os.path.join(argument, "node.toml")):
+        install_faults(Path(argument))
+    elif argument.endswith("policy.toml"):
+        install_faults(Path(argument).parent)
