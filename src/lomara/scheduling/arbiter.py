@@ -25,7 +25,6 @@ MAX_CANDIDATE_COUNT = 6
 HARMLESS_FRACTION = 0.3
 # A box that is kept idle is examined again after at most this long, since prices change.
 MAX_WAIT_SECONDS = 20.0
-MIN_WORTH_FRACTION = 0.2
 
 
 class Arbiter:
@@ -90,18 +89,18 @@ class Arbiter:
                 if self._base_losses is None:
                     self._base_losses = compute_losses(box, self._slices, demands, None)
                 losses = [loss - base for loss, base in zip(losses, self._base_losses, strict=True)]
+            is_demand = any(demand.job is job for demand in demands)
             crowding = compute_crowding_losses(box, demands, job, grant.slot_count, seconds, now)
             for demand, loss, crowding_loss in zip(demands, losses, crowding, strict=True):
                 other = demand.job
                 if other is job:
-                    # A job that needs this box in this round anyway gains little by starting now.
-                    if loss == 0:
-                        worth *= max(MIN_WORTH_FRACTION, 1 - 1 / max(job.get_reach(), 1e-6))
                     continue
-                loss = max(loss, crowding_loss)
+                # Jobs with demands take turns, unless one outlasts another's round.
+                if not is_demand or seconds > other.job.spec.round_seconds:
+                    loss = max(loss, crowding_loss)
                 if loss > 0:
                     harm += loss * other.get_reach_price(seconds)
-                    exclusions.append((other, min(loss / seconds, demand.slot_count)))
+                    exclusions.append((other, min(loss / seconds, self._get_unexcluded(demand))))
         is_harmless = harm <= HARMLESS_FRACTION * worth
         if worth - harm > self._best_gain or (is_harmless and self._best[0] is None):
             self._best_gain, self._best = worth - harm, (grant, exclusions)
@@ -124,6 +123,14 @@ class Arbiter:
             box.wake_time = now + MAX_WAIT_SECONDS
             self._book.wake_at(box, box.wake_time)
         return self._best
+
+    def _get_unexcluded(self, demand: Demand) -> float:
+        """Return the mean slots that the box could still give the demand's job."""
+        job = demand.job
+        slot_count = min(1.0, demand.seconds / job.job.spec.round_seconds) * demand.slot_count
+        for running in self._box.leases.values():
+            slot_count -= sum(excluded for other, excluded in running.exclusions if other is job)
+        return max(0.0, slot_count)
 
     def _weigh_reservation(self, slices: list[Slice], job: JobState) -> float:
         assert self._reservation is not None

@@ -22,11 +22,10 @@ FLOOR_SLOPE = 14.0
 EVALUATION_COST = -1e3
 
 # In a conflict, a slot-second is worth e times more to a job whose share is this much lower.
-PRICE_SHARE_SCALE = 0.02
+PRICE_SHARE_SCALE = 0.03
 MAX_PRICE = 1e30
+# A shortage of slots is assumed to last for at least this fraction of a window.
 MIN_RATE_WEIGHT = 0.3
-MAX_RATE_WEIGHT = 1.0
-HISTORY_WEIGHT = 1.0
 # A job that holds less than this fraction of its slots is usually about to get them elsewhere.
 MIN_PRICED_FILL = 0.75
 # Boxes to spare count less than missing ones, since the job may fail to get them.
@@ -84,12 +83,14 @@ class JobState:
         self.reserved_count = 0  # Boxes that are draining for it.
         self.starving_since = math.inf  # Since when it has been well under its floor.
         self.is_starving = False
+        self.relative_deficit = 0.0  # How far its forecast share is below the mean.
+        self.turnover_slot_count = 0.0  # Freed on its boxes during one start window.
         self.lookahead_end_time = 0.0  # Until then, decisions consider its next rounds.
         self.reachable_slot_count = 0.0  # Its mean slots if it had every box in every round.
         self.needed_box_fraction = 0.0  # Of its boxes, in each round.
         self.excluded_slot_count = 0.0  # The part of those that running leases keep from it.
         self.pool_slot_count = 1.0  # The entitlement over which a loss of its slots is spread.
-        self.entitlement_rise_time = now
+        self.entitlement_rise_time = -math.inf
         self.next_preemption_time = now
 
         # The search for idle boxes.
@@ -150,6 +151,6 @@ class JobState:
 
     def _get_price(self, rate_excess: float, seconds: float) -> float:
         """Price the share that results if the slots differ from the entitlement for `seconds`."""
-        weight = min(max(seconds / WINDOW_SECONDS, MIN_RATE_WEIGHT), MAX_RATE_WEIGHT)
-        shortfall = min((1 - self.forecast_share) * HISTORY_WEIGHT - rate_excess * weight, 1.0)
+        weight = min(max(seconds / WINDOW_SECONDS, MIN_RATE_WEIGHT), 1.0)
+        shortfall = min(1 - self.forecast_share - rate_excess * weight, 1.0)
         return math.exp(shortfall / PRICE_SHARE_SCALE) / self.pool_slot_count

@@ -59,7 +59,7 @@ class Placer:
             self._open_count += 1 if is_open else -1
         self._costs[job.index] = job.get_cost() if is_open else math.inf
 
-    def rank_jobs(self, now: float) -> None:
+    def rank_jobs(self, online_count: int, now: float) -> None:
         """List the jobs that decisions must consider beyond the cost of the next lease."""
         jobs = [job for job in self.jobs if job.ledger.entitled_slot_count and not job.obstacles]
         # Jobs that have boxes to spare trade slots freely, so they bear a loss together.
@@ -68,7 +68,19 @@ class Placer:
             for job in jobs
             if not job.is_starving and job.get_reach() > FLEXIBLE_REACH
         )
-        for job in jobs:
+        entitled_total = sum(job.ledger.entitled_slot_count for job in jobs) or 1.0
+        mean_share = sum(job.forecast_share * job.ledger.entitled_slot_count for job in jobs)
+        turnover_rates = [job.ledger.slot_count / max(job.lease_seconds, 1.0) for job in jobs]
+        turnover_rate = sum(turnover_rates)
+        for job, own_rate in zip(jobs, turnover_rates, strict=True):
+            job.relative_deficit = max(
+                0.0, min(mean_share / entitled_total, 0.97) - job.forecast_share
+            )
+            start_window = min(job.job.spec.round_seconds, job.time_limit - job.lease_seconds)
+            box_fraction = job.supply.box_count / max(online_count, 1)
+            job.turnover_slot_count = (
+                (turnover_rate - own_rate) * box_fraction * max(0.0, start_window)
+            )
             is_flexible = not job.is_starving and job.get_reach() > FLEXIBLE_REACH
             job.pool_slot_count = (
                 flexible_slot_count if is_flexible else job.ledger.entitled_slot_count

@@ -50,6 +50,7 @@ class Planner:
         self.exposure_seconds = 0.0
         self.last_refresh_time = state.time
         self._next_drf_time = 0.0
+        self._unknown_since_time: float | None = None
         self._refreshed_change_count = self._solved_box_count = 0
         self.restart(placer)
 
@@ -79,7 +80,7 @@ class Planner:
         while self._solver is not None and self._solver_seconds < budget:
             seconds = next(self._solver, None)
             if seconds is None:
-                self._solver = None
+                self._solver = self._unknown_since_time = None
             else:
                 self._solver_seconds += seconds
 
@@ -116,7 +117,7 @@ class Planner:
             if is_holding_back:
                 job.paced_lease_count = job.floor_slot_count / job.supply.slots_per_lease
             placer.update_job(job, now)
-        placer.rank_jobs(now)
+        placer.rank_jobs(self._solved_box_count, now)
         placer.suitability.refresh()
         self._check_drift(box_counts)
 
@@ -184,15 +185,18 @@ class Planner:
         self._placer.suitability.set_preferences(class_indices.tolist(), result.preferences)
 
     def _adopt(self, slot_counts: FloatArray, box_counts: FloatArray) -> None:
+        now = self._state.time
         # Only a leader refreshes, so after a takeover the recent entitlement is unknown.
-        is_takeover = self._state.time - self.last_refresh_time > DRF_INTERVAL_SECONDS
-        is_changed = not self.has_targets
+        if now - self.last_refresh_time > DRF_INTERVAL_SECONDS:
+            self._unknown_since_time = self.last_refresh_time
         for job, slot_count in zip(self._placer.jobs, slot_counts.tolist(), strict=True):
-            if is_changed and slot_count > RISE_FACTOR * job.ledger.entitled_slot_count:
-                job.entitlement_rise_time = self._state.time
+            previous = job.ledger.entitled_slot_count
+            is_comparable = previous > 0 or now < job.pending_since + DRF_INTERVAL_SECONDS
+            if not self.has_targets and is_comparable and slot_count > RISE_FACTOR * previous:
+                job.entitlement_rise_time = now
             job.entitled_slot_count = slot_count
-            if is_takeover:
-                since_time = max(self.last_refresh_time, job.pending_since)
+            if self._unknown_since_time is not None:
+                since_time = max(self._unknown_since_time, job.pending_since)
                 job.ledger.rewrite_entitlement(slot_count, since_time)
         self._solved_box_counts = box_counts
         self._next_drf_time = 0.0

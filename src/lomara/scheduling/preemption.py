@@ -134,7 +134,7 @@ def _plan_for_job(
 
 def _get_victim_age(boxes: Sequence[BoxState], job: JobState, now: float) -> float:
     start_times = [item.lease.start_time for box in boxes for item in box.leases.values()]
-    preemptible = [time for time in start_times if time <= job.entitlement_rise_time]
+    preemptible = [time for time in start_times if time < job.entitlement_rise_time]
     return now - median(preemptible) if preemptible else 0.0
 
 
@@ -143,7 +143,7 @@ def _select_victims(box: BoxState, demand: Demand, now: float) -> list[RunningLe
     slices = list_slices(box, now)
     victims = []
     for index, running in reversed(list(enumerate(box.leases.values()))):
-        if running.lease.start_time <= demand.job.entitlement_rise_time and all(
+        if running.lease.start_time < demand.job.entitlement_rise_time and all(
             _is_above_entitlement(owner, slot_count) for owner, slot_count in running.charges
         ):
             victims.append(running)

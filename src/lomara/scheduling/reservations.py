@@ -1,9 +1,11 @@
 """Reservations with backfill: a box drains for a job whose lease does not fit beside the others."""
 
 import heapq
+import math
 from collections.abc import Iterator
 
 from lomara.scheduling.fleet import BoxState, Reservation
+from lomara.scheduling.jobs import JobState
 from lomara.scheduling.lookahead import Demand, Slice, find_start_time
 
 # A backfilled lease may delay the reserved job by this fraction of that job's lease.
@@ -12,8 +14,12 @@ BACKFILL_SLACK = 0.1
 EXPIRY_SECONDS = 5.0
 # A box drains for at most this fraction of the reserved lease, and more for each unit of share
 # that the job lacks. So the boxes that drain soonest are reserved first.
-BASE_WAIT_FRACTION = 0.3
-WAIT_FRACTION_PER_DEFICIT = 20.0
+BASE_WAIT_FRACTION = 0.15
+WAIT_FRACTION_PER_DEFICIT = 8.0
+# A job counts on this part of the slots that become free in its start window, and on e times less
+# for each such deficit.
+TURNOVER_FRACTION = 0.7
+TURNOVER_DEFICIT_SCALE = 0.1
 # A job at its max_leases reserves boxes for the leases that follow, if it has at most this many.
 MAX_PIPELINED_LEASE_COUNT = 32
 
@@ -30,13 +36,10 @@ def propose_reservation(
             return None
         end_times = sorted(running.end_time for running in job.leases.values())
         demand.release_time = max(demand.release_time, end_times[excess_count])
-    elif (
-        job.ledger.slot_count + job.reserved_count * job.supply.slots_per_lease + 0.5
-        >= job.floor_slot_count
-    ):
+    elif _count_expected_slots(job, demand, now) + 0.5 >= job.floor_slot_count:
         return None
     start_time = find_start_time(box, slices, demand)
-    wait_fraction = BASE_WAIT_FRACTION + WAIT_FRACTION_PER_DEFICIT * job.share_deficit
+    wait_fraction = BASE_WAIT_FRACTION + WAIT_FRACTION_PER_DEFICIT * job.relative_deficit
     if start_time - now > wait_fraction * demand.seconds:
         return None
     is_this_version = demand.release_time <= job.next_version_time
@@ -48,6 +51,18 @@ def propose_reservation(
     if is_too_late and not job.is_round_late(now):
         return None
     return Reservation(job, start_time + BACKFILL_SLACK * demand.seconds)
+
+
+def _count_expected_slots(job: JobState, demand: Demand, now: float) -> float:
+    """Return the slots that the job will hold without another reservation."""
+    reserved = job.reserved_count * job.supply.slots_per_lease
+    if job.burst_factor == 1 or demand.release_time <= now:
+        return job.ledger.slot_count + reserved
+    # Its next round starts with the slots that other leases free by themselves.
+    usable = TURNOVER_FRACTION * math.exp(-job.relative_deficit / TURNOVER_DEFICIT_SCALE)
+    if demand.slot_count > 1:
+        usable = 0.0  # Single slots do not add up to a whole box.
+    return max(job.ledger.slot_count, reserved + usable * job.turnover_slot_count)
 
 
 class ReservationBook:

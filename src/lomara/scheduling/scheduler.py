@@ -95,6 +95,8 @@ class Scheduler(StateObserver):
 
     def _load(self, data: bytes) -> None:
         saved = msgspec.msgpack.decode(data, type=SavedScheduler)
+        if saved.format_version != FORMAT_VERSION:
+            return  # Only the recent shares are lost, and they accumulate again.
         self._planner.last_refresh_time = saved.last_refresh_time
         for name, saved_job in saved.jobs.items():
             job = self._jobs[name]

@@ -20,6 +20,9 @@ LAST_LANE_FACTOR = 1.2
 LANE_RESERVE = 0.3
 # A lease is not granted on a slice that makes it this many times longer than the suitable one.
 MAX_STRETCH = 2.0
+NEGLIGIBLE_UPLOAD_FRACTION = 0.1  # Of the training time.
+# A lease that needs the other lanes' uplink takes this multiple of the least that suffices.
+RISK_UPLINK_FACTOR = 1.2
 EVALUATION_UPLINK_FRACTION = 0.01
 # A lease that no seal can cut short gets this multiple of its estimated time.
 TIMEOUT_FACTOR = 3.0
@@ -70,21 +73,22 @@ def size_lease(
 
     deadline, work_fraction = job.finish_time, 1.0
     margin = MEASURED_SPEED_MARGIN if box.is_speed_measured else UNMEASURED_SPEED_MARGIN
-    needed = compute_least_uplink(box, job, deadline - now, margin)
-    if needed > uplink or needed > box.uplink_limit:
+    safe_uplink = compute_least_uplink(box, job, deadline - now, margin)
+    if safe_uplink > uplink or safe_uplink > box.uplink_limit:
+        least_uplink = compute_least_uplink(box, job, deadline - now, 1.0)
         usable = min(largest, box.uplink_limit)
-        if needed <= usable:
-            uplink = needed
-        elif (work_fraction := _fit_work(box, job, usable, deadline - now, margin)) > 0:
-            uplink = largest
+        uplink = job.declared_uplink or _widen_uplink(box, job, profile, uplink, safe_uplink)
+        is_worth_the_risk = box.is_speed_measured or job.ledger.slot_count < job.floor_slot_count
+        if safe_uplink <= min(uplink, usable):
+            work_fraction = 1.0
+        elif fitting_fraction := _fit_work(box, job, min(uplink, usable), deadline - now, margin):
+            work_fraction = fitting_fraction
         elif job.is_round_late(now) and _is_eligible(box, job):
-            uplink, work_fraction = largest, job.job.spec.min_work_fraction
+            work_fraction = job.job.spec.min_work_fraction
             seconds = estimate_lease_seconds(box, job, uplink, work_fraction)
-            deadline = now + max(job.requirements.time_limit, TIMEOUT_FACTOR * seconds)
-        elif compute_least_uplink(box, job, deadline - now, 1.0) <= usable and (
-            box.is_speed_measured or job.ledger.slot_count < job.floor_slot_count
-        ):
-            uplink, work_fraction = largest, 1.0
+            deadline = now + max(job.time_limit, TIMEOUT_FACTOR * seconds)
+        elif least_uplink <= usable and (is_worth_the_risk or safe_uplink <= usable):
+            uplink = max(uplink, min(safe_uplink, least_uplink * RISK_UPLINK_FACTOR, largest))
         else:
             return None
     return GrantLease(
@@ -119,6 +123,17 @@ def _choose_uplink(
     ):
         return 0.0
     return uplink
+
+
+def _widen_uplink(
+    box: BoxState, job: JobState, profile: GroupProfile, uplink: float, safe_uplink: float
+) -> float:
+    """Return a slice for a lease that is short of time, which leaves the other lanes usable."""
+    other_lane_count = max(0, profile.lane_count - len(box.leases) - 1)
+    reserve = other_lane_count * LANE_RESERVE * box.capacity.uplink_mbps / profile.lane_count
+    # Beyond this slice, the upload is too small a part of the lease to matter.
+    useful_uplink = job.upload_megabits / (NEGLIGIBLE_UPLOAD_FRACTION * job.train_seconds + 1e-9)
+    return max(uplink, min(safe_uplink, useful_uplink, box.box.free_uplink_mbps - reserve))
 
 
 def _fit_work(box: BoxState, job: JobState, uplink: float, seconds: float, margin: float) -> float:

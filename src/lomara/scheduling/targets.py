@@ -127,7 +127,9 @@ def _get_active_seconds(job: JobState) -> float:
     """Return for how long in each round the job can hold its full number of slots."""
     round_seconds, seconds = job.job.spec.round_seconds, job.lease_seconds
     start_window = job.requirements.time_limit - seconds
-    return max(seconds, min(round_seconds, start_window + seconds / 2), 1e-3)
+    # A second wave of leases fits only if the first ends within the start window.
+    later_seconds = min(2 * start_window - 1.5 * seconds, start_window - seconds / 2)
+    return max(seconds, min(round_seconds, seconds + later_seconds), 1e-3)
 
 
 def _get_usable_slot_count(job: JobState) -> float:

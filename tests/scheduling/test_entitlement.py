@@ -1,0 +1,72 @@
+import pytest
+from support.scheduling import create_boxes, create_task, create_workload, start_simulation
+
+from lomara.scheduling import entitlement
+from lomara.simulation.workload import Scale, load_workload
+
+
+def get_entitlements(workload):
+    scheduler = start_simulation(workload).controller.scheduler
+    return [scheduler.explain(task.name).entitled_slot_count for task in workload.tasks]
+
+
+CASES = {
+    "more tasks gain a tenant nothing": (
+        create_boxes(120, slot_count=1),
+        [create_task("a"), *(create_task(f"b{index}", "b") for index in range(3))],
+        [60, 20, 20, 20],
+    ),
+    "max_leases passes the rest on": (
+        create_boxes(100, slot_count=1),
+        [create_task("a", max_leases=10), create_task("b")],
+        [10, 90],
+    ),
+    "a box gives one lease per round": (
+        create_boxes(100, slot_count=1),
+        # 0.16 s of download, 28.24 s of training and 1.6 s of upload in a round of 120 s.
+        [create_task("a", train_seconds=28.24, round_seconds=120), create_task("b")],
+        [25, 75],
+    ),
+    "tasks on the same few boxes share them by weight": (
+        create_boxes(100, slot_count=1),
+        [
+            create_task("a", "x", dataset="rare", weight=4),
+            create_task("b", "x", dataset="rare"),
+            create_task("c"),
+        ],
+        [8, 2, 90],
+    ),
+    "slices that cannot share a box do not": (
+        create_boxes(100),
+        [create_task("a", compute_units=3), create_task("b", compute_units=2)],
+        [50, 50],
+    ),
+    "declared uplink slices must fit together": (
+        create_boxes(100),
+        [create_task("a", uplink_mbps=6), create_task("b", uplink_mbps=6)],
+        [50, 50],
+    ),
+    "a slice that fills a box counts all of its slots": (
+        create_boxes(90),
+        [create_task("a", compute_units=4), create_task("b"), create_task("c")],
+        [60, 60, 60],
+    ),
+    "a box that cannot finish in time is owed to no one": (
+        create_boxes(100),
+        [create_task("a", update_mb=200, max_staleness=0), create_task("b")],
+        [0, 100],
+    ),
+}
+
+
+@pytest.mark.parametrize("name", CASES)
+def test_entitlement(name):
+    boxes, tasks, expected = CASES[name]
+    assert get_entitlements(create_workload([boxes], tasks)) == pytest.approx(expected, abs=0.01)
+
+
+def test_sampled_classes_approximate_the_exact_entitlement(monkeypatch):
+    workload = load_workload("consortium", Scale(fleet_scale=0.1))
+    exact = get_entitlements(workload)
+    monkeypatch.setattr(entitlement, "MAX_VARIABLE_COUNT", 400)
+    assert get_entitlements(workload) == pytest.approx(exact, rel=0.1)

@@ -1,0 +1,51 @@
+import pytest
+
+from lomara.scheduling.ledger import SAMPLE_SECONDS, Ledger
+from lomara.scheduling.targets import compute_spread_seconds
+
+
+def create_ledger(held_slot_count, until):
+    """Return a ledger that is owed 10 slots from time 0."""
+    ledger = Ledger(0.0)
+    ledger.set_entitlement(10, 0.0)
+    ledger.add_slots(held_slot_count, 0.0)
+    for time in range(int(SAMPLE_SECONDS), until + 1, int(SAMPLE_SECONDS)):
+        ledger.record_sample(time)
+    return ledger
+
+
+def test_deficit_is_made_up_before_its_window_closes():
+    catch_up, critical_catch_up, share = create_ledger(6, 300).compute_outlook(300, 1.0, 0.9)
+    assert (catch_up, critical_catch_up, share) == pytest.approx((4, 3, 0.8))
+
+
+def test_surplus_buys_no_credit_for_later_windows():
+    assert create_ledger(20, 300).compute_outlook(300, 1.0, 0.9) == pytest.approx((0, 0, 1))
+
+
+def test_revocation_erases_device_time_from_every_window():
+    ledger = create_ledger(10, 700)
+    ledger.add_slots(-5, 700)
+    ledger.erase(5, 50, 700)
+    assert ledger.get_window_totals(700) == pytest.approx((3000, 6000))
+
+
+def test_surplus_is_the_margin_above_the_floor():
+    assert create_ledger(10, 700).compute_surplus(700, 0.9, 100) == pytest.approx(600)
+
+
+def test_saved_ledger_has_the_same_windows():
+    ledger, loaded = create_ledger(7, 900), Ledger(900)
+    loaded.add_slots(7, 900)
+    loaded.load(ledger.save(900))
+    assert loaded.get_window_totals(900) == pytest.approx(ledger.get_window_totals(900))
+
+
+@pytest.mark.parametrize("round_seconds", [10, 60, 120, 300, 600])
+def test_rounds_that_divide_the_window_are_not_paced(round_seconds):
+    assert compute_spread_seconds(round_seconds) == 0
+
+
+@pytest.mark.parametrize("round_seconds", [240, 450, 900])
+def test_other_rounds_are_spread_over_most_of_their_time(round_seconds):
+    assert 0.85 * round_seconds < compute_spread_seconds(round_seconds) <= round_seconds

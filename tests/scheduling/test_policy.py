@@ -1,0 +1,201 @@
+"""The scheduler's behaviour in virtual time, judged from the boxes' histories."""
+
+from collections import Counter
+from itertools import pairwise
+
+import pytest
+from msgspec.structs import replace
+from support.scheduling import create_boxes, create_task, create_workload, start_simulation
+
+from lomara.protocol.box import Release
+from lomara.protocol.link import BoxSent
+from lomara.simulation.virtual.boxes import VirtualFleet
+from lomara.simulation.virtual.generator import generate_workload
+from lomara.simulation.virtual.simulator import Simulator
+from lomara.simulation.workload import Scale, WorkloadEvent, create_task_spec, load_workload
+from lomara.verification.history import LeaseEnd, LeaseStart, VersionPublished
+from lomara.verification.report import create_report
+
+
+def simulate(workload):
+    events = Simulator(workload).run()
+    return events, create_report(events, include_bound=False)
+
+
+def count_outcomes(events, since=0.0):
+    """Count the leases that started at or after `since`, by (task, outcome)."""
+    starts = {e.lease: e for e in events if isinstance(e, LeaseStart) and e.time >= since}
+    ends = (event for event in events if isinstance(event, LeaseEnd) and event.lease in starts)
+    return Counter((starts[end.lease].tasks[0], end.outcome) for end in ends)
+
+
+def list_version_times(events, task):
+    return [e.time for e in events if isinstance(e, VersionPublished) and e.task == task]
+
+
+def test_consortium_meets_its_three_targets_together():
+    fleet_scale = 0.05
+    workload = replace(load_workload("consortium", Scale(fleet_scale)), duration_seconds=1810)
+    _, report = simulate(workload)
+    assert not report.is_broken
+    assert report.worst_useful_share >= 0.9
+    assert report.updates_per_hour >= 47_000 * fleet_scale
+    assert report.slow_box_participation >= 0.5
+
+
+@pytest.mark.parametrize(
+    "name", ["hard-site-outages", "hard-weight-changes", "hard-idle-fleet", "hard-slow-links"]
+)
+def test_hard_workload_keeps_every_promise(name):
+    workload = replace(load_workload(name, Scale(0.25)), duration_seconds=1300)
+    _, report = simulate(workload)
+    assert report.promises["share"].verdict == "kept"
+    assert not report.is_broken
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_extreme_workload_keeps_every_safety_promise(seed):
+    workload = replace(generate_workload(seed + 3, is_extreme=True), duration_seconds=400)
+    _, report = simulate(workload)
+    assert report.lease_count > 0
+    assert not report.is_broken
+
+
+def test_simulation_is_deterministic():
+    workload = replace(load_workload("hard-tiny-fleet"), duration_seconds=400)
+    assert Simulator(workload).run() == Simulator(workload).run()
+
+
+def test_families_split_as_planted():
+    tasks = [
+        create_task(
+            name, "t", merge_family="f", true_cluster=name[0], train_seconds=20, round_seconds=20
+        )
+        for name in ("a1", "a2", "b1", "b2")
+    ]
+    simulator = Simulator(create_workload([create_boxes(40, slot_count=1)], tasks))
+    report = create_report(simulator.run(), include_bound=False)
+    assert sorted(simulator.controller.state.jobs) == ["a1+a2", "b1+b2"]
+    assert not report.is_broken
+
+
+def test_small_leases_do_not_starve_a_lease_that_fills_the_box():
+    small = [create_task(f"small-{n}", "small", train_seconds=40 + 7 * n) for n in range(4)]
+    large = create_task("large", compute_units=4, train_seconds=120, start_seconds=100)
+    workload = create_workload([create_boxes(60)], [*small, large], 900, speed_sigma=0.2)
+    assert simulate(workload)[1].worst_share >= 0.9
+
+
+def test_late_task_preempts_once_and_only_leases_that_predate_it():
+    keys = {"train_seconds": 500, "round_seconds": 500}
+    tasks = [create_task("early", **keys), create_task("late", start_seconds=30, **keys)]
+    events, report = simulate(create_workload([create_boxes(60, slot_count=1)], tasks, 1200))
+    assert report.worst_share >= 0.9
+    assert 25 <= count_outcomes(events)["early", "revoked"] <= 32
+    assert {outcome for _, outcome in count_outcomes(events, since=30)} == {"uploaded"}
+
+
+def test_nothing_is_preempted_when_leases_end_soon():
+    tasks = [create_task("early"), create_task("late", start_seconds=300)]
+    workload = create_workload([create_boxes(60, slot_count=1)], tasks, 1000, speed_sigma=0.2)
+    events, report = simulate(workload)
+    assert report.worst_share >= 0.9
+    assert count_outcomes(events)["early", "revoked"] == 0
+
+
+def test_large_updates_finish_on_slow_links_beside_a_task_that_keeps_its_rounds():
+    workload = load_workload("hard-slow-hospitals", Scale(0.2))
+    fleet = replace(workload.fleet, dropout_probability=0.0, speed_sigma=0.0)
+    events, report = simulate(replace(workload, fleet=fleet, duration_seconds=1500))
+    assert {outcome for _, outcome in count_outcomes(events)} == {"uploaded"}
+    assert min(report.tasks[name].version_count for name in ("imaging-a", "imaging-b")) >= 2
+    times = list_version_times(events, "sensor")[:12]
+    assert [later - earlier for earlier, later in pairwise(times)] == pytest.approx(
+        [120] * 11, abs=1
+    )
+
+
+def test_box_with_a_slow_real_uplink_stops_getting_leases_that_it_cannot_finish():
+    throttle = WorkloadEvent(0, "throttle", "boxes", fraction=0.5, factor=0.1)
+    task = create_task("a", update_mb=50, train_seconds=20, round_seconds=100, max_staleness=0)
+    events, _ = simulate(create_workload([create_boxes(20, 1)], [task], 500, events=[throttle]))
+    outcomes = count_outcomes(events)
+    assert outcomes["a", "uploaded"] == 50
+    assert outcomes["a", "expired"] + outcomes["a", "revoked"] <= 20
+
+
+@pytest.mark.parametrize(("min_work_fraction", "expected_count"), [(1.0, 10), (0.3, 20)])
+def test_slow_boxes_do_less_local_work_only_if_the_task_opts_in(min_work_fraction, expected_count):
+    task = create_task(
+        "a", update_mb=40, round_seconds=120, max_staleness=0, min_work_fraction=min_work_fraction
+    )
+    classes = [create_boxes(10, 1, uplink_mbps=4.5), create_boxes(10, 1, uplink_mbps=50)]
+    events, _ = simulate(create_workload(classes, [task], 100))
+    assert count_outcomes(events) == {("a", "uploaded"): expected_count}
+
+
+def test_large_update_gets_most_of_the_uplink_beside_a_small_one():
+    tasks = [create_task("large", update_mb=200, round_seconds=300), create_task("small")]
+    state = start_simulation(create_workload([create_boxes(10)], tasks)).controller.state
+    for box in state.boxes.values():
+        slices = {lease.job: lease.uplink_mbps for lease in box.leases.values()}
+        assert slices["large"] > 3 * slices["small"]
+        assert sum(slices.values()) == pytest.approx(10)
+
+
+def test_drf_gives_the_surplus_to_the_task_with_the_least_dominant_share():
+    simulator = start_simulation(load_workload("hard-drf-surplus", Scale(0.5)), 300)
+    statuses = [simulator.controller.scheduler.explain(name) for name in ("heavy", "light")]
+    heavy, light = statuses
+    assert heavy.dominant_resource == "compute"
+    assert heavy.dominant_share > light.dominant_share
+    assert heavy.entitled_slot_count == pytest.approx(light.entitled_slot_count)
+    assert 0.93 <= heavy.window_share < 0.98
+    assert light.window_share > 1.01
+
+
+def test_trainer_that_always_fails_is_retried_ever_more_slowly(monkeypatch):
+    failure_times = []
+
+    def fail_leases(fleet, grant, upload_bytes):
+        for order in grant.leases:
+            failure_times.append(simulator.timeline.now)
+            fleet._worker.reports.append(BoxSent(Release(order.lease, "failed", "ValueError")))
+
+    monkeypatch.setattr(VirtualFleet, "start_leases", fail_leases)
+    simulator = Simulator(create_workload([create_boxes(1)], [create_task("a")]))
+    simulator.run_until(600)
+    delays = [later - earlier for earlier, later in pairwise(failure_times)]
+    assert 6 <= len(delays) <= 9
+    assert delays[-1] > 100
+
+
+OBSTACLES = {
+    "0 hold dataset 'absent'": {"dataset": "absent"},
+    "compute_units=9, but the boxes with dataset 'common' declare at most 4": {"compute_units": 9},
+    "needs 236 s to download, train and upload, but": {"update_mb": 200},
+    "min_updates=5 boxes, but only 2 can": {"dataset": "rare", "min_updates": 5},
+}
+
+
+@pytest.mark.parametrize("expected", OBSTACLES)
+def test_impossible_task_is_explained_with_numbers_and_others_proceed(expected):
+    task = create_task("impossible", **OBSTACLES[expected])
+    workload = create_workload([create_boxes(20)], [task, create_task("other")])
+    controller = start_simulation(workload, 200).controller
+    spec = create_task_spec(workload, task)
+    (warning,) = controller.scheduler.check_feasibility(spec, task.update_bytes, task.update_bytes)
+    assert expected in warning
+    assert controller.scheduler.explain("impossible").reason == warning
+    assert len(controller.state.tasks["other"].versions) >= 3
+
+
+def test_status_says_why_a_feasible_task_waits():
+    tasks = [create_task("limited", max_leases=3), create_task("everywhere")]
+    scheduler = start_simulation(
+        create_workload([create_boxes(20)], tasks), 30
+    ).controller.scheduler
+    limited = scheduler.explain("limited")
+    assert "max_leases=3" in limited.reason
+    assert limited.window_device_seconds == pytest.approx(90, rel=0.05)
+    assert "all 20 eligible boxes" in scheduler.explain("everywhere").reason
