@@ -1,18 +1,19 @@
 """The replicated log on a real etcd member."""
 
 import asyncio
+import itertools
 import random
 from collections.abc import AsyncIterator, Iterator
 from typing import Any
 
 import msgspec
 import pytest
-from support.etcd import EtcdCluster, acquire_log, read_batches, run_etcd_cluster
+from support.etcd import EtcdCluster, acquire_log, read_batches, run_etcd_cluster, wait_until
 
-from lomara.consensus import snapshots
+from lomara.consensus import maintenance, snapshots
 from lomara.consensus.client import EtcdClient, EtcdError
-from lomara.consensus.endpoints import create_etcd_client
-from lomara.consensus.keys import PREFIX, get_snapshot_chunk_key
+from lomara.consensus.endpoints import create_etcd_client, get_client_url
+from lomara.consensus.keys import PREFIX, SNAPSHOT_KEY, get_snapshot_chunk_key
 from lomara.consensus.log import (
     CHUNK_BYTES,
     CHUNKS_PER_READ,
@@ -22,7 +23,7 @@ from lomara.consensus.log import (
     LogCompacted,
     ReplicatedLog,
 )
-from lomara.consensus.messages import delete_range, get_range
+from lomara.consensus.messages import Empty, MemberStatus, delete_range, get_range
 
 
 @pytest.fixture(scope="module")
@@ -153,3 +154,26 @@ async def test_seed_begins_only_an_empty_log(etcd: EtcdCluster, log: ReplicatedL
         seed_path.write_bytes(msgspec.msgpack.encode(snapshots.Seed(1, 40, snapshot)))
         assert await log.load() == (b"restored", 1)
     assert await acquire_log(log) == (41, 1)
+
+
+async def test_defragmentation_returns_the_space_of_a_replaced_snapshot(
+    etcd: EtcdCluster, log: ReplicatedLog, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(maintenance, "DEFRAGMENTATION_BYTES", 0)
+    await log.save_snapshot(1, random.Random(0).randbytes(4_000_000))
+    await log.save_snapshot(2, b"small")
+    config = etcd.get_config("node0")
+    url = get_client_url(config, config.spec)
+    async with create_etcd_client(config) as client:
+
+        async def is_database_small() -> bool:
+            await log.save_snapshot(next(indexes), b"small")  # A write releases the free pages.
+            await maintenance.reclaim_space(client, url)
+            status = await client.call(url, "maintenance/status", {}, MemberStatus, 30)
+            return status.db_size < 1_000_000
+
+        indexes = itertools.count(3)
+        revision = (await client.get(SNAPSHOT_KEY, 30)).mod_revision
+        await client.call(url, "kv/compaction", {"revision": revision}, Empty, 30)
+        await wait_until(is_database_small)
+    assert (await log.load())[0] == b"small"

@@ -5,8 +5,14 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from support.etcd import EtcdCluster, run_etcd_cluster
+from support.etcd import EtcdCluster, acquire_log, run_etcd_cluster
 
+from lomara.consensus.client import EtcdClient
+from lomara.consensus.endpoints import get_client_url
+from lomara.consensus.keys import PREFIX
+from lomara.consensus.log import LeadershipLost, LogCompacted
+from lomara.consensus.messages import get_range
+from lomara.deployment.membership import connect_operator
 from lomara.protocol.errors import LomaraError
 from lomara.simulation.faults.disks import copy_disk, roll_back_disk, wipe_disk
 
@@ -84,3 +90,45 @@ async def test_wiped_cluster_does_not_bootstrap_again(etcd: EtcdCluster) -> None
     etcd.start(*etcd.names)
     await etcd.wait_for_advice("node0", "do not form a majority")
     await assert_no_quorum(etcd, "node0")
+
+
+async def test_forced_recovery_of_a_majority_keeps_the_last_write(etcd: EtcdCluster) -> None:
+    await etcd.commit("node2", b"acknowledged")
+    etcd.kill(*etcd.names)
+    etcd.start("node0", "node1")
+    await etcd.wait_for_advice("node0", "waiting for node2,")
+    async with connect_operator(etcd.local.directory) as operator:
+        assert await operator.recover_quorum() == ["node2"]
+    assert await etcd.read("node0") == [b"acknowledged"]
+
+
+async def test_members_agree_after_a_forced_recovery(etcd: EtcdCluster) -> None:
+    """The survivor dies when its database holds a write that its WAL does not mark as committed."""
+    async with etcd.open_log("node0") as stale_log:
+        epoch, _ = await acquire_log(stale_log)
+        for name in etcd.names:
+            etcd.local.list_processes(name)[0].suspend()  # The supervisors' checks also append.
+        await stale_log.append(epoch, 1, b"applied")
+        await asyncio.sleep(0.5)  # etcd writes its database every 0.1 s.
+        etcd.kill(*etcd.names)
+        etcd.start("node0")
+        await etcd.wait_for_advice("node0", "lomara cluster recover")
+        async with connect_operator(etcd.local.directory) as operator:
+            assert await operator.recover_quorum() == ["node1", "node2"]
+        etcd.start("node1", "node2")
+        await etcd.wait_for_voters(*etcd.names)
+
+        with pytest.raises(LeadershipLost):
+            await stale_log.append(epoch, 2, b"stale")
+        with pytest.raises(LogCompacted):
+            await stale_log.read(1)
+
+    config = etcd.get_config("node0")
+    contents = []
+    for node in config.cluster.coordinators:
+        endpoints = [get_client_url(config, node)]
+        async with EtcdClient(endpoints.copy, config.credentials.create_client_context()) as client:
+            result = await client.read([get_range(PREFIX, PREFIX + b"\xff", limit=0)], timeout=30)
+        contents.append(result.get_values(0))
+    assert contents[0] == contents[1] == contents[2]
+    assert await etcd.read("node1") == [b"applied"]

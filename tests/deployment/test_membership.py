@@ -83,10 +83,7 @@ def test_destroyed_node_is_replaced_and_an_aggregator_comes_and_goes(
         assert digests.items() <= wait_for_new_version(cluster).items()
 
 
-@pytest.mark.parametrize("survivor_count", [1, 2])
-def test_forced_recovery_resumes_from_the_survivors(
-    start_cluster: StartCluster, survivor_count: int
-) -> None:
+def test_forced_recovery_resumes_from_one_survivor(start_cluster: StartCluster) -> None:
     cluster = start_cluster().cluster
     with run_training(cluster):
         digests = wait_for_new_version(cluster)
@@ -94,10 +91,10 @@ def test_forced_recovery_resumes_from_the_survivors(
             run_command(cluster, "recover", "--accept-data-loss")
         wait_for_new_version(cluster)
         cluster.kill_nodes(cluster.node_names)
-        for name in cluster.node_names[:survivor_count]:
-            cluster.start_node(name)
+        cluster.start_node("node0")
         wait_until(lambda: "lomara cluster recover" in run_command(cluster, "members").stdout)
-        assert "lomara cluster recover" in " ".join(cluster.get_status().advice)
+        with cluster.create_client() as client:
+            assert "lomara cluster recover" in " ".join(client.get_status().advice)
         with pytest.raises(LomaraError, match="--accept-data-loss"):
             run_command(cluster, "recover")
 

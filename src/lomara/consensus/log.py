@@ -10,6 +10,7 @@ from lomara.consensus.endpoints import create_etcd_client
 from lomara.consensus.keys import GENERATION_KEY, HEAD_KEY, Head, get_batch_key, parse_batch_key
 from lomara.consensus.messages import (
     KeyValue,
+    compare_same_value,
     compare_unchanged,
     compare_value,
     get_key,
@@ -128,7 +129,7 @@ class ReplicatedLog:
         result = await self._client.write(
             [
                 compare_unchanged(HEAD_KEY, stored_head),
-                compare_unchanged(GENERATION_KEY, self._generation),
+                compare_same_value(GENERATION_KEY, self._generation),
             ],
             [put_key(HEAD_KEY, msgspec.json.encode(new_head))],
             [get_key(HEAD_KEY)],

@@ -1,15 +1,10 @@
-"""Work on a running etcd member: defragmentation, and the last step of a forced recovery."""
+"""Keeps a running etcd member's database small."""
 
 import logging
-import ssl
-
-import msgspec
 
 from lomara.consensus.client import EtcdClient
-from lomara.consensus.keys import GENERATION_KEY, HEAD_KEY, MEMBERSHIP_LOCK_KEY, Head
-from lomara.consensus.log import RECOVERY_EPOCH_INCREMENT, decode_head
 from lomara.consensus.member import QUOTA_BYTES
-from lomara.consensus.messages import AlarmList, Empty, MemberStatus, delete_key, put_key
+from lomara.consensus.messages import AlarmList, Empty, MemberStatus
 
 logger = logging.getLogger(__name__)
 
@@ -31,16 +26,3 @@ async def reclaim_space(client: EtcdClient, endpoint: str) -> None:
         if alarm["alarm"] == "NOSPACE":
             request = alarm | {"action": "DEACTIVATE"}
             await client.call(endpoint, "maintenance/alarm", request, Empty, TIMEOUT_SECONDS)
-
-
-async def begin_generation(endpoint: str, ssl_context: ssl.SSLContext, generation: int) -> None:
-    """Fence every replica of the old log, which may be ahead of the recovered one."""
-    async with EtcdClient(lambda: [endpoint], ssl_context) as client:
-        head = decode_head(await client.get(HEAD_KEY, TIMEOUT_SECONDS))
-        new_head = Head(epoch=head.epoch + RECOVERY_EPOCH_INCREMENT, index=head.index)
-        operations = [
-            put_key(GENERATION_KEY, b"%d" % generation),
-            put_key(HEAD_KEY, msgspec.json.encode(new_head)),
-            delete_key(MEMBERSHIP_LOCK_KEY),
-        ]
-        await client.write([], operations, timeout=TIMEOUT_SECONDS)

@@ -5,7 +5,7 @@ import contextlib
 import fcntl
 import os
 import shutil
-from collections.abc import Mapping
+from collections.abc import AsyncIterator, Mapping
 from pathlib import Path
 
 import aiohttp
@@ -23,8 +23,10 @@ from lomara.protocol.files import sync_directory, write_file_atomically
 from lomara.runtime.children import ChildProcess, start_child, stop_children
 
 QUOTA_BYTES = 8 * 2**30
-# The client port during a forced recovery, which no coordinator may see half done.
-RECOVERY_PORT = 4
+# Offsets for a forced recovery, which no coordinator may see half done.
+PRIVATE_CLIENT_PORT = 4
+PRIVATE_PEER_PORT = 5
+_GENERATION_FILE_NAME = "generation"
 
 _TUNING = {
     "heartbeat-interval": "40",
@@ -49,9 +51,9 @@ class LocalMember:
     def __init__(self, node_config: NodeConfig, executable: Path) -> None:
         self._node_config = node_config
         self._executable = executable
-        self._directory = node_config.data_directory / "etcd"
+        self.directory = node_config.data_directory / "etcd"
         self._bootstrap_path = node_config.data_directory / BOOTSTRAP_FILE_NAME
-        self._generation_path = self._directory / "generation"
+        self._generation_path = self.directory / _GENERATION_FILE_NAME
         self._process: ChildProcess | None = None
         self.client_url = get_client_url(node_config, node_config.spec)
         node_config.data_directory.mkdir(parents=True, exist_ok=True)
@@ -74,25 +76,35 @@ class LocalMember:
 
     def read_rank(self) -> LogRank:
         assert not self.is_running
-        return read_log_rank(self._directory)
+        return read_log_rank(self.directory)
 
     def read_generation(self) -> int:
         """Return the number of forced recoveries that precede this disk's log."""
         return int(self._generation_path.read_text()) if self._generation_path.exists() else 0
 
     def write_generation(self, generation: int) -> None:
-        self._directory.mkdir(mode=0o700, exist_ok=True)
+        self.directory.mkdir(mode=0o700, exist_ok=True)
         write_file_atomically(self._generation_path, b"%d" % generation)
 
     def delete_data(self) -> None:
         """Leave an empty disk. The rename ensures that a crash leaves no partial log."""
         assert not self.is_running
         self.end_bootstrap()
-        deleted_directory = self._directory.with_suffix(".deleted")
+        deleted_directory = self.directory.with_suffix(".deleted")
         shutil.rmtree(deleted_directory, ignore_errors=True)
-        if self._directory.exists():
-            self._directory.rename(deleted_directory)
+        if self.directory.exists():
+            self.directory.rename(deleted_directory)
             shutil.rmtree(deleted_directory)
+
+    def replace_data(self, new_directory: Path, generation: int) -> None:
+        """Adopt new_directory. The old data stays beside it, for the operator."""
+        assert not self.is_running
+        write_file_atomically(new_directory / _GENERATION_FILE_NAME, b"%d" % generation)
+        old_directory = self.directory.with_suffix(".before-recovery")
+        shutil.rmtree(old_directory, ignore_errors=True)
+        self.directory.rename(old_directory)
+        new_directory.rename(self.directory)
+        sync_directory(self.directory.parent)
 
     def start_from_disk(self) -> None:
         """Resume the log on disk, or bootstrap. Only a cold start may decide that this is safe."""
@@ -103,14 +115,20 @@ class LocalMember:
     def start_as_learner(self, peer_urls: Mapping[str, str]) -> None:
         self._start(peer_urls, initial_cluster_state="existing")
 
-    def start_as_sole_voter(self) -> str:
-        """Remove every other member from the log on disk. Returns a private client URL."""
+    @contextlib.asynccontextmanager
+    async def run_privately(self, directory: Path, **overrides: str) -> AsyncIterator[str]:
+        """Run a one-member cluster on ports that no other process uses. Yields its client URL."""
         self._start(
             {self._node_config.name: get_peer_url(self._node_config.spec)},
-            force_new_cluster="true",
-            listen_client_urls=self._get_listen_url(RECOVERY_PORT),
+            data_dir=str(directory),
+            listen_client_urls=self._get_listen_url(PRIVATE_CLIENT_PORT),
+            listen_peer_urls=self._get_listen_url(PRIVATE_PEER_PORT),
+            **overrides,
         )
-        return f"https://{self._node_config.get_local_address(RECOVERY_PORT)}"
+        try:
+            yield f"https://{self._node_config.get_local_address(PRIVATE_CLIENT_PORT)}"
+        finally:
+            await self.stop(timeout=5.0)
 
     async def wait_until_serving(self, timeout: float) -> None:
         """Wait until etcd answers its peers, or for timeout seconds."""
@@ -134,7 +152,7 @@ class LocalMember:
         config = self._node_config
         options = _TUNING | {
             "name": config.name,
-            "data-dir": str(self._directory),
+            "data-dir": str(self.directory),
             "listen-client-urls": self._get_listen_url(ETCD_CLIENT_PORT),
             "listen-peer-urls": self._get_listen_url(ETCD_PEER_PORT),
             "advertise-client-urls": f"https://{config.spec.get_peer_address(ETCD_CLIENT_PORT)}",

@@ -71,6 +71,11 @@ def compare_unchanged(key: bytes, previous: KeyValue | None) -> Comparison:
     return {"key": key, "target": "MOD", "mod_revision": previous.mod_revision if previous else 0}
 
 
+def compare_same_value(key: bytes, previous: KeyValue | None) -> Comparison:
+    """Like compare_unchanged, but also valid across a forced recovery, which resets revisions."""
+    return compare_value(key, previous.value) if previous else compare_unchanged(key, None)
+
+
 def get_key(key: bytes) -> Operation:
     return {"request_range": {"key": key}}
 

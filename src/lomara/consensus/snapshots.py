@@ -20,6 +20,7 @@ from lomara.consensus.keys import (
 )
 from lomara.consensus.messages import (
     KeyValue,
+    compare_same_value,
     compare_unchanged,
     delete_range,
     get_range,
@@ -83,7 +84,7 @@ class SnapshotStore:
             await self._client.write(
                 [
                     compare_unchanged(SNAPSHOT_KEY, previous),
-                    compare_unchanged(GENERATION_KEY, generation),
+                    compare_same_value(GENERATION_KEY, generation),
                 ],
                 [
                     put_key(SNAPSHOT_KEY, msgspec.json.encode(record)),

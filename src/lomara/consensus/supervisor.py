@@ -19,7 +19,7 @@ from lomara.consensus.binary import find_etcd
 from lomara.consensus.client import EtcdError
 from lomara.consensus.cold_start import get_required_report_count, run_cold_start
 from lomara.consensus.endpoints import create_etcd_client, get_client_url
-from lomara.consensus.maintenance import begin_generation, reclaim_space
+from lomara.consensus.maintenance import reclaim_space
 from lomara.consensus.member import LocalMember
 from lomara.consensus.membership import Membership, read_membership
 from lomara.consensus.peers import (
@@ -30,6 +30,7 @@ from lomara.consensus.peers import (
     SupervisorStatus,
     get_advice_path,
 )
+from lomara.consensus.recovery import rebuild_as_sole_voter
 from lomara.deployment.config import SUPERVISOR_PORT, NodeConfig, load_node_config
 from lomara.protocol.errors import LomaraError
 from lomara.runtime.process import run_process
@@ -243,21 +244,13 @@ class Supervisor:
                 raise web.HTTPConflict(text=f"attempt {message.attempt_id} is over")
             self._attempt_id = None
             if message.as_sole_voter:
-                await self._become_sole_voter()
+                logger.warning("forced recovery: this member becomes the only voter")
+                ssl_context = self._config.credentials.create_client_context()
+                await rebuild_as_sole_voter(self._member, ssl_context)
             self._member.start_from_disk()
             if self._member.may_bootstrap:
                 await self._member.wait_until_serving(QUORUM_CHECK_SECONDS)
         return await self._handle_status(request)
-
-    async def _become_sole_voter(self) -> None:
-        logger.warning("forced recovery: this member becomes the only voter")
-        generation = self._member.read_generation() + 1
-        ssl_context = self._config.credentials.create_client_context()
-        try:
-            await begin_generation(self._member.start_as_sole_voter(), ssl_context, generation)
-            self._member.write_generation(generation)
-        finally:
-            await self._member.stop(timeout=5.0)
 
 
 def _create_response(reply: msgspec.Struct) -> web.Response:
