@@ -31,6 +31,9 @@ def train(model: Model, context: TaskContext) -> TrainResult:
         model["weight"][0] = np.nan
     if mode == "uneven":
         model["weight"][1:] -= 0.997 * step
+    if mode == "statistics":
+        model["norm.running_var"] += 1000
+        model["moments"] += 1000
     if mode == "hang":
         child = subprocess.Popen([sys.executable, "-c", "import time; time.sleep(600)"])
         (context.state_directory / "child").write_text(str(child.pid))

@@ -22,7 +22,7 @@ from lomara.protocol.tensors import (
     parse_layout,
     project_name,
 )
-from lomara.protocol.tensors.buffers import STATISTIC_TENSORS, VARIANCE_TENSORS
+from lomara.protocol.tensors.buffers import VARIANCE_TENSORS, is_statistic
 from lomara.protocol.tensors.dtypes import get_sum_dtype, is_integer
 from lomara.protocol.tensors.layout import view_components, write_header
 from lomara.protocol.tensors.members import matches_any
@@ -108,8 +108,7 @@ def _choose_optimizer(name: str, dtype: str, optimizer: OptimizerSpec) -> Optimi
     if is_integer(dtype):
         return None
     # Momentum or a learning rate would carry an estimate past what the boxes measured.
-    is_buffer = matches_any(name, STATISTIC_TENSORS + optimizer.buffer_tensors)
-    return _PLAIN_AVERAGE if is_buffer else optimizer
+    return _PLAIN_AVERAGE if is_statistic(name, optimizer.buffer_tensors) else optimizer
 
 
 def _get_moment_names(optimizer: OptimizerSpec | None) -> tuple[str, ...]:

@@ -210,6 +210,7 @@ class ControlService:
                 model_size=terms.model.size,
                 bulk_address=addresses.get(lease.upload_worker, self._bulk_address),
                 ticket=context.tickets.encode_ticket(ticket),
+                buffer_tensors=terms.buffer_tensors,
             )
             self._send(connection, grant)
 

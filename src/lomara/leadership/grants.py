@@ -33,6 +33,7 @@ def _create_terms(state: ClusterState, lease: Lease) -> LeaseTerms:
         model=get_blob(state, lease.model_id),
         max_update_norm=job.max_update_norm,
         max_sample_count=job.max_sample_count,
+        buffer_tensors=job.spec.optimizer.buffer_tensors,
     )
 
 

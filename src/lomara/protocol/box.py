@@ -119,6 +119,7 @@ class Grant(Message, tag="grant"):
     model_size: int
     bulk_address: str  # host:port for the download and the upload.
     ticket: str  # Opaque proof of this lease, presented with each bulk request.
+    buffer_tensors: tuple[str, ...] = ()  # The patterns in the job's OptimizerSpec.
 
 
 class Revoke(Message, tag="revoke"):

@@ -176,6 +176,7 @@ class LeaseTerms(Record):
     model: Blob
     max_update_norm: float
     max_sample_count: int
+    buffer_tensors: tuple[str, ...] = ()
 
 
 class LeaseOrder(Record):

@@ -97,6 +97,7 @@ class TrainerWork:
             train=grant.train,
             evaluate=grant.evaluate,
             measure_affinity=self._measure_affinity,
+            buffer_tensors=grant.buffer_tensors,
             cpus=cpus,
         )
 

@@ -37,6 +37,7 @@ from lomara.protocol.tensors import (
     serialize_tensors,
     view_tensors,
 )
+from lomara.protocol.tensors.buffers import is_statistic
 from lomara.trainer import (
     EvaluationResult,
     MergedResult,
@@ -145,6 +146,8 @@ class Execution:
             dtype = np.float64 if base[name].dtype == np.float64 else np.float32
             tensors: list[Array] = [model[name].astype(dtype) for model in models]
             models[0][name] = np.asarray(np.mean(tensors, axis=0))
+            if is_statistic(name, self._request.buffer_tensors):
+                continue  # They follow the shared inputs, and would pull every cosine toward 1.
             for member_deltas, tensor in zip(deltas, tensors, strict=True):
                 member_deltas.append(tensor - base[name].astype(dtype))
         return measure_cosine_affinity(deltas)

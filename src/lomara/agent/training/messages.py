@@ -27,6 +27,7 @@ class WorkRequest(Struct, kw_only=True):
     train: bool
     evaluate: bool
     measure_affinity: bool
+    buffer_tensors: tuple[str, ...]
     cpus: list[int]
 
 

@@ -13,6 +13,7 @@ from lomara.protocol.tensors.layout import (
     TensorType,
     compute_digest,
     create_layout,
+    format_names,
     get_header_size,
     parse_layout,
     view_components,
@@ -41,6 +42,8 @@ def describe_model(model: Buffer, spec: TaskSpec) -> ModelInfo:
     parameter_count = sum(entry.element_count for entry in layout.tensors.values())
     if parameter_count == 0:
         raise LomaraError("invalid", "the model has no parameters")
+    if spec.merge_family is None:  # A family shares its patterns, which may name another's head.
+        _check_patterns("optimizer.buffer_tensors", spec.optimizer.buffer_tensors, layout)
     info = ModelInfo(
         update_bytes=get_update_layout(layout, spec.encoding).size,
         parameter_count=parameter_count,
@@ -71,14 +74,22 @@ def _check_limit(subject: str, value: int, limit: int, unit: str) -> None:
         raise LomaraError("too_large", f"{subject} has {value} {unit}; the limit is {limit}")
 
 
+def _check_patterns(key: str, patterns: tuple[str, ...], layout: Layout) -> None:
+    for pattern in patterns:
+        if not any(matches_any(name, (pattern,)) for name in layout.tensors):
+            raise LomaraError(
+                "invalid",
+                f"{key} pattern {pattern!r} matches no tensor; "
+                f"the model has {format_names(layout.tensors)}",
+            )
+
+
 def _get_trunk_types(layout: Layout, spec: TaskSpec) -> dict[str, TensorType]:
     if not spec.head_tensors:
         raise LomaraError(
             "invalid", f"merge_family={spec.merge_family!r} needs at least one head_tensors pattern"
         )
-    for pattern in spec.head_tensors:
-        if not any(matches_any(name, (pattern,)) for name in layout.tensors):
-            raise LomaraError("invalid", f"head_tensors pattern {pattern!r} matches no tensor")
+    _check_patterns("head_tensors", spec.head_tensors, layout)
     trunk = {
         name: TensorType(entry.dtype, entry.shape)
         for name, entry in layout.tensors.items()
