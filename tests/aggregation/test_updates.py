@@ -182,3 +182,13 @@ def test_error_feedback_keeps_the_total_error_to_that_of_one_update(encoding):
     total = view_tensors(compute_sum(LAYOUT, terms))["bias"]
 
     np.testing.assert_allclose(total, 500 * delta, atol=1 / 127)
+
+
+@pytest.mark.parametrize("delta", [2**32 + 1, -(2**32) - 1, -(2**63)])
+def test_integer_delta_is_bounded(delta):
+    largest = encode_update(MODEL, {**ZEROS, "count": np.array(2**32)}, "native").data
+    assert validate_update(largest, LAYOUT, "native", max_norm=1).norm == 0
+
+    update = encode_update(MODEL, {**ZEROS, "count": np.array(delta)}, "native").data
+    with pytest.raises(LomaraError, match=f"integer tensor 'count' by {abs(delta)}"):
+        validate_update(update, LAYOUT, "native")

@@ -25,6 +25,9 @@ from lomara.protocol.tensors.updates import SCALES_TENSOR, get_scale_ranges
 
 # With weights of at most 1e15, a float32 sum of 1e8 updates of this norm is still finite.
 MAX_UPDATE_NORM = 1e15
+# Integer deltas are bounded apart from the norm: counters would dominate its median. This admits
+# any change of a 32-bit tensor, and keeps one update from saturating a 64-bit counter.
+MAX_INTEGER_DELTA = 2**32
 
 
 class ValidatedUpdate(NamedTuple):
@@ -68,7 +71,20 @@ def validate_update(
             f"the update's norm {norm:.6g} exceeds max_update_norm={limit:.6g}; "
             f"its largest tensor is {name!r}",
         )
+    _check_integer_deltas(update, layout)
     return ValidatedUpdate(digest, norm)
+
+
+def _check_integer_deltas(update: Buffer, layout: Layout) -> None:
+    for name, entry in layout.tensors.items():
+        if entry.dtype == "I64" and entry.element_count:
+            deltas = view_components(update, entry)
+            if (magnitude := max(int(deltas.max()), -int(deltas.min()))) > MAX_INTEGER_DELTA:
+                raise LomaraError(
+                    "invalid",
+                    f"the update changes integer tensor {name!r} by {magnitude}; "
+                    f"the limit is {MAX_INTEGER_DELTA}",
+                )
 
 
 def _check_digest(digest: str, expected_digest: str | None) -> None:
