@@ -118,6 +118,10 @@ def test_samples_and_exception_text_reach_no_server(cluster, client, tmp_path):
         wait_for_end(client, "working")
         wait_until(lambda: client.get_task("raising").error_counts.get("ValueError"))
         wait_until(lambda: client.get_task("undeclared").error_counts.get("invalid_tensors"))
+    warnings = []
+    with pytest.raises(TimeoutError):
+        list(client.watch_task("raising", timeout_seconds=0, on_warning=warnings.append))
+    assert any("ended with ValueError" in warning for warning in warnings)
 
     state_path = policy_path.with_name("lomara-agent")
     assert MARKER in (state_path / "trainer-logs/trainer.log").read_text()

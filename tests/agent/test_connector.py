@@ -1,10 +1,13 @@
 import asyncio
 import contextlib
+import ssl
 
+import pytest
 from support.scripted_worker import wait_until
 
 from lomara.agent import connector
-from lomara.agent.connector import HandshakeLimiter
+from lomara.agent.connector import Connector, HandshakeLimiter
+from lomara.protocol.errors import LomaraError
 
 
 @contextlib.asynccontextmanager
@@ -37,3 +40,19 @@ async def test_stalled_handshakes_do_not_block_later_ones(monkeypatch):
         await wait_until(lambda: len(admitted) == 100)
 
         assert admitted == list(range(100))
+
+
+async def test_proxy_refusal_omits_the_password():
+    async def refuse_tunnel(reader, writer) -> None:
+        await reader.readuntil(b"\r\n\r\n")
+        writer.write(b"HTTP/1.1 407 Proxy Authentication Required\r\nContent-Length: 0\r\n\r\n")
+        writer.close()
+
+    async with await asyncio.start_server(refuse_tunnel, "127.0.0.1") as server:
+        address = f"127.0.0.1:{server.sockets[0].getsockname()[1]}"
+        proxy = f"http://user:hunter2@{address}"
+        async with Connector([address], ssl.create_default_context(), proxy=proxy) as proxied:
+            with pytest.raises(LomaraError, match="the proxy answered 407") as raised:
+                await proxied.refresh_control_addresses()
+
+    assert "hunter2" not in str(raised.value)

@@ -94,11 +94,11 @@ async def test_failures_report_only_their_type(worker, tmp_path, state_path):
         "none": None,
     }
     async with run_site(worker, write_policy(tmp_path)):
-        for index, (mode, expected_type) in enumerate(expected_types.items()):
+        for index, (mode, expected_type) in enumerate(expected_types.items(), start=1):
             release = await run_lease(worker, f"box:{index}", configs=[{"mode": mode}])
             assert release.error_type == expected_type
 
-    assert list(worker.uploads) == ["box:5"]
+    assert list(worker.uploads) == ["box:6"]
     assert MARKER.encode() not in worker.received_bytes
     assert f"cannot parse {MARKER}" in (state_path / "trainer-logs/trainer.log").read_text()
 
@@ -128,7 +128,7 @@ async def test_overrunning_trainer_is_killed(worker, tmp_path):
 async def test_process_is_reused_within_a_tenant_only(worker, tmp_path, state_path):
     pids = []
     async with run_site(worker, write_policy(tmp_path)):
-        for index, tenant in enumerate(["first", "second", "first"]):
+        for index, tenant in enumerate(["first", "second", "first"], start=1):
             await run_lease(worker, f"box:{index}", tenants=[tenant])
             pids.append(int((state_path / "tasks/task/pid").read_text()))
 
@@ -182,6 +182,24 @@ async def test_single_task_trainer_serves_a_merged_job(worker, tmp_path):
     np.testing.assert_allclose(worker.uploads["box:1"][0].affinity, [[1, -1], [-1, 1]])
 
 
+async def test_affinity_excludes_normalization_statistics(worker, tmp_path):
+    names = ("weight", "norm.running_var", "moments", "a/head", "b/head")
+    worker.model = bytes(serialize_tensors(dict.fromkeys(names, np.zeros(3, np.float32))))
+    async with run_site(worker, write_policy(tmp_path)):
+        await run_lease(
+            worker,
+            "box:1",
+            members=[Member("a", ("head",)), Member("b", ("head",))],
+            base_versions=[0, 0],
+            configs=[{"factor": factor, "mode": "statistics"} for factor in (3, -1)],
+            measure_affinity=True,
+            buffer_tensors=("mom*",),
+        )
+
+    assert get_delta(worker, "box:1")["norm.running_var"][0] == 1001
+    np.testing.assert_allclose(worker.uploads["box:1"][0].affinity, [[1, -1], [-1, 1]])
+
+
 @pytest.mark.parametrize("name", ["PositionalClient", "record_app"])
 async def test_flower_client_trains_unedited(worker, tmp_path, name):
     pytest.importorskip("flwr")
@@ -207,3 +225,11 @@ async def test_second_agent_on_one_state_directory_is_refused(tmp_path):
         with pytest.raises(LomaraError, match="another agent"):
             async with open_site(policy):
                 pass
+
+
+async def test_unusable_state_directory_is_named(tmp_path):
+    policy = load_policy(write_policy(tmp_path, state_directory="samples.txt"))
+
+    with pytest.raises(LomaraError, match=r"state_directory .*samples.txt is not a writable"):
+        async with open_site(policy):
+            pass

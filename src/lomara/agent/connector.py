@@ -31,6 +31,9 @@ _Response = TypeVar("_Response")
 
 
 def describe_error(error: BaseException) -> str:
+    if isinstance(error, aiohttp.ClientHttpProxyError):
+        # Its text includes the proxy's URL, with the password.
+        return f"the proxy answered {error.status} {error.message}"
     return describe_tls_error(error) or str(error) or type(error).__name__
 
 
@@ -81,7 +84,7 @@ class Connector:
     ) -> None:
         self.ssl_context = ssl_context  # Replaced when the certificate is renewed.
         self.control_addresses: list[str] = []
-        self._coordinators = coordinators
+        self.coordinators = tuple(coordinators)  # Replaced when the cluster's nodes change.
         self._insecure = insecure
         self._proxy = proxy
         self._local_host = local_host
@@ -142,7 +145,7 @@ class Connector:
     ) -> _Response:
         """Try each coordinator once, in random order."""
         failures = []
-        for address in random.sample(self._coordinators, len(self._coordinators)):
+        for address in random.sample(self.coordinators, len(self.coordinators)):
             try:
                 async with self._session.request(
                     route.method,

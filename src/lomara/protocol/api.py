@@ -67,6 +67,7 @@ class Health(Struct):
 
 class Endpoints(Struct):
     control_addresses: list[str]
+    coordinator_addresses: tuple[str, ...] = ()
 
 
 class WorkerStatus(Struct):
@@ -331,6 +332,7 @@ class RevocationRequest(Request):
     kind: RevocationKind
     name: Name
     revoked: bool = True  # False reinstates it.
+    force: bool = False  # Revoke a box or a site of which the cluster has no record.
 
 
 class RevocationList(Struct):

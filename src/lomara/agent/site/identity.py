@@ -1,6 +1,7 @@
-"""A box's enrolment and the renewal of its certificate. Its private key never leaves it."""
+"""A box's enrolment and the upkeep of its profile. Its private key never leaves it."""
 
 import asyncio
+import dataclasses
 import logging
 from collections.abc import Callable
 from datetime import UTC, datetime
@@ -30,6 +31,7 @@ logger = logging.getLogger(__name__)
 _RENEWAL_MARGIN = BOX_LIFETIME * 2 / 3
 _RENEWAL_CHECK_SECONDS = 3600.0
 _RENEWAL_RETRY_SECONDS = 60.0
+_COORDINATOR_CHECK_SECONDS = 600.0
 
 
 async def enrol_box(
@@ -77,3 +79,17 @@ async def maintain_certificate(
             on_renewal()
             logger.info("renewed the certificate", extra={"serial": issued.serial})
         await asyncio.sleep(_RENEWAL_CHECK_SECONDS)
+
+
+async def follow_coordinators(profile: Profile, connector: Connector) -> None:
+    """Keep the connector's and the saved profile's coordinators current, until cancelled."""
+    while True:
+        try:
+            addresses = (await connector.send_request(routes.GET_ENDPOINTS)).coordinator_addresses
+            if addresses and addresses != connector.coordinators:
+                dataclasses.replace(profile, coordinators=addresses).save()
+                connector.coordinators = addresses
+                logger.info("the coordinators changed", extra={"coordinators": addresses})
+        except (LomaraError, OSError) as error:
+            logger.warning("cannot update the coordinators' addresses: %s", error)
+        await asyncio.sleep(_COORDINATOR_CHECK_SECONDS)

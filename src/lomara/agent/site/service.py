@@ -7,7 +7,7 @@ from pathlib import Path
 
 from lomara.agent.connector import Connector
 from lomara.agent.site.host import EgressLog, SiteHost
-from lomara.agent.site.identity import enrol_box, maintain_certificate
+from lomara.agent.site.identity import enrol_box, follow_coordinators, maintain_certificate
 from lomara.agent.site.policy import Policy
 from lomara.agent.site.processes import TrainerPool
 from lomara.agent.site.storage import StateDirectory
@@ -60,6 +60,7 @@ async def _serve_leases(site: SiteHost, profile: Profile, proxy: str | None) -> 
 
         async with asyncio.TaskGroup() as group:
             group.create_task(box.run())
+            group.create_task(follow_coordinators(profile, connector))
             group.create_task(
                 maintain_certificate(
                     credentials, connector, site.egress_log, use_renewed_certificate

@@ -70,9 +70,15 @@ class StateDirectory:
         self._lease_root = path / "leases"
         self._residual_root = path / "residuals"
         self._task_root = path / "tasks"
-        path.mkdir(mode=0o700, parents=True, exist_ok=True)
-        for directory in (self.log_directory, self._lease_root, self._residual_root):
-            directory.mkdir(mode=0o700, exist_ok=True)
+        try:
+            for directory in (path, self.log_directory, self._lease_root, self._residual_root):
+                directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        except OSError as error:
+            raise LomaraError(
+                "invalid",
+                f"the policy's state_directory {path} is not a writable directory: "
+                f"{error.strerror}",
+            ) from error
 
     @contextlib.contextmanager
     def lock(self) -> Iterator[None]:

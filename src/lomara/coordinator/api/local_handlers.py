@@ -80,7 +80,7 @@ class LocalHandlers:
         ]
         if not addresses:
             raise LomaraError("unavailable", "no aggregator worker is live")
-        return api.Endpoints(addresses)
+        return api.Endpoints(addresses, self._node.cluster.coordinator_addresses)
 
     async def list_sites(self, request: web.Request, identity: Identity | None) -> api.SiteList:
         assert identity is not None
