@@ -105,3 +105,19 @@ def test_truncated_token_is_refused():
     for length in range(len(text.rstrip("="))):
         with pytest.raises(LomaraError, match="site token"):
             decode_site_token(text[:length])
+
+
+async def test_mistyped_name_does_not_seem_to_withdraw_access(api_cluster):
+    await enrol_box(api_cluster, await create_token(api_cluster, "north"))
+    assert (await api_cluster.call(routes.DELETE_SITE_TOKENS, site="nort")).code == "not_found"
+    for kind, name in (("box", "box-11"), ("site", "nort")):
+        request = {"kind": kind, "name": name}
+        assert (await api_cluster.call(routes.SET_REVOCATION, request)).code == "not_found"
+        assert name not in api_cluster.state.revoked.get(kind, ())
+        await api_cluster.call(routes.SET_REVOCATION, request | {"force": True})
+        assert name in api_cluster.state.revoked[kind]
+
+
+async def test_invalid_name_is_explained_in_words(api_cluster):
+    reply = await api_cluster.call(routes.CREATE_SITE_TOKEN, {"site": "St Mary"})
+    assert "key `site`: expected a name of up to 64 letters" in reply.json["message"]

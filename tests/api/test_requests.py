@@ -29,8 +29,8 @@ async def test_bad_requests_are_refused_with_the_cause(api_cluster):
         ("GET", "/v1/tasks/xray/versions?limit=1001", None, "invalid", "<= 1000"),
         ("GET", "/v1/shares?points=3", None, "invalid", "`points`"),
         ("GET", "/dashboard/..%2Fproxy.py", None, "not_found", "no file"),
-        ("PUT", weight_path, b'{"weight": 0}', "invalid", "$.weight"),
-        ("PUT", weight_path, b'{"weight": 1e999}', "invalid", "$.weight"),
+        ("PUT", weight_path, b'{"weight": 0}', "invalid", "key `weight`"),
+        ("PUT", weight_path, b'{"weight": 1e999}', "invalid", "out of range"),
         ("PUT", weight_path, b" " * (api.MAX_JSON_BYTES + 1), "too_large", "limit"),
         ("PUT", weight_path, iterate(b"{}"), "invalid", "Content-Length"),
     ]:

@@ -55,7 +55,7 @@ async def test_bad_submissions_are_refused_with_the_cause(api_cluster):
     for body, expected_code, expected_text in [
         (b"", "invalid", "task spec"),
         (b"\xff\n", "invalid", "task spec"),
-        (spec.replace(b"xray", b"x/../ray") + b"\n", "invalid", "$.name"),
+        (spec.replace(b"xray", b"x/../ray") + b"\n", "invalid", "key `name`"),
         (spec + b"\n", "invalid", "no model"),
         (spec + b"\n" + create_model()[:-1], "invalid", "safetensors"),
         (spec + b"\n" + non_finite, "invalid", "'bias'"),

@@ -84,10 +84,16 @@ def renew_certificate(profile: ProfileOption = None, as_json: JsonOption = False
 
 @revocation_app.command("add")
 def add_revocation(
-    kind: KindArgument, name: str, profile: ProfileOption = None, as_json: JsonOption = False
+    kind: KindArgument,
+    name: str,
+    force: Annotated[
+        bool, typer.Option("--force", help="Revoke a box or a site that the cluster does not know.")
+    ] = False,
+    profile: ProfileOption = None,
+    as_json: JsonOption = False,
 ) -> None:
     """Revoke a box, a whole site, a user or one certificate, with immediate effect."""
-    connect(profile).admin.set_revocation(kind, name)
+    connect(profile).admin.set_revocation(kind, name, force=force)
     print_result(as_json, {"kind": kind, "name": name, "revoked": True}, f"Revoked {kind} {name}.")
 
 

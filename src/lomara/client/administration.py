@@ -73,8 +73,11 @@ class Administration:
         credentials.save_certificate(issued.certificate)
         return issued
 
-    def set_revocation(self, kind: api.RevocationKind, name: str, revoked: bool = True) -> None:
-        self._session.call(routes.SET_REVOCATION, api.RevocationRequest(kind, name, revoked))
+    def set_revocation(
+        self, kind: api.RevocationKind, name: str, revoked: bool = True, *, force: bool = False
+    ) -> None:
+        """Without `force`, a box or a site of which the cluster has no record is refused."""
+        self._session.call(routes.SET_REVOCATION, api.RevocationRequest(kind, name, revoked, force))
 
     def list_revocations(self) -> dict[str, list[str]]:
         return self._session.call(routes.LIST_REVOCATIONS).revoked

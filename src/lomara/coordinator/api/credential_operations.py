@@ -73,6 +73,7 @@ def create_site_token(call: Call) -> Change:
 def delete_site_tokens(call: Call) -> Change:
     site, now = call.parameters["site"], time.time()
     call.check_site(site)
+    _check_site_exists(call, site, "no token was deleted")
     expired = EnrolmentToken(site, expiry_wall_time=0.0)
     commands: list[Command] = [
         AddEnrolmentToken(digest, expired, now) for digest in _list_token_digests(call, site, now)
@@ -129,9 +130,26 @@ def set_revocation(call: Call) -> Change:
             raise LomaraError("invalid", f"expected a hexadecimal serial, got {name!r}") from None
     if request.revoked and identity.is_revoked({kind: [name]}):
         raise LomaraError("conflict", "an operator cannot revoke the credentials that it is using")
+    if request.revoked and not request.force:
+        advice = "nothing was revoked. Check the name, or pass --force"
+        if kind == "site":
+            _check_site_exists(call, name, advice)
+        elif kind == "box" and not (name in call.state.enrolled_boxes or name in call.state.boxes):
+            raise LomaraError("not_found", f"box {name!r} has not enrolled; {advice}")
     return Change(
         [SetRevoked(kind, name, request.revoked)], name, f"kind={kind} revoked={request.revoked}"
     )
+
+
+def _check_site_exists(call: Call, site: str, advice: str) -> None:
+    """Refuse a mistyped name, with which withdrawing access would only seem to succeed."""
+    state = call.state
+    if not (
+        site in state.enrolled_boxes.values()
+        or any(token.site == site for token in state.enrolment_tokens.values())
+        or any(box.site == site for box in state.boxes.values())
+    ):
+        raise LomaraError("not_found", f"site {site!r} has no boxes and no tokens; {advice}")
 
 
 def list_revocations(call: Call) -> api.RevocationList:

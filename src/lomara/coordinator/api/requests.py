@@ -11,6 +11,7 @@ from aiohttp import hdrs, web
 from lomara.coordinator.api.calls import Envelope
 from lomara.protocol import api
 from lomara.protocol.errors import LomaraError
+from lomara.protocol.files import convert_table
 from lomara.protocol.routes import Route
 from lomara.protocol.values import Name
 from lomara.security.identity import Identity
@@ -24,9 +25,10 @@ _Body = TypeVar("_Body")
 
 def decode_json(content: bytes, body_type: type[_Body], subject: str) -> _Body:
     try:
-        return msgspec.json.decode(content, type=body_type)
+        table = msgspec.json.decode(content, type=dict[str, object])
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise LomaraError("invalid", f"{subject}: {error}") from error
+    return convert_table(table, body_type, subject)
 
 
 def decode_query(request: web.Request, query_type: type[_Body]) -> _Body:
