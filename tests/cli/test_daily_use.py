@@ -5,17 +5,28 @@ import sys
 from pathlib import Path
 from typing import Any
 
+import msgspec
 import numpy as np
 import pytest
 from safetensors.numpy import load_file, save_file
 
 from lomara.cli.main import main
 from lomara.cli.output import print_table
-from lomara.client import Client
+from lomara.client import Client, TaskSpec
 from lomara.deployment.local import LocalCluster
 from lomara.protocol.enrolment import decode_site_token
+from lomara.protocol.errors import LomaraError
 
 MODEL = {"trunk": np.arange(6, dtype=np.float32), "head": np.ones(2, np.float16)}
+SPEC = TaskSpec(
+    name="scripted",
+    tenant="radiology",
+    dataset="scans",
+    trainer="cnn",
+    train_seconds=1,
+    round_seconds=60,
+    min_updates=2,
+)
 
 
 class Shell:
@@ -151,6 +162,9 @@ def test_token_is_the_only_output(shell: Shell) -> None:
         ("task submit absent.toml model.safetensors", "absent.toml: No such file"),
         ("task submit valid.toml valid.toml", "valid.toml: not a valid safetensors file"),
         ("task submit valid.toml", "expected a model file"),
+        ("task submit valid.toml model.npz", "model.npz: the model is a ZIP archive"),
+        ("task submit buffer.toml model.safetensors", "'norm.*' matches no tensor"),
+        ("revocation add box absent", "nothing was revoked"),
         ("task status ../status", "../status"),
         ("task list --profile absent", "no client profile in absent"),
         ("user create grace", "requires --tenant"),
@@ -159,6 +173,8 @@ def test_token_is_the_only_output(shell: Shell) -> None:
 )
 def test_mistake_gets_a_one_line_message(shell: Shell, command: str, expected: str) -> None:
     write_task("valid")
+    write_task("buffer", addition='optimizer.buffer_tensors = ["norm.*"]')
+    np.savez("model.npz", **MODEL)
 
     assert expected in shell.get_error(command)
 
@@ -168,6 +184,39 @@ def test_watch_times_out_without_boxes(shell: Shell) -> None:
 
     with Client() as client, pytest.raises(TimeoutError, match="at version 0"):
         list(client.watch_task("idle", timeout_seconds=0))
+
+
+def test_watch_explains_an_overdue_round_once(shell: Shell) -> None:
+    spec = msgspec.structs.replace(SPEC, name="overdue", round_seconds=1e-6)
+    warnings: list[str] = []
+
+    with Client() as client, pytest.raises(TimeoutError):
+        client.submit_task(spec, MODEL)
+        list(client.watch_task("overdue", timeout_seconds=1, on_warning=warnings.append))
+
+    (warning,) = warnings
+    assert "overdue with 0 of min_updates=2 boxes" in warning
+
+
+def test_spec_accepts_numpy_scalars_and_names_other_types(shell: Shell) -> None:
+    with Client() as client:
+        config = {"rate": np.float64(0.5), "epochs": np.int64(3)}
+        client.submit_task(msgspec.structs.replace(SPEC, config=config), MODEL)
+        assert client.get_task(SPEC.name).spec.config == {"rate": 0.5, "epochs": 3}
+        with pytest.raises(LomaraError, match="contains a PosixPath"):
+            client.submit_task(msgspec.structs.replace(SPEC, config={"path": Path()}), MODEL)
+        with pytest.raises(LomaraError, match="the spec is a dict"):
+            client.submit_task(MODEL, "task.toml")
+
+
+def test_pull_writes_into_a_directory_and_names_a_missing_one(shell: Shell) -> None:
+    shell.get_output(f"task submit {write_task('pulled')}")
+    assert "cannot write models/x:" in shell.get_error("model pull pulled -o models/x")
+
+    Path("models").mkdir()
+    shell.get_output("model pull pulled -o models")
+
+    assert load_file("models/pulled-0.safetensors").keys() == MODEL.keys()
 
 
 def test_table_shows_markup_and_control_characters_as_text(

@@ -43,14 +43,19 @@ def pull_model(
     task: TaskArgument,
     version: VersionOption = None,
     output: Annotated[
-        Path | None, typer.Option("--output", "-o", help="Default: TASK-VERSION.safetensors.")
+        Path | None,
+        typer.Option(
+            "--output", "-o", help="A file or a directory. Default: TASK-VERSION.safetensors."
+        ),
     ] = None,
     profile: ProfileOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Download a version as a safetensors file."""
     model = connect(profile).pull_model(task, "latest" if version is None else version)
-    path = output or Path(f"{task}-{model.version}.safetensors")
+    path = output or Path()
+    if path.is_dir():
+        path /= f"{task}-{model.version}.safetensors"
     model.save(path)
     result = {"task": task, "version": model.version, "digest": model.digest, "path": str(path)}
     print_result(as_json, result, f"Wrote version {model.version} of {task} to {path}.")

@@ -117,7 +117,7 @@ def watch_task(
     as_json: JsonOption = False,
 ) -> None:
     """Print one line per version until the task has ended."""
-    for version in connect(profile).watch_task(task, since):
+    for version in connect(profile).watch_task(task, since, on_warning=print_warning):
         metrics = format_value(version.metrics)
         message = f"version {version.number}: {version.update_count} updates, {metrics}"
         print_result(as_json, version, message)

@@ -1,9 +1,10 @@
 """The SDK's entry point: tasks, versions and the cluster's status."""
 
+import logging
 import os
 import time
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Literal, Self
 
@@ -19,6 +20,8 @@ from lomara.security.profile import find_profile_directory, load_profile
 
 if TYPE_CHECKING:
     from lomara.client.models import Model, ModelSource
+
+logger = logging.getLogger(__name__)
 
 SpecSource = TaskSpec | str | os.PathLike[str]
 VersionSelector = int | Literal["latest"]
@@ -158,12 +161,15 @@ class Client:
         *,
         timeout_seconds: float | None = None,
         poll_seconds: float = 0.25,
+        on_warning: Callable[[str], None] = logger.warning,
     ) -> Iterator[api.VersionInfo]:
         """Yield each version above `since` once, in order, until the task has ended.
 
-        Raises TimeoutError if the task has not ended after timeout_seconds.
+        on_warning is told once of each type of failed lease, and of each round that is overdue
+        with no lease running. Raises TimeoutError if the task has not ended after timeout_seconds.
         """
         start_time = time.monotonic()
+        reported_keys: set[str | int] = set()
         while True:
             detail = self.get_task(task)
             if detail.latest.number > since:
@@ -172,6 +178,10 @@ class Client:
                     yield version
             if _has_ended(detail):
                 return
+            for key, warning in _list_warnings(detail):
+                if key not in reported_keys:
+                    reported_keys.add(key)
+                    on_warning(f"{task}: {warning}")
             if timeout_seconds is not None and time.monotonic() - start_time > timeout_seconds:
                 reason = detail.share.reason or f"{detail.running_count} leases are running"
                 raise TimeoutError(
@@ -191,8 +201,41 @@ class Client:
 def _load_spec(source: SpecSource) -> TaskSpec:
     if isinstance(source, TaskSpec):
         # A struct's constructor checks nothing, and JSON would turn NaN into null, the default.
-        return convert_table(msgspec.to_builtins(source), TaskSpec, f"task {source.name!r}")
+        table = msgspec.to_builtins(source, enc_hook=_convert_scalar)
+        return convert_table(table, TaskSpec, f"task {source.name!r}")
+    if not isinstance(source, str | os.PathLike):
+        raise LomaraError(
+            "invalid", f"the spec is a {type(source).__name__}; expected a TaskSpec or a task file"
+        )
     return load_toml(Path(source), TaskSpec)
+
+
+def _convert_scalar(value: object) -> object:
+    """Accept NumPy scalars, which hyperparameter sweeps produce."""
+    import numpy as np
+
+    if not isinstance(value, np.number | np.bool_ | np.str_):
+        raise LomaraError(
+            "invalid",
+            f"the spec contains a {type(value).__name__}; expected a number, a string or a Boolean",
+        )
+    return value.item()
+
+
+def _list_warnings(detail: api.TaskDetail) -> Iterator[tuple[str | int, str]]:
+    """Yield (key, text). The key is an error type, or the version that the round follows."""
+    for error_type, count in detail.error_counts.items():
+        rejection = f": {detail.last_rejection}" if error_type == "invalid" else ""
+        yield error_type, f"{count} of its leases ended with {error_type}{rejection}"
+    open_round, spec = detail.open_round, detail.spec
+    if (
+        detail.cluster_time - open_round.open_time > spec.round_seconds
+        and open_round.box_count < spec.min_updates
+        and detail.running_count == 0
+    ):
+        progress = f"{open_round.box_count} of min_updates={spec.min_updates} boxes"
+        reason = detail.share.reason or f"the task is {detail.status}"
+        yield detail.latest.number, f"the round is overdue with {progress}: {reason}"
 
 
 def _has_ended(detail: api.TaskDetail) -> bool:

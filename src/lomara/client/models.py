@@ -17,12 +17,15 @@ from lomara.protocol.tensors import (
     serialize_tensors,
     view_tensors,
 )
+from lomara.protocol.tensors.layout import get_header_size
 
 if TYPE_CHECKING:
     import torch
 
 # NumPy arrays or PyTorch tensors by name; a safetensors file's path; or its content.
 ModelSource = Mapping[str, object] | str | os.PathLike[str] | bytes | bytearray | memoryview
+
+_ZIP_SIGNATURE = b"PK\x03\x04"
 
 
 @dataclass(frozen=True)
@@ -45,7 +48,10 @@ class Model:
         return convert_to_state_dict(self.to_numpy())
 
     def save(self, path: str | os.PathLike[str]) -> None:
-        write_file_atomically(Path(path), self.content)
+        try:
+            write_file_atomically(Path(path), self.content)
+        except OSError as error:
+            raise LomaraError("invalid", f"cannot write {path}: {error.strerror}") from error
 
 
 def encode_model(source: ModelSource) -> memoryview:
@@ -68,6 +74,12 @@ def encode_model(source: ModelSource) -> memoryview:
     if len(content) > MAX_MODEL_BYTES:
         raise LomaraError(
             "too_large", f"the model has {len(content)} bytes; the limit is {MAX_MODEL_BYTES}"
+        )
+    if content[: len(_ZIP_SIGNATURE)] == _ZIP_SIGNATURE and get_header_size(content) > len(content):
+        raise LomaraError(
+            "invalid",
+            "the model is a ZIP archive, as torch.save and numpy.savez write; expected a "
+            "safetensors file, or its loaded tensors passed to Client.submit_task",
         )
     parse_layout(content)
     return content
