@@ -43,6 +43,13 @@ def test_nodes_on_one_host_get_disjoint_ports() -> None:
     assert len(set(ports)) == len(ports)
 
 
+def test_node_on_another_loopback_address_listens_there(tmp_path: Path) -> None:
+    hosts = ["127.0.0.2", "127.0.0.3", "127.0.0.4"]
+    cluster = create_cluster(tmp_path / "cluster", plan_nodes(3, hosts=hosts))
+
+    assert load_node_config(cluster.get_node_directory("node1")).listen_host == "127.0.0.3"
+
+
 def test_existing_cluster_is_never_overwritten(tmp_path: Path) -> None:
     cluster = create_cluster(tmp_path, plan_nodes(1))
     expected = cluster.node_authority_path.read_bytes()

@@ -21,6 +21,7 @@ from lomara.deployment.config import (
     get_port_count,
     load_cluster_config,
 )
+from lomara.protocol.addresses import is_loopback
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.files import convert_table, save_toml, write_file_atomically
 from lomara.security.certificates import (
@@ -73,6 +74,13 @@ class ClusterDirectory:
         """Write or rewrite the configuration and credentials of a node in cluster.toml."""
         cluster = self.load_config()
         node = cluster.get_node(name)
+        if (
+            is_loopback(settings.listen_host)
+            and is_loopback(node.host)
+            and node.host != "localhost"
+        ):
+            # A listener on 127.0.0.1 does not receive connections to 127.0.0.2.
+            settings = msgspec.structs.replace(settings, listen_host=node.host)
         credentials = Credentials(self.get_node_directory(name))
         authority = Authority.load(self.node_authority_path)
         key = create_private_key()
