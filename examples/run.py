@@ -14,16 +14,23 @@ import tempfile
 import time
 import tomllib
 from pathlib import Path
+from typing import Any
 
 import tomli_w
 
-from lomara.client import Client
+from lomara.client import Client, LomaraError
 
 BOX_COUNT = 3
+RETRY_SECONDS = 8
+TENANT = "examples"
+
+
+def load_policy(example: Path) -> dict[str, Any]:
+    return tomllib.loads((example / "policy.toml").read_text())
 
 
 def start_agent(example: Path, directory: Path, index: int, token: str) -> subprocess.Popen[bytes]:
-    policy = tomllib.loads((example / "policy.toml").read_text())
+    policy = load_policy(example)
     for dataset in policy["datasets"].values():
         dataset["options"]["partition-id"] = index
     for trainer in policy["trainers"].values():
@@ -38,14 +45,29 @@ def start_agent(example: Path, directory: Path, index: int, token: str) -> subpr
     )
 
 
+def delete_previous_tasks(client: Client, example: Path) -> None:
+    """A task's name can be submitted only once, so each run replaces the example's last one."""
+    trainers = load_policy(example)["trainers"]
+    for task in client.list_tasks():
+        if task.tenant == TENANT and client.get_task(task.name).spec.trainer in trainers:
+            print(f"Deleting task {task.name} of the previous run.", flush=True)
+            if task.status in ("running", "paused"):
+                client.cancel_task(task.name)
+            client.delete_task(task.name)
+
+
 def main() -> int:
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that the agents are stopped.
     root = Path(__file__).absolute().parent
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("example", choices=[path.parent.name for path in root.glob("*/submit.py")])
     example = root / parser.parse_args().example
-    with Client() as client:
-        token = client.admin.create_site_token("example-hospital").token
+    try:
+        with Client(retry_seconds=RETRY_SECONDS) as client:
+            delete_previous_tasks(client, example)
+            token = client.admin.create_site_token("example-hospital").token
+    except LomaraError as error:
+        sys.exit(f"error: {error}\nThe examples need a running cluster, as from `lomara up`.")
     with contextlib.ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         processes = []

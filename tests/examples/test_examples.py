@@ -20,10 +20,11 @@ def run_example(cluster: LocalCluster, name: str) -> list[float]:
     return [float(score) for score in re.findall(r"test \w+: (\S+)", output)]
 
 
-def test_quickstart_learns(cluster):
-    (accuracy,) = run_example(cluster, "quickstart")
+def test_quickstart_learns_each_time_it_is_run(cluster):
+    for _ in range(2):
+        (accuracy,) = run_example(cluster, "quickstart")
 
-    assert accuracy > 0.95
+        assert accuracy > 0.95
 
 
 def test_pytorch_network_learns_and_keeps_its_batch_counter(cluster):
