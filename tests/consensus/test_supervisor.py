@@ -1,6 +1,7 @@
 """Restarts of real etcd members on current, old and empty disks."""
 
 import asyncio
+import socket
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -12,6 +13,7 @@ from lomara.consensus.endpoints import get_client_url
 from lomara.consensus.keys import PREFIX
 from lomara.consensus.log import LeadershipLost, LogCompacted
 from lomara.consensus.messages import get_range
+from lomara.deployment.config import ETCD_PEER_PORT
 from lomara.deployment.membership import connect_operator
 from lomara.protocol.errors import LomaraError
 from lomara.simulation.faults.disks import copy_disk, roll_back_disk, wipe_disk
@@ -80,6 +82,16 @@ async def test_two_members_rejoin_at_once(etcd: EtcdCluster) -> None:
     await etcd.wait_for_voters(*etcd.names)
     etcd.kill("node0", "node2")
     assert await etcd.read("node1") == [b"written by three"]
+
+
+async def test_member_that_cannot_start_is_reported_until_it_votes(etcd: EtcdCluster) -> None:
+    etcd.kill("node2")
+    port = etcd.get_config("node2").get_listen_port(ETCD_PEER_PORT)
+    with socket.create_server(("127.0.0.1", port)):
+        etcd.start("node2")
+        await etcd.wait_for_advice("node2", "does not vote")
+    await etcd.wait_for_voters(*etcd.names)
+    assert (await etcd.get_statuses())["node2"].advice == ""
 
 
 async def test_wiped_cluster_does_not_bootstrap_again(etcd: EtcdCluster) -> None:

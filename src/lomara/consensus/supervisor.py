@@ -126,8 +126,6 @@ class Supervisor:
                 await self._reconcile()
             except (EtcdError, LomaraError) as error:
                 logger.debug("retrying", extra={"error": str(error)})
-                if isinstance(error, LomaraError) and error.code == "conflict":
-                    self._set_advice(error.message)
             await asyncio.sleep(0.1)
 
     async def _reconcile(self) -> None:
@@ -144,6 +142,20 @@ class Supervisor:
             await self._restore_quorum()
             return
         self._quorum_time = time.monotonic()
+        advice = (
+            f"the etcd member of {self._config.name} does not vote, so the cluster tolerates one "
+            "failure less. If this lasts, check that node's log and its free disk space"
+        )
+        try:
+            await self._join_quorum(endpoint)
+        except LomaraError as error:
+            if error.code != "conflict":
+                raise
+            advice = error.message
+        finally:
+            self._set_advice(advice)
+
+    async def _join_quorum(self, endpoint: str) -> None:
         async with self._member_lock:
             self._attempt_deadline = 0.0
             membership = await read_membership(self._etcd, endpoint, self._config.cluster)
@@ -166,7 +178,6 @@ class Supervisor:
         self._member.write_generation(membership.generation)
         self._member.start_as_learner(await membership.add_learner(node))
         self._lag_start_time = None
-        self._set_advice("")
         logger.info("rejoining as a learner")
 
     async def _catch_up(self, membership: Membership) -> None:
