@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import logging
+import math
 import random
 import sys
 from collections import Counter
@@ -15,6 +16,7 @@ from deterministic.auditor import Auditor
 from deterministic.box import Box
 from deterministic.environment import Log, LogStore, Machine, VirtualLoop
 from deterministic.worker import Worker
+from lomara.coordinator import term
 from lomara.coordinator.driver import Driver
 from lomara.core.commands import ChangeTask, SetWeight, SplitJob, SubmitTask
 from lomara.leadership import merging
@@ -226,6 +228,8 @@ def run_seed(seed: int) -> Cluster:
     # Rounds of six boxes would never reach the production threshold for compaction.
     with (
         mock.patch.object(merging, "MAX_COMPACTION_SUM_COUNT", 2),
+        # Real CPU time would make a run depend on the machine.
+        mock.patch.object(term, "BATCH_CPU_SECONDS", math.inf),
         asyncio.Runner(loop_factory=VirtualLoop) as runner,
     ):
         runner.run(cluster.run())

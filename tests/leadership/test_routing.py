@@ -33,7 +33,7 @@ def route_leases(state: ClusterState, upload_bytes: int, lease_count: int, mbps:
 
 
 def test_slow_uploads_stay_on_one_worker() -> None:
-    assert len(route_leases(create_state(10), 200 * 10**6, 300, mbps=5.0)) == 1
+    assert len(route_leases(create_state(10), 200 * 10**6, 150, mbps=5.0)) == 1
 
 
 def test_heavy_job_is_spread_evenly() -> None:

@@ -17,7 +17,6 @@ from lomara.security.identity import get_peer_identity
 
 MAX_FRAME_BYTES = 64 * 2**20
 HELLO_TIMEOUT_SECONDS = 5.0
-REPORTS_PER_YIELD = 100
 
 _frame_decoder = msgspec.msgpack.Decoder(ReportFrame)
 
@@ -45,6 +44,7 @@ async def handle_link(driver: Driver, request: web.Request) -> web.StreamRespons
 
 async def serve_link(term: Term, socket: web.WebSocketResponse, hello: LinkHello) -> None:
     name = hello.info.name
+    await term.wait_for_capacity()
     link = WorkerLink(socket, term.submit(partial(Controller.connect, hello=hello)))
     if replaced := term.links.get(name):
         replaced.close()
@@ -64,16 +64,10 @@ async def serve_link(term: Term, socket: web.WebSocketResponse, hello: LinkHello
 async def _receive_frames(
     term: Term, socket: web.WebSocketResponse, name: str, session: str
 ) -> None:
-    report_count = 0
     async for message in socket:
         if message.type != WSMsgType.BINARY:
             return
+        await term.wait_for_capacity()
         frame = _frame_decoder.decode(message.data)
         receive = partial(Controller.receive, worker_name=name, session=session, frame=frame)
         term.submit(receive, wake=bool(frame.reports))
-        # Buffered frames are returned without suspending. Never yielding would starve the log;
-        # yielding after each frame would starve the reports while planning is slow.
-        report_count += len(frame.reports)
-        if report_count >= REPORTS_PER_YIELD:
-            report_count = 0
-            await asyncio.sleep(0)

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import time
 from collections.abc import Callable
 from typing import TypeVar
 
@@ -19,6 +20,8 @@ from lomara.protocol.errors import LomaraError
 BATCH_INTERVAL_SECONDS = 0.1
 # Advancing cluster time visits every job, so it happens at most this often.
 CLOCK_RESOLUTION_SECONDS = 0.004
+# Reports and requests get this much CPU time per batch, so that a burst never delays the heartbeat.
+BATCH_CPU_SECONDS = 0.08
 
 Result = TypeVar("Result")
 logger = logging.getLogger(__name__)
@@ -41,9 +44,20 @@ class Term:
         self._time_offset = controller.state.time - clock_origin * controller.state.time_scale
         self._wakeup = asyncio.Event()
         self._commit_waiters: list[asyncio.Future[bool]] = []
+        self._admission = asyncio.Lock()
+        self._batch_started = asyncio.Event()
+        self._batch_cpu_time = time.thread_time()
         self._failure: Exception | None = None
         self.links: dict[str, WorkerLink] = {}
         self.is_active = True
+
+    async def wait_for_capacity(self) -> None:
+        """Return, in order of arrival, once the open batch has CPU time left."""
+        async with self._admission:
+            while self.is_active and time.thread_time() > self._batch_cpu_time + BATCH_CPU_SECONDS:
+                self._wakeup.set()
+                self._batch_started.clear()
+                await self._batch_started.wait()
 
     def submit(self, function: Callable[[Controller], Result], *, wake: bool = True) -> Result:
         """Run `function` on the controller. What it changes enters the next batch."""
@@ -97,6 +111,7 @@ class Term:
             raise self._failure
         finally:
             self.is_active = False
+            self._batch_started.set()
             _resolve_waiters(self._commit_waiters, committed=False)
             for link in self.links.values():
                 link.close()
@@ -123,8 +138,11 @@ class Term:
         # Followers write the snapshots when there are any, so that the leader never stalls.
         has_followers = len(self._config.cluster.coordinators) > 1
         snapshot = None if has_followers else self._snapshots.encode_if_due(controller)
+        batch = encode_batch(commands)
+        self._batch_cpu_time = time.thread_time()
+        self._batch_started.set()
 
-        await self._log.append(epoch, index, encode_batch(commands))
+        await self._log.append(epoch, index, batch)
 
         for link, committed_sequence, link_orders in deliveries:
             link.send_frame(batch_time, committed_sequence, link_orders)

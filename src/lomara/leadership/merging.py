@@ -26,7 +26,10 @@ MANIFEST_FORMAT_VERSION = 1
 COMPACTION_BYTES = 2 * 10**9
 MIN_COMPACTION_SUM_COUNT = 8
 MAX_COMPACTION_SUM_COUNT = 64
+# A hint lists every sum of the round, so a smaller model is hinted once per interval.
+MIN_PROMPT_HINT_BYTES = 10**6
 # Real seconds.
+HINT_INTERVAL_SECONDS = 2.0
 RETRY_DELAY_SECONDS = 0.2
 ORDER_TIMEOUT_SECONDS = 60.0
 
@@ -43,6 +46,7 @@ class Assignment:
     final_round_id: int = 0
     final_order_time: float = 0.0
     hinted: tuple[int, int] = (0, 0)  # (round ID, end index)
+    next_hint_time: float = 0.0
     compacting: tuple[int, int] = (0, 0)
     compaction_order_time: float = 0.0
     failed_workers: set[str] = field(default_factory=set)
@@ -151,8 +155,11 @@ class MergeDispatcher:
             assignment.compacting = assignment.hinted = position
             assignment.compaction_order_time = state.time
             return CompactSums(self._create_inputs(job, current))
-        if assignment.hinted != position:
+        if assignment.hinted != position and (
+            job.download_bytes >= MIN_PROMPT_HINT_BYTES or state.time >= assignment.next_hint_time
+        ):
             assignment.hinted = position
+            assignment.next_hint_time = state.time + HINT_INTERVAL_SECONDS * state.time_scale
             return AccumulateSums(self._create_inputs(job, current))
         return None
 

@@ -9,10 +9,10 @@ from lomara.core.state import ClusterState, Job, Worker
 from lomara.storage.placement import rank_workers
 
 # A worker takes more leases while its load is under this, or under MAX_LOAD_RATIO times the mean.
-LIGHT_LOAD_BYTES_PER_SECOND = 400e6
+LIGHT_LOAD_BYTES_PER_SECOND = 100e6
 MAX_LOAD_RATIO = 1.15
 # What a lease costs besides its bytes (mostly a TLS handshake), in equally costly bytes.
-LEASE_OVERHEAD_BYTES = 2e6
+LEASE_OVERHEAD_BYTES = 4e6
 # Real seconds. A faster lease counts as if it took this long.
 MIN_LEASE_SECONDS = 0.1
 # Consecutive leases of a job tend to finish together, so this many share a worker and a sum.
@@ -100,7 +100,8 @@ class UploadRouter:
         if size:
             seconds = job.spec.train_seconds + size / (uplink_mbps * _BYTES_PER_MEGABIT)
             seconds = max(seconds / self._state.time_scale, MIN_LEASE_SECONDS)
-            bytes_per_second = (size + LEASE_OVERHEAD_BYTES) / seconds
+            # Leases that follow each other within a second reuse their connection.
+            bytes_per_second = size / seconds + LEASE_OVERHEAD_BYTES / max(seconds, 1.0)
             load = self._loads[route.current]
             load.bytes_per_second += bytes_per_second
             load.reserved_bytes += size

@@ -120,6 +120,7 @@ class LeaderGateway:
 
     async def run_operation(self, envelope: Envelope) -> bytes:
         """Run the operation on this node, or raise `no_quorum` if it does not lead."""
+        await self._driver.get_term().wait_for_capacity()
         if action := self._actions.get(envelope.operation):
             return await self._commit_action(action, envelope)
         if query := self._queries.get(envelope.operation):
