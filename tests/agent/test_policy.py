@@ -19,12 +19,12 @@ def test_policy_with_bom_and_crlf_declares_its_capacity(tmp_path):
 @pytest.mark.parametrize(
     ("keys", "expected_text"),
     [
-        ({"tenants": "radiology"}, "tenants"),
+        ({"tenants": "radiology"}, "`tenants`: expected 'all' or an array"),
         ({"tenant": []}, "unknown key `tenant`"),
         ({"capacity": {"slot_count": 0}}, "`capacity.slot_count`: expected an integer"),
         ({"datasets": {"xray": {"path": "missing"}}}, "datasets.xray.path"),
         ({"trainers": {}}, "trainers"),
-        ({"trainers": {"cnn": {"entry": "a b"}}}, "trainers.cnn.entry"),
+        ({"trainers": {"cnn": {"entry": "a b"}}}, "`trainers.cnn.entry`: expected `module` or"),
         ({"proxy": "proxy:3128"}, "`proxy`: expected http://host:port"),
     ],
 )

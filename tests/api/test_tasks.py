@@ -36,6 +36,12 @@ async def test_submission_stores_two_copies_and_warns_of_an_empty_fleet(api_clus
     assert pulled.headers[api.VERSION_HEADER] == "0"
 
 
+async def test_submission_warns_of_a_task_key_in_the_config(api_cluster):
+    reply = await api_cluster.submit(create_spec(config={"encoding": "int8", "optimizer": "adam"}))
+    (warning,) = [text for text in reply.json["warnings"] if "[config]" in text]
+    assert warning.startswith("config.encoding")
+
+
 async def test_submission_is_repeatable_but_cannot_replace_a_task(api_cluster):
     assert [(await api_cluster.submit()).code for _ in range(2)] == ["ok", "ok"]
     assert (await api_cluster.submit(model=create_model(seed=1))).code == "conflict"

@@ -207,7 +207,7 @@ class TaskDetail(TaskSummary):
 class SubmitResponse(Struct):
     task: str
     digest: str  # Of version 0.
-    warnings: list[str]  # Why the current fleet may be unable to run the task.
+    warnings: list[str]  # Why the fleet may be unable to run the task, and misplaced keys.
 
 
 class WeightRequest(Request):

@@ -88,10 +88,14 @@ def _join_key(parent: str, name: str) -> str:
 
 def _describe_type(info: inspect.Type) -> str:
     match info:
+        case inspect.Metadata(extra_json_schema={"description": str(description)}):
+            return description
         case inspect.Metadata():
             return _describe_type(info.type)
         case inspect.UnionType():
             members = [member for member in info.types if not isinstance(member, inspect.NoneType)]
+            # An alternative after an array would read as an alternative for its items.
+            members.sort(key=lambda member: isinstance(member, inspect.CollectionType))
             return " or ".join(map(_describe_type, members))
         case inspect.LiteralType():
             return " or ".join(map(repr, info.values))

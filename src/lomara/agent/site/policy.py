@@ -35,7 +35,9 @@ class DatasetPolicy(_Table):
 
 
 class TrainerPolicy(_Table):
-    entry: Annotated[str, Meta(pattern=r"^[\w.]+(:[\w.]+)?\Z")]  # `module` or `module:name`.
+    entry: Annotated[
+        str, Meta(pattern=r"^[\w.]+(:[\w.]+)?\Z", description="`module` or `module:name`")
+    ]
     directory: str = "."  # The working directory, and the first entry of the import path.
     python: str = sys.executable  # An interpreter that has lomara and the trainer's packages.
 

@@ -13,6 +13,14 @@ from lomara.protocol.tasks import TaskSpec
 from lomara.protocol.values import Blob
 
 BACKUP_HOLD_SECONDS = 120.0  # Real seconds.
+# A key appended to a task file lands in [config]. Trainers commonly have the excluded settings.
+_DISTINCTIVE_TASK_KEYS = frozenset(TaskSpec.__struct_fields__) - {
+    "name",
+    "dataset",
+    "trainer",
+    "optimizer",
+    "weight",
+}
 
 
 class BlobLocation(msgspec.Struct):
@@ -91,6 +99,11 @@ def submit_task(call: Call) -> Change:
     call.check_tenant(spec.tenant)
     scheduler = call.controller.scheduler
     warnings = scheduler.check_feasibility(spec, model.size, command.info.update_bytes)
+    warnings += [
+        f"config.{key} goes to the trainer; to set the task's {key}, move it above [config]"
+        for key in spec.config
+        if key in _DISTINCTIVE_TASK_KEYS
+    ]
     return Change(
         [command],
         spec.name,
