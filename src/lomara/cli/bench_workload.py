@@ -25,7 +25,9 @@ if TYPE_CHECKING:
     from lomara.simulation.workload import Scale
 
 DEMO_SIZE_SCALE = 0.002
-DEMO_TIME_SCALE = 10.0
+# A run that is short of CPU loses share, so a small machine runs the demo more slowly.
+DEMO_TIME_SCALE_PER_CORE = 2.5
+MAX_DEMO_TIME_SCALE = 10.0
 
 DirectoryOption = Annotated[
     Path | None, typer.Option(help="Keep the nodes' disks and all logs in this directory.")
@@ -73,24 +75,30 @@ def run_bench_workload(
 
 
 def run_demo(
-    time_scale: TimeScaleOption = DEMO_TIME_SCALE,
+    time_scale: Annotated[
+        float | None, typer.Option(help="Runs this many times faster. Default: by the core count.")
+    ] = None,
     directory: DirectoryOption = None,
     report_path: ReportOption = None,
     history_path: HistoryOption = None,
 ) -> None:
-    """Train 14 tasks on 300 simulated boxes, kill the leader, and check every promise."""
+    """Train 14 tasks on 240 simulated boxes, kill the leader, and check every promise."""
     from lomara.simulation.bench.demo import drive_demo_faults
     from lomara.simulation.bench.progress import console, show_progress
+    from lomara.simulation.bench.shards import count_usable_cores
     from lomara.simulation.bench.workload import BenchOptions
     from lomara.simulation.workload import BUILTIN_DIRECTORY, Scale, load_workload
 
+    if time_scale is None:
+        time_scale = min(MAX_DEMO_TIME_SCALE, DEMO_TIME_SCALE_PER_CORE * count_usable_cores())
     scale = Scale(size_scale=DEMO_SIZE_SCALE, time_scale=time_scale)
     path = BUILTIN_DIRECTORY / "demo.toml"
     workload = load_workload(path)
     console.print(
         f"Starting 3 nodes, {workload.fleet.box_count} boxes and {len(workload.tasks)} tasks. "
         f"{workload.duration_seconds:g} s of training take "
-        f"{workload.duration_seconds / time_scale:.0f} s."
+        f"{workload.duration_seconds / time_scale:.0f} s; then the last leases finish.",
+        soft_wrap=True,
     )
     options = BenchOptions(
         directory=directory,

@@ -28,7 +28,8 @@ def print_report(report: Report) -> None:
     console.print(
         f"\n{report.box_count:,} boxes, {report.lease_count:,} leases, "
         f"{report.duration_seconds:g} s; fleet scale {report.fleet_scale:g}, "
-        f"size scale {report.size_scale:g}, time scale {report.time_scale:g}"
+        f"size scale {report.size_scale:g}, time scale {report.time_scale:g}",
+        soft_wrap=True,
     )
     if report.is_broken:
         console.print("A promise is broken: these figures serve only for diagnosis.", style="red")

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import time
 from collections.abc import Awaitable, Callable, Coroutine
 from pathlib import Path
 from typing import Any
@@ -25,7 +26,7 @@ from lomara.simulation.workload import (
 from lomara.verification import history
 
 # Real seconds.
-POLL_INTERVAL_SECONDS = 0.1
+POLL_INTERVAL_SECONDS = 0.1  # Over all nodes. Each linearizable read costs the cluster a commit.
 RETRY_SECONDS = 120.0
 RECEIPT_TIMEOUT_SECONDS = 15.0
 FINAL_ROUND_TIMEOUT_SECONDS = 30.0
@@ -64,6 +65,7 @@ class WorkloadDriver:
         self._stopped_tasks: set[str] = set()
         self._task_locks = {task.name: asyncio.Lock() for task in workload.tasks}
         self.client = Client(profile, retry_seconds=RETRY_SECONDS)
+        self._addresses = self.client.profile.coordinators
         self._prepare_cluster()
         catalog = ModelCatalog(workload)
         self.observer = VersionObserver(self.client, catalog, record)
@@ -94,19 +96,18 @@ class WorkloadDriver:
                 clock.sleep_until(self.workload.duration_seconds),
                 self._change_weights(clock),
                 *(self._run_task(task, clock) for task in self.workload.tasks),
-                *(self._read_versions(address, clock) for address in addresses),
+                *(self._read_versions(address, clock) for address in self._addresses),
             )
             self._record(history.End(self.workload.duration_seconds, **asdict(self._scale)))
             await wait_for_fleet()
             await asyncio.gather(*(self._drain_task(name, clock) for name in self._submitted_tasks))
             await self.observer.wait_until_recorded()
 
-        addresses = self.client.profile.coordinators
         with self.client:
             await run_with_background(
                 run_and_drain(),
                 self.observer.record_versions(),
-                *(self._poll_versions(address, clock) for address in addresses),
+                *(self._poll_versions(address, clock) for address in self._addresses),
             )
 
     async def wait_for_idle_fleet(self, clock: WorkloadClock) -> None:
@@ -153,6 +154,12 @@ class WorkloadDriver:
                     await call_in_thread(self.client.admin.set_task_weight, name, weight)
             self._record(history.WeightSet(clock.get_time(), name, weight))
 
+    async def _wait_for_turn(self, address: str) -> None:
+        """The nodes are asked in rotation, one every POLL_INTERVAL_SECONDS."""
+        phase = self._addresses.index(address) * POLL_INTERVAL_SECONDS
+        period = len(self._addresses) * POLL_INTERVAL_SECONDS
+        await asyncio.sleep(period - (time.monotonic() - phase) % period)
+
     def _connect_node(self, address: str) -> Client:
         return Client(self._profile, coordinators=[address], retry_seconds=0)
 
@@ -161,7 +168,7 @@ class WorkloadDriver:
         node = None
         with self._connect_node(address) as client:
             for name in itertools.cycle(self._weights):
-                await asyncio.sleep(POLL_INTERVAL_SECONDS)
+                await self._wait_for_turn(address)
                 if name not in self._submitted_tasks:
                     continue
                 # A node may refuse a read during a fault; only a wrong answer is a violation.
@@ -177,7 +184,7 @@ class WorkloadDriver:
         since_time = 0.0
         with self._connect_node(address) as client:
             while True:
-                await asyncio.sleep(POLL_INTERVAL_SECONDS)
+                await self._wait_for_turn(address)
                 with contextlib.suppress(LomaraError):
                     since_time = await self.observer.poll_versions(client, since_time, clock)
 
