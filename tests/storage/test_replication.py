@@ -17,7 +17,7 @@ from lomara.protocol.values import Blob
 from lomara.storage.blob_service import BlobService
 from lomara.storage.blob_store import BLOB_DIRECTORY_NAME, BlobStore
 from lomara.storage.buffers import BufferPool
-from lomara.storage.node_blobs import NodeBlobs
+from lomara.storage.node_blobs import MAX_CONCURRENT_REPAIR_COUNT, NodeBlobs
 from lomara.storage.peers import BlobPeers, create_blob
 from lomara.storage.spool import Spool
 from lomara.transport.connection import Connection
@@ -147,6 +147,22 @@ async def test_corrupt_copy_is_reported_on_read_and_repaired(nodes) -> None:
     await node.blobs.repair_copy(blob)
     assert node.reports[-1] == CopyStored(blob.id)
     assert node.store.read(blob.id) == DATA
+
+
+async def test_burst_of_repairs_reuses_a_few_connections(nodes, monkeypatch) -> None:
+    blobs = [await nodes["node0"].blobs.store(DATA[:100], 0.0, "job") for _ in range(60)]
+    target, connections = find_other_node(nodes, blobs[0]), set()
+    handle_request = BlobService.handle_request
+
+    async def record_connection(service, connection, request) -> None:
+        connections.add(connection)
+        await handle_request(service, connection, request)
+
+    monkeypatch.setattr(BlobService, "handle_request", record_connection)
+    await asyncio.gather(*map(target.blobs.repair_copy, blobs))
+
+    assert len(target.store.list_ids()) == len(blobs)
+    assert len(connections) <= 2 * MAX_CONCURRENT_REPAIR_COUNT  # For each of the two holders.
 
 
 @pytest.mark.parametrize("fault", ["dead", "paused", "slow"])

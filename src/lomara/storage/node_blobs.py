@@ -22,6 +22,8 @@ logger = logging.getLogger(__name__)
 
 DISK_THREAD_COUNT = 16
 SCRUB_BYTES_PER_SECOND = 25e6
+# Each concurrent repair needs its own connection, whose handshake delays those of new sums.
+MAX_CONCURRENT_REPAIR_COUNT = 4
 # Real seconds. Most sums are deleted before they are old enough to be scrubbed.
 SCRUB_INTERVAL_SECONDS = 15.0
 _MIN_SCRUB_PAUSE_SECONDS = 0.02
@@ -58,6 +60,7 @@ class NodeBlobs:
         self._reads: SingleFlight[memoryview] = SingleFlight()
         self._loads: SingleFlight[memoryview] = SingleFlight()
         self._copies: SingleFlight[None] = SingleFlight()
+        self._repair_slots = asyncio.Semaphore(MAX_CONCURRENT_REPAIR_COUNT)
         self._tasks = BackgroundTasks()
 
     async def close(self) -> None:
@@ -159,7 +162,8 @@ class NodeBlobs:
             raise LomaraError("not_found", error.message) from error
 
     async def _repair_copy(self, blob: Blob) -> None:
-        await self.write_copy(blob, await self.load(blob, blob.id))
+        async with self._repair_slots:
+            await self.write_copy(blob, await self.load(blob, blob.id))
         self.memory_cache.remove(blob.id)
         self._send_report(CopyStored(blob.id))
 
