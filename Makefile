@@ -17,8 +17,10 @@ install-all: $(VENV)/.all-installed
 demo: install
 	$(BIN)/lomara demo
 
+# A file's tests stay on one worker, because they may share a cluster.
 test: install-dev
-	$(BIN)/pytest $(PYTEST_ARGS)
+	OPENBLAS_NUM_THREADS=1 OMP_NUM_THREADS=1 $(BIN)/pytest --numprocesses=auto --dist=loadfile \
+		--no-loadscope-reorder $(PYTEST_ARGS)
 
 lint: install-all
 	$(BIN)/ruff check

@@ -1,4 +1,4 @@
-"""Fixtures that start real clusters."""
+"""The number of parallel test workers, and fixtures that start real clusters."""
 
 import contextlib
 from collections.abc import Callable, Iterator
@@ -7,7 +7,15 @@ from typing import Any
 import pytest
 
 from lomara.deployment.local import LocalCluster
+from lomara.simulation.bench.shards import count_usable_cores
 from lomara.simulation.faults.injector import FaultInjector, run_cluster
+
+# A test's cluster and fleet are about 15 processes, whose failure detectors run in real time.
+CORES_PER_TEST_WORKER = 3
+
+
+def pytest_xdist_auto_num_workers() -> int:
+    return max(1, count_usable_cores() // CORES_PER_TEST_WORKER)
 
 
 @pytest.fixture

@@ -97,13 +97,16 @@ class MemoryLog:
 
     async def append(self, epoch, index, batch):
         must_pause = self.pause_predicate()
-        if self.is_partitioned or (tail := await self._get_tail()).epoch != epoch:
-            raise LeadershipLost("the epoch is over")
-        tail.batches.append(batch)
-        self._shared[0] = tail._replace(head_index=index)
-        if must_pause:
-            self.is_paused = True
-            await self._get_tail()
+        try:
+            if (tail := await self._get_tail()).epoch != epoch:
+                raise LeadershipLost("the epoch is over")
+            tail.batches.append(batch)
+            self._shared[0] = tail._replace(head_index=index)
+            if must_pause:
+                self.is_paused = True
+                await self._get_tail()
+        except LomaraError as error:  # As in ReplicatedLog, any failure ends the epoch.
+            raise LeadershipLost(error.message) from error
 
 
 class MemoryWorker:
