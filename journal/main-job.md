@@ -45,4 +45,19 @@ A dropped or doubled update must show in the tensors, and the uploads (20 TB in 
 | 12,000 boxes, time scale 2, machine load 85 | Online boxes fell to 0 for good | 24,000 first leases opened 24,000 TLS connections at once, at 8 ms of CPU each. Heartbeats timed out behind them and every retry added more. Handshakes are now queued on both sides. |
 | The same, after that fix | Stable, but 30 s leases took 70 to 150 s | Starved of CPU; 43% of a worker's samples were in handshakes. Stopped at 416 s. |
 
-The accepted run is in `baseline.md`.
+The complete runs are in `baseline.md`.
+
+## The demo
+
+It must show 900 s, the drain and a verdict in 3 minutes, which needs a time scale of 10. A failover of 1.5 real seconds then costs 15 s of a 600 s window. All runs were on a shared machine at a load average of 29 to 96.
+
+| Variant | Cores | Time scale | Real time | `worst_share` |
+| --- | --- | --- | --- | --- |
+| 300 boxes, the consortium's rounds (with the merge stall above) | 20 | 10 | 164 s | 0.234 |
+| 300 boxes, rounds of 180 s at most, a partition added | 32 | 10 | 147 s | 0.919 |
+| The same | 2 | 10 | 158 s | 0.730 |
+| 240 boxes, longer small leases, a third of the polling | 2 | 10 | 167 s | 0.816 |
+| The same, with 100 s of training in the family (chosen) | 30 | 10 | 139 s | 0.924 |
+| The same | 2 | 5 | 279 s | 0.921 |
+
+The CPU cost has no single owner: etcd, the workers and the boxes each take about a quarter. So the demo lowers its time scale on fewer than 4 cores, and overruns 3 minutes there. The margin is thin, and the merged family is always near the worst, because it starts with fewer slots than it is owed. With 45 s of training and 90 s rounds it gets 0.855 even in `lomara simulate`.
