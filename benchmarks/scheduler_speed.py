@@ -14,6 +14,8 @@ from functools import wraps
 
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
+from msgspec.structs import replace
+
 from lomara.core.observer import StateObserver
 from lomara.scheduling.scheduler import Scheduler
 from lomara.simulation.virtual.simulator import Simulator
@@ -59,13 +61,26 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("workload")
     parser.add_argument("--seconds", type=float, default=150, help="Of virtual time.")
+    parser.add_argument(
+        "--submission-seconds", type=float, default=0, help="Spread the submissions over this long."
+    )
     arguments = parser.parse_args()
     workload = load_workload(arguments.workload)
+    interval = arguments.submission_seconds / len(workload.tasks)
+    tasks = [
+        replace(task, start_seconds=task.start_seconds + index * interval)
+        for index, task in enumerate(workload.tasks)
+    ]
+    workload = replace(workload, tasks=tuple(tasks))
+    fill_seconds = 1 + 3 * arguments.submission_seconds
     simulator = Simulator(workload)
     meter = Meter(simulator.controller.scheduler)
     gc.disable()
     print(f"{workload.fleet.box_count:,} boxes, {len(workload.tasks)} tasks")
-    for label, end_time in (("filling the fleet", 1.0), ("steady state", arguments.seconds)):
+    for label, end_time in (
+        ("filling the fleet", fill_seconds),
+        ("steady state", arguments.seconds),
+    ):
         wall_start, cpu_start = time.perf_counter(), time.process_time()
         simulator.run_until(end_time)
         cpu_fraction = (time.process_time() - cpu_start) / (time.perf_counter() - wall_start)

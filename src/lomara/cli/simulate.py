@@ -1,5 +1,7 @@
 """`lomara simulate`."""
 
+import gc
+
 from lomara.cli.reporting import (
     FleetScaleOption,
     HistoryOption,
@@ -24,7 +26,6 @@ def simulate_workload(
 
     Exits with status 1 if a promise is broken.
     """
-    from lomara.runtime.process import tune_process
     from lomara.simulation.virtual.simulator import Simulator
     from lomara.simulation.workload import Scale, load_workload
     from lomara.verification.history import write_history
@@ -33,7 +34,7 @@ def simulate_workload(
     scale = Scale(fleet_scale, size_scale, time_scale)
     workload = load_workload(workload_name, scale)
     require_writable(report_path, history_path)
-    tune_process()
+    gc.disable()  # The history is millions of objects without cycles.
     events = Simulator(workload, scale).run()
     if history_path is not None:
         write_history(history_path, events)

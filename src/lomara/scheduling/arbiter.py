@@ -1,6 +1,7 @@
 """The choice among leases for a box on which other jobs depend."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
+from itertools import islice
 
 from lomara.core.commands import GrantLease
 from lomara.scheduling.estimates import estimate_lease_seconds
@@ -13,10 +14,10 @@ from lomara.scheduling.lookahead import (
     compute_losses,
     create_demand,
     find_start_time,
-    list_demands,
     list_slices,
 )
 from lomara.scheduling.reservations import ReservationBook, propose_reservation
+from lomara.scheduling.suitability import GroupProfile
 
 # Each decision considers a reservation for at most this many jobs, and this many leases.
 MAX_PROPOSAL_COUNT = 3
@@ -25,6 +26,7 @@ MAX_CANDIDATE_COUNT = 6
 HARMLESS_FRACTION = 0.3
 # A box that is kept idle is examined again after at most this long, since prices change.
 MAX_WAIT_SECONDS = 20.0
+STRANDING_DEFICIT = 0.03
 
 
 class Arbiter:
@@ -37,18 +39,19 @@ class Arbiter:
     def __init__(
         self,
         box: BoxState,
+        demands: list[Demand],
         book: ReservationBook,
-        offered: list[bool],
+        profile: GroupProfile,
         uplink_fractions: list[float],
         now: float,
     ) -> None:
         self._box = box
         self._book = book
-        self._offered = offered
+        self._profile = profile
         self._uplink_fractions = uplink_fractions
         self._now = now
         self._slices = list_slices(box, now)
-        self._demands: list[Demand] = []
+        self._demands = demands
         self._base_losses: list[float] | None = None
         self._reservation: tuple[Reservation, Demand] | None = None
         self._blocking_jobs: set[str] = set()  # Candidates that would break the reservation.
@@ -56,17 +59,19 @@ class Arbiter:
         self._best_gain = 0.0
         self._best: tuple[GrantLease | None, Sequence[tuple[JobState, float]]] = (None, ())
 
-    def add_demands(
-        self, lookahead_jobs: Sequence[JobState], reserving_jobs: Sequence[JobState]
-    ) -> None:
-        box, now, fractions = self._box, self._now, self._uplink_fractions
-        self._demands = list_demands(box, lookahead_jobs, self._offered, fractions, now)
-        reserved = box.reservation
-        jobs = [reserved.job] if reserved else reserving_jobs
-        for job in [job for job in jobs if self._offered[job.index]][:MAX_PROPOSAL_COUNT]:
-            demand = create_demand(box, job, fractions[job.index], now)
+    def add_reservation(self, jobs: Iterable[JobState], grant: GrantLease, rival: JobState) -> None:
+        """Adopt the box's reservation, or the first that one of `jobs` proposes against `grant`."""
+        box, now, reserved = self._box, self._now, self._box.reservation
+        # A lease beyond its job's target is worth little, and the longer it is the more it blocks.
+        surplus_seconds = 0.0
+        if rival.ledger.slot_count >= rival.target_slot_count:
+            surplus_seconds = estimate_lease_seconds(box, rival, grant.uplink_mbps, 1.0)
+        proposers = (job for job in jobs if job is not rival and self._may_reserve(job))
+        for job in [reserved.job] if reserved else islice(proposers, MAX_PROPOSAL_COUNT):
+            demand = create_demand(box, job, self._uplink_fractions[job.index], now)
             if demand and (
-                reservation := reserved or propose_reservation(box, self._slices, demand, now)
+                reservation := reserved
+                or propose_reservation(box, self._slices, demand, surplus_seconds, now)
             ):
                 demand.last_start_time = reservation.start_by
                 self._reservation = (reservation, demand)
@@ -123,6 +128,15 @@ class Arbiter:
             box.wake_time = now + MAX_WAIT_SECONDS
             self._book.wake_at(box, box.wake_time)
         return self._best
+
+    def _may_reserve(self, job: JobState) -> bool:
+        """Only a job that is behind the others may drain a box on which it would strand slots."""
+        profile = self._profile
+        spare_units = self._box.capacity.compute_units - job.compute_units
+        is_wasteful = 0 < spare_units < profile.least_compute_units * (profile.lane_count - 1)
+        return profile.offered[job.index] and (
+            not is_wasteful or job.relative_deficit > STRANDING_DEFICIT
+        )
 
     def _get_unexcluded(self, demand: Demand) -> float:
         """Return the mean slots that the box could still give the demand's job."""

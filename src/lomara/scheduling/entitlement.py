@@ -24,6 +24,7 @@ MAX_CONFIGURATION_COUNT = 300
 _UPLINK_CLASSES_PER_OCTAVE = 4
 # Uplink slices are rounded to this fraction of the box, so that similar ones form one shape.
 _UPLINK_STEP = 1 / 48
+_FITTING_ITERATION_COUNT = 30
 
 # A model of CPU time, as in max_min.
 _SECONDS_PER_JOB = 1e-4
@@ -59,7 +60,9 @@ class Entitlements:
     slot_counts: FloatArray  # Per job.
     class_indices: NDArray[np.intp]  # Per box of the snapshot.
     # [class, job]: -1 if the job's entitlement uses none of the class, +1 if it needs it all.
-    preferences: FloatArray
+    pinned: FloatArray
+    # [class, job]: the logarithm of how much more of the class it takes than of its other boxes.
+    densities: FloatArray
 
 
 def _compute_lease_rates(job: Requirements, fleet: FleetSnapshot) -> tuple[FloatArray, FloatArray]:
@@ -168,11 +171,38 @@ def compute_entitlements(
         yield (len(polytope.starts) - variable_count + 10) * _SECONDS_PER_VARIABLE
 
     solution = yield from solve_max_min(polytope, claims, maximums)
-    preferences = np.zeros((len(sizes), len(jobs)))
+    pinned, densities = np.zeros((2, len(sizes), len(jobs)))
     if variables:
         variable_indices, classes, job_indices = np.array(variables).T
-        preferences[classes, job_indices] = solution.pinned[variable_indices]
-    return Entitlements(solution.amounts, class_indices, preferences)
+        pinned[classes, job_indices] = solution.pinned[variable_indices]
+    class_slot_counts = (sizes * scales * fleet.slot_counts[first_boxes])[sampled]
+    densities[sampled] = yield from _compute_densities(
+        class_slot_counts, lease_counts * slot_counts, solution.amounts
+    )
+    return Entitlements(solution.amounts, class_indices, pinned, densities)
+
+
+def _compute_densities(
+    class_slot_counts: FloatArray, limits: FloatArray, slot_counts: FloatArray
+) -> Generator[float, None, FloatArray]:
+    """Spread each job's slots as evenly over its classes as the other jobs permit.
+
+    The program's own solution is an arbitrary vertex. Iterative proportional fitting finds the
+    central one, in which a job takes less of the classes that other jobs depend on.
+    """
+    amounts = (limits > 0) * class_slot_counts[:, None]
+    availabilities = np.ones(len(class_slot_counts))
+    for _ in range(_FITTING_ITERATION_COUNT):
+        amounts *= slot_counts / np.maximum(amounts.sum(axis=0), 1e-12)
+        np.minimum(amounts, limits, out=amounts)
+        factors = class_slot_counts / np.maximum(amounts.sum(axis=1), 1e-12)
+        factors = np.minimum(factors, 1 / availabilities)
+        availabilities *= factors
+        amounts *= factors[:, None]
+        yield _SECONDS_PER_JOB + amounts.size * _SECONDS_PER_BOX
+    logarithms = np.log(availabilities)
+    means = logarithms @ amounts / np.maximum(amounts.sum(axis=0), 1e-12)
+    return np.asarray((logarithms[:, None] - means) * (limits > 0), dtype=float)
 
 
 def _sample_classes(importances: FloatArray, job_counts: FloatArray) -> FloatArray:

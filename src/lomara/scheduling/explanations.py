@@ -11,6 +11,7 @@ from lomara.scheduling.requirements import Requirements
 from lomara.scheduling.targets import get_slot_demand
 
 RESOURCE_NAMES = ("slots", "compute", "uplink")
+FAILURE_STREAK = 3
 
 
 def find_obstacles(job: Requirements, fleet: FleetSnapshot) -> list[str]:
@@ -84,6 +85,11 @@ def _describe_wait(job: JobState, now: float) -> str:
     used_count = len(core.leases) + len(core.contributors)
     if job.obstacles:
         return job.obstacles[0]
+    if job.failure_count >= FAILURE_STREAK:
+        return (
+            f"its last {job.failure_count} leases failed, expired or were refused, so each box "
+            f"retries it after a growing delay; see the task's errors"
+        )
     if core.demand == "none":
         return "the next model version is being merged"
     if job.is_at_lease_limit():

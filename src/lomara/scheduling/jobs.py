@@ -18,6 +18,7 @@ OVER_SELECTION = 1.1
 # cost is worth as much as one slot's throughput.
 TARGET_SLOPE = 6.0
 FLOOR_SLOPE = 14.0
+CRITICAL_SLOPE = 30.0
 # Evaluations are few and short, so they go first.
 EVALUATION_COST = -1e3
 
@@ -65,12 +66,14 @@ class JobState:
         self.lease_seconds = 0.0  # The mean over recent grants.
         self.lease_uplink = 0.0
         self.grant_count = 0
+        self.failure_count = 0  # Since the last acknowledged update.
 
         # From the entitlement, the ledger and DRF.
         self.supply = Supply()
         self.obstacles: list[str] = []  # Why too few online boxes can run it.
         self.entitled_slot_count = 0.0  # At the last solution, before scaling to the fleet now.
         self.floor_slot_count = 1e-6
+        self.critical_slot_count = 0.0  # Below this, the promise itself is at risk.
         self.target_slot_count = 1e-6
         self.drf_slot_count = 0.0
         self.burst_factor = 1.0  # Slots while it can start leases, over its mean slots.
@@ -94,6 +97,7 @@ class JobState:
         self.next_preemption_time = now
 
         # The search for idle boxes.
+        self.cost = math.inf
         self.is_open = False  # It takes another lease now.
         self.is_deferred = False
         self.needs_scan = True
@@ -129,6 +133,8 @@ class JobState:
         cost = TARGET_SLOPE * slot_count / self.target_slot_count
         if slot_count < self.floor_slot_count:
             cost += FLOOR_SLOPE * (slot_count / self.floor_slot_count - 1)
+            if slot_count < self.critical_slot_count:
+                cost += CRITICAL_SLOPE * (slot_count / self.critical_slot_count - 1)
         return cost
 
     def get_reach(self) -> float:

@@ -2,20 +2,27 @@
 
 import math
 from collections.abc import Sequence
+from itertools import chain
 
 import numpy as np
 
 from lomara.core.commands import GrantLease
 from lomara.scheduling.arbiter import Arbiter
 from lomara.scheduling.fleet import BoxGroup, BoxState
-from lomara.scheduling.jobs import JobState
+from lomara.scheduling.jobs import TARGET_SLOPE, JobState
+from lomara.scheduling.lookahead import list_demands
 from lomara.scheduling.reservations import ReservationBook
 from lomara.scheduling.slicing import size_lease
 from lomara.scheduling.suitability import GroupProfile, Suitability
 
 # A box is no longer idle when less than this fraction of its uplink is free.
 MIN_FREE_UPLINK_FRACTION = 1e-6
+# A job with this many times the boxes that it needs does not depend on any one of them.
 FLEXIBLE_REACH = 1.3
+# A job that cannot start on a box may reserve it if its cost is below NEEDY_COST, and COST_GAP
+# below that of the job that would take the box.
+NEEDY_COST = TARGET_SLOPE - 0.5
+COST_GAP = 1.5
 
 
 def has_free_capacity(box: BoxState) -> bool:
@@ -57,7 +64,7 @@ class Placer:
             job.is_open = is_open
             job.needs_scan = True
             self._open_count += 1 if is_open else -1
-        self._costs[job.index] = job.get_cost() if is_open else math.inf
+        self._costs[job.index] = job.cost = job.get_cost() if is_open else math.inf
 
     def rank_jobs(self, online_count: int, now: float) -> None:
         """List the jobs that decisions must consider beyond the cost of the next lease."""
@@ -110,6 +117,7 @@ class Placer:
         if box.reservation is not None and (grant := self._honor(box, profile, fractions, now)):
             job = box.reservation.job
             arbiter = self._create_arbiter(box, profile, fractions, now)
+            arbiter.add_reservation([], grant, job)
             if arbiter.consider(grant, job):
                 grant, self.exclusions = arbiter.decide()
                 return grant
@@ -122,19 +130,29 @@ class Placer:
             contenders = (*self._lookahead_jobs, *self.reserving_jobs)
             is_contested = any(offered[job.index] for job in contenders)
             self._contested_groups[box.group] = is_contested
+        skipped_jobs = []  # Under their floor and ahead of the lease, but unable to start now.
         for index in costs.argsort().tolist():
             job = jobs[index]
             if not (job.is_open and offered[index]):
                 break
-            if name in job.job.contributors or name in job.job.leases:
-                continue
-            grant = size_lease(box, job, profile, fractions[index], now)
+            core, grant = job.job, None
+            if name not in core.contributors and name not in core.leases:
+                grant = size_lease(box, job, profile, fractions[index], now)
             if grant is None:
+                if (
+                    job.cost < NEEDY_COST
+                    and not job.obstacles
+                    and core.leases.get(name) not in box.leases
+                ):
+                    skipped_jobs.append(job)
                 continue
-            if not is_contested and box.reservation is None:
-                return grant
             if arbiter is None:
+                skipped_jobs = [other for other in skipped_jobs if other.cost < job.cost - COST_GAP]
+                if not (is_contested or skipped_jobs or box.reservation):
+                    return grant
                 arbiter = self._create_arbiter(box, profile, fractions, now)
+                others = (other for other in self.reserving_jobs if other not in skipped_jobs)
+                arbiter.add_reservation(chain(skipped_jobs, others), grant, job)
             if arbiter.consider(grant, job):
                 break
         if arbiter is None:
@@ -154,9 +172,8 @@ class Placer:
     def _create_arbiter(
         self, box: BoxState, profile: GroupProfile, fractions: list[float], now: float
     ) -> Arbiter:
-        arbiter = Arbiter(box, self._reservations, profile.offered, fractions, now)
-        arbiter.add_demands(self._lookahead_jobs, self.reserving_jobs)
-        return arbiter
+        demands = list_demands(box, self._lookahead_jobs, profile.offered, fractions, now)
+        return Arbiter(box, demands, self._reservations, profile, fractions, now)
 
     def _honor(
         self, box: BoxState, profile: GroupProfile, fractions: list[float], now: float

@@ -24,7 +24,8 @@ MAX_SOLVER_DUTY = 0.01
 LARGE_FLEET_DRIFT = 0.2
 # A job may preempt the leases that were granted before its entitlement rose by this factor.
 RISE_FACTOR = 1.1
-MAX_HOLD_BACK_SECONDS = 60.0
+# Real seconds for which an idle fleet waits for a merged model.
+MAX_COMPOSITION_WAIT_SECONDS = 5.0
 DRF_INTERVAL_SECONDS = 20.0
 # The dropout rate is averaged over about this long.
 HAZARD_SECONDS = 600.0
@@ -61,6 +62,7 @@ class Planner:
     def restart(self, placer: Placer) -> None:
         """Discard the solution in progress, because the jobs or their weights changed."""
         self._placer = placer
+        self._merged_jobs = [job for job in placer.jobs if job.job.model_id is None]
         self._claims = list_claims(self._state, [job.job.tasks for job in placer.jobs])
         self._solver: Generator[float, None, None] | None = self._solve(is_urgent=True)
         self._solution_time = self._state.time
@@ -74,6 +76,18 @@ class Planner:
         """Return whether so many boxes have joined or left that the targets are misleading."""
         change_count = self._fleet.change_count - self._refreshed_change_count
         return change_count > LARGE_FLEET_DRIFT * self._solved_box_count
+
+    def is_awaiting_composition(self) -> bool:
+        """Return whether a new merged job would find the fleet given away if granting began now."""
+        state = self._state
+        start_time = state.time - MAX_COMPOSITION_WAIT_SECONDS * state.time_scale
+        return (
+            any(
+                job.job.model_id is None and job.pending_since > start_time
+                for job in self._merged_jobs
+            )
+            and 2 * sum(job.ledger.slot_count for job in self._placer.jobs) < self.capacity[0]
+        )
 
     def advance_solver(self) -> None:
         budget = self._solver_seconds + MAX_STEP_SECONDS
@@ -104,18 +118,11 @@ class Planner:
         if now >= self._next_drf_time and self.capacity.all() and jobs:
             self._next_drf_time = now + DRF_INTERVAL_SECONDS
             update_drf_allocations(jobs, self._claims, self.capacity, hazard)
-        # A merged model takes a moment to compose. Its slots are not given away meanwhile.
-        is_holding_back = any(
-            job.job.model_id is None and now < job.pending_since + MAX_HOLD_BACK_SECONDS
-            for job in jobs
-        )
         for job in jobs:
             job.update_times(now)
             # Estimates expire and rounds become late without any event on a box.
             job.needs_scan |= job.ledger.slot_count < job.floor_slot_count or job.is_round_late(now)
             update_targets(job, hazard, now)
-            if is_holding_back:
-                job.paced_lease_count = job.floor_slot_count / job.supply.slots_per_lease
             placer.update_job(job, now)
         placer.rank_jobs(self._solved_box_count, now)
         placer.suitability.refresh()
@@ -182,7 +189,7 @@ class Planner:
         class_indices = np.full(len(self._fleet.boxes), -1)
         class_indices[fleet.box_indices] = result.class_indices
         self._adopt(result.slot_counts, box_counts)
-        self._placer.suitability.set_preferences(class_indices.tolist(), result.preferences)
+        self._placer.suitability.set_preferences(class_indices.tolist(), result)
 
     def _adopt(self, slot_counts: FloatArray, box_counts: FloatArray) -> None:
         now = self._state.time

@@ -22,6 +22,7 @@ from lomara.scheduling.suitability import Suitability
 
 # A job waits for leases to end as long as its forecast share stays above this.
 WAITING_SHARE = 0.93
+MAX_BENEFICIARY_FILL = 0.9
 MIN_WAIT_SECONDS = 10.0
 # It waits at most this multiple of the age of the leases that it would preempt.
 WAIT_PER_AGE = 2.0
@@ -46,9 +47,12 @@ class Preemptor:
         jobs = [
             job
             for job in placer.reserving_jobs
-            if job.is_starving and now < job.entitlement_rise_time + WINDOW_SECONDS
+            if job.is_starving
+            and job.ledger.slot_count
+            < MAX_BENEFICIARY_FILL * job.ledger.entitled_slot_count * job.burst_factor
+            and now < job.entitlement_rise_time + WINDOW_SECONDS
         ]
-        if not any(_is_above_entitlement(job, 1.0) for job in placer.jobs):
+        if not jobs or not any(_is_above_entitlement(job, 1.0) for job in placer.jobs):
             return
         total_missing = sum(map(_count_missing_slots, jobs))
         budget = SAMPLE_SIZE
@@ -65,13 +69,14 @@ class Preemptor:
             indices = self._fleet.list_online_indices(groups)
             sample = self._generator.choice(indices, min(len(indices), SAMPLE_SIZE), replace=False)
             budget -= len(sample)
-            if len(sample) < len(indices):
-                job.next_preemption_time = now + MIN_RETRY_SECONDS
             if boxes := [self._fleet.indexed_boxes[index] for index in sample.tolist()]:
                 supply_weight = len(indices) / len(boxes) * missing / total_missing
-                yield from _plan_for_job(
+                for decision in _plan_for_job(
                     job, boxes, supply_weight, placer.suitability, self._reservations, now
-                )
+                ):
+                    if len(sample) < len(indices):
+                        job.next_preemption_time = now
+                    yield decision
 
 
 def _count_missing_slots(job: JobState) -> float:

@@ -16,6 +16,8 @@ EXPIRY_SECONDS = 5.0
 # that the job lacks. So the boxes that drain soonest are reserved first.
 BASE_WAIT_FRACTION = 0.15
 WAIT_FRACTION_PER_DEFICIT = 8.0
+# It also drains for this fraction of a competing lease that would exceed its own job's target.
+SURPLUS_WAIT_FRACTION = 0.3
 # A job counts on this part of the slots that become free in its start window, and on e times less
 # for each such deficit.
 TURNOVER_FRACTION = 0.7
@@ -25,9 +27,12 @@ MAX_PIPELINED_LEASE_COUNT = 32
 
 
 def propose_reservation(
-    box: BoxState, slices: list[Slice], demand: Demand, now: float
+    box: BoxState, slices: list[Slice], demand: Demand, surplus_seconds: float, now: float
 ) -> Reservation | None:
-    """Return a reservation if the job lacks slots and the box can drain for it soon enough."""
+    """Return a reservation if the job lacks slots and the box can drain for it soon enough.
+
+    `surplus_seconds` is the length of the competing lease if its job is above its target, else 0.
+    """
     job = demand.job
     limit = job.job.spec.max_leases
     excess_count = len(job.leases) + job.reserved_count - limit if limit else -1
@@ -40,7 +45,9 @@ def propose_reservation(
         return None
     start_time = find_start_time(box, slices, demand)
     wait_fraction = BASE_WAIT_FRACTION + WAIT_FRACTION_PER_DEFICIT * job.relative_deficit
-    if start_time - now > wait_fraction * demand.seconds:
+    if start_time - now > max(
+        wait_fraction * demand.seconds, SURPLUS_WAIT_FRACTION * surplus_seconds
+    ):
         return None
     is_this_version = demand.release_time <= job.next_version_time
     is_too_late = (

@@ -21,7 +21,7 @@ from lomara.scheduling.estimates import (
     record_upload,
 )
 from lomara.scheduling.explanations import describe_share, find_obstacles
-from lomara.scheduling.fleet import Fleet, RunningLease
+from lomara.scheduling.fleet import BoxState, Fleet, RunningLease
 from lomara.scheduling.jobs import JobState
 from lomara.scheduling.ledger import SAMPLE_SECONDS, SavedLedger
 from lomara.scheduling.placement import Placer, has_free_capacity
@@ -40,7 +40,7 @@ PREEMPTION_INTERVAL_SECONDS = 0.25
 # One plan() examines at most this many boxes without a grant.
 MAX_IDLE_VISIT_COUNT = 500
 # The fraction of a job's grants that go to slow boxes, relative to their part of its boxes.
-SLOW_BOX_PARTICIPATION = 0.6
+SLOW_BOX_PARTICIPATION = 0.62
 
 
 class SavedJob(msgspec.Struct, array_like=True):
@@ -109,9 +109,10 @@ class Scheduler(StateObserver):
         """Yield the decisions that are due. The caller applies each one before it resumes."""
         now, planner, queue = self._state.time, self._planner, self._queue
         self._prepare(now)
-        self.has_pending_work = True
-        if not planner.has_targets:
+        self.has_pending_work = planner.is_solving
+        if not planner.has_targets or planner.is_awaiting_composition():
             return
+        self.has_pending_work = True
         placer = self._placer
         idle_visit_count = 0
         for box in queue.iterate(placer, now):
@@ -265,7 +266,7 @@ class Scheduler(StateObserver):
     ) -> None:
         box = self._fleet.boxes[lease.box]
         if reason in ("failed", "refused", "expired"):
-            record_failure(box, lease.job, time)
+            self._record_failure(box, lease)
         running = box.leases.pop(lease.id)
         for job, slot_count in running.exclusions:
             job.excluded_slot_count -= slot_count
@@ -287,8 +288,15 @@ class Scheduler(StateObserver):
         if lease.decision == "acknowledged":
             if box.failures:
                 box.failures.pop(lease.job, None)
+            if job := self._jobs.get(lease.job):
+                job.failure_count = 0
         elif box.box.rejections.get(parse_lease_id(lease.id)[1]) not in ("lease_ended", "stale"):
-            record_failure(box, lease.job, self._state.time)
+            self._record_failure(box, lease)
+
+    def _record_failure(self, box: BoxState, lease: Lease) -> None:
+        record_failure(box, lease.job, self._state.time)
+        if job := self._jobs.get(lease.job):
+            job.failure_count += 1
 
     def on_job_changed(self, job: Job) -> None:
         now, tasks = self._state.time, self._state.tasks

@@ -139,10 +139,11 @@ def _widen_uplink(
 def _fit_work(box: BoxState, job: JobState, uplink: float, seconds: float, margin: float) -> float:
     """Return the largest permitted fraction of the local work that ends in time, or 0."""
     least = job.job.spec.min_work_fraction
-    if least == 1 or job.train_seconds == 0:
+    train_seconds = job.train_seconds * box.slowdown * margin
+    if least == 1 or train_seconds == 0:
         return 0.0
     seconds -= estimate_lease_seconds(box, job, uplink, 0.0) * TRANSFER_MARGIN
-    fraction = min(1.0, seconds / (job.train_seconds * box.slowdown * margin))
+    fraction = min(1.0, seconds / train_seconds)
     return fraction if fraction >= least else 0.0
 
 

@@ -7,13 +7,16 @@ from msgspec import Struct
 
 from lomara.core.state import CAPACITY_TOLERANCE
 from lomara.scheduling.drf import FloatArray
+from lomara.scheduling.entitlement import Entitlements
 from lomara.scheduling.fleet import BoxGroup, BoxState, Fleet, get_bin_uplink, get_uplink_bin
 from lomara.scheduling.jobs import JobState
 
 # Costs are in the units of JobState.get_cost.
 STRANDED_SLOT_COST = 2.0  # For each slot that a lease leaves without enough compute.
 UNUSED_COMPUTE_COST = 0.3  # For leaving a whole box's compute unused: best fit.
-PREFERENCE_COST = 1.5  # For a placement that the entitlement's solution excludes.
+PINNED_COST = 1.5  # For a placement that the entitlement's solution excludes.
+DENSITY_COST = 1.5  # For taking boxes that other jobs depend on.
+MAX_DENSITY = 3.0
 MAX_SLOW_BOX_BONUS = 2.0
 MAX_RELATIVE_THROUGHPUT = 2.0
 
@@ -41,7 +44,7 @@ class Suitability:
         self._declared_uplinks = np.array([job.declared_uplink for job in jobs])
         self._upload_megabits = np.array([job.upload_megabits for job in jobs])
         self._class_indices: list[int] = []  # By box index; -1 if unknown.
-        self._preference_costs: list[FloatArray | None] = []
+        self._preference_costs: list[FloatArray] = []
         self.refresh()
 
     def refresh(self) -> None:
@@ -54,11 +57,12 @@ class Suitability:
         self._lease_seconds = np.array([job.lease_seconds for job in jobs])
         self._slow_box_bonuses = np.array([_compute_slow_box_bonus(job) for job in jobs])
 
-    def set_preferences(self, class_indices: list[int], preferences: FloatArray) -> None:
+    def set_preferences(self, class_indices: list[int], entitlements: Entitlements) -> None:
+        """`class_indices` is by box index, with -1 for a box that was offline."""
         self._class_indices = class_indices
-        self._preference_costs = [None] * (len(preferences) + 1)
-        for index in np.flatnonzero(preferences.any(axis=1)).tolist():
-            self._preference_costs[index] = -PREFERENCE_COST * preferences[index]
+        densities = entitlements.densities.clip(-MAX_DENSITY, MAX_DENSITY)
+        costs = -PINNED_COST * entitlements.pinned - DENSITY_COST * densities
+        self._preference_costs = [*costs, np.zeros(len(self._jobs))]
         for profile in self._profiles.values():
             profile.uplink_fractions.clear()
 
@@ -98,9 +102,7 @@ class Suitability:
             self._throughput_costs[throughput_key] = throughput_costs
         costs = packing_costs + throughput_costs
         if box.index < len(self._class_indices):
-            preference_costs = self._preference_costs[self._class_indices[box.index]]
-            if preference_costs is not None:
-                costs += preference_costs
+            costs += self._preference_costs[self._class_indices[box.index]]
         return costs
 
     def get_uplink_fractions(self, box: BoxState, profile: GroupProfile) -> list[float]:

@@ -19,6 +19,8 @@ MAX_LOSS_COMPENSATION = 0.05
 MAX_GENTLE_CATCH_UP = 0.06
 CRITICAL_SHARE = 0.93
 BURST_CRITICAL_SHARE = 0.96
+# Slots are not free on demand, so a critical deficit is made up this many times sooner than needed.
+CRITICAL_CATCH_UP_GAIN = 3.0
 # A job in deficit holds at most this multiple of its entitlement.
 MAX_CATCH_UP_FACTOR = 3.0
 # A job may reserve boxes after it has been this far under its floor for STARVATION_SECONDS.
@@ -84,12 +86,12 @@ def update_targets(job: JobState, hazard: float, now: float) -> None:
     catch_up, critical_catch_up, job.forecast_share = ledger.compute_outlook(
         now, floor, critical_share
     )
-    required = max(
-        floor * entitled + min(catch_up, MAX_GENTLE_CATCH_UP * entitled),
-        critical_share * entitled + critical_catch_up,
-    )
+    critical = critical_share * entitled + CRITICAL_CATCH_UP_GAIN * critical_catch_up
+    critical = min(critical, MAX_CATCH_UP_FACTOR * entitled)
+    required = max(floor * entitled + min(catch_up, MAX_GENTLE_CATCH_UP * entitled), critical)
+    job.critical_slot_count = critical * burst_factor
     job.share_deficit = max(0.0, FLOOR_SHARE - job.forecast_share)
-    job.floor_slot_count = min(required, MAX_CATCH_UP_FACTOR * entitled) * burst_factor
+    job.floor_slot_count = required * burst_factor
     job.target_slot_count = max(job.floor_slot_count, job.drf_slot_count * burst_factor)
     if spread_seconds > job.lease_seconds and spec.target_updates is None:
         paced = job.supply.box_count * job.lease_seconds / spread_seconds * PACING_HEADROOM

@@ -1,6 +1,5 @@
 """Runs a workload against the production controller, and returns the history."""
 
-import gc
 from collections.abc import Callable
 
 from msgspec.structs import asdict, replace
@@ -75,14 +74,9 @@ class Simulator:
 
     def run(self) -> list[history.Event]:
         """Run to the workload's end, let the running leases finish, and return the history."""
-        # The run creates millions of objects and no garbage cycles.
-        gc.disable()
-        try:
-            self.run_until(self._workload.duration_seconds)
-            while self._fleet.running_count or self._sealed_rounds or not self._worker.is_idle:
-                self._run_tick()
-        finally:
-            gc.enable()
+        self.run_until(self._workload.duration_seconds)
+        while self._fleet.running_count or self._sealed_rounds or not self._worker.is_idle:
+            self._run_tick()
         self._record(history.End(self._workload.duration_seconds, **asdict(self._scale)))
         state = self.controller.state
         for name, task in state.tasks.items():
@@ -109,7 +103,7 @@ class Simulator:
             self._record_versions()
         controller.plan()
         # A real leader plans many times in one tick.
-        while controller.has_more_decisions or controller.scheduler.has_pending_work:
+        while controller.has_more_decisions:
             controller.plan()
         for orders in controller.take_output()[1].values():
             for order in orders:
@@ -154,7 +148,7 @@ class Simulator:
                     )
                 )
 
-    def _submit_task(self, task: WorkloadTask, time: float) -> None:
+    def _submit_task(self, task: WorkloadTask, _time: float) -> None:
         if self._postpone(self._submit_task, task):
             return
         task = replace(task, weight=self._task_weights.get(task.name, task.weight))
@@ -166,12 +160,12 @@ class Simulator:
         tenant_weight = self._tenant_weights[task.tenant]
         self._record(history.TaskStart(self.timeline.now, task.name, tenant_weight, **asdict(task)))
 
-    def _cancel_task(self, task: WorkloadTask, time: float) -> None:
+    def _cancel_task(self, task: WorkloadTask, _time: float) -> None:
         if not self._postpone(self._cancel_task, task):
             self.controller.apply(ChangeTask(task.name, "cancel"))
             self._record(history.TaskStop(self.timeline.now, task.name))
 
-    def _set_weight(self, change: WeightChange, time: float) -> None:
+    def _set_weight(self, change: WeightChange, _time: float) -> None:
         if self._postpone(self._set_weight, change):
             return
         weights = self._tenant_weights if change.kind == "tenant" else self._task_weights

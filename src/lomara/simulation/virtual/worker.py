@@ -21,7 +21,7 @@ from lomara.simulation.virtual.timeline import Timeline
 from lomara.simulation.workload import Workload, WorkloadTask
 
 NODE_NAMES = ("node-0", "node-1", "node-2")
-COPY_COUNT = 2
+COPY_COUNT = 1  # The one worker holds every blob, so nothing needs repair.
 WORKER_INFO = WorkerInfo("node-0/0", "node-0", "", "", "", spool_bytes=2**62)
 SUM_SECONDS = 2.0  # Updates of one job and base version are summed for this long.
 MERGE_SECONDS = 0.5
