@@ -40,6 +40,8 @@ _MIN_RETRY_SECONDS = 0.05
 _MAX_RETRY_SECONDS = 5.0
 _MIN_CONNECT_TIMEOUT_SECONDS = 3.0
 _MAX_CONNECT_TIMEOUT_SECONDS = 20.0
+_JOINING_HEARTBEAT_SECONDS = 3.0
+_WELCOME_TIMEOUT_SECONDS = 120.0
 _RESOLVE_INTERVAL_SECONDS = 2.0
 # A connection that ends sooner counts as a failure, as when two agents share one identity.
 _STABLE_CONNECTION_SECONDS = 10.0
@@ -184,7 +186,10 @@ class Box:
             PROTOCOL_VERSION, self.name, self.site, self.capacity, list(self._leases), uploaded
         )
         self._write_message(connection, hello)
-        async with asyncio.timeout(timeout_seconds):
+        # A Welcome is slow when many boxes join. Giving up would add to the leader's backlog, so
+        # the box waits as long as the worker answers heartbeats.
+        connection.start_heartbeats(_JOINING_HEARTBEAT_SECONDS)
+        async with asyncio.timeout(_WELCOME_TIMEOUT_SECONDS):
             while not isinstance(welcome := await connection.receive_message(), Welcome):
                 pass
         connection.start_heartbeats(welcome.heartbeat_seconds / welcome.time_scale)

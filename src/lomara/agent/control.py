@@ -65,6 +65,8 @@ class ControlConnection:
                 raise ConnectionError(f"malformed control message: {error}") from None
 
     def start_heartbeats(self, interval_seconds: float) -> None:
+        if self._timer is not None:
+            self._timer.cancel()
         # The random phase keeps boxes that connected together from sending together.
         delay = random.uniform(0, interval_seconds)
         self._timer = self._loop.call_later(delay, self._send_heartbeat, interval_seconds)

@@ -42,6 +42,8 @@ HANDSHAKE_TIMEOUT_SECONDS = 3.0
 # Real seconds for which reports collect after a frame, unless a round waits for one of them.
 MIN_FRAME_INTERVAL_SECONDS = 0.02
 MAX_REPORTS_PER_FRAME = 2000
+# A slow leader gets fewer, larger frames, which cost it less per report.
+MAX_UNCOMMITTED_FRAME_COUNT = 8
 # Past this many uncommitted reports, the worker admits no new box.
 MAX_BACKLOG_COUNT = 50_000
 _MAX_FRAME_BYTES = 256 * 2**20
@@ -216,6 +218,10 @@ class LeaderLink:
                 await socket.send_bytes(sent.encoded)
             while True:
                 self._has_output.clear()
+                if len(self._uncommitted) >= MAX_UNCOMMITTED_FRAME_COUNT:
+                    await socket.send_bytes(_encode(ReportFrame(self._sequence, [])))
+                    await asyncio.sleep(LINK_HEARTBEAT_SECONDS)
+                    continue
                 self._is_collecting = bool(self._queued)
                 await socket.send_bytes(self._create_frame())
                 if len(self._queued) < MAX_REPORTS_PER_FRAME:

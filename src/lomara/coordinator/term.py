@@ -52,12 +52,17 @@ class Term:
         self.is_active = True
 
     async def wait_for_capacity(self) -> None:
-        """Return, in order of arrival, once the open batch has CPU time left."""
-        async with self._admission:
-            while self.is_active and time.thread_time() > self._batch_cpu_time + BATCH_CPU_SECONDS:
-                self._wakeup.set()
-                self._batch_started.clear()
-                await self._batch_started.wait()
+        """Return once the open batch has CPU time left. Callers that wait resume in order."""
+        # Taking the lock for every frame would allow one frame per iteration of the event loop.
+        if self._is_batch_full():
+            async with self._admission:
+                while self._is_batch_full():
+                    self._wakeup.set()
+                    self._batch_started.clear()
+                    await self._batch_started.wait()
+
+    def _is_batch_full(self) -> bool:
+        return self.is_active and time.thread_time() > self._batch_cpu_time + BATCH_CPU_SECONDS
 
     def submit(self, function: Callable[[Controller], Result], *, wake: bool = True) -> Result:
         """Run `function` on the controller. What it changes enters the next batch."""
