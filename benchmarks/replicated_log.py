@@ -12,10 +12,10 @@ import tempfile
 import time
 from pathlib import Path
 
+from lomara.config import load_node_config
 from lomara.consensus.binary import find_etcd
 from lomara.consensus.endpoints import create_etcd_client, get_client_url
 from lomara.consensus.log import LeadershipLost, ReplicatedLog
-from lomara.deployment.config import load_node_config
 from lomara.deployment.local import LocalCluster
 from lomara.deployment.membership import connect_operator
 from lomara.protocol.errors import LomaraError

@@ -14,7 +14,7 @@ Typer 0.20 without a markup mode prints `\[required]` in help texts, so help use
 
 The first version passed on msgspec's messages. "Invalid enum value 'zip'" and "Object contains
 unknown field" name no expected value, and a path through a table prints `[...]` instead of the key,
-which hides the trainer or dataset in a policy file. `protocol/explanations.py` therefore walks the
+which hides the trainer or dataset in a policy file. `protocol/validation.py` therefore walks the
 annotations after a failure, finds the innermost value that fails, and describes its type. Valid
 files never reach it.
 

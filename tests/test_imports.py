@@ -16,18 +16,18 @@ LAYERS = (
     "protocol",
     "runtime",
     "security",
+    "config",
     "transport",
+    "storage",
     "core",
     "aggregation",
     "grouping",
     "scheduling",
+    "leadership",
+    "consensus",
     "client",
     "trainer",
     "agent",
-    "deployment.config",
-    "storage",
-    "consensus",
-    "leadership",
     "aggregator",
     "coordinator",
     "deployment",
@@ -36,8 +36,8 @@ LAYERS = (
     "cli",
     "__main__",
 )
-DETERMINISTIC_LAYERS = ("core", "scheduling", "grouping")
-IO_MODULES = {"aiohttp", "asyncio", "datetime", "os", "socket", "subprocess", "time"}
+DETERMINISTIC_LAYERS = ("protocol", "core", "aggregation", "grouping", "scheduling", "leadership")
+IO_MODULES = {"aiohttp", "asyncio", "datetime", "os", "socket", "subprocess", "tempfile", "time"}
 
 IMPORT_BOX_MODULES = """
 import importlib, pkgutil, sys
@@ -51,8 +51,7 @@ for module in pkgutil.walk_packages(lomara.agent.__path__, "lomara.agent."):
 
 
 def get_layer(module: str) -> str:
-    name = module.removeprefix("lomara.") + "."
-    return next((layer for layer in LAYERS if name.startswith(layer + ".")), module)
+    return module.split(".")[1] if module.startswith("lomara.") else module
 
 
 def list_imports() -> set[tuple[str, str]]:

@@ -29,7 +29,7 @@ class Model(dict[str, Array]):
 
     def to_state_dict(self) -> "dict[str, torch.Tensor]":
         """Return a copy for `torch.nn.Module.load_state_dict`."""
-        from lomara.protocol.pytorch import convert_to_state_dict
+        from lomara.protocol.tensors.pytorch import convert_to_state_dict
 
         return convert_to_state_dict(self)
 

@@ -11,7 +11,7 @@ import msgspec
 import numpy as np
 import pytest
 
-from lomara.deployment.config import get_bulk_offset, get_control_offset
+from lomara.config import get_bulk_offset, get_control_offset
 from lomara.deployment.local import LocalCluster
 from lomara.protocol import box as control
 from lomara.protocol.errors import LomaraError

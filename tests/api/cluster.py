@@ -15,10 +15,10 @@ import msgspec
 import numpy as np
 from aiohttp import web
 
+from lomara.config import NodeSpec, load_node_config
 from lomara.consensus.log import LeadershipLost, LogTail
 from lomara.coordinator.api.routes import add_routes
 from lomara.coordinator.driver import Driver
-from lomara.deployment.config import NodeSpec, load_node_config
 from lomara.deployment.initialize import create_cluster
 from lomara.protocol import link, routes
 from lomara.protocol.box import Capacity, Hello, Release

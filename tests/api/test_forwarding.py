@@ -3,8 +3,8 @@
 import asyncio
 
 from api.cluster import BOX, COORDINATORS, wait_until
+from lomara.config import load_node_config
 from lomara.consensus.peers import get_advice_path
-from lomara.deployment.config import load_node_config
 from lomara.protocol import api, routes
 
 

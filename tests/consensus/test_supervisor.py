@@ -8,12 +8,12 @@ from pathlib import Path
 import pytest
 from support.etcd import EtcdCluster, acquire_log, run_etcd_cluster
 
+from lomara.config import ETCD_PEER_PORT
 from lomara.consensus.client import EtcdClient
 from lomara.consensus.endpoints import get_client_url
 from lomara.consensus.keys import PREFIX
 from lomara.consensus.log import LeadershipLost, LogCompacted
 from lomara.consensus.messages import get_range
-from lomara.deployment.config import ETCD_PEER_PORT
 from lomara.deployment.membership import connect_operator
 from lomara.protocol.errors import LomaraError
 from lomara.simulation.faults.disks import copy_disk, roll_back_disk, wipe_disk

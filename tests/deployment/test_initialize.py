@@ -3,7 +3,7 @@ from pathlib import Path
 
 import pytest
 
-from lomara.deployment.config import NodeSettings, load_node_config
+from lomara.config import NodeSettings, load_node_config
 from lomara.deployment.initialize import create_cluster, plan_nodes
 from lomara.protocol.errors import LomaraError
 from lomara.security.profile import load_profile

@@ -10,7 +10,7 @@ from support.waiting import wait_until
 from typer.testing import CliRunner, Result
 
 from lomara.cli.main import app
-from lomara.deployment.config import get_port_count
+from lomara.config import get_port_count
 from lomara.deployment.local import LocalCluster
 from lomara.protocol.errors import LomaraError
 from lomara.simulation.faults.injector import FaultInjector

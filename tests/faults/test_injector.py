@@ -9,7 +9,7 @@ from support.training import TASK_NAME, run_training, wait_for_new_version
 from support.waiting import wait_until
 
 from lomara.client import Client
-from lomara.deployment.config import COORDINATOR_PORT
+from lomara.config import COORDINATOR_PORT
 from lomara.protocol.errors import LomaraError
 from lomara.simulation.clock import WorkloadClock
 from lomara.simulation.faults.injector import FaultInjector

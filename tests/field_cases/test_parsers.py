@@ -15,10 +15,11 @@ from lomara.consensus.wal import LogRank, read_log_rank
 from lomara.protocol.addresses import format_address, parse_address
 from lomara.protocol.enrolment import SiteToken, decode_site_token, encode_site_token
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.files import convert_table, read_toml
 from lomara.protocol.tasks import TaskSpec
 from lomara.protocol.tensors import compute_digest
+from lomara.protocol.validation import convert_table
 from lomara.protocol.values import Blob
+from lomara.runtime.toml import read_toml
 from lomara.simulation.workload import find_workload, load_workload
 from lomara.storage.blob_store import BlobStore
 from lomara.verification.history import read_history

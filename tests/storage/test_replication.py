@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from lomara.deployment.config import NodeConfig, get_bulk_offset, load_node_config
+from lomara.config import NodeConfig, get_bulk_offset, load_node_config
 from lomara.deployment.local import LocalCluster
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import CopyLost, CopyStored, Directory, Report, WorkerInfo

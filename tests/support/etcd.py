@@ -6,10 +6,10 @@ import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from pathlib import Path
 
+from lomara.config import SUPERVISOR_PORT, NodeConfig, load_node_config
 from lomara.consensus.binary import find_etcd
 from lomara.consensus.log import LeadershipLost, ReplicatedLog
 from lomara.consensus.peers import SupervisorClient, SupervisorStatus
-from lomara.deployment.config import SUPERVISOR_PORT, NodeConfig, load_node_config
 from lomara.deployment.local import LocalCluster
 from lomara.protocol.errors import LomaraError
 

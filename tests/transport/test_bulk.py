@@ -9,7 +9,7 @@ from functools import partial
 
 import pytest
 
-from lomara.deployment.config import load_node_config
+from lomara.config import load_node_config
 from lomara.deployment.initialize import create_cluster, plan_nodes
 from lomara.protocol.addresses import parse_address
 from lomara.protocol.box import Receipt

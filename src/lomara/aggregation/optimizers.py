@@ -22,10 +22,10 @@ from lomara.protocol.tensors import (
     parse_layout,
     project_name,
 )
-from lomara.protocol.tensors.buffers import VARIANCE_TENSORS, is_statistic
 from lomara.protocol.tensors.dtypes import get_sum_dtype, is_integer
 from lomara.protocol.tensors.layout import view_components, write_header
 from lomara.protocol.tensors.members import matches_any
+from lomara.protocol.tensors.normalization import VARIANCE_TENSORS, is_statistic
 from lomara.protocol.tensors.norms import BLOCK_SIZE, sum_block_squares
 
 _STATE_METADATA = {"format": "lomara-optimizer-state", "format_version": "1"}

@@ -8,7 +8,7 @@ from lomara.aggregator.link import LeaderLink
 from lomara.aggregator.resolver import Resolver
 from lomara.aggregator.statistics import WorkerStatistics
 from lomara.aggregator.tickets import TicketSigner
-from lomara.deployment.config import NodeConfig
+from lomara.config import NodeConfig
 from lomara.protocol.link import Directory
 from lomara.runtime.concurrency import BackgroundTasks, ThreadPool
 from lomara.storage.buffers import BufferPool

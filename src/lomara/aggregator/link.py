@@ -12,7 +12,7 @@ import aiohttp
 import msgspec
 
 from lomara.aggregator.clock import ResponsiveClock
-from lomara.deployment.config import COORDINATOR_PORT, NodeConfig
+from lomara.config import COORDINATOR_PORT, NodeConfig
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import (
     LINK_HEARTBEAT_SECONDS,

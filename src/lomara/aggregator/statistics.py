@@ -7,7 +7,7 @@ import aiohttp
 import msgspec
 from msgspec import Struct
 
-from lomara.deployment.config import ClusterConfig, get_control_offset
+from lomara.config import ClusterConfig, get_control_offset
 from lomara.security.credentials import Credentials
 
 STATISTICS_PATH = "/v1/statistics"

@@ -31,7 +31,7 @@ from lomara.aggregator.sums import SumWriter
 from lomara.aggregator.tickets import TicketSigner
 from lomara.aggregator.transfers import TransferService
 from lomara.aggregator.uploads import UploadReceiver
-from lomara.deployment.config import (
+from lomara.config import (
     NodeConfig,
     get_bulk_offset,
     get_control_offset,

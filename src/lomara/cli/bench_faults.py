@@ -45,9 +45,9 @@ def run_fault_campaign(
     import tomli_w
 
     from lomara.protocol.errors import LomaraError
-    from lomara.protocol.files import read_toml
     from lomara.runtime.logs import configure_logging
     from lomara.runtime.process import tune_process
+    from lomara.runtime.toml import read_toml
     from lomara.simulation.bench.workload import BenchOptions, run_workload
     from lomara.simulation.faults.campaign import FAULT_KINDS, FaultCampaign
     from lomara.simulation.workload import Scale, find_workload

@@ -79,8 +79,8 @@ def add_node(
     directory: ClusterDirectoryOption = DEFAULT_CLUSTER_DIRECTORY,
 ) -> None:
     """Admit a node and create its node directory."""
-    from lomara.deployment.config import NodeSpec
-    from lomara.protocol.files import convert_table
+    from lomara.config import NodeSpec
+    from lomara.protocol.validation import convert_table
 
     roles = ["coordinator"] * coordinator + ["aggregator"] * aggregator
     table = {"name": name, "roles": roles, "worker_count": workers}

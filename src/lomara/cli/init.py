@@ -27,7 +27,7 @@ def initialize_cluster(
     time_scale: Annotated[float, typer.Option(help="Cluster seconds per real second.")] = 1.0,
 ) -> None:
     """Create a cluster's authorities, its node directories and the operator's profile."""
-    from lomara.deployment.config import NodeSettings
+    from lomara.config import NodeSettings
     from lomara.deployment.initialize import create_cluster, plan_nodes
     from lomara.protocol.addresses import is_loopback
     from lomara.protocol.errors import LomaraError

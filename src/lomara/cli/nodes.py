@@ -31,7 +31,7 @@ def start_cluster(
     ] = None,
 ) -> None:
     """Start a local cluster in the background, creating it on free ports if it is new."""
-    from lomara.deployment.config import CLUSTER_FILE_NAME
+    from lomara.config import CLUSTER_FILE_NAME
     from lomara.deployment.initialize import ClusterDirectory
     from lomara.deployment.local import LocalCluster
     from lomara.protocol.errors import LomaraError

@@ -14,8 +14,9 @@ from lomara.client.administration import Administration
 from lomara.client.session import Response, Session, decode_reply
 from lomara.protocol import api, routes
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.files import convert_table, load_toml
 from lomara.protocol.tasks import TaskSpec
+from lomara.protocol.validation import convert_table
+from lomara.runtime.toml import load_toml
 from lomara.security.profile import find_profile_directory, load_profile
 
 if TYPE_CHECKING:

@@ -7,9 +7,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-from lomara.protocol.arrays import convert_tensors
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.files import write_file_atomically
 from lomara.protocol.tensors import (
     MAX_MODEL_BYTES,
     Array,
@@ -17,7 +15,9 @@ from lomara.protocol.tensors import (
     serialize_tensors,
     view_tensors,
 )
+from lomara.protocol.tensors.arrays import convert_tensors
 from lomara.protocol.tensors.layout import get_header_size
+from lomara.runtime.files import write_file_atomically
 
 if TYPE_CHECKING:
     import torch
@@ -43,7 +43,7 @@ class Model:
 
     def to_state_dict(self) -> "dict[str, torch.Tensor]":
         """Return the tensors for `torch.nn.Module.load_state_dict`."""
-        from lomara.protocol.pytorch import convert_to_state_dict
+        from lomara.protocol.tensors.pytorch import convert_to_state_dict
 
         return convert_to_state_dict(self.to_numpy())
 

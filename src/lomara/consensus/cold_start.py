@@ -11,9 +11,9 @@ import secrets
 import time
 from collections.abc import Mapping, Sequence
 
+from lomara.config import NodeSpec
 from lomara.consensus.peers import DiskReport, Prepare, Start, SupervisorClient
 from lomara.consensus.wal import LogRank
-from lomara.deployment.config import NodeSpec
 from lomara.protocol.errors import LomaraError
 
 logger = logging.getLogger(__name__)

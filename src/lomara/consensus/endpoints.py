@@ -1,7 +1,7 @@
 """How a node reaches the etcd members."""
 
+from lomara.config import ETCD_CLIENT_PORT, ETCD_PEER_PORT, NodeConfig, NodeSpec
 from lomara.consensus.client import EtcdClient
-from lomara.deployment.config import ETCD_CLIENT_PORT, ETCD_PEER_PORT, NodeConfig, NodeSpec
 
 
 def get_client_url(node_config: NodeConfig, node: NodeSpec) -> str:

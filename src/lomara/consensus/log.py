@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from lomara.config import NodeConfig
 from lomara.consensus.endpoints import create_etcd_client
 from lomara.consensus.keys import GENERATION_KEY, HEAD_KEY, Head, get_batch_key, parse_batch_key
 from lomara.consensus.messages import (
@@ -18,7 +19,6 @@ from lomara.consensus.messages import (
     put_key,
 )
 from lomara.consensus.snapshots import Seed, SnapshotStore
-from lomara.deployment.config import NodeConfig
 from lomara.protocol.errors import LomaraError
 
 READ_TIMEOUT_SECONDS = 1.0

@@ -10,17 +10,17 @@ from pathlib import Path
 
 import aiohttp
 
-from lomara.consensus.endpoints import get_client_url, get_peer_url
-from lomara.consensus.wal import LogRank, read_log_rank
-from lomara.deployment.config import (
+from lomara.config import (
     BOOTSTRAP_FILE_NAME,
     ETCD_CLIENT_PORT,
     ETCD_PEER_PORT,
     NodeConfig,
 )
+from lomara.consensus.endpoints import get_client_url, get_peer_url
+from lomara.consensus.wal import LogRank, read_log_rank
 from lomara.protocol.addresses import format_address
-from lomara.protocol.files import sync_directory, write_file_atomically
 from lomara.runtime.children import ChildProcess, start_child, stop_children
+from lomara.runtime.files import sync_directory, write_file_atomically
 
 QUOTA_BYTES = 8 * 2**30
 # Offsets for a forced recovery, which no coordinator may see half done.

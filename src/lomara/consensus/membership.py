@@ -10,6 +10,7 @@ from typing import Any
 
 import msgspec
 
+from lomara.config import ClusterConfig, NodeSpec
 from lomara.consensus.client import NO_OPERATION, EtcdClient
 from lomara.consensus.endpoints import get_peer_url
 from lomara.consensus.keys import CLUSTER_KEY, GENERATION_KEY, MEMBERSHIP_LOCK_KEY
@@ -23,7 +24,6 @@ from lomara.consensus.messages import (
     get_key,
     put_key,
 )
-from lomara.deployment.config import ClusterConfig, NodeSpec
 from lomara.protocol.errors import LomaraError
 
 TIMEOUT_SECONDS = 3.0

@@ -10,8 +10,8 @@ import aiohttp
 import msgspec
 from msgspec import Struct
 
+from lomara.config import NodeConfig, NodeSpec
 from lomara.consensus.wal import LogRank
-from lomara.deployment.config import NodeConfig, NodeSpec
 
 Reply = TypeVar("Reply")
 

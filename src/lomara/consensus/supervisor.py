@@ -15,6 +15,7 @@ from pathlib import Path
 import msgspec
 from aiohttp import web
 
+from lomara.config import SUPERVISOR_PORT, NodeConfig, load_node_config
 from lomara.consensus.binary import find_etcd
 from lomara.consensus.client import EtcdError
 from lomara.consensus.cold_start import get_required_report_count, run_cold_start
@@ -31,7 +32,6 @@ from lomara.consensus.peers import (
     get_advice_path,
 )
 from lomara.consensus.recovery import rebuild_as_sole_voter
-from lomara.deployment.config import SUPERVISOR_PORT, NodeConfig, load_node_config
 from lomara.protocol.errors import LomaraError
 from lomara.runtime.process import run_process
 

@@ -6,12 +6,12 @@ from collections.abc import Callable
 from functools import partial
 from typing import TypeVar
 
+from lomara.config import NodeConfig
 from lomara.consensus.log import LeadershipLost, LogCompacted, LogTail, ReplicatedLog
 from lomara.coordinator.snapshots import SnapshotWriter
 from lomara.coordinator.term import Term
 from lomara.core.commands import Command
 from lomara.core.state import ClusterState
-from lomara.deployment.config import NodeConfig
 from lomara.leadership.controller import Controller
 from lomara.leadership.formats import decode_batch
 from lomara.protocol.errors import LomaraError

@@ -6,11 +6,11 @@ from pathlib import Path
 
 from aiohttp import web
 
+from lomara.config import COORDINATOR_PORT, load_node_config
 from lomara.consensus.log import ReplicatedLog
 from lomara.coordinator.api.routes import add_routes
 from lomara.coordinator.driver import Driver
 from lomara.coordinator.link_handler import handle_link
-from lomara.deployment.config import COORDINATOR_PORT, load_node_config
 from lomara.protocol.link import LINK_PATH
 from lomara.runtime.process import run_process
 

@@ -3,8 +3,8 @@
 import asyncio
 import logging
 
+from lomara.config import NodeConfig
 from lomara.consensus.log import ReplicatedLog
-from lomara.deployment.config import NodeConfig
 from lomara.leadership.controller import Controller
 from lomara.protocol.errors import LomaraError
 

@@ -7,11 +7,11 @@ import time
 from collections.abc import Callable
 from typing import TypeVar
 
+from lomara.config import NodeConfig
 from lomara.consensus.log import RECOVERY_EPOCH_INCREMENT, ReplicatedLog
 from lomara.coordinator.links import WorkerLink
 from lomara.coordinator.snapshots import SnapshotWriter
 from lomara.core.commands import RestoreBackup, SetCopyCount
-from lomara.deployment.config import NodeConfig
 from lomara.leadership.controller import Controller
 from lomara.leadership.formats import encode_batch
 from lomara.protocol.errors import LomaraError

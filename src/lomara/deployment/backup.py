@@ -12,18 +12,18 @@ import msgspec
 
 from lomara.client import Client
 from lomara.client.session import Response
+from lomara.config import BOOTSTRAP_FILE_NAME, NodeConfig, load_node_config
 from lomara.consensus.log import RECOVERY_EPOCH_INCREMENT, SEED_FILE_NAME
 from lomara.consensus.snapshots import Seed
 from lomara.core.state import ClusterState, StoredBlob
-from lomara.deployment.config import BOOTSTRAP_FILE_NAME, NodeConfig, load_node_config
 from lomara.deployment.initialize import ClusterDirectory
 from lomara.deployment.node import find_node_pid
 from lomara.leadership.formats import decode_snapshot, encode_snapshot
 from lomara.protocol import routes
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.files import write_file_atomically
 from lomara.protocol.tensors import compute_digest
 from lomara.protocol.values import Blob
+from lomara.runtime.files import write_file_atomically
 from lomara.storage.blob_store import BLOB_DIRECTORY_NAME, BlobStore
 
 SNAPSHOT_BLOB_ID = "0-0"  # Stored as a blob, which gives it a checksum and a format version.

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import msgspec
 
-from lomara.deployment.config import (
+from lomara.config import (
     BOOTSTRAP_FILE_NAME,
     CLUSTER_FILE_NAME,
     DEFAULT_BASE_PORT,
@@ -23,7 +23,9 @@ from lomara.deployment.config import (
 )
 from lomara.protocol.addresses import is_loopback
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.files import convert_table, save_toml, write_file_atomically
+from lomara.protocol.validation import convert_table
+from lomara.runtime.files import write_file_atomically
+from lomara.runtime.toml import save_toml
 from lomara.security.certificates import (
     NODE_LIFETIME,
     USER_LIFETIME,

@@ -14,8 +14,8 @@ import msgspec
 import psutil
 
 from lomara.client import Client
+from lomara.config import COORDINATOR_PORT, ClusterConfig, NodeSpec, load_node_config
 from lomara.consensus.binary import find_etcd
-from lomara.deployment.config import COORDINATOR_PORT, ClusterConfig, NodeSpec, load_node_config
 from lomara.deployment.initialize import ClusterDirectory, create_cluster, plan_nodes
 from lomara.deployment.node import find_node_pid
 from lomara.deployment.ports import PortAllocator

@@ -18,13 +18,7 @@ from pathlib import Path
 import msgspec
 
 from lomara.client import Client
-from lomara.consensus.client import EtcdClient, EtcdError
-from lomara.consensus.cold_start import force_sole_voter, run_cold_start
-from lomara.consensus.keys import CLUSTER_KEY
-from lomara.consensus.membership import Membership, read_membership
-from lomara.consensus.messages import Operation, put_key
-from lomara.consensus.peers import SupervisorClient, SupervisorStatus
-from lomara.deployment.config import (
+from lomara.config import (
     BOOTSTRAP_FILE_NAME,
     CLUSTER_FILE_NAME,
     DEFAULT_BASE_PORT,
@@ -35,11 +29,18 @@ from lomara.deployment.config import (
     NodeSettings,
     NodeSpec,
 )
+from lomara.consensus.client import EtcdClient, EtcdError
+from lomara.consensus.cold_start import force_sole_voter, run_cold_start
+from lomara.consensus.keys import CLUSTER_KEY
+from lomara.consensus.membership import Membership, read_membership
+from lomara.consensus.messages import Operation, put_key
+from lomara.consensus.peers import SupervisorClient, SupervisorStatus
 from lomara.deployment.initialize import ClusterDirectory
 from lomara.deployment.ports import PortAllocator
 from lomara.protocol.addresses import is_loopback
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.files import convert_table, load_toml, save_toml
+from lomara.protocol.validation import convert_table
+from lomara.runtime.toml import load_toml, save_toml
 from lomara.security.certificates import Authority, create_private_key, encode_certificate
 from lomara.security.credentials import Credentials
 from lomara.security.identity import Identity

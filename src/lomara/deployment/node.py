@@ -11,17 +11,17 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
+from lomara.config import CLUSTER_FILE_NAME, NodeConfig, load_node_config
 from lomara.consensus.binary import find_etcd
 from lomara.consensus.endpoints import create_etcd_client
 from lomara.consensus.keys import CLUSTER_KEY, GENERATION_KEY
 from lomara.consensus.membership import decode_cluster
 from lomara.consensus.messages import get_key
-from lomara.deployment.config import CLUSTER_FILE_NAME, NodeConfig, load_node_config
 from lomara.deployment.ports import find_used_port
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.files import save_toml
 from lomara.runtime.children import ChildProcess, start_child, stop_children
 from lomara.runtime.process import run_process
+from lomara.runtime.toml import save_toml
 
 logger = logging.getLogger("lomara.deployment.node")
 

@@ -1,1 +1,1 @@
-"""Process set-up shared by servers and agents."""
+"""Operating-system services for servers and agents: processes, files, logs and concurrency."""

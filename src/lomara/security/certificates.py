@@ -19,8 +19,8 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.files import write_file_atomically
 from lomara.protocol.values import Name
+from lomara.runtime.files import write_file_atomically
 from lomara.security.identity import (
     NODE_AUTHORITY_NAME,
     SIMULATED_BOX_PREFIX,

@@ -6,7 +6,7 @@ from datetime import UTC, datetime
 from pathlib import Path
 
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.files import write_file_atomically
+from lomara.runtime.files import write_file_atomically
 from lomara.security.certificates import (
     PrivateKey,
     get_certificate_identity,

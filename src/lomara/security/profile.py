@@ -8,7 +8,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.files import load_toml, save_toml
+from lomara.runtime.toml import load_toml, save_toml
 from lomara.security.credentials import Credentials
 
 PROFILE_FILE_NAME = "profile.toml"

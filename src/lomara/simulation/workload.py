@@ -10,7 +10,6 @@ from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.files import load_toml
 from lomara.protocol.tasks import TaskSpec
 from lomara.protocol.values import (
     Name,
@@ -19,6 +18,7 @@ from lomara.protocol.values import (
     PositiveFloat,
     PositiveInt,
 )
+from lomara.runtime.toml import load_toml
 
 BUILTIN_DIRECTORY = Path(__file__).parent / "workloads"
 MAX_BOX_COUNT = 2_000_000

@@ -20,9 +20,9 @@ from pathlib import Path
 import numpy as np
 
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.files import sync_directory
 from lomara.protocol.tensors import allocate_buffer, compute_digest
 from lomara.protocol.values import Blob
+from lomara.runtime.files import sync_directory
 
 BLOB_DIRECTORY_NAME = "blobs"
 FORMAT_VERSION = 1

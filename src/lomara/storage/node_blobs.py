@@ -5,7 +5,7 @@ import contextlib
 import logging
 from collections.abc import Callable, Collection
 
-from lomara.deployment.config import NodeConfig
+from lomara.config import NodeConfig
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import CopyLost, CopyStored, Directory, Inventory, Report, WorkerInfo
 from lomara.protocol.tensors import compute_digest

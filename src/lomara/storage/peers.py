@@ -9,7 +9,7 @@ from collections.abc import Awaitable, Callable, Collection, Sequence
 import xxhash
 from msgspec.structs import replace
 
-from lomara.deployment.config import NodeConfig, get_bulk_offset
+from lomara.config import NodeConfig, get_bulk_offset
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import WorkerInfo
 from lomara.protocol.values import Blob, create_blob_id

@@ -14,7 +14,7 @@ def replace_function(original, replacement):
 
 def plant_single_copy():
     """Issue the receipt before a second copy exists."""
-    from lomara.deployment.config import ClusterConfig
+    from lomara.config import ClusterConfig
 
     ClusterConfig.copy_count = property(lambda config: 1)
 

@@ -12,7 +12,7 @@ from lomara.agent.site.host import EgressLog
 from lomara.protocol import api, routes
 from lomara.protocol.enrolment import decode_site_token
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.files import write_file_atomically
+from lomara.runtime.files import write_file_atomically
 from lomara.security.certificates import (
     BOX_LIFETIME,
     create_private_key,

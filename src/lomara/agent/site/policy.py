@@ -9,9 +9,9 @@ from yarl import URL
 
 from lomara.protocol.box import Capacity, Names
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.files import load_toml
 from lomara.protocol.tasks import TrainerConfig
 from lomara.protocol.values import Name, PositiveFloat
+from lomara.runtime.toml import load_toml
 
 # Entries of `scalars` that stand for a merged job's affinity matrix and for a lease's durations.
 AFFINITY_SCALAR = "affinity"

@@ -16,8 +16,8 @@ import msgspec
 from lomara.agent.training.messages import MODEL_FILE_NAME, RESIDUAL_FILE_NAME
 from lomara.protocol.box import Grant
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.files import write_file_atomically
 from lomara.protocol.tensors import compute_digest
+from lomara.runtime.files import write_file_atomically
 
 _RECORD_FILE_NAME = "lease.json"
 _TASK_RECORD_FILE_NAME = ".lomara-task.json"

@@ -23,9 +23,7 @@ from lomara.agent.training.messages import (
 )
 from lomara.agent.work import MAX_SCALAR_MAGNITUDE, WorkError
 from lomara.grouping.affinity import measure_cosine_affinity
-from lomara.protocol.arrays import convert_tensors
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.files import write_file_atomically
 from lomara.protocol.tensors import (
     Array,
     combine_member_tensors,
@@ -37,7 +35,9 @@ from lomara.protocol.tensors import (
     serialize_tensors,
     view_tensors,
 )
-from lomara.protocol.tensors.buffers import is_statistic
+from lomara.protocol.tensors.arrays import convert_tensors
+from lomara.protocol.tensors.normalization import is_statistic
+from lomara.runtime.files import write_file_atomically
 from lomara.trainer import (
     EvaluationResult,
     MergedResult,

@@ -34,7 +34,7 @@ from flwr.compat.common import recorddict_compat
 from flwr.proto.recorddict_pb2 import RecordDict as RecordDictProto
 
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.files import write_file_atomically
+from lomara.runtime.files import write_file_atomically
 from lomara.trainer import EvaluationResult, Model, TaskContext, TrainResult
 
 _STATE_FILE_NAME = "flower-state.v1.pb"

@@ -5,8 +5,8 @@ from collections import OrderedDict
 
 from aiohttp import hdrs, web
 
+from lomara.config import ClusterConfig
 from lomara.core.state import ClusterState
-from lomara.deployment.config import ClusterConfig
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.routes import ANONYMOUS
 from lomara.security.identity import Identity, get_peer_expiry_time, get_peer_identity

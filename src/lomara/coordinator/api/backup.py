@@ -11,11 +11,11 @@ import aiohttp
 import msgspec
 from aiohttp import web
 
+from lomara.config import NodeConfig
 from lomara.coordinator.api.blob_operations import BackupStart
 from lomara.coordinator.api.gateway import POLL_INTERVAL_SECONDS, LeaderGateway
 from lomara.coordinator.api.requests import create_envelope
 from lomara.coordinator.driver import Driver
-from lomara.deployment.config import NodeConfig
 from lomara.leadership.controller import Controller
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.routes import CREATE_SNAPSHOT

@@ -2,11 +2,11 @@
 
 from collections import Counter
 
+from lomara.config import NodeConfig
 from lomara.coordinator.api.calls import Action, Call, Change, Query
 from lomara.coordinator.dashboard.history import ShareSample, create_sample
 from lomara.core.commands import SetDraining
 from lomara.core.state import ClusterState
-from lomara.deployment.config import NodeConfig
 from lomara.leadership.repair import find_under_replicated
 from lomara.protocol import api
 from lomara.protocol.errors import LomaraError

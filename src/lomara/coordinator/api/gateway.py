@@ -8,12 +8,12 @@ from datetime import UTC, datetime
 import aiohttp
 import msgspec
 
+from lomara.config import COORDINATOR_PORT, NodeConfig
 from lomara.coordinator.api.access import check_revocation, get_role
 from lomara.coordinator.api.calls import Action, Call, Envelope, Query
 from lomara.coordinator.driver import Driver
 from lomara.core.commands import RecordAudit
 from lomara.core.state import AuditEntry
-from lomara.deployment.config import COORDINATOR_PORT, NodeConfig
 from lomara.protocol import api
 from lomara.protocol.errors import LomaraError
 

@@ -8,6 +8,7 @@ import aiohttp
 import msgspec
 from aiohttp import web
 
+from lomara.config import NodeConfig
 from lomara.consensus.peers import read_advice
 from lomara.coordinator.api import cluster_operations
 from lomara.coordinator.api.access import can_access_site, check_revocation
@@ -17,7 +18,6 @@ from lomara.coordinator.api.requests import decode_query
 from lomara.coordinator.dashboard.history import ShareRecorder, ShareSample
 from lomara.coordinator.dashboard.sites import SiteCounter
 from lomara.coordinator.driver import Driver
-from lomara.deployment.config import NodeConfig
 from lomara.protocol import api
 from lomara.protocol.errors import RETRYABLE_CODES, LomaraError
 from lomara.security.identity import Identity

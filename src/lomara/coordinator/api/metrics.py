@@ -6,10 +6,10 @@ from prometheus_client import CollectorRegistry, Counter, Histogram, ProcessColl
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
+from lomara.config import NodeConfig
 from lomara.consensus.peers import read_advice
 from lomara.coordinator.api.cluster_operations import summarize_cluster
 from lomara.coordinator.driver import Driver
-from lomara.deployment.config import NodeConfig
 from lomara.leadership.controller import Controller
 from lomara.protocol import api
 from lomara.security.certificates import load_certificate

@@ -11,8 +11,8 @@ from aiohttp import hdrs, web
 from lomara.coordinator.api.calls import Envelope
 from lomara.protocol import api
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.files import convert_table
 from lomara.protocol.routes import Route
+from lomara.protocol.validation import convert_table
 from lomara.protocol.values import Name
 from lomara.security.identity import Identity
 

@@ -9,6 +9,7 @@ import msgspec
 import prometheus_client
 from aiohttp import hdrs, web
 
+from lomara.config import NodeConfig
 from lomara.coordinator.api import (
     blob_operations,
     cluster_operations,
@@ -32,7 +33,6 @@ from lomara.coordinator.dashboard.assets import (
 )
 from lomara.coordinator.driver import Driver
 from lomara.coordinator.responses import create_error_response
-from lomara.deployment.config import NodeConfig
 from lomara.protocol import api, routes
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.routes import Route

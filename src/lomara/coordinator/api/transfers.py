@@ -18,6 +18,7 @@ import xxhash
 from aiohttp import web
 from aiohttp.http_exceptions import LineTooLong
 
+from lomara.config import NodeConfig
 from lomara.coordinator.api import blob_operations
 from lomara.coordinator.api.blob_operations import BlobLocation, StorageTargets
 from lomara.coordinator.api.calls import Envelope
@@ -29,7 +30,6 @@ from lomara.coordinator.api.requests import (
     get_body_size,
 )
 from lomara.core.commands import SubmitTask
-from lomara.deployment.config import NodeConfig
 from lomara.protocol import api
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.routes import Route

@@ -5,7 +5,7 @@ import os
 import shutil
 from pathlib import Path
 
-from lomara.deployment.config import load_node_config
+from lomara.config import load_node_config
 from lomara.storage.blob_store import BLOB_DIRECTORY_NAME
 
 

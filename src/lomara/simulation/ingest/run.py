@@ -17,7 +17,7 @@ from msgspec import Struct
 
 from lomara.aggregator.statistics import WorkerStatistics, fetch_statistics
 from lomara.client import Client
-from lomara.deployment.config import NodeSettings
+from lomara.config import NodeSettings
 from lomara.deployment.local import LocalCluster
 from lomara.protocol.api import VersionInfo
 from lomara.protocol.errors import LomaraError

@@ -9,7 +9,7 @@ import numpy as np
 import torch
 
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.tensors import DTYPES, Array
+from lomara.protocol.tensors.dtypes import DTYPES, Array
 
 # PyTorch, NumPy and ml_dtypes use the same dtype names.
 _NUMPY_DTYPES = {f"torch.{dtype.name}": dtype for dtype in DTYPES.values()}

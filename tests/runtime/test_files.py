@@ -4,8 +4,9 @@ import pytest
 
 from lomara.protocol.addresses import format_address, parse_address
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.files import MAX_TOML_BYTES, load_toml, save_toml, write_file_atomically
 from lomara.protocol.tasks import OptimizerSpec, TaskSpec
+from lomara.runtime.files import write_file_atomically
+from lomara.runtime.toml import MAX_TOML_BYTES, load_toml, save_toml
 
 TASK_FILE = """\
 name = "triage"

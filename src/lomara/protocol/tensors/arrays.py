@@ -6,7 +6,7 @@ from collections.abc import Mapping
 import numpy as np
 
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.tensors import Array
+from lomara.protocol.tensors.dtypes import Array
 
 
 def convert_tensors(tensors: Mapping[str, object]) -> dict[str, Array]:
@@ -21,6 +21,6 @@ def _convert_tensor(name: object, tensor: object) -> Array:
         return np.asarray(tensor)
     if "torch" not in sys.modules:
         raise LomaraError("invalid", f"{name!r} is a {type(tensor).__name__}; expected a tensor")
-    from lomara.protocol.pytorch import convert_to_array
+    from lomara.protocol.tensors.pytorch import convert_to_array
 
     return convert_to_array(name, tensor)

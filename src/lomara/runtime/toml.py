@@ -1,9 +1,6 @@
-"""Typed TOML files and crash-safe writes."""
+"""Typed TOML files."""
 
-import os
-import tempfile
 import tomllib
-from collections.abc import Mapping
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -11,7 +8,8 @@ import msgspec
 import tomli_w
 
 from lomara.protocol.errors import ErrorCode, LomaraError
-from lomara.protocol.explanations import explain_error
+from lomara.protocol.validation import convert_table
+from lomara.runtime.files import write_file_atomically
 
 T = TypeVar("T")
 
@@ -36,15 +34,6 @@ def read_toml(path: Path) -> dict[str, Any]:
         raise LomaraError("invalid", f"{path}: invalid TOML: {error}") from error
 
 
-def convert_table(table: Mapping[str, Any], target_type: type[T], source: Path | str) -> T:
-    """Validate parsed TOML. An error names `source`, the key and the expected value."""
-    try:
-        return msgspec.convert(table, target_type)
-    except msgspec.ValidationError as error:
-        message = explain_error(table, target_type, error)
-        raise LomaraError("invalid", f"{source}: {message}") from error
-
-
 def load_toml(path: Path, target_type: type[T]) -> T:
     return convert_table(read_toml(path), target_type, path)
 
@@ -60,28 +49,3 @@ def _drop_nulls(value: Any) -> Any:
     if isinstance(value, list | tuple):
         return [_drop_nulls(item) for item in value]
     return value
-
-
-def write_file_atomically(path: Path, content: bytes | memoryview, mode: int = 0o644) -> None:
-    """Replace `path` durably: after a crash it has either its old or its new content."""
-    descriptor, temporary_path = tempfile.mkstemp(dir=path.parent, prefix=".incomplete-")
-    try:
-        with os.fdopen(descriptor, "wb") as file:
-            file.write(content)
-            file.flush()
-            os.fchmod(descriptor, mode)
-            os.fsync(descriptor)
-        os.replace(temporary_path, path)
-    except BaseException:
-        Path(temporary_path).unlink(missing_ok=True)
-        raise
-    sync_directory(path.parent)
-
-
-def sync_directory(directory: Path) -> None:
-    """Make the creation, renaming or deletion of the directory's entries durable."""
-    descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)

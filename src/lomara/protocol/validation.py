@@ -1,15 +1,19 @@
-"""Validation errors in the terms of a configuration file: the key and its expected value."""
+"""Conversion of parsed tables to structs, with errors that name the key and its expected value."""
 
 import difflib
 import reprlib
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
+from pathlib import Path
 from types import NoneType, UnionType
-from typing import Annotated, Any, Union, get_args, get_origin
+from typing import Annotated, Any, TypeVar, Union, get_args, get_origin
 
 import msgspec
 from msgspec import inspect
 
+from lomara.protocol.errors import LomaraError
 from lomara.protocol.values import Name
+
+T = TypeVar("T")
 
 _NAME_DESCRIPTION = (
     "a name of up to 64 letters, digits, '_', '.' and '-' that starts with a letter or a digit"
@@ -17,7 +21,16 @@ _NAME_DESCRIPTION = (
 _BOUND_PHRASES = {"gt": "above", "ge": "at least", "lt": "below", "le": "at most"}
 
 
-def explain_error(
+def convert_table(table: Mapping[str, Any], target_type: type[T], source: Path | str) -> T:
+    """Validate parsed TOML or JSON. An error names `source`, the key and the expected value."""
+    try:
+        return msgspec.convert(table, target_type)
+    except msgspec.ValidationError as error:
+        message = _explain_error(table, target_type, error)
+        raise LomaraError("invalid", f"{source}: {message}") from error
+
+
+def _explain_error(
     value: Any, annotation: Any, error: msgspec.ValidationError, key: str = ""
 ) -> str:
     """Describe the innermost part of `value` that made msgspec.convert raise `error`."""
@@ -26,7 +39,7 @@ def explain_error(
         try:
             msgspec.convert(child, child_annotation)
         except msgspec.ValidationError as child_error:
-            return explain_error(child, child_annotation, child_error, child_key)
+            return _explain_error(child, child_annotation, child_error, child_key)
     if _is_struct(base_type) and isinstance(value, dict):
         return _explain_table_error(value, base_type, error, key)
     expected = _describe_type(inspect.type_info(annotation))

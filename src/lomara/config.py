@@ -14,8 +14,8 @@ from msgspec import Meta, Struct
 
 from lomara.protocol.addresses import format_address, is_loopback
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.files import load_toml
 from lomara.protocol.values import Name, PositiveFloat, PositiveInt
+from lomara.runtime.toml import load_toml
 from lomara.security.credentials import Credentials
 
 LOOPBACK_HOST = "127.0.0.1"
