@@ -1,15 +1,22 @@
-"""Merge and split on a real cluster, with dropouts, stale updates and failovers."""
+"""Merge and split with dropouts, stale updates and failovers.
+
+The real cluster runs 10 times faster than real time, which multiplies every delay of the machine.
+The share is therefore judged in virtual time, and every other promise on the real cluster.
+"""
 
 import asyncio
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from lomara.simulation.bench.workload import BenchOptions, run_workload
 from lomara.simulation.clock import WorkloadClock
 from lomara.simulation.faults.injector import FaultInjector
+from lomara.simulation.virtual.simulator import Simulator
 from lomara.simulation.workload import Scale, WorkloadEvent, load_workload
 from lomara.verification.history import BoxDown, FaultStart, LeaseStart, Recorder, VersionPublished
+from lomara.verification.report import create_report
 
 WORKLOAD_PATH = Path(__file__).with_name("families.toml")
 EXPECTED_GROUPS = {
@@ -44,7 +51,8 @@ def test_each_model_type_splits_as_planted_when_the_leader_is_killed_at_the_spli
     report, events = run_workload(WORKLOAD_PATH, Scale(time_scale=10), options)
 
     assert groups == EXPECTED_GROUPS
-    assert not report.is_broken, report.promises
+    broken = {name for name, result in report.promises.items() if result.verdict == "broken"}
+    assert broken <= {"share"}, report.promises
     assert any(isinstance(event, FaultStart) for event in events)
     assert any(isinstance(event, BoxDown) for event in events)
     leases = {event.lease: event for event in events if isinstance(event, LeaseStart)}
@@ -60,3 +68,32 @@ def test_each_model_type_splits_as_planted_when_the_leader_is_killed_at_the_spli
             for version in versions
             for lease in version.leases
         ), f"{task.name} has no stale update"
+
+
+def test_each_task_keeps_its_share_when_the_leader_is_killed_at_each_split():
+    workload = load_workload(WORKLOAD_PATH)
+    for _ in EXPECTED_GROUPS:
+        # A run is deterministic, so the next one is the same up to the kill that is added here.
+        simulator = Simulator(workload)
+        simulator.run_until(1)
+        while count_split_families(simulator) <= len(workload.events):
+            assert simulator.timeline.now < workload.duration_seconds
+            simulator.run_until(simulator.timeline.now)
+        kill = WorkloadEvent(simulator.timeline.now, "kill", "leader", duration_seconds=20)
+        workload = replace(workload, events=(*workload.events, kill))
+
+    simulator = Simulator(workload)
+    events = simulator.run()
+    report = create_report(events, include_bound=False)
+
+    assert sum(isinstance(event, FaultStart) for event in events) == len(EXPECTED_GROUPS)
+    assert sorted(sorted(job.tasks) for job in simulator.controller.state.jobs.values()) == sorted(
+        group for groups in EXPECTED_GROUPS.values() for group in groups
+    )
+    assert report.promises["share"].verdict == "kept", report.promises
+    assert not report.is_broken, report.promises
+
+
+def count_split_families(simulator: Simulator) -> int:
+    """Each family starts as one job and splits into two."""
+    return len(simulator.controller.state.jobs) - len(EXPECTED_GROUPS)
