@@ -342,6 +342,15 @@ def test_box_that_declares_less_loses_its_newest_leases(scenario):
     assert orders[-1] == link.WelcomeBox("a", 1, [newer])
 
 
+def test_acknowledged_lease_of_a_deleted_task_does_not_resume(scenario):
+    scenario.submit(min_updates=2)
+    lease = scenario.grant("a")
+    scenario.store_sum(lease)
+    for action in ("cancel", "delete"):
+        scenario.apply(commands.ChangeTask("task", action))
+    assert scenario.join("a", running=[lease])[-1] == link.WelcomeBox("a", 1, [lease])
+
+
 def test_displaced_connection_is_closed_even_if_the_order_is_lost(scenario):
     worker = scenario.state.workers[WORKER]
     scenario.join("a", connection=2)

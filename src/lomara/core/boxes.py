@@ -2,6 +2,7 @@
 
 from lomara.core.context import Context
 from lomara.core.leases import (
+    get_lease_jobs,
     has_free_capacity,
     recompute_free_capacity,
     release_lease,
@@ -53,7 +54,11 @@ def join_box(context: Context, worker: Worker, report: BoxJoined) -> None:
     for lease in list(box.leases.values()):
         if lease.id in hello.uploaded:
             release_lease(context, lease, Release(lease.id, "uploaded"))
-        elif lease.id not in hello.running or lease.decision == "rejected":
+        elif (
+            lease.id not in hello.running
+            or lease.decision == "rejected"
+            or not get_lease_jobs(state, lease)  # Its task was deleted.
+        ):
             _drop_lease(context, lease)
         elif lease.holding and not lease.running:
             start_lease(context, lease)
