@@ -55,6 +55,8 @@ def check_answers(record: Record) -> Iterator[str]:
                 yield f"{lease.grant['lease']} was answered {lease.answers}"
             if "receipt" in answers and not (lease.update and lease.is_valid):
                 yield f"{lease.grant['lease']} has a receipt without a valid update"
+            if "invalid" in answers and lease.is_valid:
+                yield f"the valid update of {lease.grant['lease']} was rejected as invalid"
 
 
 def check_exactly_once(record: Record) -> Iterator[str]:
