@@ -28,7 +28,7 @@ One program per box and per change of the fleet is out of reach: the consortium 
 
 Report time on histories that have boxes and tasks but no leases, on a loaded machine: 0.3 s for the consortium, 1.4 s with every task synchronous, and about 12 s for 120,000 boxes and 140 tasks. The bound adds 1.1 s for the consortium.
 
-We expected the programs to dominate. They are 1 s of a full consortium check; the rest is Python passes over 587,000 leases, limited by cache misses. Checking capacity and contributions box by box, not in time order, took the check from 25 to 19 CPU-seconds at machine loads of about 40 and 55.
+We expected the programs to dominate. They are 1 s of a full consortium check; the rest is Python passes over 587,000 leases, limited by cache misses. The check took 25 CPU-seconds at first. Going box by box for capacity and contributions measured 19 and then 24; resolving each manifest once measured 21. The machine was shared throughout, so these gains are within its noise, and the aim of 15 s is not met.
 
 ## Evidence
 

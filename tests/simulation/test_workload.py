@@ -113,5 +113,5 @@ def test_events_reach_their_fraction_of_the_fleet():
     boxes = list(Population(replace(workload, fleet=fleet, events=events)).create_boxes())
 
     assert len({box.site for box in boxes if box.outages == ((100, 150),)}) == 10
-    assert sum(box.get_uplink_factor(100) == 0.1 for box in boxes) == 150
+    assert sum(box.get_uplink_factor(100) == 0.1 for box in boxes) == len(boxes) / 2
     assert all(box.get_uplink_factor(99) == 1 for box in boxes)

@@ -106,7 +106,8 @@ def test_checker_reports_double_count_thin_round_stale_read_and_over_lease(run_w
     assert "for capacity" in list_violations(report, "capacity")
 
 
-def test_checker_reports_missing_epoch_check(run_with_bugs):
+def test_checker_reports_missing_epoch_check(run_with_bugs, monkeypatch):
+    monkeypatch.setattr(driver, "FINAL_ROUND_TIMEOUT_SECONDS", 5)
     # The first leases end while the leader is cut off, and two more tasks wait for their slots.
     tasks = [create_task(f"task-{i}", train_seconds=50, round_seconds=30) for i in range(4)]
 

@@ -68,6 +68,8 @@ class Run:
     unknown_acks: list[history.Ack] = field(default_factory=list)
     refusals: list[history.LeaseRefused] = field(default_factory=list)
     versions: list[history.VersionPublished] = field(default_factory=list)
+    # Per entry of `versions`: its leases, and None for each that no box started.
+    manifests: list[list[LeaseRecord | None]] = field(default_factory=list)
     reads: list[history.VersionRead] = field(default_factory=list)
     faults: list[history.FaultStart | history.FaultEnd] = field(default_factory=list)
     pending_lists: list[history.Pending] = field(default_factory=list)
@@ -148,6 +150,7 @@ def index_history(events: Iterable[Event]) -> Run:
         raise LomaraError("invalid", "the history is empty")
     if not run.is_complete:
         run.end = history.End(time)
+    run.manifests = [list(map(leases.get, version.leases)) for version in run.versions]
     _index_tasks(run, task_events)
     _require_known_tasks(run, groups)
     return run

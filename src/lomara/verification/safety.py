@@ -24,12 +24,16 @@ def check_exactly_once(run: Run) -> Iterator[str]:
         yield f"lease {ack.lease} was acknowledged but never started"
     # By task, then lease: the version that lists it. Infinity stands for the pending list.
     numbers: dict[str, dict[str, float]] = {name: {} for name in run.tasks}
-    listings = [(v.task, float(v.version), v.leases) for v in run.versions]
-    listings += [(pending.task, math.inf, pending.leases) for pending in run.pending_lists]
-    for task, number, lease_ids in listings:
+    listings = [
+        (version.task, float(version.version), version.leases, manifest)
+        for version, manifest in zip(run.versions, run.manifests, strict=True)
+    ]
+    for pending in run.pending_lists:
+        leases = list(map(run.leases.get, pending.leases))
+        listings.append((pending.task, math.inf, pending.leases, leases))
+    for task, number, lease_ids, leases in listings:
         label = _describe_listing(task, number)
-        for lease_id in lease_ids:
-            lease = run.leases.get(lease_id)
+        for lease_id, lease in zip(lease_ids, leases, strict=True):
             if lease is None:
                 yield f"{label} lists lease {lease_id}, which no box started"
             elif task not in lease.start.tasks:
@@ -82,11 +86,12 @@ def _check_final_rounds(run: Run) -> Iterator[str]:
             stop_time = pending.time
         elif stop_time >= run.end.time:
             continue
-        box_count = _count_boxes(
+        waiting = [
             lease
-            for lease in _find_leases(run, pending.leases)
-            if lease.ack_time is not None and lease.ack_time < stop_time
-        )
+            for lease in map(run.leases.get, pending.leases)
+            if lease and lease.ack_time is not None and lease.ack_time < stop_time
+        ]
+        box_count = _count_boxes(waiting, len(waiting))
         if box_count >= max(1, run.tasks[pending.task].min_updates):
             yield (
                 f"{pending.task} stopped with waiting updates from {box_count} boxes, which meet "
@@ -184,9 +189,9 @@ def _check_box_capacity(run: Run, leases: list[LeaseRecord]) -> Iterator[str]:
 
 def check_minimum(run: Run) -> Iterator[str]:
     """Promise 4: every version has updates from min_updates distinct boxes."""
-    for version in run.versions:
-        box_count = _count_boxes(_find_leases(run, version.leases))
+    for version, manifest in zip(run.versions, run.manifests, strict=True):
         min_updates = run.tasks[version.task].min_updates
+        box_count = _count_boxes(manifest, min_updates)
         if box_count < min_updates:
             yield (
                 f"{version.task} version {version.version} has updates from {box_count} boxes; "
@@ -215,12 +220,15 @@ def _check_box_contributions(box: str, leases: list[LeaseRecord]) -> Iterator[st
                     )
 
 
-def _find_leases(run: Run, lease_ids: list[str]) -> Iterator[LeaseRecord]:
-    return filter(None, map(run.leases.get, lease_ids))
-
-
-def _count_boxes(leases: Iterable[LeaseRecord]) -> int:
-    return len({lease.start.box for lease in leases if lease.sample_count != 0})
+def _count_boxes(leases: Iterable[LeaseRecord | None], limit: int) -> int:
+    """Count the distinct boxes that have samples, up to `limit`."""
+    boxes = set()
+    for lease in leases:
+        if lease is not None and lease.sample_count != 0:
+            boxes.add(lease.start.box)
+        if len(boxes) >= limit:
+            break
+    return len(boxes)
 
 
 def list_partitions(run: Run) -> list[tuple[str, float, float]]:

@@ -30,14 +30,14 @@ def compute_throughput(run: Run, eligibility: Eligibility) -> dict[str, TaskThro
     is_slow = eligibility.is_slow.tolist()
     slow_counts = dict.fromkeys(run.tasks, 0)
     measured_counts = dict.fromkeys(run.tasks, 0)
-    for version in run.versions:
+    for version, manifest in zip(run.versions, run.manifests, strict=True):
         results[version.task].version_count += 1
         results[version.task].update_count += len(version.leases)
         if WARM_UP_SECONDS < version.time <= run.end.time:
             measured_counts[version.task] += len(version.leases)
         slow_counts[version.task] += sum(
             is_slow[lease.session.declaration_index]
-            for lease in map(run.leases.get, version.leases)
+            for lease in manifest
             if lease is not None and lease.session is not None
         )
     for index, (name, result) in enumerate(results.items()):

@@ -93,7 +93,8 @@ class VersionObserver:
             line.weights = [update.weight for update in updates]
             model = self._client.pull_model(task, number).content
         except LomaraError as error:
-            if not self._client.get_version(task, number).retained:
+            detail = self._client.get_task(task)
+            if detail.latest.number - number >= detail.spec.retain_versions:
                 raise LomaraError(
                     "overloaded",
                     f"{task} version {number} was deleted before this process could check it; "
