@@ -23,7 +23,7 @@ CRITICAL_SLOPE = 30.0
 EVALUATION_COST = -1e3
 
 # In a conflict, a slot-second is worth e times more to a job whose share is this much lower.
-PRICE_SHARE_SCALE = 0.03
+PRICE_SHARE_SCALE = 0.015
 MAX_PRICE = 1e30
 # A shortage of slots is assumed to last for at least this fraction of a window.
 MIN_RATE_WEIGHT = 0.3

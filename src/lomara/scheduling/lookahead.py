@@ -108,9 +108,10 @@ def create_demand(
 
     release_time, is_served = now, name in core.contributors
     if name in core.leases:
-        running = box.leases.get(core.leases[name])
+        lease_id = core.leases[name]
+        running = box.leases.get(lease_id)
         release_time = max(now + 1, running.end_time) if running else now + 1
-        is_served = running is None or running.lease.model_id == core.model_id
+        is_served = box.box.leases[lease_id].model_id == core.model_id
     last_start_time = min(job.next_version_time, job.finish_time - seconds)
     if is_served or last_start_time < release_time or core.demand == "none":
         release_time = max(release_time, job.next_version_time + 1)
