@@ -1,7 +1,9 @@
 """The number of parallel test workers, and fixtures that start real clusters."""
 
 import contextlib
+import tempfile
 from collections.abc import Callable, Iterator
+from pathlib import Path
 from typing import Any
 
 import pytest
@@ -19,14 +21,12 @@ def pytest_xdist_auto_num_workers() -> int:
 
 
 @pytest.fixture
-def start_cluster(
-    tmp_path_factory: pytest.TempPathFactory,
-) -> Iterator[Callable[..., FaultInjector]]:
+def start_cluster(tmp_path: Path) -> Iterator[Callable[..., FaultInjector]]:
     """Start a private, ready cluster: `injector.cluster`. Options go to run_cluster."""
     with contextlib.ExitStack() as stack:
 
         def start(*, partitionable: bool = False, **options: Any) -> FaultInjector:
-            path = tmp_path_factory.mktemp("cluster")
+            path = Path(tempfile.mkdtemp(prefix="cluster-", dir=tmp_path))
             return stack.enter_context(run_cluster(path, partitionable=partitionable, **options))
 
         yield start
