@@ -12,13 +12,12 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
-from lomara.protocol.addresses import format_address, is_loopback
+from lomara.protocol.addresses import LOOPBACK_HOST, format_address, is_loopback
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.values import Name, PositiveFloat, PositiveInt
 from lomara.runtime.toml import load_toml
 from lomara.security.credentials import Credentials
 
-LOOPBACK_HOST = "127.0.0.1"
 DEFAULT_BASE_PORT = 7400
 CLUSTER_FILE_NAME = "cluster.toml"
 NODE_FILE_NAME = "node.toml"
@@ -49,6 +48,11 @@ def get_bulk_offset(worker_index: int) -> int:
 def get_port_count(worker_count: int) -> int:
     """Return the length of the port range of a node with worker_count workers."""
     return get_control_offset(worker_count)
+
+
+def get_copy_count(coordinator_count: int) -> int:
+    """Return f+1, for 2f+1 coordinators."""
+    return coordinator_count // 2 + 1
 
 
 class NodeSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

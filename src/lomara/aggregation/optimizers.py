@@ -23,7 +23,7 @@ from lomara.protocol.tensors import (
     project_name,
 )
 from lomara.protocol.tensors.dtypes import get_sum_dtype, is_integer
-from lomara.protocol.tensors.layout import view_components, write_header
+from lomara.protocol.tensors.layout import allocate_file, view_components
 from lomara.protocol.tensors.members import matches_any
 from lomara.protocol.tensors.normalization import VARIANCE_TENSORS, is_statistic
 from lomara.protocol.tensors.norms import BLOCK_SIZE, sum_block_squares
@@ -61,7 +61,7 @@ def merge_round(
     *,
     members: Sequence[Member] = (),
     optimizer_members: Sequence[Member] = (),
-    allocate: Callable[[int], Buffer] = allocate_buffer,
+    allocate: Callable[[int], memoryview] = allocate_buffer,
     thread_count: int = 1,
 ) -> MergeResult:
     """Apply the mean delta, the sum `total` over total_weight, to the model.
@@ -78,10 +78,10 @@ def merge_round(
         name: _choose_optimizer(parse_job_name(name, members)[1], entry.dtype, optimizer)
         for name, entry in layout.tensors.items()
     }
-    output = _allocate_file(layout, allocate)
+    output = allocate_file(layout, allocate)
     output_state = None
     if _MOMENT_NAMES[optimizer.name]:
-        output_state = _allocate_file(_create_state_layout(layout, optimizers, optimizer), allocate)
+        output_state = allocate_file(_create_state_layout(layout, optimizers, optimizer), allocate)
     moments = _view_moments(optimizer_state, optimizer)
     output_moments = _view_moments(output_state, optimizer)
 
@@ -113,12 +113,6 @@ def _choose_optimizer(name: str, dtype: str, optimizer: OptimizerSpec) -> Optimi
 
 def _get_moment_names(optimizer: OptimizerSpec | None) -> tuple[str, ...]:
     return _MOMENT_NAMES[optimizer.name] if optimizer else ()
-
-
-def _allocate_file(layout: Layout, allocate: Callable[[int], Buffer]) -> Buffer:
-    output = allocate(layout.size)
-    write_header(output, layout)
-    return output
 
 
 def _create_state_layout(

@@ -4,7 +4,6 @@ from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, TypeVar
 
-import msgspec
 import typer
 
 from lomara.cli.options import (
@@ -13,6 +12,7 @@ from lomara.cli.options import (
     JsonOption,
     ProfileOption,
 )
+from lomara.cli.output import print_json
 from lomara.protocol.errors import LomaraError
 
 if TYPE_CHECKING:
@@ -59,7 +59,7 @@ def list_members(
     """Show each coordinator's etcd member. The exit status is 1 unless all are voters."""
     statuses = _run_operation(directory, lambda operator: operator.get_member_statuses())
     if as_json:
-        print(msgspec.json.encode(statuses).decode())
+        print_json(statuses)
     else:
         for name, status in statuses.items():
             print(f"{name}: {status.state}. {status.advice}" if status else f"{name}: unreachable.")

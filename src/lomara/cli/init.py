@@ -5,6 +5,8 @@ from typing import Annotated
 import typer
 
 from lomara.cli.options import DEFAULT_CLUSTER_DIRECTORY, ClusterDirectoryOption
+from lomara.protocol.addresses import LOOPBACK_HOST, is_loopback
+from lomara.protocol.errors import LomaraError
 
 
 def initialize_cluster(
@@ -21,7 +23,7 @@ def initialize_cluster(
     ] = None,
     listen: Annotated[
         str, typer.Option(help="The address to bind; 0.0.0.0 for every interface.")
-    ] = "127.0.0.1",
+    ] = LOOPBACK_HOST,
     base_port: Annotated[int, typer.Option(help="The first port of a node's range.")] = 7400,
     etcd: Annotated[str | None, typer.Option(help="The etcd binary on each node.")] = None,
     time_scale: Annotated[float, typer.Option(help="Cluster seconds per real second.")] = 1.0,
@@ -29,8 +31,6 @@ def initialize_cluster(
     """Create a cluster's authorities, its node directories and the operator's profile."""
     from lomara.config import NodeSettings
     from lomara.deployment.initialize import create_cluster, plan_nodes
-    from lomara.protocol.addresses import is_loopback
-    from lomara.protocol.errors import LomaraError
 
     nodes = plan_nodes(coordinators, aggregators, workers, base_port, host or ())
     for node in nodes:

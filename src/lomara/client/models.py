@@ -17,7 +17,7 @@ from lomara.protocol.tensors import (
 )
 from lomara.protocol.tensors.arrays import convert_tensors
 from lomara.protocol.tensors.layout import get_header_size
-from lomara.runtime.files import write_file_atomically
+from lomara.runtime.files import map_file, write_file_atomically
 
 if TYPE_CHECKING:
     import torch
@@ -58,7 +58,7 @@ def encode_model(source: ModelSource) -> memoryview:
     """Return `source` as a safetensors file, refusing a malformed or oversized one locally."""
     if isinstance(source, str | os.PathLike):
         try:
-            return encode_model(_map_file(Path(source)))
+            return encode_model(_map_model_file(Path(source)))
         except LomaraError as error:
             raise LomaraError(error.code, f"{source}: {error.message}") from error
     if isinstance(source, Mapping):
@@ -85,10 +85,9 @@ def encode_model(source: ModelSource) -> memoryview:
     return content
 
 
-def _map_file(path: Path) -> memoryview:
+def _map_model_file(path: Path) -> memoryview:
     try:
-        with path.open("rb") as file:
-            return memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
+        return memoryview(map_file(path, mmap.ACCESS_READ))
     except OSError as error:
         raise LomaraError("invalid", error.strerror or str(error)) from error
     except ValueError as error:

@@ -11,6 +11,7 @@ import tarfile
 from pathlib import Path
 
 from lomara.protocol.errors import LomaraError
+from lomara.runtime.files import write_file_atomically
 
 ETCD_ENVIRONMENT_VARIABLE = "LOMARA_ETCD"
 PINNED_PACKAGE = "etcd-3.4.16-ha8f183a_0"
@@ -76,12 +77,7 @@ def _extract_executable(archive_path: Path, executable: Path) -> None:
         raise LomaraError(
             "corrupt", f"{archive_path.name} has SHA-256 {digest}, expected {PINNED_SHA256}"
         )
-    temporary_path = executable.with_suffix(".partial")
-    with tarfile.open(archive_path, "r|bz2") as archive, temporary_path.open("wb") as output:
+    with tarfile.open(archive_path, "r|bz2") as archive:
         source = archive.extractfile(next(item for item in archive if item.name == "bin/etcd"))
         assert source is not None
-        shutil.copyfileobj(source, output)
-        output.flush()
-        os.fsync(output.fileno())
-    temporary_path.chmod(0o755)
-    temporary_path.rename(executable)
+        write_file_atomically(executable, source.read(), mode=0o755)

@@ -8,6 +8,11 @@ def get_client_url(node_config: NodeConfig, node: NodeSpec) -> str:
     return f"https://{node_config.get_address(node, ETCD_CLIENT_PORT)}"
 
 
+def get_advertised_client_url(node: NodeSpec) -> str:
+    """Return the client URL for other machines."""
+    return f"https://{node.get_peer_address(ETCD_CLIENT_PORT)}"
+
+
 def get_peer_url(node: NodeSpec) -> str:
     return f"https://{node.get_peer_address(ETCD_PEER_PORT)}"
 

@@ -16,7 +16,7 @@ from lomara.config import (
     ETCD_PEER_PORT,
     NodeConfig,
 )
-from lomara.consensus.endpoints import get_client_url, get_peer_url
+from lomara.consensus.endpoints import get_advertised_client_url, get_client_url, get_peer_url
 from lomara.consensus.wal import LogRank, read_log_rank
 from lomara.protocol.addresses import format_address
 from lomara.runtime.children import ChildProcess, start_child, stop_children
@@ -155,7 +155,7 @@ class LocalMember:
             "data-dir": str(self.directory),
             "listen-client-urls": self._get_listen_url(ETCD_CLIENT_PORT),
             "listen-peer-urls": self._get_listen_url(ETCD_PEER_PORT),
-            "advertise-client-urls": f"https://{config.spec.get_peer_address(ETCD_CLIENT_PORT)}",
+            "advertise-client-urls": get_advertised_client_url(config.spec),
             "initial-advertise-peer-urls": get_peer_url(config.spec),
             "initial-cluster": ",".join(f"{name}={url}" for name, url in peer_urls.items()),
             "initial-cluster-token": config.cluster.cluster_id,

@@ -33,6 +33,7 @@ from lomara.consensus.peers import (
 )
 from lomara.consensus.recovery import rebuild_as_sole_voter
 from lomara.protocol.errors import LomaraError
+from lomara.runtime.http import create_json_response, serve_application
 from lomara.runtime.process import run_process
 
 logger = logging.getLogger("lomara.consensus.supervisor")
@@ -81,23 +82,26 @@ class Supervisor:
         app.router.add_get("/v1/status", self._handle_status)
         app.router.add_post("/v1/prepare", self._handle_prepare)
         app.router.add_post("/v1/start", self._handle_start)
-        runner = web.AppRunner(app, shutdown_timeout=0.1)
-        await runner.setup()
         try:
-            await web.TCPSite(
-                runner,
+            async with serve_application(
+                app,
                 self._config.listen_host,
                 self._config.get_listen_port(SUPERVISOR_PORT),
+                shutdown_seconds=0.1,
                 ssl_context=self._config.credentials.create_server_context(nodes_only=True),
-            ).start()
+            ):
+                await self._run_member()
+        finally:
+            await self._etcd.close()
+            await self._supervisors.close()
+
+    async def _run_member(self) -> None:
+        try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._watch_member())
                 tasks.create_task(self._reconcile_forever())
         finally:
             await self._member.stop(timeout=1.0)
-            await self._etcd.close()
-            await self._supervisors.close()
-            await runner.cleanup()
 
     async def _watch_member(self) -> None:
         while True:
@@ -232,7 +236,7 @@ class Supervisor:
         status = SupervisorStatus("stopped", is_prepared, self._advice or "")
         if self._member.is_running:
             status.state = "voter" if self._is_voter else "running"
-        return _create_response(status)
+        return create_json_response(status)
 
     async def _handle_prepare(self, request: web.Request) -> web.Response:
         message = msgspec.json.decode(await request.read(), type=Prepare)
@@ -244,7 +248,7 @@ class Supervisor:
             self._attempt_deadline = time.monotonic() + message.duration_seconds
             await self._member.stop()
             rank = await asyncio.to_thread(self._member.read_rank)
-            return _create_response(
+            return create_json_response(
                 DiskReport(self._member.read_generation(), rank, self._member.may_bootstrap)
             )
 
@@ -262,10 +266,6 @@ class Supervisor:
             if self._member.may_bootstrap:
                 await self._member.wait_until_serving(QUORUM_CHECK_SECONDS)
         return await self._handle_status(request)
-
-
-def _create_response(reply: msgspec.Struct) -> web.Response:
-    return web.Response(body=msgspec.json.encode(reply), content_type="application/json")
 
 
 async def run_supervisor(node_directory: Path) -> None:

@@ -12,6 +12,7 @@ from lomara.coordinator.api.routes import add_routes
 from lomara.coordinator.driver import Driver
 from lomara.coordinator.link_handler import handle_link
 from lomara.protocol.link import LINK_PATH
+from lomara.runtime.http import serve_application
 from lomara.runtime.process import run_process
 
 LISTEN_BACKLOG = 4096
@@ -24,19 +25,18 @@ async def serve_coordinator(node_directory: Path) -> None:
     app = web.Application()
     app.router.add_get(LINK_PATH, partial(handle_link, driver))
     add_routes(app, driver, config)
-    runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.5)
-    await runner.setup()
     try:
-        # Enrolment and health checks come without a certificate; every other route needs one.
-        context = config.credentials.create_server_context(require_certificate=False)
-        port = config.get_listen_port(COORDINATOR_PORT)
-        site = web.TCPSite(
-            runner, config.listen_host, port, ssl_context=context, backlog=LISTEN_BACKLOG
-        )
-        await site.start()
-        await driver.run()
+        async with serve_application(
+            app,
+            config.listen_host,
+            config.get_listen_port(COORDINATOR_PORT),
+            shutdown_seconds=0.5,
+            # Enrolment and health checks come without a certificate; every other route needs one.
+            ssl_context=config.credentials.create_server_context(require_certificate=False),
+            backlog=LISTEN_BACKLOG,
+        ):
+            await driver.run()
     finally:
-        await runner.cleanup()
         await log.close()
 
 

@@ -1,8 +1,9 @@
 """Creation of a cluster directory: authorities, node directories and the first profiles."""
 
 import secrets
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
+from datetime import timedelta
 from pathlib import Path
 
 import msgspec
@@ -11,17 +12,17 @@ from lomara.config import (
     BOOTSTRAP_FILE_NAME,
     CLUSTER_FILE_NAME,
     DEFAULT_BASE_PORT,
-    LOOPBACK_HOST,
     NODE_FILE_NAME,
     TICKET_SECRET_FILE_NAME,
     ClusterConfig,
     NodeRole,
     NodeSettings,
     NodeSpec,
+    get_copy_count,
     get_port_count,
     load_cluster_config,
 )
-from lomara.protocol.addresses import is_loopback
+from lomara.protocol.addresses import LOOPBACK_HOST, is_loopback
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.validation import convert_table
 from lomara.runtime.files import write_file_atomically
@@ -72,6 +73,22 @@ class ClusterDirectory:
     def load_config(self) -> ClusterConfig:
         return load_cluster_config(self.path)
 
+    def issue_credentials(
+        self,
+        credentials: Credentials,
+        identity: Identity,
+        lifetime: timedelta,
+        hosts: Iterable[str] = (),
+    ) -> None:
+        """Save a new key and its certificate, signed by the authority of the identity's role."""
+        is_node = identity.role == "node"
+        authority = Authority.load(
+            self.node_authority_path if is_node else self.client_authority_path
+        )
+        key = create_private_key()
+        certificate = authority.issue_certificate(identity, key.public_key(), lifetime, hosts)
+        credentials.save(self.node_authority_path.read_text(), encode_certificate(certificate), key)
+
     def create_node_directory(self, name: str, settings: NodeSettings = _DEFAULT_SETTINGS) -> Path:
         """Write or rewrite the configuration and credentials of a node in cluster.toml."""
         cluster = self.load_config()
@@ -84,16 +101,9 @@ class ClusterDirectory:
             # A listener on 127.0.0.1 does not receive connections to 127.0.0.2.
             settings = msgspec.structs.replace(settings, listen_host=node.host)
         credentials = Credentials(self.get_node_directory(name))
-        authority = Authority.load(self.node_authority_path)
-        key = create_private_key()
         hosts = {node.host, node.peer_host or node.host, "localhost", LOOPBACK_HOST, "::1"}
         hosts |= {settings.listen_host} - {"0.0.0.0", "::"}
-        certificate = authority.issue_certificate(
-            Identity("node", name), key.public_key(), NODE_LIFETIME, hosts
-        )
-        credentials.save(
-            encode_certificate(authority.certificate), encode_certificate(certificate), key
-        )
+        self.issue_credentials(credentials, Identity("node", name), NODE_LIFETIME, hosts)
         if node.is_coordinator:
             Authority.load(self.client_authority_path).save(credentials.client_authority_path)
         else:
@@ -109,14 +119,8 @@ class ClusterDirectory:
     def create_profile(self, directory: Path, identity: Identity) -> Profile:
         """Issue a client profile without a running cluster."""
         cluster = self.load_config()
-        key = create_private_key()
-        certificate = Authority.load(self.client_authority_path).issue_certificate(
-            identity, key.public_key(), USER_LIFETIME
-        )
         profile = Profile(Credentials(directory), cluster.coordinator_addresses, cluster.insecure)
-        profile.credentials.save(
-            self.node_authority_path.read_text(), encode_certificate(certificate), key
-        )
+        self.issue_credentials(profile.credentials, identity, USER_LIFETIME)
         profile.save()
         return profile
 
@@ -171,7 +175,7 @@ def create_cluster(
     table = {
         "format_version": 1,
         "cluster_id": secrets.token_hex(8),
-        "copy_count": coordinator_count // 2 + 1,
+        "copy_count": get_copy_count(coordinator_count),
         "time_scale": time_scale,
         "insecure": insecure,
         "group_commit": group_commit,

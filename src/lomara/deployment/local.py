@@ -22,6 +22,7 @@ from lomara.deployment.ports import PortAllocator
 from lomara.protocol.api import ClusterStatus
 from lomara.protocol.errors import LomaraError
 from lomara.runtime.children import ChildProcess, start_child
+from lomara.runtime.files import read_last_line
 
 NODE_MODULE = "lomara.deployment.node"
 LOG_FILE_NAME = "node.log"
@@ -142,7 +143,8 @@ class LocalCluster:
         while True:
             for name, child in self._children.items():
                 if child.poll():
-                    raise LomaraError("unavailable", f"{name} exited: {self._read_last_line(name)}")
+                    last_line = read_last_line(self.get_log_path(name))
+                    raise LomaraError("unavailable", f"{name} exited: {last_line}")
             nodes = [node for node in self.config.nodes if self.get_node_pid(node.name)]
             try:
                 status = self.get_status()
@@ -194,9 +196,6 @@ class LocalCluster:
         if pid := self.get_node_pid(name):
             with contextlib.suppress(ProcessLookupError):
                 os.killpg(pid, signal_number)
-
-    def _read_last_line(self, name: str) -> str:
-        return self.get_log_path(name).read_text().rstrip().rpartition("\n")[2]
 
 
 def _describe_unready_nodes(status: ClusterStatus, nodes: Sequence[NodeSpec]) -> str:

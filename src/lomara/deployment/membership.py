@@ -22,15 +22,16 @@ from lomara.config import (
     BOOTSTRAP_FILE_NAME,
     CLUSTER_FILE_NAME,
     DEFAULT_BASE_PORT,
-    ETCD_CLIENT_PORT,
     NODE_FILE_NAME,
     SUPERVISOR_PORT,
     ClusterConfig,
     NodeSettings,
     NodeSpec,
+    get_copy_count,
 )
 from lomara.consensus.client import EtcdClient, EtcdError
 from lomara.consensus.cold_start import force_sole_voter, run_cold_start
+from lomara.consensus.endpoints import get_advertised_client_url
 from lomara.consensus.keys import CLUSTER_KEY
 from lomara.consensus.membership import Membership, read_membership
 from lomara.consensus.messages import Operation, put_key
@@ -41,7 +42,6 @@ from lomara.protocol.addresses import is_loopback
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.validation import convert_table
 from lomara.runtime.toml import load_toml, save_toml
-from lomara.security.certificates import Authority, create_private_key, encode_certificate
 from lomara.security.credentials import Credentials
 from lomara.security.identity import Identity
 from lomara.security.profile import load_profile
@@ -251,21 +251,14 @@ async def connect_operator(directory: ClusterDirectory) -> AsyncIterator[Cluster
 
 
 def _create_node_context(directory: ClusterDirectory) -> ssl.SSLContext:
-    authority = Authority.load(directory.node_authority_path)
-    key = create_private_key()
-    certificate = authority.issue_certificate(
-        Identity("node", "operator"), key.public_key(), CERTIFICATE_LIFETIME
-    )
     with tempfile.TemporaryDirectory() as path:
         credentials = Credentials(Path(path))
-        credentials.save(
-            encode_certificate(authority.certificate), encode_certificate(certificate), key
-        )
+        directory.issue_credentials(credentials, Identity("node", "operator"), CERTIFICATE_LIFETIME)
         return credentials.create_client_context()
 
 
 def _list_endpoints(nodes: Sequence[NodeSpec]) -> list[str]:
-    return [f"https://{node.get_peer_address(ETCD_CLIENT_PORT)}" for node in nodes]
+    return [get_advertised_client_url(node) for node in nodes]
 
 
 def _change_node(
@@ -292,7 +285,7 @@ def _change_nodes(cluster: ClusterConfig, nodes: Sequence[NodeSpec]) -> ClusterC
     table = msgspec.to_builtins(cluster) | {"nodes": msgspec.to_builtins(nodes)}
     coordinator_count = sum(node.is_coordinator for node in nodes)
     if coordinator_count % 2 and coordinator_count != len(cluster.coordinators):
-        table["copy_count"] = coordinator_count // 2 + 1
+        table["copy_count"] = get_copy_count(coordinator_count)
     return convert_table(table, ClusterConfig, "the new node list")
 
 

@@ -4,7 +4,7 @@ import secrets
 import socket
 from collections.abc import Iterable
 
-from lomara.config import LOOPBACK_HOST
+from lomara.protocol.addresses import LOOPBACK_HOST
 from lomara.protocol.errors import LomaraError
 
 # Linux takes the ports of outgoing connections from 32768 upward.

@@ -6,6 +6,8 @@ from yarl import URL
 
 from lomara.protocol.errors import LomaraError
 
+LOOPBACK_HOST = "127.0.0.1"
+
 
 def format_address(host: str, port: int) -> str:
     return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"

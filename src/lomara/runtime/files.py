@@ -1,5 +1,6 @@
-"""Crash-safe writes."""
+"""Crash-safe writes, and reads of mapped files and logs."""
 
+import mmap
 import os
 import tempfile
 from pathlib import Path
@@ -28,3 +29,14 @@ def sync_directory(directory: Path) -> None:
         os.fsync(descriptor)
     finally:
         os.close(descriptor)
+
+
+def map_file(path: Path, access: int = mmap.ACCESS_COPY) -> mmap.mmap:
+    """Map the whole file, by default copy-on-write: changes stay private to the mapping."""
+    with path.open("rb") as file:
+        return mmap.mmap(file.fileno(), 0, access=access)
+
+
+def read_last_line(path: Path) -> str:
+    """Return the last non-blank line of a child process's log, for an error message."""
+    return path.read_text(errors="replace").rstrip().rpartition("\n")[2]

@@ -18,6 +18,7 @@ from lomara.agent.site.policy import TrainerPolicy
 from lomara.agent.training.messages import WorkReply, WorkRequest
 from lomara.agent.work import WorkError
 from lomara.protocol.errors import LomaraError
+from lomara.runtime.files import read_last_line
 
 _THREAD_VARIABLES = ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS")
 _MAX_REPLY_BYTES = 1 << 20
@@ -121,8 +122,7 @@ class TrainerPool:
             try:
                 await process.wait_until_loaded()
             except WorkError:
-                output = process.log_path.read_text(errors="replace").strip()
-                last_line = output.rpartition("\n")[2]
+                last_line = read_last_line(process.log_path)
                 raise LomaraError(
                     "invalid", f"cannot load trainer {name!r}: {last_line} (see {process.log_path})"
                 ) from None

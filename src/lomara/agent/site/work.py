@@ -6,7 +6,6 @@ from lomara.agent.lease import select_scalars
 from lomara.agent.site.policy import AFFINITY_SCALAR, Policy
 from lomara.agent.site.processes import TrainerPool, TrainerProcess
 from lomara.agent.site.storage import StateDirectory
-from lomara.agent.training.execution import map_file
 from lomara.agent.training.messages import (
     MODEL_FILE_NAME,
     UPDATE_FILE_NAME,
@@ -17,6 +16,7 @@ from lomara.agent.training.messages import (
 from lomara.agent.work import HeldOutMetrics, ScalarsByTask, Update, WorkError, WorkResult
 from lomara.protocol.box import Grant
 from lomara.protocol.tensors import get_update_layout, parse_layout
+from lomara.runtime.files import map_file
 
 logger = logging.getLogger(__name__)
 

@@ -3,7 +3,6 @@
 import dataclasses
 import logging
 import math
-import mmap
 import operator
 from collections.abc import Mapping
 from pathlib import Path
@@ -37,7 +36,7 @@ from lomara.protocol.tensors import (
 )
 from lomara.protocol.tensors.arrays import convert_tensors
 from lomara.protocol.tensors.normalization import is_statistic
-from lomara.runtime.files import write_file_atomically
+from lomara.runtime.files import map_file, write_file_atomically
 from lomara.trainer import (
     EvaluationResult,
     MergedResult,
@@ -50,12 +49,6 @@ from lomara.trainer import (
 logger = logging.getLogger(__name__)
 
 _Result = TypeVar("_Result")
-
-
-def map_file(path: Path) -> mmap.mmap:
-    """Map the file copy-on-write: changes stay private to the mapping."""
-    with path.open("rb") as file:
-        return mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY)
 
 
 class Execution:

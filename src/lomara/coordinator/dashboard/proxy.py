@@ -15,10 +15,11 @@ from yarl import URL
 from lomara.coordinator.dashboard.assets import DASHBOARD_PATH, SECURITY_HEADERS
 from lomara.coordinator.responses import create_error_response
 from lomara.protocol import api
+from lomara.protocol.addresses import LOOPBACK_HOST
+from lomara.runtime.http import serve_application
 from lomara.security.credentials import describe_tls_error
 from lomara.security.profile import Profile
 
-_HOST = "127.0.0.1"
 _COOKIE_NAME = "lomara_session"
 _TIMEOUT = aiohttp.ClientTimeout(connect=2.0, sock_read=10.0)
 # What the dashboard requests. Models, backups and the audit log are out of a browser's reach.
@@ -93,10 +94,5 @@ async def serve_dashboard(profile: Profile, port: int = 0) -> AsyncIterator[str]
         app.router.add_get("/login", proxy.log_in, allow_head=False)
         app.router.add_get(f"{proxy.prefix}/{{path:{_FORWARDED_PATHS}}}", proxy.forward_request)
         app.on_response_prepare.append(_add_security_headers)
-        runner = web.AppRunner(app, access_log=None, shutdown_timeout=1.0)
-        await runner.setup()
-        try:
-            await web.TCPSite(runner, _HOST, port).start()
-            yield f"http://{_HOST}:{runner.addresses[0][1]}/login?token={proxy.login_token}"
-        finally:
-            await runner.cleanup()
+        async with serve_application(app, LOOPBACK_HOST, port, shutdown_seconds=1.0) as bound_port:
+            yield f"http://{LOOPBACK_HOST}:{bound_port}/login?token={proxy.login_token}"

@@ -6,7 +6,7 @@ update path reads the format directly. The tests check both directions against t
 
 import math
 import mmap
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
 from functools import lru_cache
 from typing import Annotated, NamedTuple
@@ -212,9 +212,11 @@ def write_header(output: Buffer, layout: Layout) -> None:
     memoryview(output)[: len(layout.header)] = layout.header
 
 
-def allocate_file(layout: Layout) -> memoryview:
+def allocate_file(
+    layout: Layout, allocate: Callable[[int], memoryview] = allocate_buffer
+) -> memoryview:
     """Return a buffer with the layout's header and uninitialized tensors."""
-    output = allocate_buffer(layout.size)
+    output = allocate(layout.size)
     write_header(output, layout)
     return output
 

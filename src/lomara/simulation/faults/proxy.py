@@ -16,7 +16,8 @@ from typing import Literal, Self
 import msgspec
 import psutil
 
-from lomara.config import LOOPBACK_HOST, NodeSpec
+from lomara.config import NodeSpec
+from lomara.protocol.addresses import LOOPBACK_HOST
 from lomara.protocol.errors import LomaraError
 from lomara.runtime.children import start_child
 from lomara.runtime.process import tune_process
