@@ -28,6 +28,8 @@ def _validate_boxes(state: ClusterState) -> None:
             assert not lease.running or (lease.holding and box.worker is not None)
             if lease.decision == "open":
                 reserved_bytes[lease.upload_worker] += lease.upload_bytes
+    for name, byte_count in state.offline_reserved_bytes.items():
+        assert byte_count == reserved_bytes[name]
     for name, worker in state.workers.items():
         assert worker.reserved_bytes == reserved_bytes[name]
         assert all(state.boxes[box].worker == name for box in worker.boxes)

@@ -44,7 +44,6 @@ async def handle_link(driver: Driver, request: web.Request) -> web.StreamRespons
 
 async def serve_link(term: Term, socket: web.WebSocketResponse, hello: LinkHello) -> None:
     name = hello.info.name
-    await term.wait_for_capacity()
     link = WorkerLink(socket, term.submit(partial(Controller.connect, hello=hello)))
     if replaced := term.links.get(name):
         replaced.close()
@@ -67,7 +66,7 @@ async def _receive_frames(
     async for message in socket:
         if message.type != WSMsgType.BINARY:
             return
-        await term.wait_for_capacity()
+        await term.wait_for_worker_capacity(name)
         frame = _frame_decoder.decode(message.data)
         receive = partial(Controller.receive, worker_name=name, session=session, frame=frame)
         term.submit(receive, wake=bool(frame.reports))

@@ -20,7 +20,8 @@ from lomara.protocol.errors import LomaraError
 BATCH_INTERVAL_SECONDS = 0.1
 # Advancing cluster time visits every job, so it happens at most this often.
 CLOCK_RESOLUTION_SECONDS = 0.004
-# Reports and requests get this much CPU time per batch, so that a burst never delays the heartbeat.
+# Planning gets this much CPU time per batch, and so do reports and requests together, so that a
+# burst of either never delays the heartbeat.
 BATCH_CPU_SECONDS = 0.08
 
 Result = TypeVar("Result")
@@ -60,6 +61,14 @@ class Term:
                     self._wakeup.set()
                     self._batch_started.clear()
                     await self._batch_started.wait()
+
+    async def wait_for_worker_capacity(self, worker_name: str) -> None:
+        queued_workers = self._controller.sessions.queued_workers
+        queued_workers.add(worker_name)
+        try:
+            await self.wait_for_capacity()
+        finally:
+            queued_workers.discard(worker_name)
 
     def _is_batch_full(self) -> bool:
         return self.is_active and time.thread_time() > self._batch_cpu_time + BATCH_CPU_SECONDS
@@ -127,8 +136,9 @@ class Term:
         self._advance_time()
         if state.copy_count != self._config.cluster.copy_count:
             controller.apply(SetCopyCount(self._config.cluster.copy_count))
+        self._batch_cpu_time = time.thread_time()
         try:
-            controller.plan()
+            controller.plan(should_stop=self._is_batch_full)
         except LomaraError:
             logger.exception("planning stopped early")
         commands, orders = controller.take_output()

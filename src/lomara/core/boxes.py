@@ -20,12 +20,7 @@ RESTORED_SEQUENCE_GAP = 10**9
 
 def start_session(context: Context, info: WorkerInfo, session: str) -> None:
     end_session(context, info.name)
-    reserved_bytes = sum(
-        lease.upload_bytes
-        for box in context.state.boxes.values()
-        for lease in box.leases.values()
-        if lease.upload_worker == info.name and lease.decision == "open"
-    )
+    reserved_bytes = context.state.offline_reserved_bytes.pop(info.name, 0)
     context.state.workers[info.name] = Worker(info, session, reserved_bytes=reserved_bytes)
 
 
@@ -34,6 +29,7 @@ def end_session(context: Context, worker_name: str) -> None:
     if worker := state.workers.get(worker_name):
         for box_name in list(worker.boxes):
             _set_offline(context, state.boxes[box_name], state.time)
+        state.offline_reserved_bytes[worker_name] = worker.reserved_bytes
         del state.workers[worker_name]
 
 

@@ -203,6 +203,8 @@ def decide_lease(context: Context, lease: Lease, rejection_code: ErrorCode | Non
             box.receipt_floor = max(box.receipt_floor, oldest_sequence)
     if worker := state.workers.get(lease.upload_worker):
         worker.reserved_bytes -= lease.upload_bytes
+    else:
+        state.offline_reserved_bytes[lease.upload_worker] -= lease.upload_bytes
     context.observer.on_lease_decided(lease)
     if not lease.holding:
         _remove_lease(context, lease)

@@ -220,6 +220,7 @@ class ClusterState(Struct):
     families: dict[str, Family] = {}
     boxes: dict[str, Box] = {}
     workers: dict[str, Worker] = {}
+    offline_reserved_bytes: dict[str, int] = {}  # Of the workers without a session.
     blobs: dict[str, StoredBlob] = {}
     draining_nodes: list[str] = []
     enrolled_boxes: dict[str, str] = {}  # The site of each box name.

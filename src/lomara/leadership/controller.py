@@ -1,7 +1,7 @@
 """One replica: the state machine, and the decisions that it makes while it leads."""
 
 import contextlib
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from itertools import islice
 
 from lomara.core.commands import (
@@ -150,8 +150,8 @@ class Controller:
             if isinstance(report, OrderFailed):
                 self._merger.record_failure(worker_name, report)
 
-    def plan(self) -> None:
-        """Make every decision that is due at the current cluster time."""
+    def plan(self, should_stop: Callable[[], bool] = lambda: False) -> None:
+        """Make the decisions that are due. Leasing ends early once should_stop() is true."""
         self.has_more_decisions = False
         for worker_name in self.sessions.find_expired():
             self.apply(EndSession(worker_name))
@@ -162,7 +162,7 @@ class Controller:
         self._merger.plan(responsive_workers)
         self._repairer.plan(responsive_workers)
         self._router.plan(responsive_workers)
-        self._plan_leases()
+        self._plan_leases(should_stop)
 
     def _plan_splits(self) -> None:
         for job in [job for job in self.state.jobs.values() if job.summaries]:
@@ -179,7 +179,7 @@ class Controller:
         with _contain_failure("scheduler"):
             yield from self.scheduler.plan()
 
-    def _plan_leases(self) -> None:
+    def _plan_leases(self, should_stop: Callable[[], bool]) -> None:
         state = self.state
         for decision in islice(self._generate_decisions(), MAX_DECISIONS_PER_PLAN):
             if not isinstance(decision, GrantLease):
@@ -195,6 +195,8 @@ class Controller:
             lease = state.boxes[decision.box].leases[job.leases[decision.box]]
             self._granted.append(lease)
             self._expiry.add(lease)
+            if should_stop():
+                break
         self.has_more_decisions = self.scheduler.has_pending_work
 
     def take_output(self) -> tuple[list[Command], dict[str, list[Order]]]:

@@ -15,6 +15,8 @@ class SessionMonitor:
     def __init__(self, state: ClusterState) -> None:
         self._state = state
         self._last_frame_times: dict[str, float] = {}
+        # Workers with a frame that waits for the leader. Their silence is the leader's backlog.
+        self.queued_workers: set[str] = set()
 
     def record_frame(self, worker_name: str) -> None:
         self._last_frame_times[worker_name] = self._state.time
@@ -26,6 +28,8 @@ class SessionMonitor:
 
     def _get_silent_seconds(self, worker_name: str) -> float:
         """A new leader counts from its own start."""
+        if worker_name in self.queued_workers:
+            return 0.0
         now = self._state.time
         return (now - self._last_frame_times.setdefault(worker_name, now)) / self._state.time_scale
 

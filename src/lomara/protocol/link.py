@@ -13,9 +13,9 @@ from lomara.protocol.values import Blob, Record
 
 LINK_PATH = "/v1/internal/link"
 # Real seconds. Each side sends a frame at least every LINK_HEARTBEAT_SECONDS, and a worker
-# looks for another leader after LINK_TIMEOUT_SECONDS of silence.
+# opens a new link to the same leader after LINK_TIMEOUT_SECONDS of silence.
 LINK_HEARTBEAT_SECONDS = 0.1
-LINK_TIMEOUT_SECONDS = 1.0
+LINK_TIMEOUT_SECONDS = 3.0
 
 
 class Tagged(Record, tag=True):
