@@ -9,7 +9,7 @@ from typing import Any
 import pytest
 
 from lomara.deployment.local import LocalCluster
-from lomara.simulation.bench.shards import count_usable_cores
+from lomara.runtime.process import count_usable_cores
 from lomara.simulation.faults.injector import FaultInjector, run_cluster
 
 # A test's cluster and fleet are about 15 processes, whose failure detectors run in real time.

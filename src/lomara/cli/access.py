@@ -8,7 +8,7 @@ from typing import Annotated
 import typer
 
 from lomara.cli.options import JsonOption, ProfileOption
-from lomara.cli.output import connect, print_json, print_result, print_table
+from lomara.cli.output import create_client, print_json, print_result, print_table
 from lomara.protocol.api import MAX_PAGE_SIZE, RevocationKind, UserRole
 from lomara.protocol.errors import LomaraError
 
@@ -31,7 +31,7 @@ def create_token(
     as_json: JsonOption = False,
 ) -> None:
     """Print a token with which any number of the site's boxes can enrol until it expires."""
-    response = connect(profile).admin.create_site_token(site, hours * 3600)
+    response = create_client(profile).admin.create_site_token(site, hours * 3600)
     print_result(as_json, response, response.token)
     if not as_json:
         print(f"Valid until {_format_wall_time(response.expiry_wall_time)}.", file=sys.stderr)
@@ -40,7 +40,7 @@ def create_token(
 @token_app.command("delete")
 def delete_tokens(site: str, profile: ProfileOption = None, as_json: JsonOption = False) -> None:
     """Invalidate every token of a site. Enrolled boxes are unaffected."""
-    connect(profile).admin.delete_site_tokens(site)
+    create_client(profile).admin.delete_site_tokens(site)
     print_result(as_json, {"site": site}, f"Deleted the tokens of {site}.")
 
 
@@ -65,7 +65,7 @@ def create_user(
             rule = "requires" if value is None else "does not take"
             raise LomaraError("invalid", f"--role {role} {rule} {option}")
     directory = output or Path(name)
-    issued = connect(profile).admin.create_user(name, role, directory, tenant or site)
+    issued = create_client(profile).admin.create_user(name, role, directory, tenant or site)
     result = {
         "profile": str(directory),
         "serial": issued.serial,
@@ -78,7 +78,7 @@ def create_user(
 @user_app.command("renew")
 def renew_certificate(profile: ProfileOption = None, as_json: JsonOption = False) -> None:
     """Replace your profile's certificate before it expires."""
-    issued = connect(profile).admin.renew_certificate()
+    issued = create_client(profile).admin.renew_certificate()
     print_result(as_json, issued, f"Valid until {_format_wall_time(issued.expiry_wall_time)}.")
 
 
@@ -93,7 +93,7 @@ def add_revocation(
     as_json: JsonOption = False,
 ) -> None:
     """Revoke a box, a whole site, a user or one certificate, with immediate effect."""
-    connect(profile).admin.set_revocation(kind, name, force=force)
+    create_client(profile).admin.set_revocation(kind, name, force=force)
     print_result(as_json, {"kind": kind, "name": name, "revoked": True}, f"Revoked {kind} {name}.")
 
 
@@ -102,7 +102,7 @@ def remove_revocation(
     kind: KindArgument, name: str, profile: ProfileOption = None, as_json: JsonOption = False
 ) -> None:
     """Reinstate what was revoked."""
-    connect(profile).admin.set_revocation(kind, name, revoked=False)
+    create_client(profile).admin.set_revocation(kind, name, revoked=False)
     result = {"kind": kind, "name": name, "revoked": False}
     print_result(as_json, result, f"Reinstated {kind} {name}.")
 
@@ -110,7 +110,7 @@ def remove_revocation(
 @revocation_app.command("list")
 def list_revocations(profile: ProfileOption = None, as_json: JsonOption = False) -> None:
     """List what is revoked."""
-    revoked = connect(profile).admin.list_revocations()
+    revoked = create_client(profile).admin.list_revocations()
     if as_json:
         print_json(revoked)
     else:
@@ -124,7 +124,7 @@ def show_audit_log(
     as_json: JsonOption = False,
 ) -> None:
     """List the latest administrative actions, oldest first."""
-    entries = connect(profile).admin.get_audit_log(limit, skip)
+    entries = create_client(profile).admin.get_audit_log(limit, skip)
     if as_json:
         print_json(entries)
         return

@@ -1,6 +1,5 @@
 """`lomara bench faults`."""
 
-from pathlib import Path
 from typing import Annotated
 
 import typer
@@ -8,11 +7,12 @@ import typer
 from lomara.cli.reporting import (
     FleetScaleOption,
     HistoryOption,
+    KeepDirectoryOption,
     ReportOption,
     SizeScaleOption,
     TimeScaleOption,
     finish_run,
-    require_writable,
+    prepare_cluster_run,
 )
 
 
@@ -31,14 +31,11 @@ def run_fault_campaign(
     fleet_scale: FleetScaleOption = 1.0,
     size_scale: SizeScaleOption = 1.0,
     time_scale: TimeScaleOption = 1.0,
-    directory: Annotated[
-        Path | None, typer.Option(help="Keep the nodes' disks and all logs in this directory.")
-    ] = None,
+    directory: KeepDirectoryOption = None,
     report_path: ReportOption = None,
     history_path: HistoryOption = None,
 ) -> None:
     """Inject random faults into a local cluster under load, and verify the history."""
-    import signal
     import tempfile
     from collections import Counter
 
@@ -46,7 +43,6 @@ def run_fault_campaign(
 
     from lomara.protocol.errors import LomaraError
     from lomara.runtime.logs import configure_logging
-    from lomara.runtime.process import tune_process
     from lomara.runtime.toml import read_toml
     from lomara.simulation.bench.workload import BenchOptions, run_workload
     from lomara.simulation.faults.campaign import FAULT_KINDS, FaultCampaign
@@ -54,10 +50,8 @@ def run_fault_campaign(
     from lomara.verification.history import write_history
     from lomara.verification.report import PromiseResult
 
-    require_writable(report_path, history_path)
+    prepare_cluster_run(report_path, history_path)
     configure_logging("faults")
-    tune_process()
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
     scale = Scale(fleet_scale, size_scale, time_scale)
     duration_seconds = seconds * time_scale
     campaign = FaultCampaign(seed, duration_seconds, fault or FAULT_KINDS, not fault)

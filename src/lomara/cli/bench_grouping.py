@@ -1,14 +1,13 @@
 """`lomara bench grouping`."""
 
-import os
 import re
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
-import msgspec
 import typer
 
 from lomara.cli.output import print_table
+from lomara.cli.reporting import save_report
 from lomara.protocol.errors import LomaraError
 
 if TYPE_CHECKING:
@@ -28,19 +27,19 @@ def run_grouping(
 
     from concurrent.futures import ProcessPoolExecutor
 
+    from lomara.runtime.process import count_usable_cores
     from lomara.simulation.learning.grouping_report import run_grouping_benchmark
 
     seed_range = _parse_seeds(seeds)
     if report is not None and not report.parent.is_dir():
         raise LomaraError("not_found", f"--report: directory {report.parent} does not exist")
-    executor = ProcessPoolExecutor(processes or len(os.sched_getaffinity(0)))
+    executor = ProcessPoolExecutor(processes or count_usable_cores())
     try:
         result = run_grouping_benchmark(seed_range, executor)
     finally:
         executor.shutdown(cancel_futures=True)
     _print_report(result)
-    if report is not None:
-        report.write_bytes(msgspec.json.format(msgspec.json.encode(result)) + b"\n")
+    save_report(result, report)
 
 
 def _parse_seeds(text: str) -> range:

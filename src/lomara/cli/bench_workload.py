@@ -1,6 +1,5 @@
 """`lomara bench workload`, `lomara bench drive` and `lomara demo`."""
 
-import signal
 from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -11,11 +10,13 @@ from lomara.cli.options import ProfileOption
 from lomara.cli.reporting import (
     FleetScaleOption,
     HistoryOption,
+    KeepDirectoryOption,
     ReportOption,
     SizeScaleOption,
     TimeScaleOption,
     WorkloadArgument,
     finish_run,
+    prepare_cluster_run,
     require_writable,
 )
 from lomara.protocol.errors import LomaraError
@@ -28,10 +29,6 @@ DEMO_SIZE_SCALE = 0.002
 # A run that is short of CPU loses share, so a small machine runs the demo more slowly.
 DEMO_TIME_SCALE_PER_CORE = 2.5
 MAX_DEMO_TIME_SCALE = 10.0
-
-DirectoryOption = Annotated[
-    Path | None, typer.Option(help="Keep the nodes' disks and all logs in this directory.")
-]
 
 
 def run_bench_workload(
@@ -52,7 +49,7 @@ def run_bench_workload(
     fleet_scale: FleetScaleOption = 1.0,
     size_scale: SizeScaleOption = 1.0,
     time_scale: TimeScaleOption = 1.0,
-    directory: DirectoryOption = None,
+    directory: KeepDirectoryOption = None,
     report_path: ReportOption = None,
     history_path: HistoryOption = None,
 ) -> None:
@@ -78,14 +75,14 @@ def run_demo(
     time_scale: Annotated[
         float | None, typer.Option(help="Runs this many times faster. Default: by the core count.")
     ] = None,
-    directory: DirectoryOption = None,
+    directory: KeepDirectoryOption = None,
     report_path: ReportOption = None,
     history_path: HistoryOption = None,
 ) -> None:
     """Train 14 tasks on 240 simulated boxes, kill the leader, and check every promise."""
+    from lomara.runtime.process import count_usable_cores
     from lomara.simulation.bench.demo import drive_demo_faults
     from lomara.simulation.bench.progress import console, show_progress
-    from lomara.simulation.bench.shards import count_usable_cores
     from lomara.simulation.bench.workload import BenchOptions
     from lomara.simulation.workload import BUILTIN_DIRECTORY, Scale, load_workload
 
@@ -127,8 +124,9 @@ def drive_workload(
     """
     import asyncio
 
+    from lomara.runtime.concurrency import run_with_background
     from lomara.security.profile import find_profile_directory
-    from lomara.simulation.bench.driver import WorkloadDriver, run_with_background
+    from lomara.simulation.bench.driver import WorkloadDriver
     from lomara.simulation.bench.progress import show_progress
     from lomara.simulation.clock import WorkloadClock
     from lomara.simulation.workload import Scale, load_workload
@@ -158,14 +156,10 @@ def _run_and_report(
     report_path: Path | None,
     history_path: Path | None,
 ) -> None:
-    from lomara.runtime.process import tune_process
     from lomara.simulation.bench.workload import run_workload
     from lomara.verification.history import write_history
 
-    require_writable(report_path, history_path)
-    tune_process()
-    # SIGTERM also unwinds the stack, which stops the processes and deletes their disks.
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    prepare_cluster_run(report_path, history_path)
     report, events = run_workload(workload, scale, options)
     if history_path is not None:
         write_history(history_path, events)

@@ -5,7 +5,7 @@ from typing import Annotated
 import typer
 
 from lomara.cli.options import JsonOption, ProfileOption
-from lomara.cli.output import connect, print_json, print_table
+from lomara.cli.output import create_client, print_json, print_table
 from lomara.protocol.errors import LomaraError
 
 app = typer.Typer(no_args_is_help=True, help="Inspect merge families.")
@@ -14,7 +14,7 @@ app = typer.Typer(no_args_is_help=True, help="Inspect merge families.")
 @app.command("list")
 def list_families(profile: ProfileOption = None, as_json: JsonOption = False) -> None:
     """List the merge families and the groups that train together."""
-    families = connect(profile).list_families()
+    families = create_client(profile).list_families()
     if as_json:
         print_json(families)
         return
@@ -38,7 +38,7 @@ def show_matrix(
     as_json: JsonOption = False,
 ) -> None:
     """Show the affinity matrix: how much each column's task helps each row's task."""
-    families = {family.name: family for family in connect(profile).list_families()}
+    families = {family.name: family for family in create_client(profile).list_families()}
     if name not in families:
         raise LomaraError("not_found", f"no family {name!r}; the families are {sorted(families)}")
     family = families[name]

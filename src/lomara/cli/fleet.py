@@ -8,11 +8,12 @@ from typing import Annotated
 import typer
 
 from lomara.cli.options import DEFAULT_CLUSTER_DIRECTORY
+from lomara.cli.reporting import FleetScaleOption, SizeScaleOption, WorkloadArgument
 from lomara.protocol.errors import LomaraError
 
 
 def run_fleet(
-    workload: Annotated[str, typer.Argument(help="A workload file or a built-in workload.")],
+    workload: WorkloadArgument,
     shard: Annotated[str, typer.Option(help="I/N: run part I of N, counted from 0.")] = "0/1",
     profile: Annotated[
         Path, typer.Option(help="The cluster's fleet profile directory.")
@@ -30,8 +31,8 @@ def run_fleet(
     source_address: Annotated[
         str | None, typer.Option(help="The local IP address of every connection.")
     ] = None,
-    fleet_scale: Annotated[float, typer.Option(help="Multiply the box count.")] = 1.0,
-    size_scale: Annotated[float, typer.Option(help="Multiply sizes and link rates.")] = 1.0,
+    fleet_scale: FleetScaleOption = 1.0,
+    size_scale: SizeScaleOption = 1.0,
     time_scale: Annotated[float, typer.Option(help="The cluster's time scale.")] = 1.0,
 ) -> None:
     """Run simulated boxes against a running cluster, over real throttled connections."""

@@ -6,7 +6,7 @@ from typing import Annotated
 import typer
 
 from lomara.cli.options import JsonOption, ProfileOption, TaskArgument
-from lomara.cli.output import connect, format_size, print_json, print_result, print_table
+from lomara.cli.output import create_client, format_size, print_json, print_result, print_table
 
 app = typer.Typer(no_args_is_help=True, help="List and download published versions.")
 
@@ -18,7 +18,7 @@ def list_versions(
     task: TaskArgument, profile: ProfileOption = None, as_json: JsonOption = False
 ) -> None:
     """List a task's versions with their metrics."""
-    versions = connect(profile).list_versions(task)
+    versions = create_client(profile).list_versions(task)
     if as_json:
         print_json(versions)
         return
@@ -52,7 +52,7 @@ def pull_model(
     as_json: JsonOption = False,
 ) -> None:
     """Download a version as a safetensors file."""
-    model = connect(profile).pull_model(task, "latest" if version is None else version)
+    model = create_client(profile).pull_model(task, "latest" if version is None else version)
     path = output or Path()
     if path.is_dir():
         path /= f"{task}-{model.version}.safetensors"
@@ -69,7 +69,7 @@ def show_manifest(
     as_json: JsonOption = False,
 ) -> None:
     """List the updates in a version."""
-    manifest = connect(profile).get_manifest(task, "latest" if version is None else version)
+    manifest = create_client(profile).get_manifest(task, "latest" if version is None else version)
     if as_json:
         print_json(manifest)
         return

@@ -14,7 +14,7 @@ if TYPE_CHECKING:
 RETRY_SECONDS = 8.0
 
 
-def connect(profile: Path | None) -> "Client":
+def create_client(profile: Path | None) -> "Client":
     from lomara.client import Client
 
     return Client(profile, retry_seconds=RETRY_SECONDS)

@@ -1,5 +1,6 @@
-"""Options and output that `simulate`, `bench workload`, `demo` and `verify` share."""
+"""Options and output that `simulate`, `demo`, `verify` and the benchmarks share."""
 
+import signal
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -25,6 +26,9 @@ ReportOption = Annotated[Path | None, typer.Option("--report", help="Write the r
 HistoryOption = Annotated[
     Path | None, typer.Option("--history", help="Write the history as JSON Lines.")
 ]
+KeepDirectoryOption = Annotated[
+    Path | None, typer.Option(help="Keep the nodes' disks and all logs in this directory.")
+]
 
 
 def require_writable(*paths: Path | None) -> None:
@@ -33,12 +37,26 @@ def require_writable(*paths: Path | None) -> None:
         path.open("ab").close()
 
 
+def prepare_cluster_run(*output_paths: Path | None) -> None:
+    """Check output_paths, and set this process up to run a local cluster and its fleet."""
+    from lomara.runtime.process import tune_process
+
+    require_writable(*output_paths)
+    tune_process()
+    # SIGTERM also unwinds the stack, which stops the processes and deletes their disks.
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+
+
+def save_report(report: msgspec.Struct, path: Path | None) -> None:
+    if path is not None:
+        path.write_bytes(msgspec.json.format(msgspec.json.encode(report)) + b"\n")
+
+
 def finish_run(report: "Report", report_path: Path | None) -> None:
     """Print and save the report. Exit with status 1 if a promise is broken."""
     from lomara.cli.report_display import print_report
 
-    if report_path is not None:
-        report_path.write_bytes(msgspec.json.format(msgspec.json.encode(report)) + b"\n")
+    save_report(report, report_path)
     print_report(report)
     if report.is_broken:
         raise typer.Exit(1)

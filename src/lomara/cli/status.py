@@ -4,7 +4,7 @@ import typer
 
 from lomara.cli.options import JsonOption, ProfileOption
 from lomara.cli.output import (
-    connect,
+    create_client,
     format_size,
     print_fields,
     print_json,
@@ -16,7 +16,7 @@ from lomara.protocol.api import ClusterStatus
 
 def show_status(profile: ProfileOption = None, as_json: JsonOption = False) -> None:
     """Show the cluster's nodes and load. The exit status is 1 without a quorum."""
-    status = connect(profile).get_status()
+    status = create_client(profile).get_status()
     if as_json:
         print_json(status)
     else:
@@ -56,7 +56,7 @@ def _print_status(status: ClusterStatus) -> None:
 
 def list_sites(profile: ProfileOption = None, as_json: JsonOption = False) -> None:
     """List each site's boxes, busy slots and acknowledged updates."""
-    sites = connect(profile).list_sites()
+    sites = create_client(profile).list_sites()
     if as_json:
         print_json(sites)
         return

@@ -7,7 +7,7 @@ import typer
 
 from lomara.cli.options import JsonOption, ProfileOption, TaskArgument
 from lomara.cli.output import (
-    connect,
+    create_client,
     format_size,
     format_value,
     print_fields,
@@ -38,7 +38,7 @@ def submit_tasks(
     """Submit tasks. Repeating a submission changes nothing."""
     if len(files) % 2:
         raise LomaraError("invalid", f"expected a model file after the task file {files[-1]}")
-    responses = connect(profile).submit_tasks(list(zip(files[::2], files[1::2], strict=True)))
+    responses = create_client(profile).submit_tasks(list(zip(files[::2], files[1::2], strict=True)))
     for response in responses:
         print_result(as_json, response, f"Submitted {response.task}.")
         for warning in response.warnings:
@@ -48,7 +48,7 @@ def submit_tasks(
 @app.command("list")
 def list_tasks(profile: ProfileOption = None, as_json: JsonOption = False) -> None:
     """List tasks. SHARE is device time over entitlement in the sliding window."""
-    tasks = connect(profile).list_tasks()
+    tasks = create_client(profile).list_tasks()
     if as_json:
         print_json(tasks)
         return
@@ -76,7 +76,7 @@ def show_task(
     task: TaskArgument, profile: ProfileOption = None, as_json: JsonOption = False
 ) -> None:
     """Show a task's round, share and errors, and why it gets no more leases."""
-    detail = connect(profile).get_task(task)
+    detail = create_client(profile).get_task(task)
     if as_json:
         print_json(detail)
     else:
@@ -117,7 +117,7 @@ def watch_task(
     as_json: JsonOption = False,
 ) -> None:
     """Print one line per version until the task has ended."""
-    for version in connect(profile).watch_task(task, since, on_warning=print_warning):
+    for version in create_client(profile).watch_task(task, since, on_warning=print_warning):
         metrics = format_value(version.metrics)
         message = f"version {version.number}: {version.update_count} updates, {metrics}"
         print_result(as_json, version, message)
@@ -128,7 +128,7 @@ def pause_task(
     task: TaskArgument, profile: ProfileOption = None, as_json: JsonOption = False
 ) -> None:
     """Stop leasing a task."""
-    connect(profile).pause_task(task)
+    create_client(profile).pause_task(task)
     print_result(as_json, {"task": task, "action": "pause"}, f"Paused {task}.")
 
 
@@ -137,7 +137,7 @@ def resume_task(
     task: TaskArgument, profile: ProfileOption = None, as_json: JsonOption = False
 ) -> None:
     """Lease a paused task again."""
-    connect(profile).resume_task(task)
+    create_client(profile).resume_task(task)
     print_result(as_json, {"task": task, "action": "resume"}, f"Resumed {task}.")
 
 
@@ -146,7 +146,7 @@ def cancel_task(
     task: TaskArgument, profile: ProfileOption = None, as_json: JsonOption = False
 ) -> None:
     """End a task and keep its versions."""
-    connect(profile).cancel_task(task)
+    create_client(profile).cancel_task(task)
     print_result(as_json, {"task": task, "action": "cancel"}, f"Cancelled {task}.")
 
 
@@ -155,7 +155,7 @@ def delete_task(
     task: TaskArgument, profile: ProfileOption = None, as_json: JsonOption = False
 ) -> None:
     """Delete a cancelled or finished task with its versions and pending updates."""
-    connect(profile).delete_task(task)
+    create_client(profile).delete_task(task)
     print_result(as_json, {"task": task, "action": "delete"}, f"Deleted {task}.")
 
 
@@ -170,7 +170,7 @@ def split_tasks(
 ) -> None:
     """Split a merged job into groups that train apart."""
     partition = [group.split(",") for group in groups]
-    client = connect(profile)
+    client = create_client(profile)
     family = client.get_task(partition[0][0]).spec.merge_family
     if family is None:
         raise LomaraError("conflict", f"task {partition[0][0]!r} has no merge_family")

@@ -5,7 +5,7 @@ from typing import Annotated
 import typer
 
 from lomara.cli.options import JsonOption, ProfileOption, TaskArgument
-from lomara.cli.output import connect, print_json, print_result, print_table
+from lomara.cli.output import create_client, print_json, print_result, print_table
 
 app = typer.Typer(no_args_is_help=True, help="Set how the fleet is divided.")
 
@@ -13,7 +13,7 @@ app = typer.Typer(no_args_is_help=True, help="Set how the fleet is divided.")
 @app.command("list")
 def list_weights(profile: ProfileOption = None, as_json: JsonOption = False) -> None:
     """List the weights of tenants and tasks."""
-    weights = connect(profile).admin.list_weights()
+    weights = create_client(profile).admin.list_weights()
     if as_json:
         print_json(weights)
         return
@@ -28,7 +28,7 @@ def set_task_weight(
     task: TaskArgument, weight: float, profile: ProfileOption = None, as_json: JsonOption = False
 ) -> None:
     """Set a task's weight among the tasks of its tenant."""
-    connect(profile).admin.set_task_weight(task, weight)
+    create_client(profile).admin.set_task_weight(task, weight)
     print_result(as_json, {"task": task, "weight": weight}, f"Task {task} has weight {weight:g}.")
 
 
@@ -40,6 +40,6 @@ def set_tenant_weight(
     as_json: JsonOption = False,
 ) -> None:
     """Set a tenant's weight among the tenants."""
-    connect(profile).admin.set_tenant_weight(tenant, weight)
+    create_client(profile).admin.set_tenant_weight(tenant, weight)
     result = {"tenant": tenant, "weight": weight}
     print_result(as_json, result, f"Tenant {tenant} has weight {weight:g}.")

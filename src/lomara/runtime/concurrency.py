@@ -1,9 +1,10 @@
-"""Small asyncio building blocks of long-running servers."""
+"""Small asyncio building blocks of long-running processes."""
 
 import asyncio
 import logging
+import threading
 from collections.abc import Callable, Coroutine
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
 from typing import Any, Generic, ParamSpec, TypeVar
 
@@ -73,3 +74,37 @@ class SingleFlight(Generic[_Result]):
         del self._tasks[key]
         if not task.cancelled():
             task.exception()  # Marks it as retrieved, in case every caller has left.
+
+
+async def call_in_thread(
+    function: Callable[_Parameters, _Result], *args: _Parameters.args, **kwargs: _Parameters.kwargs
+) -> _Result:
+    """Like asyncio.to_thread, but a call that is still retrying does not delay the exit."""
+    future: Future[_Result] = Future()
+    future.set_running_or_notify_cancel()
+
+    def call_function() -> None:
+        try:
+            future.set_result(function(*args, **kwargs))
+        except Exception as error:
+            future.set_exception(error)
+
+    threading.Thread(target=call_function, daemon=True).start()
+    return await asyncio.wrap_future(future)
+
+
+async def run_with_background(
+    main: Coroutine[Any, Any, object], *background: Coroutine[Any, Any, object]
+) -> None:
+    """Run the coroutines together until `main` returns. Raise the first error of any."""
+    try:
+        async with asyncio.TaskGroup() as group:
+            tasks = [group.create_task(coroutine) for coroutine in background]
+            await group.create_task(main)
+            for task in tasks:
+                task.cancel()
+    except ExceptionGroup as errors:
+        error: Exception = errors
+        while isinstance(error, ExceptionGroup):
+            error = error.exceptions[0]
+        raise error from None

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import gc
 import logging
+import os
 import resource
 import signal
 from collections.abc import Callable, Coroutine
@@ -20,6 +21,10 @@ _MAX_DESCRIPTOR_LIMIT = 1_048_576
 # A full collection pauses in proportion to the number of live objects, and a process holds many
 # thousands of connections, so collections are made rare.
 _GC_THRESHOLDS = (50_000, 20, 100)
+
+
+def count_usable_cores() -> int:
+    return len(os.sched_getaffinity(0))
 
 
 def tune_process() -> None:

@@ -9,6 +9,7 @@ from msgspec import Struct
 from numpy.typing import NDArray
 
 from lomara.protocol.box import Capacity
+from lomara.security.identity import SIMULATED_BOX_PREFIX
 from lomara.simulation.workload import ModelFamily, Workload, WorkloadEvent
 
 MEDIAN_SAMPLE_COUNT = 20
@@ -84,7 +85,7 @@ class Population:
         disconnects = [(e.at_seconds, e.end_seconds) for e in events if e.action == "disconnect"]
         return SimulatedBox(
             index=index,
-            name=f"sim-{index}",
+            name=f"{SIMULATED_BOX_PREFIX}{index}",
             site=f"site-{self.site_indexes[index]}",
             capacity=Capacity(
                 slot_count=int(self.slot_counts[index]),

@@ -4,8 +4,8 @@ import asyncio
 
 from lomara.client import Client
 from lomara.protocol.api import TaskDetail
+from lomara.runtime.concurrency import call_in_thread
 from lomara.simulation.bench.progress import announce_event
-from lomara.simulation.bench.threads import call_in_thread
 from lomara.simulation.clock import WorkloadClock
 from lomara.simulation.faults.injector import FaultInjector
 from lomara.simulation.workload import Workload, WorkloadEvent

@@ -4,15 +4,14 @@ import asyncio
 import contextlib
 import itertools
 import time
-from collections.abc import Awaitable, Callable, Coroutine
+from collections.abc import Awaitable, Callable
 from pathlib import Path
-from typing import Any
 
 from msgspec.structs import asdict, replace
 
 from lomara.client import Client
 from lomara.protocol.errors import LomaraError
-from lomara.simulation.bench.threads import call_in_thread
+from lomara.runtime.concurrency import call_in_thread, run_with_background
 from lomara.simulation.bench.versions import VersionObserver
 from lomara.simulation.clock import WorkloadClock
 from lomara.simulation.models import ModelCatalog
@@ -30,23 +29,6 @@ POLL_INTERVAL_SECONDS = 0.1  # Over all nodes. Each linearizable read costs the 
 RETRY_SECONDS = 120.0
 RECEIPT_TIMEOUT_SECONDS = 15.0
 FINAL_ROUND_TIMEOUT_SECONDS = 30.0
-
-
-async def run_with_background(
-    main: Coroutine[Any, Any, object], *background: Coroutine[Any, Any, object]
-) -> None:
-    """Run the coroutines together until `main` returns. Raise the first error of any."""
-    try:
-        async with asyncio.TaskGroup() as group:
-            tasks = [group.create_task(coroutine) for coroutine in background]
-            await group.create_task(main)
-            for task in tasks:
-                task.cancel()
-    except ExceptionGroup as errors:
-        error: Exception = errors
-        while isinstance(error, ExceptionGroup):
-            error = error.exceptions[0]
-        raise error from None
 
 
 class WorkloadDriver:

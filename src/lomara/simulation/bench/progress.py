@@ -10,8 +10,8 @@ from rich.text import Text
 
 from lomara.protocol.api import ClusterStatus, TaskSummary
 from lomara.protocol.errors import LomaraError
+from lomara.runtime.concurrency import call_in_thread
 from lomara.simulation.bench.driver import WorkloadDriver
-from lomara.simulation.bench.threads import call_in_thread
 from lomara.simulation.clock import WorkloadClock
 from lomara.verification.history import Event, FaultEnd, FaultStart
 

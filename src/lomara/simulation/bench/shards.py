@@ -2,7 +2,6 @@
 
 import asyncio
 import math
-import os
 import subprocess
 import sys
 from pathlib import Path
@@ -12,6 +11,8 @@ from msgspec.structs import asdict
 
 from lomara.protocol.errors import LomaraError
 from lomara.runtime.children import start_child
+from lomara.runtime.files import read_last_line
+from lomara.runtime.process import count_usable_cores
 from lomara.simulation.fleet.shard import READY_LINE
 from lomara.simulation.workload import Scale
 
@@ -19,10 +20,6 @@ MAX_BOXES_PER_SHARD = 2500  # A box takes up to 5 descriptors.
 _BOXES_PER_CORE = 1000  # At a time scale of 1, with headroom for bursts of TLS handshakes.
 # Beyond this many boxes, one source address has too few ephemeral ports.
 _MAX_BOXES_PER_ADDRESS = 12_000
-
-
-def count_usable_cores() -> int:
-    return len(os.sched_getaffinity(0))
 
 
 def choose_shard_count(box_count: int, time_scale: float) -> int:
@@ -93,6 +90,5 @@ class LocalFleet:
 
     def _describe_failure(self, index: int) -> LomaraError:
         status = self._shards[index].wait()
-        log = self.history_paths[index].with_suffix(".log").read_text(errors="replace")
-        last_line = log.rstrip().rpartition("\n")[2]
+        last_line = read_last_line(self.history_paths[index].with_suffix(".log"))
         return LomaraError("unavailable", f"fleet shard {index} exited with {status=}: {last_line}")

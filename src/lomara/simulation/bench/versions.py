@@ -8,7 +8,7 @@ from lomara.client import Client
 from lomara.protocol.api import VersionInfo
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tensors import compute_digest
-from lomara.simulation.bench.threads import call_in_thread
+from lomara.runtime.concurrency import call_in_thread
 from lomara.simulation.clock import WorkloadClock
 from lomara.simulation.models import ModelCatalog
 from lomara.simulation.models.checker import check_padding, compute_model_sketch

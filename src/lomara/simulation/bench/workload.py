@@ -10,8 +10,10 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from lomara.simulation.bench.driver import WorkloadDriver, run_with_background
-from lomara.simulation.bench.shards import LocalFleet, choose_shard_count, count_usable_cores
+from lomara.runtime.concurrency import run_with_background
+from lomara.runtime.process import count_usable_cores
+from lomara.simulation.bench.driver import WorkloadDriver
+from lomara.simulation.bench.shards import LocalFleet, choose_shard_count
 from lomara.simulation.bench.usage import UsageMonitor
 from lomara.simulation.clock import WorkloadClock
 from lomara.simulation.faults.injector import FaultInjector, has_partitions, run_cluster
