@@ -57,7 +57,7 @@ class Outcome(NamedTuple):
     slow_box_participation: float
 
 
-def simulate(federation: Federation, setting: Setting) -> Outcome:
+def simulate_training(federation: Federation, setting: Setting) -> Outcome:
     generator = np.random.default_rng([federation.seed, 5])
     is_slow = generator.random(BOX_COUNT) < 0.25
     uplinks = generator.uniform(
@@ -134,7 +134,7 @@ def run_settings(key: tuple[str, int]) -> list[tuple[float, float, float]]:
     """Return each setting's time to the target, final score and slow-box participation."""
     family, seed = key
     federation = Federation(FAMILIES[family], [0], BOX_COUNT, seed)
-    outcomes = [simulate(federation, setting) for setting in SETTINGS]
+    outcomes = [simulate_training(federation, setting) for setting in SETTINGS]
     initial = outcomes[0].curve[0][1]
     best = max(score for outcome in outcomes for _, score in outcome.curve)
     target = initial + TARGET_FRACTION * (best - initial)

@@ -10,8 +10,17 @@ import msgspec
 from aiohttp import web
 
 from lomara.agent.box import Box
-from lomara.agent.connector import CONTROL_PATH, Connector
-from lomara.protocol.box import BoxMessage, Grant, Heartbeat, Hello, Receipt, Welcome, WorkerMessage
+from lomara.agent.connector import Connector
+from lomara.protocol.box import (
+    CONTROL_PATH,
+    BoxMessage,
+    Grant,
+    Heartbeat,
+    Hello,
+    Receipt,
+    Welcome,
+    WorkerMessage,
+)
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tasks import Member
 from lomara.protocol.tensors import compute_digest

@@ -17,6 +17,7 @@ from lomara.agent.lease import Lease, LeaseContext
 from lomara.agent.pacing import Link
 from lomara.agent.work import BoxHost, Outcome
 from lomara.protocol.box import (
+    MAX_UNANSWERED_COUNT,
     PROTOCOL_VERSION,
     BoxMessage,
     Capacity,
@@ -46,7 +47,6 @@ _RESOLVE_INTERVAL_SECONDS = 2.0
 # A connection that ends sooner counts as a failure, as when two agents share one identity.
 _STABLE_CONNECTION_SECONDS = 10.0
 
-_MAX_UNANSWERED_COUNT = 1024  # The limit of Hello.uploaded.
 _RECENT_LEASE_COUNT = 16
 _CAPACITY_TOLERANCE = 1e-6  # Relative rounding error of a sum of slices.
 _CONNECTION_ERRORS = (OSError, aiohttp.ClientError, LomaraError)
@@ -181,7 +181,7 @@ class Box:
     async def _serve_connection(self, address: str, timeout_seconds: float) -> None:
         socket = await self._connector.open_control_socket(address, timeout_seconds)
         self._connection = connection = ControlConnection(socket)
-        uploaded = list(self._unanswered)[:_MAX_UNANSWERED_COUNT]
+        uploaded = list(self._unanswered)[:MAX_UNANSWERED_COUNT]
         hello = Hello(
             PROTOCOL_VERSION, self.name, self.site, self.capacity, list(self._leases), uploaded
         )

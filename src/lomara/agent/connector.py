@@ -13,12 +13,11 @@ import msgspec
 
 from lomara.agent.control import ControlSocket
 from lomara.protocol.api import ErrorResponse
+from lomara.protocol.box import CONTROL_PATH
 from lomara.protocol.errors import RETRYABLE_CODES, LomaraError
 from lomara.protocol.routes import GET_ENDPOINTS, Route
 from lomara.security.credentials import describe_tls_error
 from lomara.transport.box_client import BoxTransferClient
-
-CONTROL_PATH = "/v1/control"
 
 # Real seconds.
 _REQUEST_TIMEOUT_SECONDS = 5.0

@@ -6,20 +6,12 @@ import time
 from collections.abc import Awaitable, Callable, Collection
 from dataclasses import dataclass
 
-import xxhash
-
-from lomara.agent.pacing import BYTES_PER_MEGABIT, DeadlineUnreachableError, Link, Pacer
-from lomara.agent.work import (
-    MAX_SCALAR_MAGNITUDE,
-    BoxHost,
-    Outcome,
-    ScalarsByTask,
-    Update,
-    Work,
-    WorkError,
-)
+from lomara.agent.pacing import DeadlineUnreachableError, Link, Pacer
+from lomara.agent.work import BoxHost, Outcome, ScalarsByTask, Update, Work, WorkError
 from lomara.protocol.box import Evaluation, Grant, Rejection
 from lomara.protocol.errors import LomaraError
+from lomara.protocol.tensors import create_hasher
+from lomara.protocol.values import BYTES_PER_MEGABIT, MAX_SCALAR_MAGNITUDE
 from lomara.transport.box_client import BoxTransferClient, CompletedUpload
 from lomara.transport.messages import Upload
 
@@ -140,7 +132,7 @@ class Lease:
 
     async def _download_model(self, work: Work) -> None:
         grant, context = self.grant, self._context
-        hasher = xxhash.xxh3_128()
+        hasher = create_hasher()
 
         def consume_part(part: memoryview) -> None:
             hasher.update(part)

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from types import TracebackType
 from typing import Self
 
-BYTES_PER_MEGABIT = 125_000
+from lomara.protocol.values import BYTES_PER_MEGABIT
 
 _MAX_CHUNK_BYTES = 1 << 20
 _MAX_CREDIT_SECONDS = 0.25

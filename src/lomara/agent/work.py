@@ -6,8 +6,6 @@ from typing import Literal, Protocol
 
 from lomara.protocol.box import Grant, LeaseOutcome, Receipt, Rejection
 
-MAX_SCALAR_MAGNITUDE = 1e30
-
 ScalarsByTask = dict[str, dict[str, float]]
 # "vanished": the box stopped with the lease running, so no Release is sent.
 Outcome = LeaseOutcome | Literal["vanished"]

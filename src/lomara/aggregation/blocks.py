@@ -116,14 +116,14 @@ def _create_span(
 def _coalesce_spans(spans: Sequence[Block]) -> list[Block]:
     coalesced: list[Block] = []
     for span in spans:
-        if coalesced and _continues(coalesced[-1], span):
+        if coalesced and _is_contiguous(coalesced[-1], span):
             coalesced[-1] = coalesced[-1]._replace(length=coalesced[-1].length + span.length)
         elif span.length:
             coalesced.append(span)
     return coalesced
 
 
-def _continues(first: Block, second: Block) -> bool:
+def _is_contiguous(first: Block, second: Block) -> bool:
     return (
         first.source_end == second.source_offset
         and first.sum_end == second.sum_offset

@@ -5,7 +5,6 @@ from collections.abc import Iterable
 from typing import NamedTuple
 
 import numpy as np
-import xxhash
 
 from lomara.aggregation.blocks import Block, decode_block, get_scratch, plan_blocks
 from lomara.protocol.errors import LomaraError
@@ -14,6 +13,7 @@ from lomara.protocol.tensors import (
     Buffer,
     Layout,
     compute_digest,
+    create_hasher,
     get_update_layout,
     parse_layout,
     view_tensor,
@@ -124,7 +124,7 @@ def _parse_update_layout(update: Buffer, expected: Layout) -> Layout:
 
 
 def _compute_digest_and_norm(update: Buffer, blocks: Iterable[Block]) -> tuple[str, float]:
-    hasher = xxhash.xxh3_128()
+    hasher = create_hasher()
     data = memoryview(update)
     hashed_size = 0
     total = 0.0

@@ -62,7 +62,7 @@ async def run_cold_start(
     """
     failed_groups: list[set[str]] = []
     while True:
-        attempt_id, reports = await _prepare(supervisors, reachable_nodes, start_timeout)
+        attempt_id, reports = await _prepare_nodes(supervisors, reachable_nodes, start_timeout)
         groups = [set(group) for group in list_safe_groups(reports, len(nodes))]
         group = next((group for group in groups if group not in failed_groups), None)
         if group is None:
@@ -79,7 +79,7 @@ async def run_cold_start(
 
 async def force_sole_voter(supervisors: SupervisorClient, nodes: Sequence[NodeSpec]) -> str:
     """Make the node with the highest log the only voter, and return its name. May lose writes."""
-    attempt_id, reports = await _prepare(supervisors, nodes, FORCED_START_SECONDS)
+    attempt_id, reports = await _prepare_nodes(supervisors, nodes, FORCED_START_SECONDS)
     best = max(nodes, key=lambda node: (reports[node.name].generation, reports[node.name].rank))
     if reports[best.name].rank == LogRank():
         raise LomaraError("not_found", f"no log on {sorted(reports)}; run `lomara restore`")
@@ -89,7 +89,7 @@ async def force_sole_voter(supervisors: SupervisorClient, nodes: Sequence[NodeSp
     return best.name
 
 
-async def _prepare(
+async def _prepare_nodes(
     supervisors: SupervisorClient, nodes: Sequence[NodeSpec], start_timeout: float
 ) -> tuple[str, dict[str, DiskReport]]:
     request = Prepare(secrets.token_hex(8), PREPARE_SECONDS + start_timeout)

@@ -3,9 +3,12 @@
 from typing import Literal
 
 from lomara.core.state import AuditEntry, EnrolmentToken
+from lomara.protocol.api import RevocationKind
 from lomara.protocol.link import Report, Tagged, WorkerInfo
 from lomara.protocol.tasks import ModelInfo, TaskSpec
 from lomara.protocol.values import Blob
+
+TaskAction = Literal["pause", "resume", "cancel", "delete"]
 
 
 class AdvanceTime(Tagged):
@@ -80,7 +83,7 @@ class SubmitTask(Tagged):
 
 class ChangeTask(Tagged):
     task: str
-    action: Literal["pause", "resume", "cancel", "delete"]
+    action: TaskAction
 
 
 class SetWeight(Tagged):
@@ -112,7 +115,7 @@ class EnrolBox(Tagged):
 
 
 class SetRevoked(Tagged):
-    kind: Literal["serial", "box", "site", "user"]
+    kind: RevocationKind
     name: str
     revoked: bool = True
 

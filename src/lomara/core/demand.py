@@ -1,14 +1,17 @@
-"""Which leases a job wants now."""
-
-from typing import Literal
+"""A job's version numbers, and the kind of lease that it accepts now."""
 
 from lomara.core.context import Context
-from lomara.core.state import ClusterState, Job
+from lomara.core.state import ClusterState, Job, JobDemand
+
+
+def get_latest_version(state: ClusterState, job: Job) -> int:
+    """The members of a job start together and publish together, so they share one number."""
+    return state.tasks[job.tasks[0]].versions[-1].number
 
 
 def get_open_version(state: ClusterState, job: Job) -> int:
     """Return the version number that the job's open round will publish."""
-    return state.tasks[job.tasks[0]].versions[-1].number + (2 if job.sealed_round else 1)
+    return get_latest_version(state, job) + (2 if job.sealed_round else 1)
 
 
 def can_publish(state: ClusterState, job: Job) -> bool:
@@ -16,7 +19,7 @@ def can_publish(state: ClusterState, job: Job) -> bool:
     return job.spec.max_versions is None or get_open_version(state, job) <= job.spec.max_versions
 
 
-def compute_demand(state: ClusterState, job: Job) -> Literal["train", "evaluate", "none"]:
+def compute_demand(state: ClusterState, job: Job) -> JobDemand:
     statuses = {state.tasks[task].status for task in job.tasks}
     if job.model_id is None:
         return "none"

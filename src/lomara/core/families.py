@@ -57,7 +57,7 @@ def _find_incompatibility(member: Task, spec: TaskSpec, info: ModelInfo) -> str 
 def find_joinable_job(state: ClusterState, spec: TaskSpec) -> Job | None:
     """Return the family's job that has acknowledged no update yet.
 
-    A later join would put other tasks' updates into the newcomer's trunk without listing them in
+    A later join would put other tasks' updates into the new task's trunk without listing them in
     its manifests, and would revoke work that the incumbents' shares depend on.
     """
     if spec.merge_family is None:

@@ -7,7 +7,7 @@ the decision on its update, which only the state machine makes. The lease is rem
 from lomara.core.blobs import release_blob, retain_blob
 from lomara.core.commands import GrantLease
 from lomara.core.context import Context
-from lomara.core.demand import refresh_demand
+from lomara.core.demand import get_latest_version, refresh_demand
 from lomara.core.observer import StopReason
 from lomara.core.state import CAPACITY_TOLERANCE, Box, ClusterState, Job, Lease, Task
 from lomara.protocol.box import Receipt, Rejection, Release
@@ -42,11 +42,6 @@ def get_job_leases(state: ClusterState, job: Job) -> list[Lease]:
 
 def get_base_version(lease: Lease, job: Job) -> int:
     return lease.base_versions[lease.tasks.index(job.tasks[0])]
-
-
-def get_latest_version(state: ClusterState, job: Job) -> int:
-    """The members of a job start together and publish together, so they share one number."""
-    return state.tasks[job.tasks[0]].versions[-1].number
 
 
 def get_answer(state: ClusterState, lease_id: str) -> Receipt | Rejection | None:
@@ -111,7 +106,7 @@ def _validate_grant(box: Box, job: Job, grant: GrantLease) -> None:
     if box.worker is None:
         reason = "the box is offline"
     elif job.demand == "none":
-        reason = "the job wants no lease"
+        reason = "the job accepts no lease"
     elif box.name in job.leases or box.name in job.contributors:
         reason = "the box holds a lease of this job or has contributed to its latest version"
     elif (

@@ -3,9 +3,9 @@
 from typing import Literal
 
 from lomara.core.state import Box, Job, Lease
-from lomara.protocol.box import Release
+from lomara.protocol.box import LeaseOutcome, Release
 
-StopReason = Literal["uploaded", "evaluated", "revoked", "expired", "failed", "refused", "vanished"]
+StopReason = LeaseOutcome | Literal["vanished"]
 
 
 class StateObserver:

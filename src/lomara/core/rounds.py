@@ -14,7 +14,7 @@ def create_round(state: ClusterState) -> Round:
 
 
 def advance_round(context: Context, job: Job) -> None:
-    """Seal the open round if it is due, or abort it if it has been thin for abort_seconds."""
+    """Seal the open round if it is due, or abort it after abort_seconds under min_updates."""
     state, spec, current = context.state, job.spec, job.open_round
     box_count = len(current.boxes)
     if box_count < spec.min_updates:

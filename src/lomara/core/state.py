@@ -13,6 +13,9 @@ from lomara.protocol.values import Record
 # Slices are floats, so their sum may exceed a capacity by this relative rounding error.
 CAPACITY_TOLERANCE = 1e-9
 
+# The kind of lease that a job accepts now. "evaluate" follows max_versions.
+JobDemand = Literal["train", "evaluate", "none"]
+
 
 class Lease(Record):
     """A lease exists until it has released its capacity and its update is decided."""
@@ -120,8 +123,7 @@ class Job(Struct):
     max_sample_count: int
     open_round: Round
     sealed_round: Round | None = None
-    # "train" and "evaluate" say which leases the job wants now. "evaluate" follows max_versions.
-    demand: Literal["train", "evaluate", "none"] = "none"
+    demand: JobDemand = "none"
     # A box may be leased unless it is in `leases` or `contributors`.
     leases: dict[str, str] = {}  # Lease ID by box name.
     contributors: set[str] = set()  # Boxes that are done with the latest model. Never iterated.

@@ -2,14 +2,13 @@
 
 from lomara.core.blobs import add_blob, discard_blobs, is_referenceable
 from lomara.core.context import Context
-from lomara.core.demand import get_open_version
+from lomara.core.demand import get_latest_version, get_open_version
 from lomara.core.leases import (
     count_error,
     decide_lease,
     find_lease,
     get_answer,
     get_base_version,
-    get_latest_version,
     get_lease_jobs,
     get_lease_tasks,
     revoke_lease,

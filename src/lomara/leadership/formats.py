@@ -13,7 +13,7 @@ _batch_decoder = msgspec.msgpack.Decoder(list[Command])
 _snapshot_decoder = msgspec.msgpack.Decoder(tuple[ClusterState, bytes])
 
 
-def _encode(value: object) -> bytes:
+def _encode_versioned(value: object) -> bytes:
     return bytes([FORMAT_VERSION]) + _encoder.encode(value)
 
 
@@ -27,7 +27,7 @@ def _get_payload(data: bytes) -> memoryview:
 
 
 def encode_batch(commands: list[Command]) -> bytes:
-    return _encode(commands)
+    return _encode_versioned(commands)
 
 
 def decode_batch(data: bytes) -> list[Command]:
@@ -35,7 +35,7 @@ def decode_batch(data: bytes) -> list[Command]:
 
 
 def encode_snapshot(state: ClusterState, saved_scheduler: bytes) -> bytes:
-    return _encode((state, saved_scheduler))
+    return _encode_versioned((state, saved_scheduler))
 
 
 def decode_snapshot(data: bytes) -> tuple[ClusterState, bytes]:

@@ -9,7 +9,7 @@ from msgspec import Meta, Struct
 
 from lomara.protocol.errors import ErrorCode
 from lomara.protocol.tasks import TaskSpec, TaskStatus
-from lomara.protocol.values import Name, NonNegativeInt, PositiveFloat
+from lomara.protocol.values import Digest, Name, NonNegativeInt, PositiveFloat
 
 MAX_JSON_BYTES = 256 * 1024  # A JSON request body, or the first line of a submission.
 MAX_PAGE_SIZE = 1000
@@ -342,7 +342,7 @@ class RevocationList(Struct):
 class BlobQuery(Request):
     """A blob's digest and size, from the snapshot that references it."""
 
-    digest: Annotated[str, Meta(pattern=r"^[0-9a-f]{32}\Z")]
+    digest: Digest
     size: NonNegativeInt
 
 

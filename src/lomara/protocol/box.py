@@ -20,15 +20,18 @@ from lomara.protocol.values import (
 )
 
 PROTOCOL_VERSION = 1
+CONTROL_PATH = "/v1/control"
+MAX_UNANSWERED_COUNT = 1024
 
 Names = Annotated[tuple[Name, ...], Meta(max_length=256)]
+SlotCount = Annotated[int, Meta(ge=1, le=64)]
 LeaseOutcome = Literal["uploaded", "evaluated", "revoked", "expired", "failed", "refused"]
 
 
 class Capacity(Struct, frozen=True, forbid_unknown_fields=True):
     """What a box offers."""
 
-    slot_count: Annotated[int, Meta(ge=1, le=64)]
+    slot_count: SlotCount
     compute_units: PositiveFloat
     uplink_mbps: PositiveFloat
     downlink_mbps: PositiveFloat
@@ -51,7 +54,7 @@ class Hello(Message, tag="hello", forbid_unknown_fields=True):
     # Leases that hold capacity on the box now. The coordinator releases every other lease.
     running: Annotated[list[LeaseId], Meta(max_length=64)]
     # Leases that were uploaded completely and have neither receipt nor rejection yet.
-    uploaded: Annotated[list[LeaseId], Meta(max_length=1024)]
+    uploaded: Annotated[list[LeaseId], Meta(max_length=MAX_UNANSWERED_COUNT)]
 
 
 class Heartbeat(Message, tag="heartbeat"):

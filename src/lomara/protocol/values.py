@@ -6,10 +6,15 @@ from msgspec import Meta, Struct
 
 Name = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,63}\Z")]
 LeaseId = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,63}:[1-9][0-9]{0,17}\Z")]
+Digest = Annotated[str, Meta(pattern=r"^[0-9a-f]{32}\Z")]  # XXH3-128, in hexadecimal.
+
+BYTES_PER_MEGABIT = 125_000
+MAX_SCALAR_MAGNITUDE = 1e30
+
 # The upper bounds also refuse infinity and NaN.
 PositiveFloat = Annotated[float, Meta(ge=1e-15, le=1e15)]
 NonNegativeFloat = Annotated[float, Meta(ge=0, le=1e15)]
-FiniteFloat = Annotated[float, Meta(ge=-1e30, le=1e30)]
+FiniteFloat = Annotated[float, Meta(ge=-MAX_SCALAR_MAGNITUDE, le=MAX_SCALAR_MAGNITUDE)]
 PositiveInt = Annotated[int, Meta(ge=1, le=10**15)]
 NonNegativeInt = Annotated[int, Meta(ge=0, le=10**15)]
 Scalars = Annotated[dict[Name, FiniteFloat], Meta(max_length=32)]

@@ -7,9 +7,9 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 from yarl import URL
 
-from lomara.protocol.box import Capacity, Names
+from lomara.protocol.box import Capacity, Names, SlotCount
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.tasks import TrainerConfig
+from lomara.protocol.tasks import STANDARD_SCALARS, TrainerConfig
 from lomara.protocol.values import Name, PositiveFloat
 from lomara.runtime.toml import load_toml
 
@@ -23,7 +23,7 @@ class _Table(Struct, kw_only=True, forbid_unknown_fields=True):
 
 
 class CapacityPolicy(_Table):
-    slot_count: Annotated[int, Meta(ge=1, le=64)]
+    slot_count: SlotCount
     compute_units: PositiveFloat  # CPU cores.
     uplink_mbps: PositiveFloat
     downlink_mbps: PositiveFloat
@@ -47,7 +47,7 @@ class Policy(_Table):
     capacity: CapacityPolicy
     datasets: Annotated[dict[Name, DatasetPolicy], Meta(min_length=1, max_length=256)]
     trainers: Annotated[dict[Name, TrainerPolicy], Meta(min_length=1, max_length=256)]
-    scalars: Names = ("loss", "accuracy", AFFINITY_SCALAR, TIMINGS_SCALAR)
+    scalars: Names = (*STANDARD_SCALARS, AFFINITY_SCALAR, TIMINGS_SCALAR)
     state_directory: str = "lomara-agent"
     proxy: str | None = None
     format_version: Literal[1] = 1

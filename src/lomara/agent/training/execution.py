@@ -20,7 +20,7 @@ from lomara.agent.training.messages import (
     WorkReply,
     WorkRequest,
 )
-from lomara.agent.work import MAX_SCALAR_MAGNITUDE, WorkError
+from lomara.agent.work import WorkError
 from lomara.grouping.affinity import measure_cosine_affinity
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tensors import (
@@ -36,6 +36,7 @@ from lomara.protocol.tensors import (
 )
 from lomara.protocol.tensors.arrays import convert_tensors
 from lomara.protocol.tensors.normalization import is_statistic
+from lomara.protocol.values import MAX_SCALAR_MAGNITUDE
 from lomara.runtime.files import map_file, write_file_atomically
 from lomara.trainer import (
     EvaluationResult,

@@ -8,7 +8,7 @@ from msgspec.structs import asdict
 from lomara.coordinator.api.access import can_access_tenant
 from lomara.coordinator.api.calls import Action, Call, Change, Query
 from lomara.coordinator.api.version_operations import describe_version
-from lomara.core.commands import ChangeTask, SetWeight, SplitJob
+from lomara.core.commands import ChangeTask, SetWeight, SplitJob, TaskAction
 from lomara.core.state import Job, ManifestEntry, Task
 from lomara.protocol import api
 from lomara.protocol.errors import LomaraError
@@ -75,7 +75,7 @@ def list_pending_leases(call: Call) -> api.PendingLeases:
     )
 
 
-def _change_task(call: Call, action: Literal["pause", "resume", "cancel", "delete"]) -> Change:
+def _change_task(call: Call, action: TaskAction) -> Change:
     name = call.get_task().spec.name
     return Change([ChangeTask(name, action)], name)
 

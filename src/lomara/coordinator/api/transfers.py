@@ -14,7 +14,6 @@ from pathlib import Path
 from typing import IO
 
 import msgspec
-import xxhash
 from aiohttp import web
 from aiohttp.http_exceptions import LineTooLong
 
@@ -34,7 +33,7 @@ from lomara.protocol import api
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.routes import Route
 from lomara.protocol.tasks import TaskSpec
-from lomara.protocol.tensors import MAX_MODEL_BYTES, compute_digest, describe_model
+from lomara.protocol.tensors import MAX_MODEL_BYTES, compute_digest, create_hasher, describe_model
 from lomara.security.identity import Identity
 from lomara.storage.peers import BlobPeers, create_blob
 
@@ -153,7 +152,7 @@ class BlobTransfers:
 
     async def _read_blob(self, location: BlobLocation) -> AsyncGenerator[bytearray, None]:
         """Yield the blob from any of its copies, the last chunk only if the digest matches."""
-        blob, hasher, offset, errors = location.blob, xxhash.xxh3_128(), 0, []
+        blob, hasher, offset, errors = location.blob, create_hasher(), 0, []
         workers = self._peers.order_workers(blob.id, location.workers)
         while workers:
             worker, start_offset = workers.pop(0), offset

@@ -1,6 +1,7 @@
 """Models and updates as safetensors files."""
 
 from lomara.protocol.tensors.description import MAX_MODEL_BYTES, compute_model_norm, describe_model
+from lomara.protocol.tensors.digests import compute_digest, create_hasher
 from lomara.protocol.tensors.dtypes import DTYPES, Array
 from lomara.protocol.tensors.layout import (
     Buffer,
@@ -8,7 +9,6 @@ from lomara.protocol.tensors.layout import (
     TensorEntry,
     TensorType,
     allocate_buffer,
-    compute_digest,
     create_layout,
     parse_layout,
     serialize_tensors,
@@ -37,6 +37,7 @@ __all__ = [
     "combine_member_tensors",
     "compute_digest",
     "compute_model_norm",
+    "create_hasher",
     "create_layout",
     "describe_model",
     "encode_update",

@@ -6,12 +6,12 @@ import msgspec
 
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tasks import ModelInfo, TaskSpec
+from lomara.protocol.tensors.digests import compute_digest
 from lomara.protocol.tensors.dtypes import is_integer
 from lomara.protocol.tensors.layout import (
     Buffer,
     Layout,
     TensorType,
-    compute_digest,
     create_layout,
     format_names,
     get_header_size,

@@ -13,7 +13,6 @@ from typing import Annotated, NamedTuple
 
 import msgspec
 import numpy as np
-import xxhash
 
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tensors.dtypes import DTYPE_NAMES, DTYPES, Array, get_component_dtype
@@ -63,14 +62,6 @@ class Layout:
     tensors: Mapping[str, TensorEntry]  # In file order.
     metadata: Mapping[str, str]
     size: int  # Of the whole file.
-
-
-def compute_digest(*parts: Buffer) -> str:
-    """Return the XXH3-128 digest of the concatenated parts, in hexadecimal."""
-    hasher = xxhash.xxh3_128()
-    for part in parts:
-        hasher.update(part)
-    return hasher.hexdigest()
 
 
 def allocate_buffer(size: int) -> memoryview:

@@ -88,7 +88,7 @@ def encode_update(
     next_residual = {}
     with np.errstate(all="ignore"):
         for name, entry in model_layout.tensors.items():
-            delta = _subtract(trained[name], view_tensor(model, entry), entry.dtype)
+            delta = _compute_delta(trained[name], view_tensor(model, entry), entry.dtype)
             encoded = view_tensor(output, layout.tensors[name]).reshape(-1)
             if is_integer(entry.dtype):
                 encoded[:] = delta
@@ -99,7 +99,7 @@ def encode_update(
             if is_lossy and encoding == "int8":
                 indices = get_scale_ranges(model_layout)[name]
                 scales = view_tensor(output, layout.tensors[SCALES_TENSOR])
-                decoded = _quantize(delta, encoded, scales[indices.start : indices.stop])
+                decoded = _quantize_delta(delta, encoded, scales[indices.start : indices.stop])
             else:
                 encoded[:] = delta
                 decoded = encoded
@@ -134,14 +134,14 @@ def _is_compatible(dtype: str, entry: TensorEntry) -> bool:
     )
 
 
-def _subtract(trained: Array, base: Array, dtype: str) -> Array:
+def _compute_delta(trained: Array, base: Array, dtype: str) -> Array:
     work_dtype = DTYPES["I64" if is_integer(dtype) else get_sum_dtype(dtype)]
     delta = trained.astype(work_dtype, order="C").reshape(-1)
     delta -= base.reshape(-1).astype(work_dtype, copy=False)
     return delta
 
 
-def _quantize(delta: Array, encoded: Array, scales: Array) -> Array:
+def _quantize_delta(delta: Array, encoded: Array, scales: Array) -> Array:
     """Fill encoded and scales from the flat delta, and return the values that they decode to."""
     if delta.size == 0:
         return delta

@@ -9,9 +9,10 @@ from dataclasses import dataclass
 
 from lomara.agent.box import Box
 from lomara.agent.connector import Connector
-from lomara.agent.pacing import BYTES_PER_MEGABIT, Link
+from lomara.agent.pacing import Link
 from lomara.agent.work import BoxHost, Outcome, Update, Work
 from lomara.protocol.box import Grant, Receipt, Rejection
+from lomara.protocol.values import BYTES_PER_MEGABIT
 from lomara.simulation.clock import WorkloadClock
 from lomara.simulation.fleet.work import SimulatedWork, SketchedUpdate
 from lomara.simulation.models import ModelCatalog
