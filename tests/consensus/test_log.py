@@ -41,7 +41,7 @@ async def log(etcd: EtcdCluster) -> AsyncIterator[ReplicatedLog]:
 
 
 @pytest.fixture
-async def rival(etcd: EtcdCluster) -> AsyncIterator[ReplicatedLog]:
+async def other_log(etcd: EtcdCluster) -> AsyncIterator[ReplicatedLog]:
     async with etcd.open_log("node0") as second_log:
         yield second_log
 
@@ -61,23 +61,23 @@ async def test_batches_of_any_size_are_read_back(log: ReplicatedLog) -> None:
 
 
 async def test_only_one_candidate_acquires_an_epoch(
-    log: ReplicatedLog, rival: ReplicatedLog
+    log: ReplicatedLog, other_log: ReplicatedLog
 ) -> None:
-    assert sorted(await asyncio.gather(log.acquire(0, 0), rival.acquire(0, 0))) == [False, True]
+    assert sorted(await asyncio.gather(log.acquire(0, 0), other_log.acquire(0, 0))) == [False, True]
 
 
 async def test_candidate_that_missed_a_batch_cannot_acquire(
-    log: ReplicatedLog, rival: ReplicatedLog
+    log: ReplicatedLog, other_log: ReplicatedLog
 ) -> None:
     assert await log.acquire(0, 0)
     await log.append(1, 1, b"first")
-    assert not await rival.acquire(1, 0)
+    assert not await other_log.acquire(1, 0)
 
 
-async def test_deposed_leader_cannot_append(log: ReplicatedLog, rival: ReplicatedLog) -> None:
+async def test_deposed_leader_cannot_append(log: ReplicatedLog, other_log: ReplicatedLog) -> None:
     assert await log.acquire(0, 0)
-    assert await rival.acquire(1, 0)
-    await rival.append(2, 1, b"new leader")
+    assert await other_log.acquire(1, 0)
+    await other_log.append(2, 1, b"new leader")
     with pytest.raises(LeadershipLost):
         await log.append(1, 1, b"old leader")
     assert await read_batches(log) == [b"new leader"]
@@ -106,7 +106,7 @@ async def test_lost_replies_do_not_repeat_a_write(
 
 
 async def test_chunks_of_an_interrupted_append_are_ignored(
-    log: ReplicatedLog, rival: ReplicatedLog, monkeypatch: pytest.MonkeyPatch
+    log: ReplicatedLog, other_log: ReplicatedLog, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     assert await log.acquire(0, 0)
     write = EtcdClient.write
@@ -114,15 +114,15 @@ async def test_chunks_of_an_interrupted_append_are_ignored(
     async def depose_after_write(*arguments: Any, **options: Any) -> Any:
         monkeypatch.undo()
         result = await write(*arguments, **options)
-        assert await rival.acquire(1, 0)
+        assert await other_log.acquire(1, 0)
         return result
 
     monkeypatch.setattr(EtcdClient, "write", depose_after_write)
     with pytest.raises(LeadershipLost):
         await log.append(1, 1, bytes(2 * CHUNKS_PER_WRITE * CHUNK_BYTES))
     assert await read_batches(log) == []
-    await rival.append(2, 1, b"short")
-    await rival.append(2, 2, b"next")
+    await other_log.append(2, 1, b"short")
+    await other_log.append(2, 2, b"next")
     assert await read_batches(log) == [b"short", b"next"]
 
 

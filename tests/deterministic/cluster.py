@@ -217,10 +217,12 @@ class Cluster:
                 for name, task in state.tasks.items()
                 if task.status == "running" and len(auditor.digests[name]) <= max(1, counts[name])
             ]
-            thin = [x for x in state.blobs if len(auditor.find_copies(x)) < self.copy_count]
-            if state.tasks and not (stalled or thin or find_under_replicated(state)):
+            under_replicated = [
+                x for x in state.blobs if len(auditor.find_copies(x)) < self.copy_count
+            ]
+            if state.tasks and not (stalled or under_replicated or find_under_replicated(state)):
                 return
-        raise AssertionError(f"no recovery: {stalled=}, {thin=}")
+        raise AssertionError(f"no recovery: {stalled=}, {under_replicated=}")
 
 
 def run_seed(seed: int) -> Cluster:

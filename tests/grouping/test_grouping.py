@@ -48,7 +48,7 @@ def run_decision(losses, affinity=AFFINITY, count=200):
     """Return the round after which the decision is made, and the groups."""
     summaries = []
     for loss in losses:
-        summaries.append(RoundSummary(affinity, count if affinity else 0, [loss] * 3, 1.0))
+        summaries.append(RoundSummary(affinity, count if affinity else 0, [loss] * 3))
         if groups := decide_split(TASKS, summaries):
             return len(summaries), groups
     return None

@@ -27,6 +27,7 @@ READ_TIMEOUT_SECONDS = 5.0
 TRANSFER_TIMEOUT_SECONDS = 120.0
 _RETRY_INTERVAL_SECONDS = 0.2
 _MAX_IDLE_CONNECTIONS = 16
+_CHUNK_BYTES = 1 << 14
 
 
 class Session:
@@ -139,10 +140,10 @@ def decode_reply(response: Response, route: Route[T]) -> T:
         raise LomaraError("invalid", f"unexpected response to {route.name}: {error}") from error
 
 
-def _split_body(body: Sequence[bytes | memoryview], chunk_size: int = 1 << 14) -> list[memoryview]:
+def _split_body(body: Sequence[bytes | memoryview]) -> list[memoryview]:
     """Return small chunks, because the socket's timeout applies to each whole write."""
     views = [memoryview(part) for part in body]
-    return [view[i : i + chunk_size] for view in views for i in range(0, len(view), chunk_size)]
+    return [view[i : i + _CHUNK_BYTES] for view in views for i in range(0, len(view), _CHUNK_BYTES)]
 
 
 def _create_pool(address: str, context: ssl.SSLContext) -> urllib3.PoolManager:

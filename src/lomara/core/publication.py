@@ -1,7 +1,5 @@
 """Publication of a sealed round as the next version of each member task."""
 
-from statistics import median_low
-
 from lomara.core.blobs import add_blob, discard_blobs, is_referenceable, release_blob
 from lomara.core.bounds import update_bounds
 from lomara.core.context import Context
@@ -94,7 +92,6 @@ def _record_summary(state: ClusterState, job: Job, sealed: Round) -> None:
         state.families[job.spec.merge_family] = Family(list(job.tasks), affinity)
     means = [sealed.metrics.get(name, {}).get("loss") for name in job.tasks]
     losses = [mean.total / mean.weight if mean else None for mean in means]
-    summary = RoundSummary(affinity, sealed.affinity_count, losses, median_low(sealed.norms))
-    job.summaries.append(summary)
+    job.summaries.append(RoundSummary(affinity, sealed.affinity_count, losses))
     # The first summary stays: it is the reference for training progress.
     del job.summaries[1:-MAX_SUMMARY_COUNT]

@@ -103,7 +103,6 @@ class RoundSummary(Struct):
     affinity: list[list[float]] | None  # The mean over boxes, [recipient][source].
     affinity_count: int
     losses: list[float | None]  # Mean training loss, per member.
-    update_norm: float  # The median over boxes.
 
 
 class Job(Struct):

@@ -1,7 +1,6 @@
 """Federated training of the tiny models in one process, through the production update path."""
 
 from collections.abc import Sequence
-from statistics import median_low
 from typing import NamedTuple
 
 import numpy as np
@@ -75,7 +74,6 @@ class Federation:
 class LocalResult(NamedTuple):
     update: Buffer
     sample_count: int
-    norm: float
     losses: list[float] | None  # Measured with the affinity, on the base version.
     affinity: list[list[float]] | None
 
@@ -121,8 +119,8 @@ class TrainingJob:
         update, self._residuals[box_index] = encode_update(
             self._model, trained, self._encoding, self._residuals.get(box_index)
         )
-        norm = validate_update(update, self._layout, self._encoding).norm
-        return LocalResult(update, len(data.inputs), norm, losses, affinity)
+        validate_update(update, self._layout, self._encoding)
+        return LocalResult(update, len(data.inputs), losses, affinity)
 
     def publish(self, terms: Sequence[Term], total_weight: float) -> None:
         total = allocate_buffer(get_sum_layout(self._layout).size)
@@ -171,5 +169,4 @@ def summarize_round(results: Sequence[LocalResult]) -> RoundSummary:
         affinity=np.array([result.affinity for result in results]).mean(axis=0).tolist(),
         affinity_count=len(results),
         losses=np.average(losses, axis=0, weights=weights).tolist(),
-        update_norm=median_low(result.norm for result in results),
     )
