@@ -8,6 +8,7 @@ import argparse
 import os
 import statistics
 from concurrent.futures import ProcessPoolExecutor
+from itertools import product, repeat
 
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
@@ -18,9 +19,11 @@ from lomara.verification.report import Report, create_report
 from lomara.verification.share import PROMISED_SHARE
 
 
-def simulate_workload(name_or_seed: str | int) -> Report:
-    is_seed = isinstance(name_or_seed, int)
-    workload = generate_workload(name_or_seed) if is_seed else load_workload(name_or_seed)
+def simulate_workload(name_or_seed: str | int, is_extreme: bool) -> Report:
+    if isinstance(name_or_seed, int):
+        workload = generate_workload(name_or_seed, is_extreme=is_extreme)
+    else:
+        workload = load_workload(name_or_seed)
     return create_report(Simulator(workload).run(), include_bound=False)
 
 
@@ -28,12 +31,12 @@ def format_row(name: str | int, report: Report) -> str:
     judged = {name: task for name, task in report.tasks.items() if task.worst_share is not None}
     worst_task = min(judged, key=lambda name: judged[name].worst_share, default="-")
     versions = sorted(task.version_count for task in report.tasks.values())
+    excluded_count = sum(bool(task.exclusion) for task in report.tasks.values())
     broken = [name for name, result in report.promises.items() if result.verdict == "broken"]
     return (
         f"{name!s:<26}{report.box_count:>6}{report.worst_share or 0:>7.3f}"
         f"{report.worst_useful_share or 0:>7.3f}  {worst_task:<14}"
-        f"{f'{versions[0]}-{versions[-1]}':>8}{len(report.tasks) - len(judged):>9}  "
-        + ",".join(broken)
+        f"{f'{versions[0]}-{versions[-1]}':>8}{excluded_count:>9}  " + ",".join(broken)
     )
 
 
@@ -41,6 +44,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("workloads", nargs="*", help="Files or built-in names.")
     parser.add_argument("--seeds", help="An inclusive range A-B of generated workloads.")
+    parser.add_argument("--extreme", action="store_true", help="Generate extreme workloads.")
     parser.add_argument("--processes", type=int, default=os.cpu_count())
     arguments = parser.parse_args()
     names = list(arguments.workloads)
@@ -51,16 +55,22 @@ def main() -> None:
     print(f"{'workload':<26} boxes  share useful  worst task    versions excluded  broken")
     reports = []
     with ProcessPoolExecutor(arguments.processes) as executor:
-        for name, report in zip(names, executor.map(simulate_workload, names), strict=True):
+        results = executor.map(simulate_workload, names, repeat(arguments.extreme))
+        for name, report in zip(names, results, strict=True):
             print(format_row(name, report), flush=True)
             reports.append(report)
-    for key in ("worst_share", "worst_useful_share"):
-        shares = [share for report in reports if (share := getattr(report, key)) is not None]
+    tasks = [task for report in reports for task in report.tasks.values()]
+    for (unit, items), key in product(
+        (("workload", reports), ("task", tasks)), ("worst_share", "worst_useful_share")
+    ):
+        shares = [share for item in items if (share := getattr(item, key)) is not None]
+        kept_count = sum(share >= PROMISED_SHARE for share in shares)
         print(
-            f"{key}: {sum(share >= PROMISED_SHARE for share in shares)} of {len(shares)} at or "
+            f"{key} by {unit}: {kept_count} of {len(shares)} at or "
             f"above {PROMISED_SHARE}; median {statistics.median(shares):.3f}, "
             f"mean {statistics.mean(shares):.3f}, least {min(shares):.3f}"
         )
+    print(f"tasks that the oracle excludes: {sum(bool(task.exclusion) for task in tasks)}")
 
 
 if __name__ == "__main__":

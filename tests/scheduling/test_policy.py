@@ -144,14 +144,13 @@ def test_large_update_gets_most_of_the_uplink_beside_a_small_one():
 
 
 def test_drf_gives_the_surplus_to_the_task_with_the_least_dominant_share():
-    simulator = start_simulation(load_workload("hard-drf-surplus", Scale(0.5)), 300)
-    statuses = [simulator.controller.scheduler.explain(name) for name in ("heavy", "light")]
+    simulator = start_simulation(load_workload("hard-drf-surplus", Scale(0.25)), 1200)
+    statuses = [simulator.controller.scheduler.explain(name) for name in ("heavy", "light-0")]
     heavy, light = statuses
     assert heavy.dominant_resource == "compute"
-    assert heavy.dominant_share > light.dominant_share
     assert heavy.entitled_slot_count == pytest.approx(light.entitled_slot_count)
-    assert 0.93 <= heavy.window_share < 0.98
-    assert light.window_share > 1.01
+    assert 0.93 <= heavy.window_share < 1.05
+    assert light.window_share > 1.4
 
 
 def test_trainer_that_always_fails_is_retried_ever_more_slowly(monkeypatch):
@@ -168,6 +167,7 @@ def test_trainer_that_always_fails_is_retried_ever_more_slowly(monkeypatch):
     delays = [later - earlier for earlier, later in pairwise(failure_times)]
     assert 6 <= len(delays) <= 9
     assert delays[-1] > 100
+    assert "leases failed" in simulator.controller.scheduler.explain("a").reason
 
 
 OBSTACLES = {

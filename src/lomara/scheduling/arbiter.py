@@ -26,6 +26,7 @@ MAX_CANDIDATE_COUNT = 6
 HARMLESS_FRACTION = 0.3
 # A box that is kept idle is examined again after at most this long, since prices change.
 MAX_WAIT_SECONDS = 20.0
+# A job must be this far behind the others to drain a box on which it would strand slots.
 STRANDING_DEFICIT = 0.03
 
 
@@ -130,7 +131,6 @@ class Arbiter:
         return self._best
 
     def _may_reserve(self, job: JobState) -> bool:
-        """Only a job that is behind the others may drain a box on which it would strand slots."""
         profile = self._profile
         spare_units = self._box.capacity.compute_units - job.compute_units
         is_wasteful = 0 < spare_units < profile.least_compute_units * (profile.lane_count - 1)

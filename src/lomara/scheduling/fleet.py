@@ -100,6 +100,10 @@ class BoxState:
         self.uplink_limit_expiry = 0.0
         self.wake_time = 0.0  # When a box that waits for a job is examined again.
 
+    def expire_uplink_limit(self, now: float) -> None:
+        if self.uplink_limit_expiry < now:
+            self.uplink_limit = math.inf
+
 
 @dataclass(frozen=True, slots=True)
 class FleetSnapshot:

@@ -79,7 +79,6 @@ class JobState:
         self.burst_factor = 1.0  # Slots while it can start leases, over its mean slots.
         self.paced_lease_count = math.inf
         self.forecast_share = 1.0  # Of its worst open window, if it gets its entitlement from now.
-        self.share_deficit = 0.0
         self.slow_box_credit = 0.0  # Grants that the job owes to slow boxes.
 
         # Conflicts with other jobs.

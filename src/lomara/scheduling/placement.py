@@ -14,11 +14,10 @@ from lomara.scheduling.lookahead import list_demands
 from lomara.scheduling.reservations import ReservationBook
 from lomara.scheduling.slicing import size_lease
 from lomara.scheduling.suitability import GroupProfile, Suitability
+from lomara.scheduling.targets import compare_jobs
 
 # A box is no longer idle when less than this fraction of its uplink is free.
 MIN_FREE_UPLINK_FRACTION = 1e-6
-# A job with this many times the boxes that it needs does not depend on any one of them.
-FLEXIBLE_REACH = 1.3
 # A job that cannot start on a box may reserve it if its cost is below NEEDY_COST, and COST_GAP
 # below that of the job that would take the box.
 NEEDY_COST = TARGET_SLOPE - 0.5
@@ -44,9 +43,9 @@ class Placer:
         self._lookahead_jobs: list[JobState] = []
         self.exclusions: Sequence[tuple[JobState, float]] = ()  # Of the last chosen lease.
         self._contested_groups: dict[BoxGroup, bool] = {}  # Whether either list has a job there.
+        self._is_filling = False
         self._reservations = reservations
         self._costs = np.full(len(jobs), math.inf)
-        self._open_count = 0
         for index, job in enumerate(jobs):
             job.index, job.is_open = index, False
 
@@ -63,35 +62,13 @@ class Placer:
         if is_open != job.is_open:
             job.is_open = is_open
             job.needs_scan = True
-            self._open_count += 1 if is_open else -1
         self._costs[job.index] = job.cost = job.get_cost() if is_open else math.inf
 
-    def rank_jobs(self, online_count: int, now: float) -> None:
+    def rank_jobs(self, online_count: int, is_filling: bool, now: float) -> None:
         """List the jobs that decisions must consider beyond the cost of the next lease."""
         jobs = [job for job in self.jobs if job.ledger.entitled_slot_count and not job.obstacles]
-        # Jobs that have boxes to spare trade slots freely, so they bear a loss together.
-        flexible_slot_count = sum(
-            job.ledger.entitled_slot_count
-            for job in jobs
-            if not job.is_starving and job.get_reach() > FLEXIBLE_REACH
-        )
-        entitled_total = sum(job.ledger.entitled_slot_count for job in jobs) or 1.0
-        mean_share = sum(job.forecast_share * job.ledger.entitled_slot_count for job in jobs)
-        turnover_rates = [job.ledger.slot_count / max(job.lease_seconds, 1.0) for job in jobs]
-        turnover_rate = sum(turnover_rates)
-        for job, own_rate in zip(jobs, turnover_rates, strict=True):
-            job.relative_deficit = max(
-                0.0, min(mean_share / entitled_total, 0.97) - job.forecast_share
-            )
-            start_window = min(job.job.spec.round_seconds, job.time_limit - job.lease_seconds)
-            box_fraction = job.supply.box_count / max(online_count, 1)
-            job.turnover_slot_count = (
-                (turnover_rate - own_rate) * box_fraction * max(0.0, start_window)
-            )
-            is_flexible = not job.is_starving and job.get_reach() > FLEXIBLE_REACH
-            job.pool_slot_count = (
-                flexible_slot_count if is_flexible else job.ledger.entitled_slot_count
-            )
+        compare_jobs(jobs, online_count)
+        self._is_filling = is_filling
         self._contested_groups.clear()
         self._lookahead_jobs = sorted(
             (job for job in jobs if job.lookahead_end_time > now),
@@ -110,11 +87,12 @@ class Placer:
         profile = self.suitability.get_profile(box.group)
         if profile.job_count == 0:
             return None
-        if box.uplink_limit_expiry < now:
-            box.uplink_limit = math.inf
+        box.expire_uplink_limit(now)
         fractions = self.suitability.get_uplink_fractions(box, profile)
         arbiter = None
-        if box.reservation is not None and (grant := self._honor(box, profile, fractions, now)):
+        if box.reservation is not None and (
+            grant := self._size_reserved_lease(box, profile, fractions, now)
+        ):
             job = box.reservation.job
             arbiter = self._create_arbiter(box, profile, fractions, now)
             arbiter.add_reservation([], grant, job)
@@ -125,11 +103,6 @@ class Placer:
         costs = self.suitability.get_costs(box, profile)
         costs += self._costs
         jobs, name, offered = self.jobs, box.box.name, profile.offered
-        is_contested = self._contested_groups.get(box.group)
-        if is_contested is None:
-            contenders = (*self._lookahead_jobs, *self.reserving_jobs)
-            is_contested = any(offered[job.index] for job in contenders)
-            self._contested_groups[box.group] = is_contested
         skipped_jobs = []  # Under their floor and ahead of the lease, but unable to start now.
         for index in costs.argsort().tolist():
             job = jobs[index]
@@ -147,8 +120,9 @@ class Placer:
                     skipped_jobs.append(job)
                 continue
             if arbiter is None:
-                skipped_jobs = [other for other in skipped_jobs if other.cost < job.cost - COST_GAP]
-                if not (is_contested or skipped_jobs or box.reservation):
+                cost_limit = -math.inf if self._is_filling else job.cost - COST_GAP
+                skipped_jobs = [other for other in skipped_jobs if other.cost < cost_limit]
+                if not (skipped_jobs or box.reservation or self._is_contested(box.group, offered)):
                     return grant
                 arbiter = self._create_arbiter(box, profile, fractions, now)
                 others = (other for other in self.reserving_jobs if other not in skipped_jobs)
@@ -164,10 +138,17 @@ class Placer:
         profile = self.suitability.get_profile(box.group)
         if not profile.offered[job.index] or box.box.name in job.job.leases:
             return False
-        if box.uplink_limit_expiry < now:
-            box.uplink_limit = math.inf
+        box.expire_uplink_limit(now)
         fraction = self.suitability.get_uplink_fractions(box, profile)[job.index]
         return size_lease(box, job, profile, fraction, now) is not None
+
+    def _is_contested(self, group: BoxGroup, offered: list[bool]) -> bool:
+        is_contested = self._contested_groups.get(group)
+        if is_contested is None:
+            contenders = chain(self._lookahead_jobs, self.reserving_jobs)
+            is_contested = any(offered[job.index] for job in contenders)
+            self._contested_groups[group] = is_contested
+        return is_contested
 
     def _create_arbiter(
         self, box: BoxState, profile: GroupProfile, fractions: list[float], now: float
@@ -175,7 +156,7 @@ class Placer:
         demands = list_demands(box, self._lookahead_jobs, profile.offered, fractions, now)
         return Arbiter(box, demands, self._reservations, profile, fractions, now)
 
-    def _honor(
+    def _size_reserved_lease(
         self, box: BoxState, profile: GroupProfile, fractions: list[float], now: float
     ) -> GrantLease | None:
         """Return the lease of the box's reserved job, if it can start now."""

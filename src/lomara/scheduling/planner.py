@@ -47,6 +47,7 @@ class Planner:
         self._state = state
         self._fleet = fleet
         self.capacity: FloatArray = np.zeros(3)  # Online slots, compute and uplink.
+        self.is_filling = False  # Free boxes await a decision in large numbers.
         self.vanished_slot_count = 0.0
         self.exposure_seconds = 0.0
         self.last_refresh_time = state.time
@@ -122,9 +123,9 @@ class Planner:
             job.update_times(now)
             # Estimates expire and rounds become late without any event on a box.
             job.needs_scan |= job.ledger.slot_count < job.floor_slot_count or job.is_round_late(now)
-            update_targets(job, hazard, now)
+            update_targets(job, hazard, self.is_filling, now)
             placer.update_job(job, now)
-        placer.rank_jobs(self._solved_box_count, now)
+        placer.rank_jobs(self._solved_box_count, self.is_filling, now)
         placer.suitability.refresh()
         self._check_drift(box_counts)
 

@@ -1,7 +1,7 @@
 """Preemption: the last resort for a job that will miss its share while it waits for leases to end.
 
-A victim keeps its own floor in slots and in every window, and a beneficiary stops at its floor, so
-no job that loses a lease can preempt because of it.
+A job preempts only leases that were granted before its entitlement rose, and a victim keeps its
+own share. Losing a lease raises no entitlement, so there are no loops.
 """
 
 from collections import defaultdict
@@ -22,12 +22,13 @@ from lomara.scheduling.suitability import Suitability
 
 # A job waits for leases to end as long as its forecast share stays above this.
 WAITING_SHARE = 0.93
-MAX_BENEFICIARY_FILL = 0.9
+MAX_BENEFICIARY_FILL = 0.9  # Of its entitlement.
 MIN_WAIT_SECONDS = 10.0
 # It waits at most this multiple of the age of the leases that it would preempt.
 WAIT_PER_AGE = 2.0
 # A victim's windows stay above this share after they lose the preempted device time.
 VICTIM_SHARE = 0.915
+VICTIM_FILL = 0.95  # Of the slots of its floor.
 # A preempted box waits this long for the revocation's confirmation and the new lease.
 HANDOVER_SECONDS = 10.0
 # One pass examines about this many boxes.
@@ -52,7 +53,7 @@ class Preemptor:
             < MAX_BENEFICIARY_FILL * job.ledger.entitled_slot_count * job.burst_factor
             and now < job.entitlement_rise_time + WINDOW_SECONDS
         ]
-        if not jobs or not any(_is_above_entitlement(job, 1.0) for job in placer.jobs):
+        if not jobs or not any(_can_spare_slots(job, 1.0) for job in placer.jobs):
             return
         total_missing = sum(map(_count_missing_slots, jobs))
         budget = SAMPLE_SIZE
@@ -130,7 +131,7 @@ def _plan_for_job(
     for _, _, box, victims in sorted(candidates):
         if missing < 0.5:
             return
-        if _can_afford(victims, job, now):
+        if _can_afford(victims, now):
             reservations.add(box, Reservation(job, now + HANDOVER_SECONDS))
             missing -= get_slot_count(box, job)
             for victim in victims:
@@ -149,7 +150,7 @@ def _select_victims(box: BoxState, demand: Demand, now: float) -> list[RunningLe
     victims = []
     for index, running in reversed(list(enumerate(box.leases.values()))):
         if running.lease.start_time < demand.job.entitlement_rise_time and all(
-            _is_above_entitlement(owner, slot_count) for owner, slot_count in running.charges
+            _can_spare_slots(owner, slot_count) for owner, slot_count in running.charges
         ):
             victims.append(running)
             del slices[index]
@@ -158,20 +159,20 @@ def _select_victims(box: BoxState, demand: Demand, now: float) -> list[RunningLe
     return []
 
 
-def _is_above_entitlement(job: JobState, lost_slot_count: float) -> bool:
+def _can_spare_slots(job: JobState, lost_slot_count: float) -> bool:
     return job.is_pending and (
         job.ledger.slot_count - lost_slot_count >= VICTIM_SHARE * job.ledger.entitled_slot_count
-        and job.ledger.slot_count - lost_slot_count >= 0.95 * job.floor_slot_count
+        and job.ledger.slot_count - lost_slot_count >= VICTIM_FILL * job.floor_slot_count
     )
 
 
-def _can_afford(victims: list[RunningLease], beneficiary: JobState, now: float) -> bool:
+def _can_afford(victims: list[RunningLease], now: float) -> bool:
     losses: defaultdict[JobState, float] = defaultdict(float)
     for victim in victims:
         age = max(now - victim.lease.start_time, 1e-3)
         for owner, slot_count in victim.charges:
             losses[owner] += slot_count * age
-            if not _is_above_entitlement(owner, slot_count):
+            if not _can_spare_slots(owner, slot_count):
                 return False
             if owner.ledger.compute_surplus(now, VICTIM_SHARE, age) < losses[owner]:
                 return False

@@ -35,6 +35,10 @@ class Scan:
     def is_finished(self) -> bool:
         return not self.candidates and self._next_chunk >= self._chunk_count
 
+    @property
+    def remaining_count(self) -> int:
+        return (self._chunk_count - self._next_chunk) * _CHUNK_SIZE
+
     def list_boxes(self) -> int:
         self._boxes = list(chain.from_iterable(group.idle for group in self._groups))
         self._chunk_count, self._next_chunk = math.ceil(len(self._boxes) / _CHUNK_SIZE), 0
@@ -43,8 +47,8 @@ class Scan:
     def filter_chunk(self, job: JobState) -> None:
         """A chunk strides through the list, so it holds boxes of every group."""
         if self._next_chunk % 16 == 1:
-            remaining_count = (self._chunk_count - self._next_chunk) * _CHUNK_SIZE
-            if 2 * sum(len(group.idle) for group in self._groups) < remaining_count:
+            idle_count = sum(len(group.idle) for group in self._groups)
+            if 2 * idle_count < self.remaining_count:
                 self.list_boxes()  # Other jobs have taken most of the boxes.
         chunk = self._boxes[self._next_chunk :: self._chunk_count or 1]
         self._next_chunk += 1
@@ -70,6 +74,11 @@ class BoxQueue:
 
     def add(self, box: BoxState) -> None:
         self._changed[box] = None
+
+    def count_backlog(self) -> int:
+        """Return about how many boxes await a decision. The jobs' searches overlap."""
+        scan_counts = (scan.remaining_count for job, scan in self._scans.items() if job.is_open)
+        return len(self._changed) + len(self._ready) + max(scan_counts, default=0)
 
     def iterate(self, placer: Placer, now: float) -> Iterator[BoxState | None]:
         """Yield None for each unit of other work, so that the caller can bound its time.

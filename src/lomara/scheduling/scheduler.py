@@ -37,6 +37,8 @@ REFRESH_SECONDS = 2.0
 REFRESH_GRANT_COUNT = 2000
 REFRESH_JOB_COUNT = 30
 PREEMPTION_INTERVAL_SECONDS = 0.25
+# With this many free boxes awaiting a decision, no job starves: only the leader is behind.
+FILLING_BACKLOG_COUNT = 3000
 # One plan() examines at most this many boxes without a grant.
 MAX_IDLE_VISIT_COUNT = 500
 # The fraction of a job's grants that go to slow boxes, relative to their part of its boxes.
@@ -162,6 +164,7 @@ class Scheduler(StateObserver):
 
     def _prepare(self, now: float) -> None:
         planner = self._planner
+        planner.is_filling = self._queue.count_backlog() > FILLING_BACKLOG_COUNT
         if self._are_jobs_changed:
             self._are_jobs_changed = False
             for job in self._jobs.values():

@@ -32,6 +32,10 @@ WARNED_STARVATION_FILL = 0.97
 # A job that needs this fraction of its boxes in each round must not miss their rounds.
 SCARCE_FRACTION = 0.7
 SCARCE_FRACTION_IN_DEFICIT = 0.4
+# A job with this many times the boxes that it needs does not depend on any one of them.
+FLEXIBLE_REACH = 1.3
+# A job with this forecast share is never behind the others.
+COMFORTABLE_SHARE = 0.97
 # Decisions consider a job's next rounds for this long after it last needed that.
 LOOKAHEAD_SECONDS = 300.0
 # Pacing keeps the worst window of a job that runs in bursts at this fraction of the mean.
@@ -57,7 +61,11 @@ def update_drf_allocations(
     demands = np.array([get_slot_demand(job) for job in jobs])
     floors = np.array([_get_floor(job, hazard) * job.ledger.entitled_slot_count for job in jobs])
     maximums = np.array([_get_usable_slot_count(job) for job in jobs])
-    allocations = compute_drf_allocation(capacity, demands, claims, floors, maximums)
+    # A job that cannot publish uses each box only once, and leaves its floor to the others.
+    can_publish = np.array([not job.obstacles for job in jobs])
+    allocations = compute_drf_allocation(
+        capacity, demands, claims, floors * can_publish, maximums * can_publish
+    )
     for job, slot_count in zip(jobs, allocations.tolist(), strict=True):
         job.drf_slot_count = slot_count
 
@@ -68,56 +76,90 @@ def get_slot_demand(job: JobState) -> tuple[float, float, float]:
     return 1.0, job.compute_units / slots_per_lease, job.lease_uplink / slots_per_lease
 
 
-def update_targets(job: JobState, hazard: float, now: float) -> None:
-    """`hazard` is the rate per second at which running leases vanish."""
-    ledger, spec = job.ledger, job.job.spec
-    entitled = ledger.entitled_slot_count
+def update_targets(job: JobState, hazard: float, is_filling: bool, now: float) -> None:
+    """`hazard` is the rate per second at which running leases vanish.
+
+    `is_filling` means that many free boxes await a decision, so jobs lack slots for no conflict.
+    """
+    round_seconds = job.job.spec.round_seconds
     active_seconds = _get_active_seconds(job)
-    burst_factor = job.burst_factor = max(1.0, spec.round_seconds / active_seconds)
-    spread_seconds = min(compute_spread_seconds(spec.round_seconds), active_seconds)
+    job.burst_factor = max(1.0, round_seconds / active_seconds)
     job.paced_lease_count = math.inf
-    if entitled <= 0:
+    if job.ledger.entitled_slot_count <= 0:
         job.floor_slot_count = job.target_slot_count = 1e-6
         job.forecast_share, job.is_starving, job.lookahead_end_time = 1.0, False, 0.0
         return
+    _update_slot_counts(job, hazard, now)
+    _update_pacing(job, min(compute_spread_seconds(round_seconds), active_seconds), now)
+    _update_scarcity(job, is_filling, now)
 
-    floor = _get_floor(job, hazard)
-    critical_share = BURST_CRITICAL_SHARE if burst_factor > 1 else CRITICAL_SHARE
-    catch_up, critical_catch_up, job.forecast_share = ledger.compute_outlook(
+
+def _update_slot_counts(job: JobState, hazard: float, now: float) -> None:
+    entitled, floor = job.ledger.entitled_slot_count, _get_floor(job, hazard)
+    critical_share = BURST_CRITICAL_SHARE if job.burst_factor > 1 else CRITICAL_SHARE
+    catch_up, critical_catch_up, job.forecast_share = job.ledger.compute_outlook(
         now, floor, critical_share
     )
     critical = critical_share * entitled + CRITICAL_CATCH_UP_GAIN * critical_catch_up
     critical = min(critical, MAX_CATCH_UP_FACTOR * entitled)
     required = max(floor * entitled + min(catch_up, MAX_GENTLE_CATCH_UP * entitled), critical)
-    job.critical_slot_count = critical * burst_factor
-    job.share_deficit = max(0.0, FLOOR_SHARE - job.forecast_share)
-    job.floor_slot_count = required * burst_factor
-    job.target_slot_count = max(job.floor_slot_count, job.drf_slot_count * burst_factor)
-    if spread_seconds > job.lease_seconds and spec.target_updates is None:
-        paced = job.supply.box_count * job.lease_seconds / spread_seconds * PACING_HEADROOM
-        # It also reaches the boxes that are left before its start window closes.
-        left_count = job.supply.box_count - len(job.job.contributors)
-        left_seconds = min(job.next_version_time, job.finish_time - job.lease_seconds) - now
-        needed = left_count / (1 + max(0.0, left_seconds) / job.lease_seconds)
-        job.paced_lease_count = max(
-            paced, needed, job.floor_slot_count / job.supply.slots_per_lease
-        )
+    job.critical_slot_count = critical * job.burst_factor
+    job.floor_slot_count = required * job.burst_factor
+    job.target_slot_count = max(required, job.drf_slot_count) * job.burst_factor
 
+
+def _update_pacing(job: JobState, spread_seconds: float, now: float) -> None:
+    """Limit the job's leases, so that it does not use all of its boxes at the start of a round."""
+    if spread_seconds <= job.lease_seconds or job.job.spec.target_updates is not None:
+        return
+    paced = job.supply.box_count * job.lease_seconds / spread_seconds * PACING_HEADROOM
+    # It still reaches the boxes that are left before its start window closes.
+    left_count = job.supply.box_count - len(job.job.contributors)
+    left_seconds = min(job.next_version_time, job.finish_time - job.lease_seconds) - now
+    needed = left_count / (1 + max(0.0, left_seconds) / job.lease_seconds)
+    job.paced_lease_count = max(paced, needed, job.floor_slot_count / job.supply.slots_per_lease)
+
+
+def _update_scarcity(job: JobState, is_filling: bool, now: float) -> None:
+    """Decide whether the job may reserve boxes, and whether decisions consider its next rounds."""
+    ledger, spec = job.ledger, job.job.spec
     least_fill = STARVATION_FILL if job.forecast_share > WARNING_SHARE else WARNED_STARVATION_FILL
-    if ledger.slot_count + 0.5 >= least_fill * job.floor_slot_count:
+    if is_filling or ledger.slot_count + 0.5 >= least_fill * job.floor_slot_count:
         job.starving_since = math.inf
     else:
         job.starving_since = min(job.starving_since, now)
     job.is_starving = now - job.starving_since >= STARVATION_SECONDS
 
     duty = min(1.0, job.lease_seconds / spec.round_seconds)
-    job.reachable_slot_count = job.supply.box_count * duty * job.supply.slots_per_lease
-    job.needed_box_fraction = min(1.0, entitled / max(job.reachable_slot_count, 1e-6))
-    scarce_fraction = SCARCE_FRACTION_IN_DEFICIT if job.share_deficit > 0 else SCARCE_FRACTION
+    reachable = job.reachable_slot_count = job.supply.box_count * duty * job.supply.slots_per_lease
+    job.needed_box_fraction = min(1.0, ledger.entitled_slot_count / max(reachable, 1e-6))
+    is_in_deficit = job.forecast_share < FLOOR_SHARE and not is_filling
+    scarce_fraction = SCARCE_FRACTION_IN_DEFICIT if is_in_deficit else SCARCE_FRACTION
     if spec.target_updates is None and (
-        job.needed_box_fraction >= scarce_fraction or burst_factor > 1
+        job.needed_box_fraction >= scarce_fraction or job.burst_factor > 1
     ):
         job.lookahead_end_time = now + LOOKAHEAD_SECONDS
+    elif job.needed_box_fraction < SCARCE_FRACTION_IN_DEFICIT:
+        job.lookahead_end_time = 0.0
+
+
+def compare_jobs(jobs: Sequence[JobState], online_count: int) -> None:
+    """Set the values of each job that depend on the other jobs. All have an entitlement."""
+    entitlements = [job.ledger.entitled_slot_count for job in jobs]
+    if not entitlements:
+        return
+    mean_share = float(np.average([job.forecast_share for job in jobs], weights=entitlements))
+    # Jobs that have boxes to spare trade slots freely, so they bear a loss together.
+    flexible = {job for job in jobs if not job.is_starving and job.get_reach() > FLEXIBLE_REACH}
+    flexible_slot_count = sum(job.ledger.entitled_slot_count for job in jobs if job in flexible)
+    turnover_rates = [job.ledger.slot_count / max(job.lease_seconds, 1.0) for job in jobs]
+    total_rate = sum(turnover_rates)
+    for job, entitled, own_rate in zip(jobs, entitlements, turnover_rates, strict=True):
+        job.pool_slot_count = flexible_slot_count if job in flexible else entitled
+        job.relative_deficit = max(0.0, min(mean_share, COMFORTABLE_SHARE) - job.forecast_share)
+        start_window = min(job.job.spec.round_seconds, max(0.0, job.time_limit - job.lease_seconds))
+        box_fraction = job.supply.box_count / max(online_count, 1)
+        job.turnover_slot_count = (total_rate - own_rate) * box_fraction * start_window
 
 
 def _get_floor(job: JobState, hazard: float) -> float:

@@ -6,12 +6,12 @@ from msgspec import Struct
 
 from lomara.protocol.box import PROTOCOL_VERSION, Hello, LeaseOutcome, Release
 from lomara.protocol.link import BoxJoined, BoxLeft, BoxSent, GrantLeases, LeaseOrder, LeaseTerms
+from lomara.scheduling.requirements import MEGABITS_PER_BYTE
 from lomara.simulation.population import Population, SimulatedBox
 from lomara.simulation.virtual.timeline import Timeline
 from lomara.simulation.virtual.worker import VirtualWorker
 from lomara.verification import history
 
-MEGABITS_PER_BYTE = 8e-6
 # A worker reports a box after this much silence.
 DETECTION_SECONDS = 10.0
 # A box abandons an upload that is too slow for its deadline after measuring it for this long.
