@@ -1,0 +1,51 @@
+# Bulk transport
+
+## Problem
+
+Tuned aiohttp costs 1.78 CPU-s per GB down and up without TLS, and 2.52 with it, before anything is
+replicated. That is already past the targets of 1.6 and 2.5, so tensors use a framed protocol that
+receives straight into the spool.
+
+## Three implementations
+
+| | Commit | `bench ingest` 20 MB x 32, worker loops' CPU-s/GB: plain, TLS | Why it was replaced |
+| --- | --- | --- | --- |
+| `BufferedProtocol` on aiofastnet 1.2 | `0732610` | 1.01, 2.88 | See below |
+| `BufferedProtocol` on uvloop | `2c8a8b5` | 1.18 and 2.03, 2.59 and 2.72 | Over 1 MB of TLS buffers for every connection that has carried a body |
+| Own reads and writes on raw sockets | `60cf8c3` | 1.54, 2.75 | |
+
+These are single runs on an overloaded machine, and their differences are noise. The choice was made
+on faults and memory, not on speed.
+
+aiofastnet was the first choice because it had the lowest TLS cost in the roofline study. It failed
+in three ways. It does not decrypt buffered records after `resume_reading`, which stalled every
+paced download; the unpaced benchmark never noticed. A cancelled connect left a timer on a
+descriptor that was then reused, which aborted fleet processes. And it writes a temporary file in
+each handshake, on the event loop. It also holds the GIL through system calls.
+
+The raw-socket stream reads only on demand, so it needs no input buffer and no pause. TLS feeds
+`MemoryBIO` 64 KiB at a time from a shared buffer. One connection, 400 MB, CPU-s/GB, median of three:
+
+| | Receive, OpenSSL 3.0 | Send, 3.0 | Receive, 3.6 | Send, 3.6 |
+| --- | --- | --- | --- | --- |
+| No TLS | 0.15 | 0.40 | 0.18 | 0.55 |
+| `SSLSocket` | 0.99 | 1.26 | 0.64 | 0.92 |
+| `MemoryBIO`, 64 KiB | 1.18 | 1.04 | 0.53 | 0.76 |
+| `MemoryBIO`, 256 KiB | 0.80 | 1.06 | 0.54 | 0.75 |
+
+Larger pieces help only receiving on 3.0, and a `MemoryBIO` never shrinks. In the whole benchmark,
+256 KiB pieces with 4 MB of unsent kernel data were no better (2.67 against 2.39). `TCP_CORK` gained
+nothing. A low-water mark of 1 MiB instead of 256 KiB gained 11% in one noisy run over slow
+connections, and was left out: it pins four times the kernel memory.
+
+## Handshakes
+
+A mutual handshake costs 4 ms on each side with OpenSSL 3.0, and 0.9 ms with 3.6. When 24,000 grants
+arrived at once, loop iterations took seconds, heartbeats timed out, and the reconnections kept
+12,000 boxes offline for good. Now a port runs eight handshakes at a time and leaves the rest in the
+listen backlog, bulk handshakes run in two threads, and simultaneous silence of many boxes in an
+accelerated cluster gets the timeout of real time. A handshake gives up its slot after 50 ms, so idle
+clients cannot block a port.
+
+A job's uploads meet on one worker, so consecutive leases of a box usually go to different workers
+and each pays a handshake. For updates of a few MB this is the largest cost per lease.

@@ -1,0 +1,90 @@
+# Group commit, routing and the cost of the update path
+
+## Problem
+
+Raw replication fsyncs every update twice, sends it to another node, and reads it again to merge it.
+Aggregation is a sum, so a worker can add k updates first and store only the result.
+
+All figures are from `lomara bench ingest` with three nodes of two workers, every published model
+checked, on an otherwise idle 32-core AMD EPYC virtual machine; medians of three runs unless noted.
+Runs are short: at 200 MB, and over slow connections, they cover one to four versions.
+
+## Each change's gain
+
+Updates per second (range) without TLS, with servers and boxes on 12 cores, run alternately:
+
+| | 2 MB x 32 | 20 MB x 32 | 200 MB x 8 |
+| --- | --- | --- | --- |
+| Baseline: raw replication (`c324546`) | 126 (122-129) | 22.6 (18.4-27.9) | 2.0 (1.5-2.1) |
+| Group commit alone (the same commit) | 290 (216-308) | 59.9 (55.7-60.4) | 2.0 (1.8-2.4) |
+| Routing and transport alone (`e226258`, raw) | 196 (128-205) | 37.3 (25.2-39.8) | 3.8 (2.8-4.3) |
+| Both (`e226258`) | 382 (349-391) | 89.4 (88.0-103.9) | 6.3 (4.4-6.5) |
+| Both, with TLS (OpenSSL 3.0) | 189 (155-202) | 43.5 (43.2-49.5) | 2.4 (2.3-2.7) |
+
+Group commit is the default. It was expected to cost latency and memory, and in this closed loop it
+saves both, because the disk is no longer a queue. At 20 MB x 32 (`e226258`), against raw
+replication: ack p99 0.24 s against 0.66 s, peak RSS 2.5 GB against 3.6 GB, and 2.0 CPU-s/GB against
+4.4. Over 2,000 slow connections an update waits for others: ack p50 is 0.7 s. Group commit alone
+gained nothing at 200 MB x 8, where one worker received all eight and spooled half of them to files.
+
+The later steps were separated only in single runs on an overloaded machine:
+
+| Step | Before | After |
+| --- | --- | --- |
+| Route by outstanding traffic instead of a 10 s average (20 x 32) | 21.5/s | 47.8/s |
+| Merge on the job's top-ranked worker, where the second copies arrive (200 x 8) | 2.11 CPU-s/GB | 1.89 |
+| Count a fast lease as 0.1 s instead of 0.5 s, which spreads a round wider (2 x 32) | 137/s | 217/s |
+| The same with 0.04 s: not kept | 217/s | 205/s |
+| Runs of 4 leases per worker instead of 8 (200 x 8) | 2.3/s | 4.2/s |
+| Runs of 2: not kept | 4.2/s | 3.6/s |
+
+The averaged load was the wrong signal: it served a whole round from one worker, then moved the next
+round to a cold one. Spreading costs durable bytes: 0.44 of the acknowledged bytes at 20 x 32, against
+0.15 on one worker. That trade applies only to small bursts of fast boxes.
+
+## When a batch is flushed
+
+At once, unless another update of the same base version is predicted to arrive within the wait: 0.4 s
+plus 1 s per 20 MB, at most 4 s, and never close to the lease's deadline. Predictions use each
+upload's measured rate, and count a download whose lease hardly trains. With a minimum of 0.05 s, 140
+small tasks made sums of three. With a maximum of 2 s, 200 MB x 64 made sums of six, and a durable
+ratio of 0.41.
+
+## Against legacy Flower
+
+`benchmarks/peers/compare.py --cores 0-11 --seconds 5`, both without TLS, at `2ff655c`:
+
+| MB x boxes | Lomara, updates/s | Flower | Ratio |
+| --- | --- | --- | --- |
+| 2 x 32 | 496 (485-533) | 177 (156-192) | 2.8 |
+| 20 x 32 | 110 (109-111) | 15.4 (14.4-16.4) | 7.2 |
+| 200 x 8 | 6.6 (6.5-6.9) | 1.4 (1.2-1.4) | 4.7 |
+
+## CPU per GB
+
+At `2ff655c`, on all 32 cores, with OpenSSL 3.6. The targets are 1.6 without TLS and 2.5 with it.
+
+| Load | Plain | TLS | Plain: updates/s | Durable ratio | Spool ratio | Ack p99, s | Lag max, s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 20 MB x 256 | 1.47 (1.41-1.50) | 3.46 (3.31-3.50) | 215 | 0.06 | 0.03 | 0.9 | 0.05 |
+| 200 MB x 64 | 1.90 (1.87-2.06) | 3.50 (3.46-3.80) | 13.3 | 0.23 | 0.62 | 2.3 | 0.25 |
+| 4 MB x 2,000 at 9.6 Mbps | 2.33 (2.26-2.46) | 4.85 (4.47-5.09) | 253 | 0.03 | 0.34 | 0.9 | 0.02 |
+
+One of the six meets its target. On a second, busy machine of the same type, single runs of 20 MB x 256
+cost 0.94 and 1.11 plain, and 2.33 to 2.49 with TLS; the cause of the difference is unknown.
+
+## What separates this from the roofline
+
+CPU-s/GB at 20 MB x 256 on the second machine, against a roofline of 0.68 and 1.42:
+
+| Part | Plain | TLS | Remark |
+| --- | --- | --- | --- |
+| Event loops, system time | 0.50 | 0.66 | Sending copies from private memory; on loopback it also runs the receiver's TCP |
+| Event loops, user time | 0.14 | 0.94 | One Python call for each 16 KiB record, and two copies through `MemoryBIO` |
+| Validation, sums and disk | 0.23 | 0.41 | Two passes over memory |
+| etcd and coordinators | 0.24 | 0.40 | A nearly constant 0.7 core, so it weighs more at low throughput |
+
+A spooled byte adds about 0.8: a write, two mappings and a second digest. Over slow connections the
+constant part is 0.5 to 0.8, and each lease's handshake, messages and wake-ups are spread over only 4 MB.
+Not tried: `sendfile` for plain downloads, kernel TLS (absent from this kernel), and accumulating each
+update while validation has it in the cache.
