@@ -10,7 +10,7 @@ from statistics import median
 import numpy as np
 import xxhash
 
-from lomara.aggregation import Term, accumulate, get_sum_layout, merge_round, validate_update
+from lomara.aggregation import Term, accumulate_terms, get_sum_layout, merge_round, validate_update
 from lomara.cli.output import print_table
 from lomara.protocol.tasks import Encoding, OptimizerSpec
 from lomara.protocol.tensors import allocate_buffer, encode_update, parse_layout, serialize_tensors
@@ -57,7 +57,7 @@ def measure_case(megabytes: int, tensor_count: int, encoding: Encoding) -> dict[
     def add_updates(batch_size: int) -> None:
         for start in range(0, len(updates), batch_size):
             terms = [Term(data, 3.0) for data in updates[start : start + batch_size]]
-            accumulate(total, layout, terms, add=start > 0)
+            accumulate_terms(total, layout, terms, add=start > 0)
 
     def reuse_output(size: int) -> memoryview:
         return outputs.get(size) or outputs.setdefault(size, allocate_buffer(size))

@@ -5,7 +5,7 @@ import pytest
 
 from lomara.aggregation import (
     Term,
-    accumulate,
+    accumulate_terms,
     compose_model,
     extract_member,
     get_sum_layout,
@@ -30,7 +30,7 @@ MEMBERS = [Member(task, ("head*",)) for task in "abc"]
 def compute_sum(model, terms, members=()):
     layout = parse_layout(model)
     total = allocate_buffer(get_sum_layout(layout).size)
-    accumulate(total, layout, terms, members=members)
+    accumulate_terms(total, layout, terms, members=members)
     return total
 
 

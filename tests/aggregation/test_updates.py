@@ -6,7 +6,7 @@ import safetensors.numpy
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from lomara.aggregation import Term, accumulate, get_sum_layout, validate_update
+from lomara.aggregation import Term, accumulate_terms, get_sum_layout, validate_update
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tensors import (
     compute_digest,
@@ -31,7 +31,7 @@ def create_random_tensors(seed, length):
 
 def compute_sum(layout, terms, **options):
     output = bytearray(b"\xff" * get_sum_layout(layout).size)
-    accumulate(output, layout, terms, **options)
+    accumulate_terms(output, layout, terms, **options)
     return output
 
 
@@ -63,7 +63,7 @@ def test_sum_is_identical_for_any_thread_count_and_batching():
     terms = [Term(encode_update(model, tensors).data, 0.3) for tensors in trained]
 
     incremental = compute_sum(layout, terms[:1])
-    accumulate(incremental, layout, terms[1:], add=True)
+    accumulate_terms(incremental, layout, terms[1:], add=True)
 
     assert compute_sum(layout, terms) == compute_sum(layout, terms, thread_count=3) == incremental
 

@@ -3,7 +3,7 @@ import pytest
 
 from lomara.aggregation import (
     Term,
-    accumulate,
+    accumulate_terms,
     compose_model,
     extract_member,
     get_sum_layout,
@@ -53,7 +53,7 @@ def train_round(job, model, box_indices):
 def publish_round(model, terms, total_weight=None):
     layout = parse_layout(model)
     total = allocate_buffer(get_sum_layout(layout).size)
-    accumulate(total, layout, terms)
+    accumulate_terms(total, layout, terms)
     return merge_round(model, total, total_weight or sum(term.factor for term in terms)).model
 
 

@@ -7,13 +7,13 @@ import numpy as np
 import pytest
 
 from lomara.protocol.errors import LomaraError
+from lomara.protocol.placement import RELAY_FAN_OUT, find_relay_node
 from lomara.protocol.tensors import compute_digest
 from lomara.protocol.values import Blob
 from lomara.storage.blob_store import RESERVED_DISK_BYTES, BlobStore
 from lomara.storage.buffers import BufferPool, round_to_size_class
 from lomara.storage.memory_cache import MemoryCache
 from lomara.storage.peers import create_blob
-from lomara.storage.placement import RELAY_FAN_OUT, find_relay_node
 
 
 def write_blob(store: BlobStore, size: int, allocate=bytearray) -> tuple[Blob, memoryview]:

@@ -6,14 +6,14 @@ Every function is blocking, thread-safe and free of I/O, and releases the GIL fo
 from lomara.aggregation.blocks import get_sum_layout
 from lomara.aggregation.composition import compose_model, extract_member
 from lomara.aggregation.optimizers import MergeResult, merge_round
-from lomara.aggregation.sums import Term, accumulate
+from lomara.aggregation.sums import Term, accumulate_terms
 from lomara.aggregation.validation import ValidatedUpdate, get_max_update_size, validate_update
 
 __all__ = [
     "MergeResult",
     "Term",
     "ValidatedUpdate",
-    "accumulate",
+    "accumulate_terms",
     "compose_model",
     "extract_member",
     "get_max_update_size",

@@ -28,7 +28,7 @@ class Term(NamedTuple):
     members: Sequence[Member] = ()  # Whose tensor names data uses. Empty: those of the output.
 
 
-def accumulate(
+def accumulate_terms(
     output: Buffer,
     model_layout: Layout,
     terms: Sequence[Term],

@@ -29,6 +29,7 @@ from lomara.protocol.box import (
 from lomara.protocol.errors import RETRYABLE_CODES, LomaraError
 from lomara.protocol.link import BoxJoined, BoxLeft, BoxSent, GrantLeases, WelcomeBox
 from lomara.protocol.values import parse_lease_id
+from lomara.runtime.http import create_json_response
 
 MAX_MESSAGE_BYTES = 256 * 1024
 # Boxes that are connected but not yet welcomed.
@@ -77,11 +78,8 @@ def _get_timeout_seconds(heartbeat_seconds: float) -> float:
 
 
 def create_error_response(error: LomaraError) -> web.Response:
-    return web.Response(
-        status=503 if error.code in RETRYABLE_CODES else HTTP_STATUS_BY_CODE[error.code],
-        body=_encode(ErrorResponse(error.code, error.message)),
-        content_type="application/json",
-    )
+    status = 503 if error.code in RETRYABLE_CODES else HTTP_STATUS_BY_CODE[error.code]
+    return create_json_response(ErrorResponse(error.code, error.message), status)
 
 
 class ControlService:

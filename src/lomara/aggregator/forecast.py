@@ -4,6 +4,7 @@ import math
 from dataclasses import dataclass
 
 from lomara.aggregator.tickets import SumKey, Ticket
+from lomara.protocol.values import BYTES_PER_MEGABIT
 from lomara.storage.spool import Slot
 
 # An update waits for others for the minimum, plus the time that its size takes at this rate.
@@ -14,7 +15,6 @@ _MIN_WAIT_SECONDS = 0.4
 _MAX_WAIT_SECONDS = 4.0
 _TURNAROUND_SECONDS = 0.05  # From the end of a box's training to its upload request.
 _MAX_WAIT_CLUSTER_SECONDS = 4.0
-_BYTES_PER_MEGABIT = 125_000
 
 
 @dataclass(slots=True)
@@ -84,4 +84,4 @@ class ArrivalForecast:
         self._arrivals.setdefault(ticket.sum_key, {})[ticket.lease] = arrival
 
     def _get_upload_seconds(self, ticket: Ticket, size: int) -> float:
-        return size / (ticket.uplink_mbps * _BYTES_PER_MEGABIT * self._time_scale)
+        return size / (ticket.uplink_mbps * BYTES_PER_MEGABIT * self._time_scale)

@@ -9,7 +9,7 @@ import numpy as np
 
 from lomara.aggregation import (
     Term,
-    accumulate,
+    accumulate_terms,
     compose_model,
     extract_member,
     get_sum_layout,
@@ -156,7 +156,7 @@ class Merger:
             terms = await asyncio.gather(*(self._load_term(item, inputs.job) for item in group))
             job.total = None  # A failed accumulation leaves the total undefined.
             await context.compute_threads.run(
-                accumulate,
+                accumulate_terms,
                 total.data,
                 total.layout,
                 terms,

@@ -7,7 +7,7 @@ import time
 from functools import partial
 from typing import NamedTuple
 
-from lomara.aggregation import Term, accumulate, get_sum_layout
+from lomara.aggregation import Term, accumulate_terms, get_sum_layout
 from lomara.aggregator.commit import MAX_BATCH_SIZE, Batch, SumCommitter
 from lomara.aggregator.context import SUM_MEMORY_SHARE, THREADS_PER_OPERATION, WorkerContext
 from lomara.aggregator.forecast import ArrivalForecast
@@ -53,7 +53,9 @@ def _map_update(member: _Member) -> memoryview:
 
 def _compute_sum(total: memoryview, members: list[tuple[_Member, float]]) -> None:
     """Add the updates in memory in one pass, and the files one at a time to bound the memory."""
-    add_terms = partial(accumulate, total, members[0][0].layout, thread_count=THREADS_PER_OPERATION)
+    add_terms = partial(
+        accumulate_terms, total, members[0][0].layout, thread_count=THREADS_PER_OPERATION
+    )
     terms = [
         Term(item.slot.map_data(), weight) for item, weight in members if not item.slot.is_file
     ]

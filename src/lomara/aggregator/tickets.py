@@ -7,10 +7,9 @@ import msgspec
 
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import LeaseOrder, LeaseTerms
-from lomara.protocol.tasks import Encoding
+from lomara.protocol.tasks import STANDARD_SCALARS, Encoding
 from lomara.protocol.values import Blob, Record
 
-STANDARD_SCALARS = ("loss", "accuracy")
 _FORMAT_VERSION = b"\x01"
 _SIGNATURE_BYTES = 32
 

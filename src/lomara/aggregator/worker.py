@@ -38,16 +38,16 @@ from lomara.config import (
     load_node_config,
 )
 from lomara.protocol import link
+from lomara.protocol.box import CONTROL_PATH
 from lomara.protocol.errors import LomaraError
 from lomara.runtime.concurrency import BackgroundTasks, ThreadPool
+from lomara.runtime.http import create_json_response
 from lomara.runtime.process import run_process
 from lomara.storage.buffers import BufferPool
 from lomara.storage.node_blobs import NodeBlobs
 from lomara.storage.spool import Spool
 from lomara.transport.listener import Listener
 from lomara.transport.server import BulkServer
-
-CONTROL_PATH = "/v1/control"
 
 COMPUTE_THREAD_COUNT = 3
 # Shares of the descriptor limit.
@@ -219,7 +219,7 @@ class Worker:
             spool_written_bytes=self._spool.written_bytes,
             buffer_bytes=context.buffers.used_bytes,
         )
-        return web.Response(body=msgspec.json.encode(statistics), content_type="application/json")
+        return create_json_response(statistics)
 
     def _close_revoked_connections(self) -> None:
         self._control.close_revoked_connections()

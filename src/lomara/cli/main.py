@@ -17,12 +17,12 @@ from lomara.cli import (
     backup,
     bench_faults,
     bench_grouping,
+    bench_ingest,
     bench_workload,
     cluster,
     dashboard,
     family,
     fleet,
-    ingest,
     init,
     model,
     nodes,
@@ -65,7 +65,7 @@ app.add_typer(access.token_app, name="token")
 app.add_typer(access.user_app, name="user")
 app.add_typer(access.revocation_app, name="revocation")
 app.add_typer(cluster.app, name="cluster")
-bench_app.command("ingest")(ingest.run_ingest_benchmark)
+bench_app.command("ingest")(bench_ingest.run_ingest_benchmark)
 bench_app.command("grouping")(bench_grouping.run_grouping)
 bench_app.command("workload")(bench_workload.run_bench_workload)
 bench_app.command("drive")(bench_workload.drive_workload)

@@ -19,7 +19,7 @@ from lomara.protocol.link import (
     RoundInputs,
     SumInput,
 )
-from lomara.storage.placement import rank_workers
+from lomara.protocol.placement import rank_workers
 
 MANIFEST_FORMAT_VERSION = 1
 # A round is compacted at this many bytes of sums, which bounds the work of redoing its merge.

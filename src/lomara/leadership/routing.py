@@ -6,7 +6,8 @@ from collections.abc import Collection
 from dataclasses import dataclass
 
 from lomara.core.state import ClusterState, Job, Worker
-from lomara.storage.placement import rank_workers
+from lomara.protocol.placement import rank_workers
+from lomara.protocol.values import BYTES_PER_MEGABIT
 
 # A worker takes more leases while its load is under this, or under MAX_LOAD_RATIO times the mean.
 LIGHT_LOAD_BYTES_PER_SECOND = 100e6
@@ -17,7 +18,6 @@ LEASE_OVERHEAD_BYTES = 4e6
 MIN_LEASE_SECONDS = 0.1
 # Consecutive leases of a job tend to finish together, so this many share a worker and a sum.
 MIN_RUN_LENGTH = 4
-_BYTES_PER_MEGABIT = 125_000
 # A worker whose jobs' models total less than this, or than the mean, merges another job.
 LIGHT_MERGE_BYTES = 50 * 10**6
 
@@ -98,7 +98,7 @@ class UploadRouter:
         else:
             return None
         if size:
-            seconds = job.spec.train_seconds + size / (uplink_mbps * _BYTES_PER_MEGABIT)
+            seconds = job.spec.train_seconds + size / (uplink_mbps * BYTES_PER_MEGABIT)
             seconds = max(seconds / self._state.time_scale, MIN_LEASE_SECONDS)
             # Leases that follow each other within a second reuse their connection.
             bytes_per_second = size / seconds + LEASE_OVERHEAD_BYTES / max(seconds, 1.0)

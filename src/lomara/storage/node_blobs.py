@@ -8,6 +8,7 @@ from collections.abc import Callable, Collection
 from lomara.config import NodeConfig
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import CopyLost, CopyStored, Directory, Inventory, Report, WorkerInfo
+from lomara.protocol.placement import find_relay_node
 from lomara.protocol.tensors import compute_digest
 from lomara.protocol.values import Blob
 from lomara.runtime.concurrency import BackgroundTasks, SingleFlight, ThreadPool
@@ -15,7 +16,6 @@ from lomara.storage.blob_store import BLOB_DIRECTORY_NAME, BlobStore
 from lomara.storage.buffers import BufferPool
 from lomara.storage.memory_cache import MemoryCache
 from lomara.storage.peers import BlobPeers, create_blob, get_response_timeout
-from lomara.storage.placement import find_relay_node
 from lomara.storage.shared_cache import SharedCache
 
 logger = logging.getLogger(__name__)

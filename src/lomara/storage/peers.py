@@ -6,14 +6,14 @@ import secrets
 import time
 from collections.abc import Awaitable, Callable, Collection, Sequence
 
-import xxhash
 from msgspec.structs import replace
 
 from lomara.config import NodeConfig, get_bulk_offset
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import WorkerInfo
+from lomara.protocol.placement import rank_workers
+from lomara.protocol.tensors import create_hasher
 from lomara.protocol.values import Blob, create_blob_id
-from lomara.storage.placement import rank_workers
 from lomara.transport.connection import Connection
 from lomara.transport.node_client import NodeTransferClient
 
@@ -46,7 +46,7 @@ def get_response_timeout(blob: Blob) -> float:
 
 
 async def receive_blob(connection: Connection, blob: Blob, destination: memoryview) -> None:
-    hasher = xxhash.xxh3_128()
+    hasher = create_hasher()
     await connection.receive_into(destination, hasher.update)
     if hasher.hexdigest() != blob.digest:
         raise LomaraError("corrupt", f"the received bytes of blob {blob.id} have another digest")

@@ -27,7 +27,7 @@ AddressSource = Callable[[], Sequence[str]]
 
 
 class CompletedUpload:
-    """An update whose last byte is in. Call either wait_for_answer or abandon."""
+    """An update whose last byte is in. It holds its connection until wait_for_answer ends."""
 
     def __init__(
         self,
@@ -62,9 +62,6 @@ class CompletedUpload:
                 if isinstance(error, LomaraError | TimeoutError):
                     break
         return None
-
-    def abandon(self) -> None:
-        self._pool.discard(self._connection)
 
 
 class BoxTransferClient:

@@ -18,7 +18,7 @@ _ACCEPT_RETRY_SECONDS = 0.5
 
 
 class Listener:
-    """A TLS handshake takes milliseconds of CPU, so a crowd of clients waits in the backlog.
+    """A TLS handshake takes milliseconds of CPU, so a burst of clients waits in the backlog.
 
     open_connection takes over an accepted socket, and returns when its handshake is complete.
     """

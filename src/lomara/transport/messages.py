@@ -10,7 +10,7 @@ from msgspec import Meta, Struct
 
 from lomara.protocol.box import Receipt, Rejection
 from lomara.protocol.errors import ErrorCode
-from lomara.protocol.values import FiniteFloat, NonNegativeInt, PositiveInt, TaskScalars
+from lomara.protocol.values import Digest, FiniteFloat, NonNegativeInt, PositiveInt, TaskScalars
 
 MAX_HEADER_BYTES = 512 * 1024
 # Real seconds between the `Pending` frames of a server that has no reply yet.
@@ -18,7 +18,6 @@ PENDING_INTERVAL_SECONDS = 0.5
 # Real seconds after which a server closes a connection that makes no progress.
 SERVER_TIMEOUT_SECONDS = 120.0
 
-Digest = Annotated[str, Meta(pattern=r"^[0-9a-f]{32}\Z")]
 BlobId = Annotated[str, Meta(pattern=r"^[0-9]{1,18}-[A-Za-z0-9_-]{1,64}\Z")]
 Affinity = Annotated[list[Annotated[list[FiniteFloat], Meta(max_length=64)]], Meta(max_length=64)]
 

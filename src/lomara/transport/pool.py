@@ -85,12 +85,9 @@ class ConnectionPool:
         try:
             yield
         except BaseException:
-            self.discard(connection)
+            self._active.pop(connection, None)
+            connection.abort()
             raise
-
-    def discard(self, connection: Connection) -> None:
-        self._active.pop(connection, None)
-        connection.abort()
 
     def list_transports(self) -> list[asyncio.Transport]:
         return [item.stream for item in (*self._idle, *self._active) if item.is_open]

@@ -136,14 +136,14 @@ class SocketStream(asyncio.Transport):
         self._wait_count += 1
         if self._send_output() and self._error is None:
             self._loop.remove_writer(self._descriptor)
-            _wake(self._write_waiter)
+            _wake_waiter(self._write_waiter)
 
     def _on_readable(self) -> None:
         # Polling continues between consecutive waits, which saves two system calls for each.
         if self._read_waiter is None:
             self._is_polling_reads = False
             self._loop.remove_reader(self._descriptor)
-        _wake(self._read_waiter)
+        _wake_waiter(self._read_waiter)
 
     def _check_open(self) -> None:
         if self._error is not None:
@@ -159,8 +159,8 @@ class SocketStream(asyncio.Transport):
         self._socket.close()
         self._output.clear()
         self._cancel_check()
-        _wake(self._read_waiter)
-        _wake(self._write_waiter)
+        _wake_waiter(self._read_waiter)
+        _wake_waiter(self._write_waiter)
 
     def _create_waiter(self) -> asyncio.Future[None]:
         self._wait_count += 1
@@ -205,6 +205,6 @@ def _get_unacknowledged_size(descriptor: int) -> bytes | None:
         return None
 
 
-def _wake(waiter: asyncio.Future[None] | None) -> None:
+def _wake_waiter(waiter: asyncio.Future[None] | None) -> None:
     if waiter is not None and not waiter.done():
         waiter.set_result(None)

@@ -3,8 +3,8 @@
 from msgspec import Struct
 
 from lomara.protocol.tasks import Encoding, Member, TrainerConfig
-from lomara.protocol.values import Name, NonNegativeInt, TaskScalars
-from lomara.transport.messages import Affinity, Digest
+from lomara.protocol.values import Digest, Name, NonNegativeInt, TaskScalars
+from lomara.transport.messages import Affinity
 
 MODEL_FILE_NAME = "model.safetensors"
 UPDATE_FILE_NAME = "update.safetensors"

@@ -18,17 +18,14 @@ from lomara.protocol.tensors import (
     serialize_tensors,
 )
 from lomara.simulation.models.padding import (
-    AMPLITUDE,
     PADDING_TENSOR,
     PERIOD,
+    compute_padding_tolerance,
     create_initial_padding,
     get_padding_parts,
     sum_padding_periods,
 )
 
-# Bounds on float32 rounding: of a stored value, and of a long sum relative to its terms' norm.
-_VALUE_TOLERANCE = 4e-7
-_SUM_TOLERANCE = 3e-5
 _HASHED_PERIOD_COUNT = 32
 
 
@@ -59,8 +56,7 @@ class IngestModel:
             return "its digest is not that of its first period, repeated"
         weights = np.array([weight for _, weight in weighted_leases])
         expected = before + sum_padding_periods(weighted_leases, self._length) / weights.sum()
-        tolerance = _VALUE_TOLERANCE * (np.abs(before).max() + AMPLITUDE)
-        tolerance += _SUM_TOLERANCE * AMPLITUDE * np.linalg.norm(weights / weights.sum())
+        tolerance = compute_padding_tolerance(before, weights / weights.sum())
         error = np.abs(after - expected).max()
         return None if error <= tolerance else f"it is {error:.3g} from the mean of its updates"
 

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import os
 import subprocess
 import sys
 import tempfile
@@ -23,6 +22,8 @@ from lomara.protocol.api import VersionInfo
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tasks import TaskSpec
 from lomara.runtime.children import ChildProcess, start_child
+from lomara.runtime.process import count_usable_cores
+from lomara.simulation.bench.shards import MAX_BOXES_PER_SHARD
 from lomara.simulation.bench.usage import UsageMonitor
 from lomara.simulation.faults.injector import FaultInjector
 from lomara.simulation.ingest.model import IngestModel
@@ -35,7 +36,6 @@ from lomara.simulation.ingest.shard import (
 )
 from lomara.verification.report import Percentiles, ServerUsage, compute_percentiles
 
-MAX_BOXES_PER_SHARD = 2500
 # Real seconds.
 WARM_UP_SECONDS = 3.0
 ROUND_TIMEOUT_SECONDS = 600.0
@@ -197,7 +197,7 @@ def _create_task_spec(options: IngestOptions) -> TaskSpec:
 @contextlib.contextmanager
 def _start_shards(cluster: LocalCluster, options: IngestOptions) -> Iterator[list[ChildProcess]]:
     shard_count = options.shard_count or max(
-        min(len(os.sched_getaffinity(0)) // 2, 8), -(-options.box_count // MAX_BOXES_PER_SHARD)
+        min(count_usable_cores() // 2, 8), -(-options.box_count // MAX_BOXES_PER_SHARD)
     )
     shards: list[ChildProcess] = []
     with contextlib.ExitStack() as stack:
@@ -272,7 +272,7 @@ def _create_report(
         options=options,
         is_broken=bool(violations),
         violations=violations,
-        core_count=len(os.sched_getaffinity(0)),
+        core_count=count_usable_cores(),
         duration_seconds=duration_seconds,
         version_count=len(measured),
         recomputed_version_count=recomputed_version_count,

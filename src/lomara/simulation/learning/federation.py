@@ -7,7 +7,7 @@ import numpy as np
 
 from lomara.aggregation import (
     Term,
-    accumulate,
+    accumulate_terms,
     compose_model,
     extract_member,
     get_sum_layout,
@@ -124,7 +124,7 @@ class TrainingJob:
 
     def publish(self, terms: Sequence[Term], total_weight: float) -> None:
         total = allocate_buffer(get_sum_layout(self._layout).size)
-        accumulate(total, self._layout, terms)
+        accumulate_terms(total, self._layout, terms)
         self._model = merge_round(self._model, total, total_weight).model
 
     def run_round(

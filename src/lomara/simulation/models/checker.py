@@ -11,12 +11,14 @@ import numpy as np
 
 from lomara.protocol.tensors import Array, Buffer, view_tensors
 from lomara.simulation.models.network import HEAD_TENSOR, TRUNK_TENSOR
-from lomara.simulation.models.padding import AMPLITUDE, PADDING_TENSOR, PERIOD, sum_padding_periods
+from lomara.simulation.models.padding import (
+    PADDING_TENSOR,
+    PERIOD,
+    compute_padding_tolerance,
+    sum_padding_periods,
+)
 
 SKETCH_SIZE = 4
-# Bounds on float32 rounding: of a stored value, and of a long sum relative to its terms' norm.
-_VALUE_TOLERANCE = 4e-7
-_SUM_TOLERANCE = 3e-5
 _COMPARISON_LENGTH = 32 * PERIOD
 
 
@@ -62,8 +64,7 @@ def _compare_padding(
     before: Array, after: Array, leases: Sequence[str], factors: Array
 ) -> str | None:
     period = sum_padding_periods(zip(leases, factors, strict=True), len(before))
-    magnitude = np.abs(before[:PERIOD]).max() + AMPLITUDE
-    tolerance = _VALUE_TOLERANCE * magnitude + _SUM_TOLERANCE * AMPLITUDE * np.linalg.norm(factors)
+    tolerance = compute_padding_tolerance(before, factors)
     delta = np.resize(period, min(len(before), _COMPARISON_LENGTH))
     for start in range(0, len(before), _COMPARISON_LENGTH):
         actual = after[start : start + _COMPARISON_LENGTH]

@@ -17,6 +17,9 @@ PERIOD = 8191
 # The norm of 200 MB of padding is 0.12, and the same for every lease: less than a trained delta.
 AMPLITUDE = 2.0**-15
 _CHUNK_LENGTH = 32 * PERIOD  # About 1 MB, which stays in the CPU cache.
+# Bounds on float32 rounding: of a stored value, and of a long sum relative to its terms' norm.
+_VALUE_TOLERANCE = 4e-7
+_SUM_TOLERANCE = 3e-5
 
 
 def _create_repeated_pattern() -> Array:
@@ -50,3 +53,11 @@ def sum_padding_periods(weighted_leases: Iterable[tuple[str, float]], length: in
     for lease_id, weight in weighted_leases:
         total += _get_rotated_chunk(lease_id)[: len(total)] * np.float64(weight)
     return total
+
+
+def compute_padding_tolerance(before: Array, factors: Array) -> float:
+    """Bound the rounding error of `before` plus padding deltas that are scaled by `factors`."""
+    magnitude = np.abs(before[:PERIOD]).max() + AMPLITUDE
+    return float(
+        _VALUE_TOLERANCE * magnitude + _SUM_TOLERANCE * AMPLITUDE * np.linalg.norm(factors)
+    )

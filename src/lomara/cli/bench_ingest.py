@@ -1,17 +1,11 @@
 """`lomara bench ingest`."""
 
-from enum import StrEnum
-from typing import Annotated
+from typing import Annotated, Literal
 
 import msgspec
 import typer
 
-from lomara.cli.reporting import ReportOption, require_writable
-
-
-class KillTarget(StrEnum):
-    LEADER = "leader"
-    AGGREGATOR = "aggregator"
+from lomara.cli.reporting import ReportOption, require_writable, save_report
 
 
 def run_ingest_benchmark(
@@ -32,7 +26,9 @@ def run_ingest_benchmark(
     workers: Annotated[int, typer.Option(min=1, max=256, help="Workers per aggregator.")] = 2,
     shards: Annotated[int | None, typer.Option(min=1, help="Processes for the boxes.")] = None,
     memory_mb: Annotated[int, typer.Option(min=1, help="Each worker's memory budget.")] = 2000,
-    kill: Annotated[KillTarget | None, typer.Option(help="Kill this node halfway.")] = None,
+    kill: Annotated[
+        Literal["leader", "aggregator"] | None, typer.Option(help="Kill this node halfway.")
+    ] = None,
     report: ReportOption = None,
 ) -> None:
     """Measure the update path: one task, no training, and every published model checked."""
@@ -52,11 +48,10 @@ def run_ingest_benchmark(
             worker_count=workers,
             shard_count=shards,
             memory_budget_mb=memory_mb,
-            kill=kill.value if kill else None,
+            kill=kill,
         )
     )
-    if report is not None:
-        report.write_bytes(msgspec.json.format(msgspec.json.encode(result)) + b"\n")
+    save_report(result, report)
     for key, value in msgspec.to_builtins(result).items():
         if key.endswith("_seconds") and isinstance(value, dict):
             print(f"{key:<26}" + ", ".join(f"{name} {item:.3f}" for name, item in value.items()))
