@@ -6,16 +6,16 @@ import time
 from dataclasses import dataclass, field
 
 import numpy as np
+from msgspec.structs import replace
 
 from lomara.aggregation import (
-    Term,
-    accumulate_terms,
     compose_model,
     extract_member,
     get_sum_layout,
     merge_round,
 )
-from lomara.aggregator.context import SUM_MEMORY_SHARE, THREADS_PER_OPERATION, WorkerContext
+from lomara.aggregator.context import THREADS_PER_OPERATION, WorkerContext
+from lomara.aggregator.subtotals import SumAdder
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import (
     AccumulateSums,
@@ -26,16 +26,14 @@ from lomara.protocol.link import (
     OrderFailed,
     RoundInputs,
     RoundMerged,
-    SumInput,
     SumsCompacted,
 )
 from lomara.protocol.tasks import Member
-from lomara.protocol.tensors import Buffer, Layout, parse_layout
+from lomara.protocol.tensors import Buffer, Layout
 from lomara.protocol.values import Blob
 
 logger = logging.getLogger(__name__)
 
-MAX_CONCURRENT_SUM_COUNT = 32
 # Real seconds after which an unused running total is dropped. The stored sums rebuild it.
 IDLE_TOTAL_SECONDS = 300.0
 
@@ -70,6 +68,7 @@ def _get_round_id(order: MergeOrder) -> int:
 class Merger:
     def __init__(self, context: WorkerContext) -> None:
         self._context = context
+        self._adder = SumAdder(context)
         self._jobs: dict[str, _JobState] = {}
 
     def start_order(self, order: MergeOrder) -> None:
@@ -144,35 +143,17 @@ class Merger:
             or total.end_index not in boundaries
         ):
             job.total = total = None
-            model = await self._load_model(inputs.model, inputs.job)
-            layout = await context.compute_threads.run(parse_layout, model)
+            layout = await self._adder.load_layout(inputs)
             data = context.buffers.allocate(get_sum_layout(layout).size)
             total = _Total(inputs.round_id, inputs.model.id, inputs.members, layout, data)
-        remaining = [item for item in inputs.sums if item.start_index >= total.end_index]
-        group_size = context.get_memory_share(SUM_MEMORY_SHARE) // len(total.data)
-        group_size = max(2, min(group_size, MAX_CONCURRENT_SUM_COUNT))
-        for start in range(0, len(remaining), group_size):
-            group = remaining[start : start + group_size]
-            terms = await asyncio.gather(*(self._load_term(item, inputs.job) for item in group))
-            job.total = None  # A failed accumulation leaves the total undefined.
-            await context.compute_threads.run(
-                accumulate_terms,
-                total.data,
-                total.layout,
-                terms,
-                members=inputs.members,
-                add=total.end_index > 0,
-                thread_count=THREADS_PER_OPERATION,
+        if remaining := [item for item in inputs.sums if item.start_index >= total.end_index]:
+            job.total = None  # A failure leaves the total undefined.
+            await self._adder.add_sums(
+                total.data, total.layout, replace(inputs, sums=remaining), add=total.end_index > 0
             )
-            total.end_index = group[-1].end_index
+            total.end_index = remaining[-1].end_index
             job.total = total
         return total
-
-    async def _load_term(self, item: SumInput, job_name: str) -> Term:
-        blobs = self._context.blobs
-        data = await blobs.load(item.blob, job_name)
-        blobs.memory_cache.remove(item.blob.id)
-        return Term(data, item.scale, item.members)
 
     async def _store_compaction(self, order: CompactSums, snapshot: memoryview) -> None:
         inputs = order.inputs

@@ -6,6 +6,7 @@ from functools import partial
 from lomara.aggregator.access import Peer
 from lomara.aggregator.context import SUM_MEMORY_SHARE, WorkerContext
 from lomara.aggregator.forecast import ArrivalForecast
+from lomara.aggregator.subtotals import SumAdder
 from lomara.aggregator.tickets import Ticket
 from lomara.aggregator.uploads import UploadReceiver, is_ticket_expired
 from lomara.protocol.errors import LomaraError
@@ -17,6 +18,7 @@ from lomara.transport.messages import (
     Body,
     Download,
     GetBlob,
+    GetSubtotal,
     PutBlob,
     Upload,
 )
@@ -36,6 +38,7 @@ class TransferService:
         self._blob_service = BlobService(
             context.blobs, context.buffers, context.get_memory_share(SUM_MEMORY_SHARE)
         )
+        self._adder = SumAdder(context)
         self._box_requests: dict[Connection, tuple[Peer, Ticket]] = {}
         self._request_counts: dict[str, int] = {}  # By lease ID, in request_second.
         self._request_second = 0
@@ -58,6 +61,10 @@ class TransferService:
         if isinstance(request, PutBlob | GetBlob):
             context.access.check_role(peer, "node")
             await self._blob_service.handle_request(connection, request)
+            return
+        if isinstance(request, GetSubtotal):
+            context.access.check_role(peer, "node")
+            await self._adder.send_subtotal(connection, request.inputs)
             return
         ticket = context.tickets.decode_ticket(request.ticket)
         self._check_access(peer, ticket)

@@ -56,7 +56,7 @@ class NodeBlobs:
             directory = config.spool_directory / "cache"
             self._shared_cache = SharedCache(directory, buffers, self._threads)
         self.memory_cache = MemoryCache(cache_bytes)
-        self._peers = BlobPeers(config)
+        self.peers = BlobPeers(config)
         self._reads: SingleFlight[memoryview] = SingleFlight()
         self._loads: SingleFlight[memoryview] = SingleFlight()
         self._copies: SingleFlight[None] = SingleFlight()
@@ -65,7 +65,7 @@ class NodeBlobs:
 
     async def close(self) -> None:
         await self._tasks.close()
-        self._peers.close()
+        self.peers.close()
         self._threads.close()
 
     async def store(self, data: memoryview, cluster_time: float, key: str) -> Blob:
@@ -79,7 +79,7 @@ class NodeBlobs:
         workers = [item for item in directory.workers if item.node not in directory.draining_nodes]
         if len({worker.node for worker in workers}) < directory.copy_count:
             workers = directory.workers  # A draining node is better than no receipt.
-        return await self._peers.store(
+        return await self.peers.store(
             blob, data, workers, directory.copy_count, key, self.write_copy
         )
 
@@ -190,14 +190,14 @@ class NodeBlobs:
             return data
         holders = [worker for worker in workers if worker.node in blob.nodes]
         try:
-            await self._peers.fetch(blob, data, holders, key)
+            await self.peers.fetch(blob, data, holders, key)
         except LomaraError as error:
             # blob.nodes can be older than a repair that moved the copies.
             with contextlib.suppress(LomaraError):
                 return await self.load_local(blob)
             others = [worker for worker in workers if worker.node not in blob.nodes]
             with contextlib.suppress(LomaraError):
-                await self._peers.fetch(blob, data, others, key)
+                await self.peers.fetch(blob, data, others, key)
                 return data
             raise error
         return data
@@ -213,7 +213,7 @@ class NodeBlobs:
         timeout_seconds = _MIN_RELAY_TIMEOUT_SECONDS + blob.size / _MIN_RELAY_BYTES_PER_SECOND
         try:
             async with asyncio.timeout(timeout_seconds):
-                await self._peers.fetch(blob, destination, relays, blob.id, blob.nodes)
+                await self.peers.fetch(blob, destination, relays, blob.id, blob.nodes)
         except (TimeoutError, LomaraError):
             return False
         return True

@@ -10,6 +10,7 @@ from msgspec import Meta, Struct
 
 from lomara.protocol.box import Receipt, Rejection
 from lomara.protocol.errors import ErrorCode
+from lomara.protocol.link import RoundInputs
 from lomara.protocol.values import Digest, FiniteFloat, NonNegativeInt, PositiveInt, TaskScalars
 
 MAX_HEADER_BYTES = 512 * 1024
@@ -67,6 +68,12 @@ class GetBlob(Request, tag="get_blob"):
     fetch_nodes: list[str] = []
 
 
+class GetSubtotal(Request, tag="get_subtotal"):
+    """Nodes only: read the total of these scaled sums, which the worker's node holds."""
+
+    inputs: RoundInputs
+
+
 class Reply(Struct, tag_field="type", gc=False):
     """A server's header."""
 
@@ -102,5 +109,5 @@ class Failure(Reply, tag="error"):
     message: str
 
 
-AnyRequest = Download | Upload | Query | PutBlob | GetBlob
+AnyRequest = Download | Upload | Query | PutBlob | GetBlob | GetSubtotal
 AnyReply = Pending | Body | Continue | Received | Stored | Failure | Receipt | Rejection

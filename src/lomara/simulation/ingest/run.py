@@ -79,6 +79,7 @@ class IngestReport(Struct, kw_only=True):
     ack_latency_seconds: Percentiles | None
     # Over the whole run, from the workers that are alive at its end.
     updates_per_sum: float
+    subtotal_count: int  # Above 0 when the merger fell behind.
     durable_bytes_ratio: float  # Bytes fsynced, models included, over bytes acknowledged.
     spool_bytes_ratio: float  # Bytes written to spool files, over bytes acknowledged.
 
@@ -285,6 +286,7 @@ def _create_report(
         ack_latency_seconds=compute_percentiles(latencies),
         updates_per_sum=sum(item.acknowledged_count for item in statistics)
         / max(1, sum(item.sum_count for item in statistics)),
+        subtotal_count=sum(item.subtotal_count for item in statistics),
         durable_bytes_ratio=sum(item.durable_bytes for item in statistics) / acknowledged_bytes,
         spool_bytes_ratio=sum(item.spool_written_bytes for item in statistics) / acknowledged_bytes,
     )
