@@ -3,7 +3,6 @@
 import asyncio
 import time
 from dataclasses import dataclass
-from types import TracebackType
 from typing import Self
 
 from lomara.protocol.values import BYTES_PER_MEGABIT
@@ -55,12 +54,7 @@ class Pacer:
         self._link.demand_mbps += self._limit_mbps
         return self
 
-    def __exit__(
-        self,
-        error_type: type[BaseException] | None,
-        error: BaseException | None,
-        traceback: TracebackType | None,
-    ) -> None:
+    def __exit__(self, *exception_info: object) -> None:
         self._link.demand_mbps -= self._limit_mbps
 
     async def acquire(self, remaining_bytes: int) -> int:

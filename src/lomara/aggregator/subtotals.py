@@ -18,7 +18,7 @@ from lomara.aggregator.context import SUM_MEMORY_SHARE, THREADS_PER_OPERATION, W
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import RoundInputs, SumInput
 from lomara.protocol.tensors import Layout, parse_layout
-from lomara.storage.buffers import ByteLimiter
+from lomara.runtime.concurrency import ByteLimiter
 from lomara.transport.connection import Connection
 from lomara.transport.messages import Body
 from lomara.transport.server import send_pending_frames

@@ -18,7 +18,7 @@ from lomara.protocol.link import SumVerdict, Update
 from lomara.protocol.placement import rank_workers
 from lomara.protocol.tensors import Layout, compute_digest
 from lomara.protocol.values import Blob
-from lomara.storage.buffers import ByteLimiter
+from lomara.runtime.concurrency import ByteLimiter
 from lomara.storage.spool import Slot
 
 logger = logging.getLogger(__name__)

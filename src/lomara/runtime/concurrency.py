@@ -1,9 +1,10 @@
 """Small asyncio building blocks of long-running processes."""
 
 import asyncio
+import contextlib
 import logging
 import threading
-from collections.abc import Callable, Coroutine
+from collections.abc import AsyncIterator, Callable, Coroutine
 from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
 from typing import Any, Generic, ParamSpec, TypeVar
@@ -74,6 +75,29 @@ class SingleFlight(Generic[_Result]):
         del self._tasks[key]
         if not task.cancelled():
             task.exception()  # Marks it as retrieved, in case every caller has left.
+
+
+class ByteLimiter:
+    """Bounds the bytes of concurrent operations, in arrival order. One may always run."""
+
+    def __init__(self, limit_bytes: int) -> None:
+        self._limit_bytes = limit_bytes
+        self._reserved_bytes = 0
+        self._queue_lock = asyncio.Lock()
+        self._released = asyncio.Event()
+
+    @contextlib.asynccontextmanager
+    async def reserve(self, size: int) -> AsyncIterator[None]:
+        async with self._queue_lock:
+            while self._reserved_bytes and self._reserved_bytes + size > self._limit_bytes:
+                self._released.clear()
+                await self._released.wait()
+            self._reserved_bytes += size
+        try:
+            yield
+        finally:
+            self._reserved_bytes -= size
+            self._released.set()
 
 
 async def call_in_thread(

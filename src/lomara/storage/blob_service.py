@@ -4,7 +4,8 @@ from contextlib import AsyncExitStack
 
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.values import Blob
-from lomara.storage.buffers import BufferPool, ByteLimiter
+from lomara.runtime.concurrency import ByteLimiter
+from lomara.storage.buffers import BufferPool
 from lomara.storage.node_blobs import NodeBlobs
 from lomara.storage.peers import receive_blob
 from lomara.transport.connection import Connection

@@ -1,13 +1,11 @@
 """Reused, page-aligned memory. A fresh page costs more than copying into it several times."""
 
-import asyncio
 import contextlib
 import mmap
 import threading
 import time
 import weakref
 from collections import defaultdict, deque
-from collections.abc import AsyncIterator
 
 import numpy as np
 
@@ -85,26 +83,3 @@ class BufferPool:
             if not is_over_budget and oldest[0][0] >= idle_before:
                 return
             self._free_bytes -= len(oldest.popleft()[1])
-
-
-class ByteLimiter:
-    """Bounds the bytes of concurrent operations, in arrival order. One may always run."""
-
-    def __init__(self, limit_bytes: int) -> None:
-        self._limit_bytes = limit_bytes
-        self._reserved_bytes = 0
-        self._queue_lock = asyncio.Lock()
-        self._released = asyncio.Event()
-
-    @contextlib.asynccontextmanager
-    async def reserve(self, size: int) -> AsyncIterator[None]:
-        async with self._queue_lock:
-            while self._reserved_bytes and self._reserved_bytes + size > self._limit_bytes:
-                self._released.clear()
-                await self._released.wait()
-            self._reserved_bytes += size
-        try:
-            yield
-        finally:
-            self._reserved_bytes -= size
-            self._released.set()

@@ -11,7 +11,13 @@ from msgspec import Meta, Struct
 from lomara.protocol.box import Receipt, Rejection
 from lomara.protocol.errors import ErrorCode
 from lomara.protocol.link import RoundInputs
-from lomara.protocol.values import Digest, FiniteFloat, NonNegativeInt, PositiveInt, TaskScalars
+from lomara.protocol.values import (
+    Affinity,
+    Digest,
+    NonNegativeInt,
+    PositiveInt,
+    TaskScalars,
+)
 
 MAX_HEADER_BYTES = 512 * 1024
 # Real seconds between the `Pending` frames of a server that has no reply yet.
@@ -20,7 +26,6 @@ PENDING_INTERVAL_SECONDS = 0.5
 SERVER_TIMEOUT_SECONDS = 120.0
 
 BlobId = Annotated[str, Meta(pattern=r"^[0-9]{1,18}-[A-Za-z0-9_-]{1,64}\Z")]
-Affinity = Annotated[list[Annotated[list[FiniteFloat], Meta(max_length=64)]], Meta(max_length=64)]
 
 
 class Request(Struct, tag_field="type", forbid_unknown_fields=True, gc=False):

@@ -1,14 +1,13 @@
 """A real box's side of the protocol client: policy checks, trainers and the egress log."""
 
 import logging
-import logging.handlers
 import shutil
-from pathlib import Path
 
 import msgspec
 
 from lomara.agent.box import Box
 from lomara.agent.connector import Connector
+from lomara.agent.site.egress import EgressLog
 from lomara.agent.site.policy import TIMINGS_SCALAR, Policy
 from lomara.agent.site.processes import TrainerPool
 from lomara.agent.site.storage import StateDirectory
@@ -16,33 +15,11 @@ from lomara.agent.site.work import TrainerWork
 from lomara.agent.work import BoxHost, Outcome, Update, Work
 from lomara.protocol.box import Grant, Receipt, Rejection
 from lomara.protocol.values import Name
-from lomara.runtime.logs import JsonFormatter
 
 logger = logging.getLogger(__name__)
 
-_EGRESS_FILE_BYTES = 64 << 20
-_EGRESS_FILE_COUNT = 16
 # A lease stores its model, its update and a float32 residual.
 _DISK_BYTES_PER_MODEL_BYTE = 4
-
-
-class EgressLog:
-    """JSON lines that describe everything that the box sends, except heartbeats."""
-
-    def __init__(self, path: Path) -> None:
-        self._handler = logging.handlers.RotatingFileHandler(
-            path, maxBytes=_EGRESS_FILE_BYTES, backupCount=_EGRESS_FILE_COUNT - 1, encoding="utf-8"
-        )
-        self._handler.setFormatter(JsonFormatter("agent"))
-        # Outside the logger hierarchy, so that LOMARA_LOG_LEVEL cannot silence it.
-        self._logger = logging.Logger("egress")
-        self._logger.addHandler(self._handler)
-
-    def record(self, kind: str, **fields: object) -> None:
-        self._logger.info(kind, extra={"format_version": 1, **fields})
-
-    def close(self) -> None:
-        self._handler.close()
 
 
 class SiteHost(BoxHost):

@@ -8,7 +8,7 @@ from datetime import UTC, datetime
 from pathlib import Path
 
 from lomara.agent.connector import Connector
-from lomara.agent.site.host import EgressLog
+from lomara.agent.site.egress import EgressLog
 from lomara.protocol import api, routes
 from lomara.protocol.enrolment import decode_site_token
 from lomara.protocol.errors import LomaraError

@@ -6,7 +6,8 @@ from collections.abc import AsyncIterator
 from pathlib import Path
 
 from lomara.agent.connector import Connector
-from lomara.agent.site.host import EgressLog, SiteHost
+from lomara.agent.site.egress import EgressLog
+from lomara.agent.site.host import SiteHost
 from lomara.agent.site.identity import enrol_box, follow_coordinators, maintain_certificate
 from lomara.agent.site.policy import Policy
 from lomara.agent.site.processes import TrainerPool

@@ -3,8 +3,7 @@
 from msgspec import Struct
 
 from lomara.protocol.tasks import Encoding, Member, TrainerConfig
-from lomara.protocol.values import Digest, Name, NonNegativeInt, TaskScalars
-from lomara.transport.messages import Affinity
+from lomara.protocol.values import Affinity, Digest, Name, NonNegativeInt, TaskScalars
 
 MODEL_FILE_NAME = "model.safetensors"
 UPDATE_FILE_NAME = "update.safetensors"
