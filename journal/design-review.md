@@ -2,10 +2,10 @@
 
 The packages were written in parallel against shared message types. This review looked for what that
 leaves behind: imports that cross the architecture, logic written twice, and code without a caller.
-It changed no behaviour on the wire or in the state machine.
+It changed no message and no decision. Snapshots lost one unread field.
 
 Method: read every module outside `scheduling`, `verification`, `simulation/virtual` and
-`simulation/workload.py`. In the first three, read the signatures, constants and comments. Then run
+`simulation/workload.py`. In the first three, read most signatures, constants and comments. Then run
 a textual duplicate finder, vulture, ruff's `ARG` rules, and a script that lists fields that are
 never read and defaults that are never overridden.
 
@@ -41,8 +41,8 @@ shape. It found none of the following, which differ in text or are one line long
 | The rounding bound of the padding check | 2 | `simulation.models.padding` |
 | The control path, standard scalars, digest pattern, bytes per megabit, slot and scalar limits | 2 or 3 each | `protocol` |
 
-The constants mattered most. Each had one copy at either end of a connection, so changing one copy
-would have broken the protocol without any type error.
+The constants mattered most. Several had one copy at either end of a connection, so changing one
+copy would have broken the protocol without any type error.
 
 ## Alike, and kept apart
 
