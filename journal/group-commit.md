@@ -62,7 +62,7 @@ ratio of 0.41.
 
 ## CPU per GB
 
-At `2ff655c`, on all 32 cores, with OpenSSL 3.6. The targets are 1.6 without TLS and 2.5 with it.
+At `2ff655c`, on all 32 cores, with conda-forge's Python and OpenSSL 3.5 or later. The targets are 1.6 without TLS and 2.5 with it.
 
 | Load | Plain | TLS | Plain: updates/s | Durable ratio | Spool ratio | Ack p99, s | Lag max, s |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -71,7 +71,29 @@ At `2ff655c`, on all 32 cores, with OpenSSL 3.6. The targets are 1.6 without TLS
 | 4 MB x 2,000 at 9.6 Mbps | 2.33 (2.26-2.46) | 4.85 (4.47-5.09) | 253 | 0.03 | 0.34 | 0.9 | 0.02 |
 
 One of the six meets its target. On a second, busy machine of the same type, single runs of 20 MB x 256
-cost 0.94 and 1.11 plain, and 2.33 to 2.49 with TLS; the cause of the difference is unknown.
+cost 0.94 and 1.11 plain, and 2.33 to 2.49 with TLS; the cause of the difference is unknown. With
+OpenSSL 3.0, 20 MB x 256 cost 3.63 (3.52-3.92) on the first machine and 3.00 on the second. So small
+a gain from the newer library on the first is suspect: that run did not record the version in use.
+
+## More boxes, memory and faults
+
+At `21be43a`, after routing was changed to spread at 100 MB/s a worker instead of 400; without TLS.
+
+| Load | Cores | Updates/s | Peak RSS, MB | Ack p99, s | Lag max, s |
+| --- | --- | --- | --- | --- | --- |
+| 2 MB x 32 | 12 | 470 (470-475) | 1,348 | 0.04 | 0.02 |
+| 2 MB x 256, `--memory-mb 300` | 12 | 1,078 (1,067-1,100) | 1,861 | 0.19 | 0.02 |
+| 2 MB x 2,560, `--memory-mb 300` | 12 | 1,031 (832-1,036) | 2,811 | 0.89 | 0.02 |
+| 20 MB x 256 | 12 | 205 (199-213) | 6,978 | 0.95 | 0.04 |
+| 200 MB x 24 | 12 | 12.1 (11.2-12.4) | 9,301 | 0.90 | 0.25 |
+| 200 MB x 24, `--kill leader` | 32 | 8.7 (7.3-8.8) | 9,093 | 1.19 | 0.26, 0.70, 1.46 |
+| 200 MB x 24, `--kill aggregator` | 32 | 8.9 (8.8-11.2) | 9,290 | 1.24 | 0.28, 0.30, 1.21 |
+
+The six workers' budgets in the second and third rows total 1,800 MB, beside about 1,300 MB that the
+processes take at the lightest load. The budget covers tensor buffers, not connections.
+
+The lag is in cluster time, which omits the election. A kill comes at a fixed time and takes the node
+with the most reserved spool, so it is not aimed at a merge in progress.
 
 ## What separates this from the roofline
 
