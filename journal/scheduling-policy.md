@@ -105,7 +105,8 @@ its leases would last longer. That gives it no more updates, so we do not do it.
 ## What we tried
 
 "Mean" is the mean worst share of 24 to 48 generated workloads, each capped at 0.93. Differences
-under 0.005 are noise.
+under 0.005 are noise. The first six rows used different numbers of seeds, and some rows include
+small fixes made at the same time, so they show the direction rather than each change's own gain.
 
 | Change | Result | Kept |
 | --- | --- | --- |
@@ -115,7 +116,7 @@ under 0.005 are noise.
 | The same in order of price | 0.691 | Yes |
 | Also the sum of their duty cycles | 0.694; hard workloads 0.871 to 0.880 | Yes |
 | Prices that weigh a shortage by the lease's length | 0.706 | Yes |
-| Preempting only leases older than the rise in entitlement | Ended the loops; not measured alone | Yes |
+| Preempting only leases older than the rise in entitlement | Far fewer revocations; not measured alone | Yes |
 | A central allocation by proportional fitting, so that broad tasks avoid scarce boxes | Ordinary mean 0.867 to 0.871; consortium useful share 0.923 to 0.952 at 5% size | Yes |
 | A third, steeper cost below 0.93 | 0.873 to 0.876 | Yes |
 | Making up a critical deficit 2.5 times sooner | 0.876 to 0.888 | Yes, at 3 |
