@@ -22,8 +22,6 @@ def plant_single_copy():
 def plant_double_count():
     """Add a round's first sum to the model twice. The manifest stays correct."""
     from lomara.core import updates
-    from lomara.core.blobs import add_blob
-    from lomara.core.state import Sum
 
     original = updates._add_sum
 
@@ -31,7 +29,7 @@ def plant_double_count():
         original(state, job, report, leases)
         sums = job.open_round.sums
         if len(sums) == 1:
-            sums.append(Sum(add_blob(state, report.blob), 1, 2, sums[0].scale, sums[0].members))
+            sums[0].scale *= 2  # A merger adds each blob once, however often it is listed.
 
     replace_function(original, add_sum_twice)
 
