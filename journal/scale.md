@@ -1,0 +1,78 @@
+# Scale
+
+## Problem
+
+The simulator gives the leader unlimited CPU and the servers unlimited bandwidth, and one machine
+cannot carry the consortium's traffic. These runs used separate AMD EPYC virtual machines, Python 3.11
+with OpenSSL 3.6, and mutual TLS. Their network is tunnelled and uses the nodes' own cores, and their
+processors differ by up to 2x. Each figure is from one run. Most attempts followed several changes at
+once, so no change's own gain is known. `docs/performance.md` has the current figures.
+
+## Power loss
+
+A killed process leaves the page cache intact, so no local campaign can show a missing fsync. At
+`e3acf82`, three servers under 600 boxes lost power singly (twice) and all together, were partitioned
+both ways and one way, and one was destroyed and replaced with an empty disk. None of 25,646
+acknowledged updates was lost or doubled.
+
+The share promise broke, at 0.877, and not through the faults: the window was the first one. The 14
+submissions took about 3 s, the first tasks took every slot, and 187 of their leases were later
+preempted at ages of 36 to 175 s. The simulator had submitted all tasks in one instant, which no real
+cluster does. `6da64eb` changed the scheduler for staggered arrivals.
+
+## Scale-out
+
+Aggregators of 2 cores took 299, 701, 1,323 and 2,329 MB/s at 3, 6, 12 and 24, with node faults. That
+is 97% of linear from 3, but the run with 3 has the least throughput per node and a later commit. From
+6 it is 83%, which is the safer reading.
+
+The first run with 3 was void. On the saturated cluster the observer fell behind retention and could
+not read manifests; its share was 0.885 too. The repeat kept 25 versions instead of 10.
+
+## Agreement with the simulator
+
+On one overloaded machine, 12,000 boxes had published 38% less than the simulation (`baseline.md`).
+With three 8-core servers of their own (`085ca03`) they published 49,421 updates an hour, 1.3% under
+the 50,062 simulated at about that commit. So the gap was CPU starvation, not the model.
+
+## Headroom: 120,000 boxes and 140 tasks
+
+`headroom --size-scale 0.002 --time-scale 1.25`. The target is 2,500 updates a second, and work again
+within 60 s after 40% of the boxes reconnect.
+
+| Attempt | Result | Cause | Change |
+| --- | --- | --- | --- |
+| 1, 36 workers | 400 updates a second. The leader lost its epoch. | 63% of the leader's time was in placement, and single plans took over 1 s. | Faster placement in bounded steps (`6da64eb`). Workers' reports share frames (`dc34e47`). |
+| 2 | 1,700 a second. The reconnection took 36 s. The leader lost its epoch in bursts. | Routing sent one worker four times the leases that it can serve: about 45 a second beside 3,300 control connections. | A CPU budget for each log batch, a lower routing threshold, and rarer merge hints (`25c9836`). |
+| 3, 84 workers | 2,600 to 3,300 a second, then a congestion collapse after the reconnection. | Boxes gave up on `Welcome` after 3 s and joined again. The leader took one small frame for each loop iteration, so its backlog never drained. | Both changed (`3237512`). |
+| 4 | Every worker's session expired while the fleet filled, and the leader did not recover. | Every job counted as starving, so each decision took the scheduler's slow path. Each new session then scanned every lease. | No slow path during a large fill (`fdbbf9d`). Sessions survive a leader's backlog (`fec984c`). |
+
+In three of three runs, the leader also stalled for 5 to 8 s just after the submissions. That ended
+with `1cde232`, which in turn brought the slow fill of attempt 4 (`scheduling-policy.md`).
+
+Attempts 3 and 4 failed in the same way: a timeout treated a slow leader as a lost peer, and the
+recovery cost the leader more than the original work.
+
+## Large updates
+
+| Run | Result | Cause | Change |
+| --- | --- | --- | --- |
+| 960 boxes at full size, 6 aggregators of 8 cores (`8476cc8`); stopped at 520 s, not verified | About 27% CPU. Publish lag of 1.7 to 4.8 s for 100 to 200 MB, and once 12.5 s. | A new leader moved a merge away from its running total. | Assignments survive a failover (`e226258`). |
+| 12,000 boxes at half size, 56 aggregators of 3 cores (`f553c68`); stopped at 570 s | Publish lag of up to 185 s. | The merging worker received every sum of its job. Sending second copies to that worker had saved CPU on three nodes (`group-commit.md`), and made it the bottleneck on 56. | The nodes that hold a backlog add it and send subtotals, and second copies are spread (`069827f`). |
+| The same with that change; stopped at 480 s | Publish lag of up to 128 s. The run was shorter, so this shows no gain. | The machines were at 60 to 78% CPU with about 4 GB/s offered, their 24 GB disks were nearly full, and holders timed out reading sums. | None. Half size is past these machines' limit, so the first diagnosis is unconfirmed. |
+
+The spool is reserved at the grant, and the first run used 45 GB of the 120 GB that it reserved.
+Reserving by expected overlap was considered and not built.
+
+12,000 boxes were not run at full size. A 2-core machine saturates near 100 MB/s of ingest, so 8.9 GB/s
+needs about 180 busy cores for the aggregators alone, and 1.5 TB of reserved spool.
+
+## Many machines
+
+The rehearsal (`fec984c`) had three 5-core servers and 96 one-core machines for 3,600 boxes, behind
+60 ms of delay, 20 ms of jitter and 0.5% loss, with a leader kill and a partition. `lomara verify`
+reported exactly-once broken: 7 updates were acknowledged 4 to 76 workload milliseconds before a round
+was due, and were in the next version. None was lost or doubled. The receipt is dated by the box's
+machine and the due time by the driver's, and those clocks agree only within tens of milliseconds.
+`--clock-skew-seconds` now leaves such close pairs unjudged. That explanation fits the sizes, but the
+history cannot prove the order of those seven.
