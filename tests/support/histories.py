@@ -45,8 +45,8 @@ def create_version(task, number, time, leases, **keys):
     return history.VersionPublished(time, task, number, leases, **keys)
 
 
-def check_events(*parts, end_time=600, include_bound=False):
+def check_events(*parts, end_time=600, include_bound=False, **options):
     """Each part is an event or a list of events."""
     shards = [part if isinstance(part, list) else [part] for part in parts]
     events = history.merge_histories([*shards, [history.End(end_time)]])
-    return create_report(events, include_bound=include_bound)
+    return create_report(events, include_bound=include_bound, **options)

@@ -205,3 +205,15 @@ def test_legal_history_breaks_no_promise(case):
     report = check_events(SETUP, *KEPT_CASES[case], end_time=100)
 
     assert not report.is_broken, report.promises
+
+
+@pytest.mark.parametrize(("margin_seconds", "is_broken"), [(0.1, False), (0.3, True)])
+def test_clock_skew_excuses_only_a_receipt_within_it(margin_seconds, is_broken):
+    late_lease = create_lease("box-1:1", "a", 1, 10)
+    [ack] = [line for line in late_lease if isinstance(line, history.Ack)]
+    version = replace(VERSION, due_time=ack.time + margin_seconds)
+    parts = (SETUP, LEASE, version, late_lease, create_version("a", 2, 40, ["box-1:1"]))
+
+    report = check_events(*parts, end_time=100, clock_skew_seconds=0.2)
+
+    assert report.is_broken == is_broken

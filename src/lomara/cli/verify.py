@@ -15,6 +15,12 @@ def verify_history(
     ],
     report_path: ReportOption = None,
     merged_path: HistoryOption = None,
+    clock_skew_seconds: Annotated[
+        float,
+        typer.Option(
+            min=0, help="How far the recording machines' clocks differ, in workload time."
+        ),
+    ] = 0.0,
 ) -> None:
     """Check a history against every promise. Exits with status 1 if one is broken."""
     from lomara.verification.history import merge_histories, read_history, write_history
@@ -23,4 +29,4 @@ def verify_history(
     events = merge_histories(map(read_history, paths))
     if merged_path is not None:
         write_history(merged_path, events)
-    finish_run(create_report(events), report_path)
+    finish_run(create_report(events, clock_skew_seconds=clock_skew_seconds), report_path)

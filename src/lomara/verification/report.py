@@ -91,6 +91,7 @@ def create_report(
     *,
     include_bound: bool = True,
     usage: ServerUsage | None = None,
+    clock_skew_seconds: float = 0.0,
 ) -> Report:
     """Check a history whose events are ordered by time."""
     run = index_history(events)
@@ -98,7 +99,7 @@ def create_report(
     table = tabulate_leases(run, eligibility)
     shares = compute_shares(run, eligibility, table)
     throughput = compute_throughput(run, eligibility)
-    promises = _judge_promises(run, shares)
+    promises = _judge_promises(run, shares, clock_skew_seconds)
     tasks = {
         name: TaskReport(
             throughput[name].version_count,
@@ -172,11 +173,13 @@ def _find_least(values: Iterable[float | None]) -> float | None:
     return min((value for value in values if value is not None), default=None)
 
 
-def _judge_promises(run: Run, shares: dict[str, TaskShare]) -> dict[PromiseName, PromiseResult]:
+def _judge_promises(
+    run: Run, shares: dict[str, TaskShare], clock_skew_seconds: float
+) -> dict[PromiseName, PromiseResult]:
     has_window = any(share.worst for share in shares.values())
     return {
         "exactly_once": _judge_promise(
-            chain(safety.check_exactly_once(run), check_models(run)),
+            chain(safety.check_exactly_once(run, clock_skew_seconds), check_models(run)),
             ""
             if run.is_complete
             else "the history has no end line, so it may lack the last rounds",

@@ -16,7 +16,7 @@ ROUNDING_TOLERANCE = 1e-6  # Relative, for sums of slices.
 IN_FLIGHT_SECONDS = 2.0
 
 
-def check_exactly_once(run: Run) -> Iterator[str]:
+def check_exactly_once(run: Run, clock_skew_seconds: float) -> Iterator[str]:
     """Promise 1: every acknowledged update is in one version of each of its tasks, or pending."""
     for start in run.repeated_leases:
         yield f"lease ID {start.lease} was started again at {start.time:.3f}"
@@ -45,7 +45,7 @@ def check_exactly_once(run: Run) -> Iterator[str]:
                 yield f"lease {lease_id} is counted twice: in {earlier} and in {label}"
             else:
                 numbers[task][lease_id] = number
-    yield from _check_acknowledged(run, numbers)
+    yield from _check_acknowledged(run, numbers, clock_skew_seconds)
     yield from _check_final_rounds(run)
 
 
@@ -53,7 +53,9 @@ def _describe_listing(task: str, number: float) -> str:
     return f"the pending list of {task}" if number == math.inf else f"{task} version {number:.0f}"
 
 
-def _check_acknowledged(run: Run, numbers: dict[str, dict[str, float]]) -> Iterator[str]:
+def _check_acknowledged(
+    run: Run, numbers: dict[str, dict[str, float]], clock_skew_seconds: float
+) -> Iterator[str]:
     rounds: dict[str, list[tuple[float, float]]] = {name: [] for name in run.tasks}
     for version in sorted(run.versions, key=lambda version: version.due_time):
         rounds[version.task].append((version.due_time, version.version))
@@ -62,7 +64,7 @@ def _check_acknowledged(run: Run, numbers: dict[str, dict[str, float]]) -> Itera
             continue
         for task in lease.start.tasks:
             number = numbers[task].get(lease_id)
-            index = bisect.bisect(rounds[task], (lease.ack_time, math.inf))
+            index = bisect.bisect(rounds[task], (lease.ack_time + clock_skew_seconds, math.inf))
             is_due = index < len(rounds[task])
             if number is None:
                 if run.is_complete or is_due:
