@@ -46,6 +46,7 @@ within 60 s after 40% of the boxes reconnect.
 | 2 | 1,700 a second. The reconnection took 36 s. The leader lost its epoch in bursts. | Routing sent one worker four times the leases that it can serve: about 45 a second beside 3,300 control connections. | A CPU budget for each log batch, a lower routing threshold, and rarer merge hints (`25c9836`). |
 | 3, 84 workers | 2,600 to 3,300 a second, then a congestion collapse after the reconnection. | Boxes gave up on `Welcome` after 3 s and joined again. The leader took one small frame for each loop iteration, so its backlog never drained. | Both changed (`3237512`). |
 | 4 | Every worker's session expired while the fleet filled, and the leader did not recover. | Every job counted as starving, so each decision took the scheduler's slow path. Each new session then scanned every lease. | No slow path during a large fill (`fdbbf9d`). Sessions survive a leader's backlog (`fec984c`). |
+| 5, 84 workers (`21be43a`) | 2,660 a second over the whole run, through node faults. Boxes online 31 s after the disconnection, and slots full after 54 s. No unplanned leader change. **Share 0.850** in the first window. | Filling 240,000 slots takes about 60 workload seconds on the leader's one core: a tenth of the window. | None. |
 
 In three of three runs, the leader also stalled for 5 to 8 s just after the submissions. That ended
 with `1cde232`, which in turn brought the slow fill of attempt 4 (`scheduling-policy.md`).
@@ -74,5 +75,7 @@ The rehearsal (`fec984c`) had three 5-core servers and 96 one-core machines for 
 reported exactly-once broken: 7 updates were acknowledged 4 to 76 workload milliseconds before a round
 was due, and were in the next version. None was lost or doubled. The receipt is dated by the box's
 machine and the due time by the driver's, and those clocks agree only within tens of milliseconds.
-`--clock-skew-seconds` now leaves such close pairs unjudged. That explanation fits the sizes, but the
+`--clock-skew-seconds` (`ecf81ab`) now leaves such close pairs unjudged. A model that did not write
+that change reviewed it: the default is as strict as before, and a lost or doubled update is still
+reported, but the report does not record the option's value. Skew fits the sizes, but the
 history cannot prove the order of those seven.
