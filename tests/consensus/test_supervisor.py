@@ -94,6 +94,22 @@ async def test_member_that_cannot_start_is_reported_until_it_votes(etcd: EtcdClu
     assert (await etcd.get_statuses())["node2"].advice == ""
 
 
+@pytest.mark.parametrize("etcd", [5], indirect=True)
+async def test_removal_waits_for_a_member_that_is_rejoining(etcd: EtcdCluster) -> None:
+    etcd.kill("node1", "node4")
+    port = etcd.get_config("node1").get_listen_port(ETCD_PEER_PORT)
+    async with connect_operator(etcd.local.directory) as operator:
+        with socket.create_server(("127.0.0.1", port)):
+            etcd.start("node1")
+            await etcd.wait_for_advice("node1", "does not vote")
+            removal = asyncio.create_task(operator.remove_node("node4", drain_timeout=0))
+            finished, _ = await asyncio.wait([removal], timeout=2)
+            assert not finished, removal.exception()
+        await removal
+    assert etcd.local.node_names == ["node0", "node1", "node2", "node3"]
+    await etcd.wait_for_voters(*etcd.local.node_names)
+
+
 async def test_wiped_cluster_does_not_bootstrap_again(etcd: EtcdCluster) -> None:
     await etcd.commit("node0", b"lost")
     etcd.kill(*etcd.names)

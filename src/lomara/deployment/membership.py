@@ -51,6 +51,8 @@ QUORUM_CHECK_SECONDS = 1.0
 QUORUM_CHECK_COUNT = 8
 RECOVERY_START_SECONDS = 15.0
 RECOVERY_ATTEMPT_COUNT = 3
+# A coordinator that restarts holds the membership lock until it votes again.
+REMOVAL_RETRY_SECONDS = 30.0
 MIN_COORDINATOR_COUNT = 3
 CERTIFICATE_LIFETIME = timedelta(days=1)
 
@@ -136,12 +138,14 @@ class ClusterOperator:
                 # After an interrupted removal the cluster no longer knows the node.
                 if any(item.name == name for item in client.get_status().nodes):
                     await asyncio.to_thread(drain_node, client, name, drain_timeout)
-        membership, cluster = await self._plan_removal(node)
-        if node.is_coordinator:
-            await membership.remove_member(node, [_put_cluster(cluster)])
-        else:
-            await membership.commit([_put_cluster(cluster)])
-        self._save_cluster(cluster)
+        deadline = time.monotonic() + REMOVAL_RETRY_SECONDS
+        while True:
+            try:
+                return await self._commit_removal(node)
+            except (EtcdError, LomaraError):
+                if time.monotonic() > deadline:
+                    raise
+            await asyncio.sleep(0.3)
 
     async def recover_quorum(self) -> list[str]:
         """Force a quorum among the reachable coordinators, and return the others' names."""
@@ -165,6 +169,14 @@ class ClusterOperator:
                 if error.code != "unavailable" or attempt_count == RECOVERY_ATTEMPT_COUNT:
                     raise
         return [node.name for node in nodes if node.name not in statuses]
+
+    async def _commit_removal(self, node: NodeSpec) -> None:
+        membership, cluster = await self._plan_removal(node)
+        if node.is_coordinator:
+            await membership.remove_member(node, [_put_cluster(cluster)])
+        else:
+            await membership.commit([_put_cluster(cluster)])
+        self._save_cluster(cluster)
 
     async def _plan_removal(self, node: NodeSpec) -> tuple[Membership, ClusterConfig]:
         membership = await self._read_membership(excluded_name=node.name)
