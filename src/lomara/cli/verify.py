@@ -6,6 +6,9 @@ from typing import Annotated
 import typer
 
 from lomara.cli.reporting import HistoryOption, ReportOption, finish_run
+from lomara.protocol.errors import LomaraError
+
+MAX_CLOCK_SKEW_SECONDS = 10
 
 
 def verify_history(
@@ -17,15 +20,17 @@ def verify_history(
     merged_path: HistoryOption = None,
     clock_skew_seconds: Annotated[
         float,
-        typer.Option(
-            min=0, help="How far the recording machines' clocks differ, in workload time."
-        ),
+        typer.Option(help="How far the recording machines' clocks differ, in workload time."),
     ] = 0.0,
 ) -> None:
     """Check a history against every promise. Exits with status 1 if one is broken."""
     from lomara.verification.history import merge_histories, read_history, write_history
     from lomara.verification.report import create_report
 
+    if not 0 <= clock_skew_seconds <= MAX_CLOCK_SKEW_SECONDS:
+        raise LomaraError(
+            "invalid", f"{clock_skew_seconds=} must be from 0 to {MAX_CLOCK_SKEW_SECONDS}"
+        )
     events = merge_histories(map(read_history, paths))
     if merged_path is not None:
         write_history(merged_path, events)
