@@ -41,6 +41,19 @@ The code changed between the runs. None broke a promise.
 One earlier run of `three` stalled, on the status defect below. The short test takes 53-61 s on two
 shared cores.
 
+### The repeat before the release
+
+A model that wrote neither the product nor the check ran it unchanged on frozen copies, with the
+scenarios side by side. No run reported a violation, and none was retried.
+
+| Commit | Scenario, seed | Seconds | Faults | Receipts | Versions recomputed | Reads | Note |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `ecf81ab` | `three`, 1 | 157 | 19 | 2,577 | 704 | 2,931 | |
+| `ecf81ab` | `five`, 1 | 163 | 19 | 2,699 | 739 | 4,975 | |
+| `ecf81ab` | `share`, 1 | 648 | 5 | 2,609 | 205 | 16,484 | Worst shares 0.955, 0.957, 1.037 and 1.053 |
+| `0587eff` | `three`, 2 | 185 | 19 | 2,750 | 797 | 3,241 | That commit changes only `deployment/membership.py` and tests |
+| `0587eff` | `five`, 2 | 197 | 19 | 3,227 | 916 | 5,523 | |
+
 ## What it found
 
 No run lost, repeated or miscomputed an update. The defects were elsewhere.

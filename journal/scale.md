@@ -61,6 +61,7 @@ recovery cost the leader more than the original work.
 | 960 boxes at full size, 6 aggregators of 8 cores (`8476cc8`); stopped at 520 s, not verified | About 27% CPU. Publish lag of 1.7 to 4.8 s for 100 to 200 MB, and once 12.5 s. | A new leader moved a merge away from its running total. | Assignments survive a failover (`e226258`). |
 | 12,000 boxes at half size, 56 aggregators of 3 cores (`f553c68`); stopped at 570 s | Publish lag of up to 185 s. | The merging worker received every sum of its job. Sending second copies to that worker had saved CPU on three nodes (`group-commit.md`), and made it the bottleneck on 56. | The nodes that hold a backlog add it and send subtotals, and second copies are spread (`069827f`). |
 | The same with that change; stopped at 480 s | Publish lag of up to 128 s. The run was shorter, so this shows no gain. | The machines were at 60 to 78% CPU with about 4 GB/s offered, their 24 GB disks were nearly full, and holders timed out reading sums. | None. Half size is past these machines' limit, so the first diagnosis is unconfirmed. |
+| 12,000 boxes at quarter size on the same aggregators, 900 s with node faults (`069827f`) | About 231 updates a second. Of 84 versions, 83 had a lag under 15 s and one had 52.9 s. A lost machine took 2 of 56 history shards. | Not established. That version was due as the killed aggregator returned. | None. |
 
 The spool is reserved at the grant, and the first run used 45 GB of the 120 GB that it reserved.
 Reserving by expected overlap was considered and not built.
@@ -79,3 +80,18 @@ machine and the due time by the driver's, and those clocks agree only within ten
 that change reviewed it: the default is as strict as before, and a lost or doubled update is still
 reported, but the report does not record the option's value. Skew fits the sizes, but the
 history cannot prove the order of those seven.
+
+The main run (`21be43a`) had 500 machines, not 1,000: the time and the budget had gone to the headroom
+and large-update attempts. With 24,000 boxes on 488 of them, it kept every promise through a leader
+kill, an aggregator kill and a partition, without any allowance for skew.
+
+## Soak
+
+`lomara bench faults --seconds 3600 --seed 77` at `277a0a0`, on one shared machine, kept every safety
+promise through 622 faults. The medians of memory, descriptors and disk in the last quarter hour are
+within 4% of those in the second. Counting only samples with all 15 processes up, they are within 5%.
+etcd's three databases went from 28 to 45 MB in all between 1,400 and 1,500 s, and never grew again.
+The cause was not examined; such a file keeps its peak size, so one burst would explain it.
+
+Random faults make a weak leak test, because they restart each process many times in the hour. An hour
+without faults was not run.
