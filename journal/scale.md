@@ -95,3 +95,10 @@ The cause was not examined; such a file keeps its peak size, so one burst would 
 
 Random faults make a weak leak test, because they restart each process many times in the hour. An hour
 without faults was not run.
+
+## The quarter-size run's verdict
+
+A fleet machine was lost with two history shards before they were collected. The checker then finds
+manifest entries for leases that no recorded box started. We read the first two of those violations
+only, and did not check that all of them belong to the lost shards. Shards should be copied off their
+machines during a run. The figures are in `docs/performance.md`.

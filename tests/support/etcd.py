@@ -106,7 +106,9 @@ class EtcdCluster:
 @contextlib.contextmanager
 def run_etcd_cluster(path: Path, node_count: int) -> Iterator[EtcdCluster]:
     find_etcd()
-    with contextlib.closing(LocalCluster.create(path, node_count, aggregator_count=3)) as local:
+    with contextlib.closing(
+        LocalCluster.create(path, node_count, aggregator_count=min(3, node_count))
+    ) as local:
         cluster = EtcdCluster(local)
         cluster.start(*cluster.names)
         asyncio.run(cluster.wait_for_voters(*cluster.names))
