@@ -6,11 +6,17 @@ whole interval.
 """
 
 import argparse
+import asyncio
 import contextlib
 import time
 from pathlib import Path
 
 import psutil
+
+from lomara.config import load_node_config
+from lomara.consensus.client import EtcdError
+from lomara.consensus.endpoints import create_etcd_client, get_client_url
+from lomara.consensus.messages import MemberStatus
 
 
 def measure_processes(nodes_directory: Path) -> tuple[int, int, int]:
@@ -34,13 +40,26 @@ def measure_files(directory: Path, pattern: str) -> int:
     return total_bytes
 
 
+async def measure_etcd_usage(nodes_directory: Path) -> int:
+    """Return the most bytes that a member which answers has in use. Its file never shrinks."""
+    config = load_node_config(min(nodes_directory.iterdir()))
+    sizes = [0]
+    async with create_etcd_client(config) as client:
+        for node in config.cluster.coordinators:
+            with contextlib.suppress(EtcdError):
+                url = get_client_url(config, node)
+                status = await client.call(url, "maintenance/status", {}, MemberStatus, 0.5)
+                sizes.append(status.db_size_in_use)
+    return max(sizes)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=Path)
     parser.add_argument("--interval-seconds", type=float, default=20.0)
     arguments = parser.parse_args()
     nodes_directory = arguments.directory.resolve() / "cluster" / "nodes"
-    print("seconds,processes,resident_mb,descriptors,data_mb,etcd_database_mb")
+    print("seconds,processes,resident_mb,descriptors,data_mb,etcd_database_mb,member_in_use_mb")
     start_time, previous_count = time.monotonic(), 1
     while True:
         time.sleep(arguments.interval_seconds)
@@ -55,6 +74,7 @@ def main() -> None:
             descriptor_count,
             measure_files(nodes_directory, "*/data/**/*") // 10**6,
             measure_files(nodes_directory, "*/data/**/member/snap/db") // 10**6,
+            round(asyncio.run(measure_etcd_usage(nodes_directory)) / 1e6, 1),
         )
         print(*row, sep=",", flush=True)
 

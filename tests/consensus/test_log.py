@@ -148,6 +148,18 @@ async def test_snapshot_replaces_older_snapshots_and_batches(
         assert len((await client.read([chunks], timeout=30)).get_values(0)) == 1
 
 
+async def test_snapshot_compacts_the_history_of_etcd(etcd: EtcdCluster, log: ReplicatedLog) -> None:
+    config = etcd.get_config("node0")
+    async with create_etcd_client(config) as client:
+        await log.save_snapshot(1, b"first")
+        request = {"key": SNAPSHOT_KEY, "revision": (await client.read([], 30)).header.revision}
+        await log.save_snapshot(2, b"second")
+
+        with pytest.raises(EtcdError, match="has been compacted"):
+            await client.call(get_client_url(config, config.spec), "kv/range", request, Empty, 30)
+        await client.compact_history(30)  # A duplicate request succeeds.
+
+
 async def test_seed_begins_only_an_empty_log(etcd: EtcdCluster, log: ReplicatedLog) -> None:
     seed_path = etcd.get_config("node0").data_directory / SEED_FILE_NAME
     for snapshot in (b"restored", b"ignored"):
@@ -173,7 +185,5 @@ async def test_defragmentation_returns_the_space_of_a_replaced_snapshot(
             return status.db_size < 1_000_000
 
         indexes = itertools.count(3)
-        revision = (await client.get(SNAPSHOT_KEY, 30)).mod_revision
-        await client.call(url, "kv/compaction", {"revision": revision}, Empty, 30)
         await wait_until(is_database_small)
     assert (await log.load())[0] == b"small"

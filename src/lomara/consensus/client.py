@@ -30,6 +30,7 @@ RETRY_DELAY_SECONDS = 0.03
 FALLBACK_SECONDS = 8.0
 # A write that changes nothing. It sends a transaction through the Raft log.
 NO_OPERATION = delete_key(b"/lomara/unused")
+_ALREADY_COMPACTED_TEXT = "required revision has been compacted"  # rpctypes.ErrGRPCCompacted
 # A member without a leader refuses such a request at once, instead of blocking.
 _HEADERS = {"Content-Type": "application/json", "Grpc-Metadata-hasleader": "true"}
 
@@ -142,6 +143,24 @@ class EtcdClient:
 
         hedge_delay = HEDGE_DELAY_SECONDS + size / HEDGE_BYTES_PER_SECOND
         return await self._send_hedged(send, hedge_delay, timeout)
+
+    async def compact_history(self, timeout: float) -> None:
+        """Free deleted and replaced values. Raises no_quorum after timeout seconds."""
+        # The latest revision stays: if it is a deletion, a member that crashes while it compacts
+        # that revision restarts at a lower one (https://github.com/etcd-io/etcd/issues/17780).
+        request = {"revision": (await self.read([NO_OPERATION], timeout)).header.revision - 1}
+
+        async def send(endpoint: str, is_fallback: bool) -> TransactionResult:
+            try:
+                return await self.call(
+                    endpoint, "kv/compaction", request, TransactionResult, timeout
+                )
+            except EtcdError as error:
+                if _ALREADY_COMPACTED_TEXT not in str(error):
+                    raise
+                return TransactionResult()
+
+        await self._send_hedged(send, HEDGE_DELAY_SECONDS, timeout)
 
     async def _send_hedged(
         self,

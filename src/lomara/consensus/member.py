@@ -32,6 +32,7 @@ _TUNING = {
     "heartbeat-interval": "40",
     "election-timeout": "400",
     "pre-vote": "true",
+    # For when no snapshot can be saved, as after a space alarm. Each snapshot also compacts.
     "auto-compaction-mode": "periodic",
     "auto-compaction-retention": "20s",
     "quota-backend-bytes": str(QUOTA_BYTES),

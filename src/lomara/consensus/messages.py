@@ -26,7 +26,12 @@ class OperationResult(Struct):
     response_range: RangeResult = field(default_factory=RangeResult)
 
 
+class ResponseHeader(Struct):
+    revision: int = 0
+
+
 class TransactionResult(Struct):
+    header: ResponseHeader = field(default_factory=ResponseHeader)
     succeeded: bool = False
     responses: list[OperationResult] = []
 

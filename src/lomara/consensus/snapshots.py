@@ -96,6 +96,9 @@ class SnapshotStore:
                 return
             previous = await self._client.get(SNAPSHOT_KEY, TIMEOUT_SECONDS)
         await self._trim_log(index - RETAINED_BATCH_COUNT)
+        # etcd's periodic compaction needs a leader that lasts a whole period, so repeated faults
+        # can postpone it without bound.
+        await self._client.compact_history(TIMEOUT_SECONDS)
 
     async def install_seed(self, seed: Seed) -> None:
         """Does nothing if the log has begun."""
