@@ -45,6 +45,14 @@ def test_short_history_passes_with_share_not_evaluated(verify_shards, tmp_path):
     assert json.loads((tmp_path / "report.json").read_text())["publish_lag_seconds"]["max"] == 1
 
 
+def test_report_records_the_clock_skew(verify_shards, tmp_path):
+    path = tmp_path / "report.json"
+    result = verify_shards(LINES, options=["--clock-skew-seconds", 0.25, "--report", path])
+
+    assert "clock_skew_seconds=0.25" in result.output
+    assert json.loads(path.read_text())["clock_skew_seconds"] == 0.25
+
+
 def test_broken_promise_exits_with_status_1(verify_shards):
     result = verify_shards(LINES[:5] + LINES[6:])
 

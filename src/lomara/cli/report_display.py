@@ -31,6 +31,8 @@ def print_report(report: Report) -> None:
         f"size scale {report.size_scale:g}, time scale {report.time_scale:g}",
         soft_wrap=True,
     )
+    if report.clock_skew_seconds:
+        console.print(f"Receipts were judged with clock_skew_seconds={report.clock_skew_seconds:g}")
     if report.is_broken:
         console.print("A promise is broken: these figures serve only for diagnosis.", style="red")
     for key, value in _format_metrics(report).items():

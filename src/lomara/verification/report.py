@@ -67,6 +67,7 @@ class Report(Struct, kw_only=True):
     fleet_scale: float
     size_scale: float
     time_scale: float
+    clock_skew_seconds: float = 0.0  # The allowance with which exactly_once was judged.
     duration_seconds: float
     box_count: int
     lease_count: int
@@ -126,6 +127,7 @@ def create_report(
         fleet_scale=run.end.fleet_scale,
         size_scale=run.end.size_scale,
         time_scale=run.end.time_scale,
+        clock_skew_seconds=clock_skew_seconds,
         duration_seconds=duration,
         box_count=len({box.box for box in run.declarations}),
         lease_count=len(run.leases),
