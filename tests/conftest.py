@@ -9,6 +9,7 @@ from typing import Any
 import pytest
 
 from lomara.deployment.local import LocalCluster
+from lomara.leadership import scheduler_guard
 from lomara.runtime.process import count_usable_cores
 from lomara.simulation.faults.injector import FaultInjector, run_cluster
 
@@ -18,6 +19,14 @@ CORES_PER_TEST_WORKER = 3
 
 def pytest_xdist_auto_num_workers() -> int:
     return max(1, count_usable_cores() // CORES_PER_TEST_WORKER)
+
+
+@pytest.fixture(autouse=True)
+def forbid_scheduler_failures(caplog: pytest.LogCaptureFixture) -> Iterator[None]:
+    """A controller survives a scheduler's exception, which must still fail the test."""
+    yield
+    records = caplog.get_records("call")
+    assert not [record for record in records if record.name == scheduler_guard.logger.name]
 
 
 @pytest.fixture

@@ -19,7 +19,7 @@ from deterministic.worker import Worker
 from lomara.coordinator import term
 from lomara.coordinator.driver import Driver
 from lomara.core.commands import ChangeTask, SetWeight, SplitJob, SubmitTask
-from lomara.leadership import merging
+from lomara.leadership import merging, scheduler_guard
 from lomara.leadership.repair import find_under_replicated
 from lomara.protocol.box import Capacity
 from lomara.protocol.errors import LomaraError
@@ -232,6 +232,8 @@ def run_seed(seed: int) -> Cluster:
         mock.patch.object(merging, "MAX_COMPACTION_SUM_COUNT", 2),
         # Real CPU time would make a run depend on the machine.
         mock.patch.object(term, "BATCH_CPU_SECONDS", math.inf),
+        # A controller would recover from a scheduler's exception, and the seed would pass.
+        mock.patch.object(scheduler_guard.logger, "error", side_effect=AssertionError),
         asyncio.Runner(loop_factory=VirtualLoop) as runner,
     ):
         runner.run(cluster.run())

@@ -26,7 +26,9 @@ from lomara.leadership.grants import create_grant_orders, create_repeated_orders
 from lomara.leadership.merging import MergeDispatcher
 from lomara.leadership.repair import Repairer
 from lomara.leadership.routing import UploadRouter
+from lomara.leadership.scheduler_guard import SchedulerGuard
 from lomara.leadership.sessions import SessionMonitor, create_directory
+from lomara.protocol.api import ShareStatus
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import (
     DeleteBlobs,
@@ -65,8 +67,8 @@ class Controller:
 
     def __init__(self, state: ClusterState, saved_scheduler: bytes | None = None) -> None:
         self.state = state
-        self.scheduler = Scheduler(state, saved_scheduler)
-        self._context = Context(state, self.scheduler)
+        self.scheduler_guard = SchedulerGuard(state, saved_scheduler)
+        self._context = Context(state, self.scheduler_guard)
         self._commands: list[Command] = []
         self._granted: list[Lease] = []
         self._directory: Directory | None = None
@@ -81,10 +83,25 @@ class Controller:
 
     @classmethod
     def load(cls, snapshot: bytes) -> "Controller":
-        return cls(*decode_snapshot(snapshot))
+        state, saved_scheduler = decode_snapshot(snapshot)
+        return cls(state, saved_scheduler or None)
 
     def save(self) -> bytes:
-        return encode_snapshot(self.state, self.scheduler.save())
+        saved_scheduler = b""
+        with contextlib.suppress(LomaraError):
+            saved_scheduler = self.scheduler.save()
+        return encode_snapshot(self.state, saved_scheduler)
+
+    @property
+    def scheduler(self) -> Scheduler:
+        return self.scheduler_guard.get_scheduler()
+
+    def explain_share(self, task_name: str) -> ShareStatus:
+        """Answer even without a scheduler, so that the task that breaks it can be cancelled."""
+        try:
+            return self.scheduler.explain(task_name)
+        except LomaraError as error:
+            return ShareStatus(0.0, 0.0, None, 0, error.message)
 
     def replay(self, commands: Iterable[Command]) -> None:
         """Apply a committed batch, without its orders."""
@@ -175,20 +192,23 @@ class Controller:
             if groups:
                 self.apply(SplitJob(groups))
 
-    def _generate_decisions(self) -> Iterator[GrantLease | PreemptLease]:
+    def _generate_decisions(self, scheduler: Scheduler) -> Iterator[GrantLease | PreemptLease]:
         with _contain_failure("scheduler"):
-            yield from self.scheduler.plan()
+            for decision in scheduler.plan():
+                yield decision
+                if self.scheduler_guard.scheduler is not scheduler:
+                    return
 
     def _plan_leases(self, should_stop: Callable[[], bool]) -> None:
-        state = self.state
-        for decision in islice(self._generate_decisions(), MAX_DECISIONS_PER_PLAN):
+        state, scheduler = self.state, self.scheduler
+        for decision in islice(self._generate_decisions(scheduler), MAX_DECISIONS_PER_PLAN):
             if not isinstance(decision, GrantLease):
                 self.apply(decision)
                 continue
             job = state.jobs[decision.job]
             upload_worker = self._router.choose_worker(job, decision.uplink_mbps)
             if upload_worker is None:
-                self.scheduler.defer_job(job)
+                scheduler.defer_job(job)
                 continue
             decision.upload_worker = upload_worker
             self.apply(decision)
@@ -197,7 +217,7 @@ class Controller:
             self._expiry.add(lease)
             if should_stop():
                 break
-        self.has_more_decisions = self.scheduler.has_pending_work
+        self.has_more_decisions = scheduler.has_pending_work
 
     def take_output(self) -> tuple[list[Command], dict[str, list[Order]]]:
         """Return the commands to commit, and the orders to send only after they commit."""

@@ -62,6 +62,11 @@ class ApiMetrics(Collector):
             "When the node's certificate expires.",
             self._certificate.not_valid_after_utc.timestamp(),
         )
+        yield CounterMetricFamily(
+            "lomara_scheduler_failures",
+            "Exceptions after which the scheduler had to be rebuilt.",
+            value=driver.controller.scheduler_guard.failure_count,
+        )
         # A replica without a quorum would contradict the others with stale values.
         if driver.leader is not None:
             status = summarize_cluster(driver.controller.state, self._node)
@@ -128,7 +133,7 @@ def _collect_task_metrics(controller: Controller, *, is_leader: bool) -> Iterato
         "lomara_task_errors", "Failed leases and rejected updates.", labels=[*labels, "type"]
     )
     for name, task in controller.state.tasks.items():
-        latest, share = task.versions[-1], controller.scheduler.explain(name)
+        latest, share = task.versions[-1], controller.explain_share(name)
         label_values = [name, task.spec.tenant]
         values = {
             "running": task.status == "running",

@@ -25,7 +25,7 @@ def _summarize_task(call: Call, task: Task) -> api.TaskSummary:
         running_count=task.running_count,
         acknowledged_count=task.acknowledged_count,
         latest=describe_version(task, task.versions[-1]),
-        share=call.controller.scheduler.explain(spec.name),
+        share=call.controller.explain_share(spec.name),
     )
 
 

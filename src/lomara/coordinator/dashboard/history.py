@@ -29,7 +29,7 @@ class ShareSample(Record):
 def create_sample(controller: Controller) -> ShareSample:
     shares = {}
     for name in controller.state.tasks:
-        status = controller.scheduler.explain(name)
+        status = controller.explain_share(name)
         shares[name] = _Share(
             round(status.running_slot_count, 2),
             round(status.entitled_slot_count, 2),

@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import logging
 import random
+import re
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from functools import partial
@@ -31,6 +32,7 @@ RECOVERY_TIMEOUT_SECONDS = 90.0
 FINAL_RECOVERY_SECONDS = 20.0  # No fault starts this close to the end of the run.
 INTERRUPTION_PROBABILITY = 0.4  # That the next fault starts before the cluster has recovered.
 
+_CRASH_PATTERN = re.compile("the (process|scheduler) failed")
 _TARGETS = ("leader", "follower", "aggregator", "minority")
 _DIRECTIONS: dict[str, Direction] = {"outbound": "outbound", "inbound": "inbound"}
 # ACTION:TARGET. `outbound` and `inbound` are one-way partitions, `crash` kills one process of a
@@ -84,7 +86,7 @@ class FaultCampaign:
         await run.wait_for_recovery()
         for name in injector.cluster.node_names:
             lines = injector.cluster.get_log_path(name).read_text(errors="replace").splitlines()
-            self.crashes += [f"{name}: {line}" for line in lines if "the process failed" in line]
+            self.crashes += [f"{name}: {line}" for line in lines if _CRASH_PATTERN.search(line)]
 
 
 class _CampaignRun:

@@ -105,6 +105,8 @@ class Simulator:
         # A real leader plans many times in one tick.
         while controller.has_more_decisions:
             controller.plan()
+        if error := controller.scheduler_guard.last_error:
+            raise error
         for orders in controller.take_output()[1].values():
             for order in orders:
                 self._deliver(order)
