@@ -1,5 +1,7 @@
 import json
 import mmap
+import subprocess
+import sys
 
 import numpy as np
 import pytest
@@ -20,6 +22,7 @@ from lomara.protocol.tensors import (
     serialize_tensors,
     view_tensors,
 )
+from lomara.protocol.tensors.dtypes import ITEM_SIZES
 from lomara.protocol.tensors.layout import MAX_HEADER_BYTES
 
 fuzz = settings(max_examples=300, deadline=None, derandomize=True, database=None)
@@ -198,3 +201,19 @@ def test_model_past_the_size_limit_is_refused(monkeypatch):
     monkeypatch.setattr(description, "MAX_MODEL_BYTES", 1000)
     with pytest.raises(LomaraError, match="the limit is 1000"):
         describe_model(create_model(w=1000), create_spec())
+
+
+@pytest.mark.parametrize("dtype", DTYPES)
+def test_declared_item_size_matches_the_dtype(dtype):
+    assert ITEM_SIZES[dtype] == DTYPES[dtype].itemsize
+
+
+def test_sdk_checks_a_bfloat16_file_without_importing_ml_dtypes(tmp_path):
+    path = tmp_path / "model.safetensors"
+    path.write_bytes(serialize_tensors({"x": np.ones(3, DTYPES["BF16"])}))
+    script = (
+        "import sys; from lomara.client.models import encode_model; encode_model(sys.argv[1]); "
+        "assert 'ml_dtypes' not in sys.modules"
+    )
+
+    subprocess.run([sys.executable, "-c", script, path], check=True)

@@ -4,6 +4,7 @@ import sys
 from functools import partial
 from pathlib import Path
 
+import ml_dtypes  # noqa: F401  # On demand, it would stall the leader long enough for a takeover.
 from aiohttp import web
 
 from lomara.config import COORDINATOR_PORT, load_node_config

@@ -1,8 +1,9 @@
 """The supported tensor dtypes, and the dtypes of their deltas and sums."""
 
+from collections.abc import Iterator, Mapping
+from functools import cache
 from typing import Any
 
-import ml_dtypes
 import numpy as np
 from numpy.typing import NDArray
 
@@ -10,29 +11,57 @@ from lomara.protocol.tasks import Encoding
 
 Array = NDArray[Any]
 
-# By safetensors name. These are all of PyTorch's serializable dtypes except packed 4-bit floats.
-DTYPES: dict[str, np.dtype[Any]] = {
-    "BOOL": np.dtype(np.bool_),
-    "U8": np.dtype("u1"),
-    "I8": np.dtype("i1"),
-    "U16": np.dtype("<u2"),
-    "I16": np.dtype("<i2"),
-    "U32": np.dtype("<u4"),
-    "I32": np.dtype("<i4"),
-    "U64": np.dtype("<u8"),
-    "I64": np.dtype("<i8"),
-    "F8_E4M3": np.dtype(ml_dtypes.float8_e4m3fn),
-    "F8_E4M3FNUZ": np.dtype(ml_dtypes.float8_e4m3fnuz),
-    "F8_E5M2": np.dtype(ml_dtypes.float8_e5m2),
-    "F8_E5M2FNUZ": np.dtype(ml_dtypes.float8_e5m2fnuz),
-    "F8_E8M0": np.dtype(ml_dtypes.float8_e8m0fnu),
-    "F16": np.dtype("<f2"),
-    "BF16": np.dtype(ml_dtypes.bfloat16),
-    "F32": np.dtype("<f4"),
-    "F64": np.dtype("<f8"),
-    "C64": np.dtype("<c8"),
+# The NumPy name and the bytes per element, by safetensors name. These are all of PyTorch's
+# serializable dtypes except packed 4-bit floats.
+_DTYPE_SPECS = {
+    "BOOL": ("bool", 1),
+    "U8": ("uint8", 1),
+    "I8": ("int8", 1),
+    "U16": ("uint16", 2),
+    "I16": ("int16", 2),
+    "U32": ("uint32", 4),
+    "I32": ("int32", 4),
+    "U64": ("uint64", 8),
+    "I64": ("int64", 8),
+    "F8_E4M3": ("float8_e4m3fn", 1),
+    "F8_E4M3FNUZ": ("float8_e4m3fnuz", 1),
+    "F8_E5M2": ("float8_e5m2", 1),
+    "F8_E5M2FNUZ": ("float8_e5m2fnuz", 1),
+    "F8_E8M0": ("float8_e8m0fnu", 1),
+    "F16": ("float16", 2),
+    "BF16": ("bfloat16", 2),
+    "F32": ("float32", 4),
+    "F64": ("float64", 8),
+    "C64": ("complex64", 8),
 }
-DTYPE_NAMES = {dtype: name for name, dtype in DTYPES.items()}
+ITEM_SIZES = {name: size for name, (_, size) in _DTYPE_SPECS.items()}
+DTYPE_NAMES = {numpy_name: name for name, (numpy_name, _) in _DTYPE_SPECS.items()}
+
+
+@cache
+def _load_dtype(name: str) -> np.dtype[Any]:
+    numpy_name = _DTYPE_SPECS[name][0]
+    if hasattr(np, numpy_name):
+        return np.dtype(f"<{np.dtype(numpy_name).char}")
+    import ml_dtypes
+
+    return np.dtype(getattr(ml_dtypes, numpy_name))
+
+
+class _LazyDtypes(Mapping[str, np.dtype[Any]]):
+    """Imports ml_dtypes, which takes longer than a whole CLI command, only for its own dtypes."""
+
+    def __getitem__(self, name: str) -> np.dtype[Any]:
+        return _load_dtype(name)
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(_DTYPE_SPECS)
+
+    def __len__(self) -> int:
+        return len(_DTYPE_SPECS)
+
+
+DTYPES = _LazyDtypes()
 
 # An integer delta is signed and wide enough for any difference. 64-bit differences wrap.
 _INTEGER_DELTA_DTYPES = {
@@ -62,7 +91,7 @@ def get_delta_dtype(dtype: str, encoding: Encoding) -> str:
     if encoding == "int8":
         return "I8"
     # The difference of two 8-bit floats is rarely an 8-bit float.
-    if encoding == "bfloat16" or DTYPES[dtype].itemsize == 1:
+    if encoding == "bfloat16" or ITEM_SIZES[dtype] == 1:
         return "BF16"
     return dtype
 

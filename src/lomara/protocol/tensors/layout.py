@@ -15,7 +15,13 @@ import msgspec
 import numpy as np
 
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.tensors.dtypes import DTYPE_NAMES, DTYPES, Array, get_component_dtype
+from lomara.protocol.tensors.dtypes import (
+    DTYPE_NAMES,
+    DTYPES,
+    ITEM_SIZES,
+    Array,
+    get_component_dtype,
+)
 
 Buffer = bytes | bytearray | memoryview | mmap.mmap
 Shape = tuple[int, ...]
@@ -130,7 +136,7 @@ def _parse_entry(name: str, raw: msgspec.Raw, header_size: int) -> TensorEntry:
         entry = msgspec.json.decode(raw, type=_HeaderEntry)
     except (msgspec.MsgspecError, UnicodeError, RecursionError) as error:
         raise _create_format_error(f"tensor {name!r}: {error}") from None
-    if entry.dtype not in DTYPES:
+    if entry.dtype not in ITEM_SIZES:
         raise _create_dtype_error(name, entry.dtype[:40])
     # Zero extents are skipped because NumPy also refuses an empty array with huge other extents.
     if math.prod(extent for extent in entry.shape if extent) > MAX_ELEMENT_COUNT:
@@ -139,7 +145,7 @@ def _parse_entry(name: str, raw: msgspec.Raw, header_size: int) -> TensorEntry:
             f"tensor {name!r} has shape {entry.shape}; the limit is {MAX_ELEMENT_COUNT} elements",
         )
     start, end = entry.data_offsets
-    expected_size = math.prod(entry.shape) * DTYPES[entry.dtype].itemsize
+    expected_size = math.prod(entry.shape) * ITEM_SIZES[entry.dtype]
     if end - start != expected_size:
         raise _create_format_error(
             f"tensor {name!r} spans {end - start} bytes; "
@@ -162,9 +168,9 @@ def create_layout(
         raise LomaraError("invalid", f"tensor name {_METADATA_KEY!r} is reserved")
     fields: dict[str, object] = {_METADATA_KEY: dict(sorted(metadata.items()))} if metadata else {}
     offset = 0
-    for name in sorted(types, key=lambda name: (-DTYPES[types[name].dtype].itemsize, name)):
+    for name in sorted(types, key=lambda name: (-ITEM_SIZES[types[name].dtype], name)):
         dtype, shape = types[name]
-        end = offset + math.prod(shape) * DTYPES[dtype].itemsize
+        end = offset + math.prod(shape) * ITEM_SIZES[dtype]
         fields[name] = _HeaderEntry(dtype, shape, (offset, end))
         offset = end
     text = msgspec.json.encode(fields)
@@ -173,10 +179,9 @@ def create_layout(
 
 
 def get_tensor_type(name: str, array: Array) -> TensorType:
-    dtype = array.dtype.newbyteorder("<") if array.dtype.byteorder == ">" else array.dtype
-    if dtype not in DTYPE_NAMES:
+    if array.dtype.name not in DTYPE_NAMES:
         raise _create_dtype_error(name, str(array.dtype))
-    return TensorType(DTYPE_NAMES[dtype], array.shape)
+    return TensorType(DTYPE_NAMES[array.dtype.name], array.shape)
 
 
 def view_tensor(buffer: Buffer, entry: TensorEntry) -> Array:
