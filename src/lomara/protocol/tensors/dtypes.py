@@ -43,9 +43,9 @@ def _load_dtype(name: str) -> np.dtype[Any]:
     numpy_name = _DTYPE_SPECS[name][0]
     if hasattr(np, numpy_name):
         return np.dtype(f"<{np.dtype(numpy_name).char}")
-    import ml_dtypes
+    import ml_dtypes  # noqa: F401  # It registers its dtypes' names with NumPy.
 
-    return np.dtype(getattr(ml_dtypes, numpy_name))
+    return np.dtype(numpy_name)
 
 
 class _LazyDtypes(Mapping[str, np.dtype[Any]]):
