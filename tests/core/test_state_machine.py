@@ -14,7 +14,7 @@ from lomara.core.machine import apply_command
 from lomara.core.observer import StateObserver
 from lomara.core.state import ClusterState
 from lomara.leadership.formats import decode_snapshot, encode_snapshot
-from lomara.leadership.grants import create_repeated_orders
+from lomara.leadership.grants import GrantWriter
 from lomara.leadership.merging import MergeDispatcher
 from lomara.protocol import link
 from lomara.protocol.box import Capacity, Evaluation, Hello, Receipt, Release, Resolve
@@ -354,9 +354,11 @@ def test_acknowledged_lease_of_a_deleted_task_does_not_resume(scenario):
 def test_displaced_connection_is_closed_even_if_the_order_is_lost(scenario):
     worker = scenario.state.workers[WORKER]
     scenario.join("a", connection=2)
-    assert create_repeated_orders(scenario.state, worker, 0.0) == [link.DisconnectBox("a", 1)]
+    assert GrantWriter(scenario.state).create_repeated_orders(worker, 0.0) == [
+        link.DisconnectBox("a", 1)
+    ]
     scenario.report(link.BoxLeft("a", 1, 0.0))
-    assert create_repeated_orders(scenario.state, worker, 0.0) == []
+    assert GrantWriter(scenario.state).create_repeated_orders(worker, 0.0) == []
 
 
 def test_lease_id_has_one_spelling():

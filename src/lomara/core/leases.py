@@ -4,6 +4,8 @@ Two things end independently: the capacity that a lease holds, which only its bo
 the decision on its update, which only the state machine makes. The lease is removed after both.
 """
 
+from collections.abc import Iterator
+
 from lomara.core.blobs import release_blob, retain_blob
 from lomara.core.commands import GrantLease
 from lomara.core.context import Context
@@ -36,8 +38,10 @@ def get_lease_jobs(state: ClusterState, lease: Lease) -> list[Job]:
     return [job for job in jobs if job.leases.get(lease.box) == lease.id]
 
 
-def get_job_leases(state: ClusterState, job: Job) -> list[Lease]:
-    return [state.boxes[box].leases[lease_id] for box, lease_id in job.leases.items()]
+def get_job_leases(state: ClusterState, job: Job) -> Iterator[Lease]:
+    """Yield the leases in grant order. The caller may end each one that it has received."""
+    for box, lease_id in job.leases.copy().items():
+        yield state.boxes[box].leases[lease_id]
 
 
 def get_base_version(lease: Lease, job: Job) -> int:
@@ -169,8 +173,9 @@ def release_lease(context: Context, lease: Lease, release: Release) -> None:
     if not lease.holding:
         return
     state = context.state
+    box = state.boxes[lease.box]
     lease.holding = False
-    recompute_free_capacity(state.boxes[lease.box])
+    recompute_free_capacity(box)
     stop_lease(context, lease, release.outcome, state.time, release)
     if lease.decision == "open" and release.outcome != "uploaded":
         if release.outcome in ("failed", "refused", "expired"):
@@ -179,7 +184,7 @@ def release_lease(context: Context, lease: Lease, release: Release) -> None:
     elif lease.decision != "open":
         _remove_lease(context, lease)
     else:
-        context.observer.on_box_changed(state.boxes[lease.box])
+        context.observer.on_box_changed(box)
 
 
 def decide_lease(context: Context, lease: Lease, rejection_code: ErrorCode | None) -> None:

@@ -90,7 +90,8 @@ def _apply_reports(context: Context, command: commands.ApplyReports) -> None:
 def _apply_report(context: Context, worker: Worker, report: link.Report) -> None:
     state = context.state
     match report:
-        case link.BoxSent(message):
+        case link.BoxSent():  # A positional pattern would triple the cost of this match.
+            message = report.message
             if isinstance(message, Release):
                 if lease := leases.find_lease(state, message.lease):
                     leases.release_lease(context, lease, message)

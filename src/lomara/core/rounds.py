@@ -43,8 +43,11 @@ def _is_drained(state: ClusterState, job: Job) -> bool:
     Cancelling lets running leases finish: revoking them would erase device time from windows in
     which the task was still owed its share.
     """
-    leases = (state.boxes[box].leases[lease_id] for box, lease_id in job.leases.items())
-    return all(state.tasks[task].status == "cancelled" for task in job.tasks) and not any(
+    for task in job.tasks:
+        if state.tasks[task].status != "cancelled":
+            return False
+    leases = get_job_leases(state, job)
+    return not any(
         lease.decision == "open" and (lease.running or not lease.holding) for lease in leases
     )
 
@@ -58,8 +61,9 @@ def revoke_unusable_leases(context: Context, job: Job) -> None:
         if lease.decision != "open" or not lease.train:
             continue
         if is_publishing:
-            if get_base_version(lease, job) < oldest_base_version:
-                revoke_lease(context, lease, "stale")
+            if get_base_version(lease, job) >= oldest_base_version:
+                return  # The leases are in grant order, so the later ones are no staler.
+            revoke_lease(context, lease, "stale")
         # A lease granted before a split continues while any of its tasks can use it.
         elif not any(can_publish(state, other) for other in get_lease_jobs(state, lease)):
             revoke_lease(context, lease)

@@ -124,7 +124,7 @@ class Job(Struct):
     sealed_round: Round | None = None
     demand: JobDemand = "none"
     # A box may be leased unless it is in `leases` or `contributors`.
-    leases: dict[str, str] = {}  # Lease ID by box name.
+    leases: dict[str, str] = {}  # Lease ID by box name, in grant order.
     contributors: set[str] = set()  # Boxes that are done with the latest model. Never iterated.
     evaluation_count: int = 0  # Evaluations of the latest model, leased or received.
     optimizer_state_id: str | None = None

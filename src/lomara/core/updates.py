@@ -70,25 +70,27 @@ def _add_sum(state: ClusterState, job: Job, report: SumStored, leases: list[Leas
     index = current.sums[-1].end_index if current.sums else 0
     members = _get_source_members(job, leases[0])
     current.sums.append(Sum(add_blob(state, report.blob), index, index + 1, scale, members))
-    is_latest = base_version == get_latest_version(state, job)
-    tasks = [state.tasks[name] for name in job.tasks]
-    for update, lease in zip(report.updates, leases, strict=True):
-        entry = ManifestEntry(lease.id, update.sample_count, staleness, update.weight * scale)
+    box_names = [lease.box for lease in leases]
+    current.boxes.update(box_names)
+    if base_version == get_latest_version(state, job):
+        job.contributors.update(box_names)
+    has_affinity = job.measure_affinity and leases[0].tasks == job.tasks
+    for update in report.updates:
+        entry = ManifestEntry(update.lease, update.sample_count, staleness, update.weight * scale)
         current.entries.append(entry)
-        current.boxes.add(lease.box)
         current.total_weight += update.weight
         current.norms.append(update.norm)
-        if is_latest:
-            job.contributors.add(lease.box)
-        site = state.boxes[lease.box].site
-        for task in tasks:
-            task.acknowledged_count += 1
-            task.site_update_counts[site] = task.site_update_counts.get(site, 0) + 1
-            if scalars := update.scalars.get(task.spec.name):
-                means = current.metrics.setdefault(task.spec.name, {})
-                _add_scalars(job, means, scalars, update.weight)
-        if job.measure_affinity and lease.tasks == job.tasks:
+        if has_affinity:
             _add_affinity(current, update, len(job.tasks))
+    sites = [state.boxes[name].site for name in box_names]
+    for name in job.tasks:
+        task = state.tasks[name]
+        task.acknowledged_count += len(leases)
+        for site in sites:
+            task.site_update_counts[site] = task.site_update_counts.get(site, 0) + 1
+        for update in report.updates:
+            if scalars := update.scalars.get(name):
+                _add_scalars(job, current.metrics.setdefault(name, {}), scalars, update.weight)
 
 
 def _get_source_members(job: Job, lease: Lease) -> list[Member]:

@@ -22,7 +22,7 @@ from lomara.core.state import ClusterState, Lease
 from lomara.grouping.decision import decide_split
 from lomara.leadership.expiry import ExpiryQueue
 from lomara.leadership.formats import decode_snapshot, encode_snapshot
-from lomara.leadership.grants import create_grant_orders, create_repeated_orders
+from lomara.leadership.grants import GrantWriter
 from lomara.leadership.merging import MergeDispatcher
 from lomara.leadership.repair import Repairer
 from lomara.leadership.routing import UploadRouter
@@ -31,6 +31,7 @@ from lomara.leadership.sessions import SessionMonitor, create_directory
 from lomara.protocol.api import ShareStatus
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import (
+    CopyLost,
     DeleteBlobs,
     Directory,
     Inventory,
@@ -43,6 +44,8 @@ from lomara.scheduling.scheduler import Scheduler
 
 # Bounds the time of one plan() and the size of one log batch.
 MAX_DECISIONS_PER_PLAN = 1000
+# The reports that change the leader's own, unreplicated state.
+_SOFT_REPORT_TYPES = frozenset({OrderFailed, Inventory, CopyLost})
 
 
 @contextlib.contextmanager
@@ -74,6 +77,7 @@ class Controller:
         self._directory: Directory | None = None
         self._evaluated_splits: dict[str, int] = {}  # The round ID last judged, by job.
         self._expiry = ExpiryQueue(state)
+        self._grants = GrantWriter(state)
         self._router = UploadRouter(state)
         self.sessions = SessionMonitor(state)
         self._merger = MergeDispatcher(state, self._context.orders)
@@ -141,7 +145,7 @@ class Controller:
             self.apply(StartSession(hello.info, session))
             orders.pop(name, None)
         else:
-            orders[name] += create_repeated_orders(state, worker, hello.last_time)
+            orders[name] += self._grants.create_repeated_orders(worker, hello.last_time)
         orders[name].insert(0, create_directory(state))
         self.sessions.record_frame(name)
         self._merger.reissue_orders(name)
@@ -155,17 +159,16 @@ class Controller:
         self.sessions.record_frame(worker_name)
         if frame.sequence <= worker.last_sequence:
             return
-        inventories = [report for report in frame.reports if isinstance(report, Inventory)]
-        reports = frame.reports
-        if inventories:
-            reports = [report for report in reports if not isinstance(report, Inventory)]
-        self.apply(ApplyReports(worker_name, session, frame.sequence, reports))
-        for inventory in inventories:
-            if command := self._repairer.compare_inventory(worker.info, inventory):
-                self.apply(command)
-        for report in reports:
+        logged_reports = [report for report in frame.reports if type(report) is not Inventory]
+        self.apply(ApplyReports(worker_name, session, frame.sequence, logged_reports))
+        for report in [report for report in frame.reports if type(report) in _SOFT_REPORT_TYPES]:
             if isinstance(report, OrderFailed):
                 self._merger.record_failure(worker_name, report)
+            elif isinstance(report, Inventory):
+                if command := self._repairer.compare_inventory(worker.info, report):
+                    self.apply(command)
+            else:
+                self._repairer.record_loss()
 
     def plan(self, should_stop: Callable[[], bool] = lambda: False) -> None:
         """Make the decisions that are due. Leasing ends early once should_stop() is true."""
@@ -222,7 +225,7 @@ class Controller:
     def take_output(self) -> tuple[list[Command], dict[str, list[Order]]]:
         """Return the commands to commit, and the orders to send only after they commit."""
         context = self._context
-        for worker_name, order in create_grant_orders(self.state, self._granted):
+        for worker_name, order in self._grants.create_orders(self._granted):
             context.orders[worker_name].append(order)
         self._granted.clear()
         directory = create_directory(self.state)

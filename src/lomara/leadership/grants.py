@@ -37,51 +37,62 @@ def _create_terms(state: ClusterState, lease: Lease) -> LeaseTerms:
     )
 
 
-def create_grant_orders(
-    state: ClusterState, leases: Iterable[Lease]
-) -> Iterator[tuple[str, GrantLeases]]:
-    """Yield one (worker name, order) for each worker, job and base version."""
-    terms: dict[tuple[str, str], LeaseTerms] = {}
-    orders: dict[tuple[str, tuple[str, str]], GrantLeases] = {}
-    for lease in leases:
-        box = state.boxes[lease.box]
-        if not lease.running or box.worker is None:
-            continue
-        key = (lease.job, lease.model_id)
-        order = orders.get((box.worker, key))
-        if order is None:
-            if key not in terms:
-                terms[key] = _create_terms(state, lease)
-            order = orders[box.worker, key] = GrantLeases(state.leader, terms[key], [])
-        order.leases.append(
-            LeaseOrder(
-                lease.id,
-                box.connection,
-                lease.slot_count,
-                lease.compute_units,
-                lease.uplink_mbps,
-                lease.deadline,
-                lease.work_fraction,
-                lease.train,
-                lease.evaluate,
-                lease.measure_affinity,
-                lease.upload_worker,
+class GrantWriter:
+    def __init__(self, state: ClusterState) -> None:
+        self._state = state
+        self._terms: dict[str, LeaseTerms] = {}  # The last used, by job name.
+
+    def create_orders(self, leases: Iterable[Lease]) -> Iterator[tuple[str, GrantLeases]]:
+        """Yield one (worker name, order) for each worker, job and base version."""
+        state = self._state
+        orders: dict[tuple[str, str, str], GrantLeases] = {}
+        for lease in leases:
+            box = state.boxes[lease.box]
+            if not lease.running or box.worker is None:
+                continue
+            key = (box.worker, lease.job, lease.model_id)
+            order = orders.get(key)
+            if order is None:
+                order = orders[key] = GrantLeases(state.leader, self._get_terms(lease), [])
+            order.leases.append(
+                LeaseOrder(
+                    lease.id,
+                    box.connection,
+                    lease.slot_count,
+                    lease.compute_units,
+                    lease.uplink_mbps,
+                    lease.deadline,
+                    lease.work_fraction,
+                    lease.train,
+                    lease.evaluate,
+                    lease.measure_affinity,
+                    lease.upload_worker,
+                )
             )
+        for (worker_name, _, _), order in orders.items():
+            yield worker_name, order
+
+    def create_repeated_orders(self, worker: Worker, last_time: float) -> list[Order]:
+        """Return the orders about its boxes that the worker may have missed since `last_time`."""
+        state = self._state
+        leases = [lease for box in worker.boxes for lease in state.boxes[box].leases.values()]
+        recent = (
+            lease
+            for lease in leases
+            if lease.start_time >= last_time and all(task in state.tasks for task in lease.tasks)
         )
-    for (worker_name, _), order in orders.items():
-        yield worker_name, order
+        return [
+            *(DisconnectBox(box, number) for number, box in worker.displaced_connections.items()),
+            *(RevokeLease(lease.id) for lease in leases if lease.holding and not lease.running),
+            *(order for _, order in self.create_orders(recent)),
+        ]
 
-
-def create_repeated_orders(state: ClusterState, worker: Worker, last_time: float) -> list[Order]:
-    """Return the orders about its boxes that the worker may have missed since `last_time`."""
-    leases = [lease for box in worker.boxes for lease in state.boxes[box].leases.values()]
-    recent = (
-        lease
-        for lease in leases
-        if lease.start_time >= last_time and all(task in state.tasks for task in lease.tasks)
-    )
-    return [
-        *(DisconnectBox(box, number) for number, box in worker.displaced_connections.items()),
-        *(RevokeLease(lease.id) for lease in leases if lease.holding and not lease.running),
-        *(order for _, order in create_grant_orders(state, recent)),
-    ]
+    def _get_terms(self, lease: Lease) -> LeaseTerms:
+        """Between two versions of a job, its terms change only with the model's copies."""
+        state = self._state
+        terms = self._terms.get(lease.job)
+        if terms is None or terms.model != get_blob(state, lease.model_id):
+            if len(self._terms) > len(state.jobs):
+                self._terms.clear()
+            terms = self._terms[lease.job] = _create_terms(state, lease)
+        return terms

@@ -11,6 +11,9 @@ from lomara.protocol.values import get_blob_creation_time
 
 # Real seconds.
 SCAN_INTERVAL_SECONDS = 0.5
+# While no copy is missing or lost and the nodes stay the same, a scan can only find a new blob
+# with a copy on a node that left just before the blob's commit.
+IDLE_SCAN_INTERVAL_SECONDS = 5.0
 INVENTORY_INTERVAL_SECONDS = 30.0
 # A copy that a node confirmed just before it lost its disk can be committed after the node's
 # first inventory, so a second one follows soon.
@@ -23,10 +26,14 @@ MAX_COPY_COUNT = 128
 
 def find_under_replicated(state: ClusterState) -> list[StoredBlob]:
     """Return the blobs with fewer than f+1 copies on live nodes that are not draining."""
-    nodes = {worker.info.node for worker in state.workers.values()} - set(state.draining_nodes)
+    nodes, copy_count = _get_storage_nodes(state), state.copy_count
     return [
-        blob for blob in state.blobs.values() if len(blob.copies.keys() & nodes) < state.copy_count
+        blob for blob in state.blobs.values() if len(nodes.intersection(blob.copies)) < copy_count
     ]
+
+
+def _get_storage_nodes(state: ClusterState) -> set[str]:
+    return {worker.info.node for worker in state.workers.values()} - set(state.draining_nodes)
 
 
 class Repairer:
@@ -38,6 +45,11 @@ class Repairer:
         self._inventory_times: dict[str, list[float]] = {}  # By node, in order.
         self._copies: dict[str, tuple[str, float]] = {}  # (target node, timeout time) by blob ID.
         self._order_count = 0
+        self._next_idle_scan_time = 0.0
+        self._scanned_storage: tuple[set[str], int] = (set(), 0)  # The nodes and the copy count.
+
+    def record_loss(self) -> None:
+        self._next_idle_scan_time = 0.0
 
     def record_connection(self, node: str) -> None:
         """The node may have lost its disk, and the orders that were sent to it."""
@@ -62,6 +74,8 @@ class Repairer:
             for blob_id in inventory.blob_ids
             if blob_id not in state.blobs and get_blob_creation_time(blob_id) < state.blob_horizon
         ]
+        if lost:
+            self.record_loss()
         return ReconcileCopies(node, lost, found) if lost or found else None
 
     def plan(self, workers: dict[str, Worker]) -> None:
@@ -78,9 +92,15 @@ class Repairer:
                 self._orders[names[0]].append(ListBlobs(state.time))
                 next_time = state.time + INVENTORY_INTERVAL_SECONDS * state.time_scale
                 self._inventory_times[node] = times[1:] or [next_time]
-        self._plan_copies(workers_by_node)
+        storage = (_get_storage_nodes(state), state.copy_count)
+        if storage != self._scanned_storage or state.time >= self._next_idle_scan_time:
+            self._scanned_storage = storage
+            blobs = find_under_replicated(state)
+            idle_seconds = 0.0 if blobs else IDLE_SCAN_INTERVAL_SECONDS * state.time_scale
+            self._next_idle_scan_time = state.time + idle_seconds
+            self._plan_copies(blobs, workers_by_node)
 
-    def _plan_copies(self, workers_by_node: dict[str, list[str]]) -> None:
+    def _plan_copies(self, blobs: list[StoredBlob], workers_by_node: dict[str, list[str]]) -> None:
         state = self._state
         self._copies = {
             blob_id: (node, timeout_time)
@@ -96,7 +116,7 @@ class Repairer:
             copy_counts[node] += 1
             copy_bytes[node] += state.blobs[blob_id].size
         # Newest first: unpublished sums and latest models matter more than old versions.
-        for blob in reversed(find_under_replicated(state)):
+        for blob in reversed(blobs):
             if blob.id in self._copies or not blob.copies.keys() & workers_by_node.keys():
                 continue
             targets = [

@@ -70,7 +70,7 @@ class VirtualFleet:
         now, terms = self._timeline.now, grant.terms
         if now >= self._end_time:
             return
-        tasks = tuple(member.task for member in terms.members)
+        tasks = tuple([member.task for member in terms.members])
         base_versions = tuple(terms.base_versions)
         download_megabits = terms.model.size * MEGABITS_PER_BYTE
         upload_megabits = upload_bytes * MEGABITS_PER_BYTE

@@ -113,18 +113,18 @@ class Simulator:
 
     def _deliver(self, order: link.Order) -> None:
         jobs = self.controller.state.jobs
-        if isinstance(order, link.GrantLeases):
+        if type(order) is link.GrantLeases:
             self._fleet.start_leases(order, jobs[order.terms.job].upload_bytes)
-        elif isinstance(order, link.SumVerdict):
+        elif type(order) is link.SumVerdict:
             self._fleet.record_receipts(order.acknowledged)
             self._worker.handle_verdict(order)
-        elif isinstance(order, link.RevokeLease):
+        elif type(order) is link.RevokeLease:
             self._fleet.revoke_lease(order.lease)
-        elif isinstance(order, link.CompactSums):
+        elif type(order) is link.CompactSums:
             self._worker.compact_sums(order)
-        elif isinstance(order, link.ComposeJob):
+        elif type(order) is link.ComposeJob:
             self._worker.compose_job(order, jobs[order.job].download_bytes)
-        elif isinstance(order, link.MergeRound):
+        elif type(order) is link.MergeRound:
             job = jobs[order.inputs.job]
             assert job.sealed_round is not None
             self._sealed_rounds[job.sealed_round.id] = (job.sealed_round, job.tasks)

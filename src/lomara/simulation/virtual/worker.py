@@ -51,7 +51,8 @@ class VirtualWorker:
         return Blob(blob_id, f"{self._blob_count:032x}", size, list(NODE_NAMES[:COPY_COUNT]))
 
     def add_upload(self, terms: LeaseTerms, lease_id: str, sample_count: int) -> None:
-        update = Update(lease_id, sample_count, min(sample_count, terms.max_sample_count), 1.0, {})
+        weight = sample_count if sample_count < terms.max_sample_count else terms.max_sample_count
+        update = Update(lease_id, sample_count, weight, 1.0, {})
         if len(terms.members) > 1:
             tasks = [self._tasks[member.task] for member in terms.members]
             loss = math.exp(-terms.base_versions[0] / LOSS_DECAY_ROUND_COUNT)
