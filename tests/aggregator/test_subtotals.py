@@ -1,20 +1,195 @@
-from lomara.aggregator.subtotals import group_sums_by_node
-from lomara.protocol.link import SumInput
+"""Subtotals and their reduction, over real connections and with an in-memory blob store."""
+
+from collections import Counter
+from functools import partial
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+from safetensors.numpy import save
+
+from lomara.aggregation import Term, accumulate_terms, get_sum_layout
+from lomara.aggregator import reduction
+from lomara.aggregator.reduction import RoundReducer
+from lomara.aggregator.statistics import WorkerStatistics
+from lomara.aggregator.subtotals import SubtotalStore
+from lomara.protocol.errors import LomaraError
+from lomara.protocol.link import RoundInputs, SumInput, WorkerInfo
+from lomara.protocol.placement import assign_sums
+from lomara.protocol.tensors import parse_layout, view_tensors
 from lomara.protocol.values import Blob
+from lomara.runtime.concurrency import ThreadPool
 from lomara.simulation.ingest.run import IngestOptions, run_ingest
+from lomara.storage.buffers import BufferPool
+from lomara.storage.memory_cache import MemoryCache
+from lomara.transport.messages import GetRange
+from lomara.transport.node_client import NodeTransferClient
+from lomara.transport.server import BulkServer
+
+NODES = "mabcd"  # The merger is on the first.
+SHAPES = {"wide": (70_001, np.float64), "narrow": (400_003, np.float32), "count": (3, np.int32)}
 
 
-def test_every_sum_is_added_once_and_only_groups_go_to_live_holders():
-    holders = ["ab", "ac", "ad", "am", "am", "be", "xy", "xy"]
-    sums = [
-        SumInput(Blob(str(index), "", 1, list(nodes)), index, index + 1, 1.0, [])
-        for index, nodes in enumerate(holders)
-    ]
+class Cluster:
+    def __init__(self):
+        self.workers, self.stores, self.contexts, self.servers = [], {}, {}, {}
+        self.load_counts = Counter()  # By (node, blob ID).
+        self.range_failure_counts = Counter()  # How many more range requests each node refuses.
+        self.client = NodeTransferClient(None)
+        self.threads = ThreadPool("compute", 2)
+        self.generator = np.random.default_rng(1)
+        self.blobs = {"model": memoryview(save(self._draw_tensors()))}
+        self.sums = []
+        self.expected = {name: np.zeros(size) for name, (size, _) in SHAPES.items()}
 
-    singles, groups = group_sums_by_node(sums, own_node="m", live_nodes="abcdem")
+    async def start(self):
+        for node in NODES:
+            self.contexts[node] = context = SimpleNamespace(
+                directory=SimpleNamespace(workers=self.workers),
+                blobs=SimpleNamespace(
+                    load=partial(self._load, node),
+                    memory_cache=MemoryCache(0),
+                    peers=SimpleNamespace(
+                        client=self.client, get_address=lambda worker: worker.peer_address
+                    ),
+                ),
+                buffers=BufferPool(10**9),
+                compute_threads=self.threads,
+                statistics=WorkerStatistics(),
+                get_memory_share=lambda share: 0,
+            )
+            self.stores[node] = SubtotalStore(context, node)
+            self.servers[node] = BulkServer(
+                lambda connection, node=node: partial(self._handle, node, connection), 100
+            )
+            port = await self.servers[node].listen("127.0.0.1", 0, None)
+            self.workers.append(WorkerInfo(node, node, "", "", f"127.0.0.1:{port}", 0))
+        self.reducer = RoundReducer(self.contexts["m"], self.stores["m"])
 
-    assert groups == [("a", sums[:3])]
-    assert singles == sums[3:]
+    def add_sums(self, holders):
+        """Integers and powers of two make every order of addition exact."""
+        layout = parse_layout(self.blobs["model"])
+        for nodes in holders:
+            tensors, index = self._draw_tensors(), len(self.sums)
+            data = self.blobs[str(index)] = memoryview(bytearray(get_sum_layout(layout).size))
+            accumulate_terms(data, layout, [Term(save(tensors), 1.0)])
+            blob, scale = Blob(str(index), "", len(data), list(nodes)), 0.5 ** (index % 3)
+            self.sums.append(SumInput(blob, index, index + 1, scale, []))
+            for name, values in tensors.items():
+                self.expected[name] += values * scale
+        model = Blob("model", "", len(self.blobs["model"]), [])
+        return RoundInputs("job", 1, [], model, list(self.sums))
+
+    async def check_total(self, inputs):
+        total = view_tensors(await self.reducer.compute_total(inputs))
+        np.testing.assert_equal(total, self.expected)
+
+    def get_sum_loads(self, node):
+        return {blob for loader, blob in self.load_counts if loader == node and blob != "model"}
+
+    def _draw_tensors(self):
+        return {
+            name: self.generator.integers(-99, 99, size).astype(dtype)
+            for name, (size, dtype) in SHAPES.items()
+        }
+
+    async def _load(self, node, blob, key, is_shared=False):
+        self.load_counts[node, blob.id] += 1
+        if blob.id not in self.blobs:
+            raise LomaraError("not_found", f"blob {blob.id} is not stored")
+        return self.blobs[blob.id]
+
+    async def _handle(self, node, connection, request):
+        if isinstance(request, GetRange) and self.range_failure_counts[node]:
+            self.range_failure_counts[node] -= 1
+            raise LomaraError("unavailable", "an injected failure")
+        await self.stores[node].handle_request(connection, request)
+
+
+@pytest.fixture(params=[1, 10**9], ids=["all-reduce-ranges", "merger-reduces"])
+async def cluster(request, monkeypatch):
+    monkeypatch.setattr(reduction, "MIN_BYTES_PER_REDUCER", request.param)
+    cluster = Cluster()
+    await cluster.start()
+    yield cluster
+    cluster.client.close()
+    for server in cluster.servers.values():
+        await server.close()
+    cluster.threads.close()
+
+
+def test_each_sum_goes_to_the_merger_or_its_first_live_holder():
+    holders = ["ab", "ba", "am", "xb", "xy"]
+    sums = [SumInput(Blob(nodes, "", 1, list(nodes)), 0, 0, 1.0, []) for nodes in holders]
+    workers = [WorkerInfo(f"{node}/0", node, "", "", "", 0) for node in "abm"]
+
+    assigned = assign_sums(RoundInputs("job", 1, [], sums[0].blob, sums), "m/0", workers)
+
+    ids = {name: [item.blob.id for item in items] for name, items in assigned.items()}
+    assert ids == {"a/0": ["ab"], "b/0": ["ba", "xb"], "m/0": ["am", "xy"]}
+
+
+@pytest.mark.parametrize("merger_holders", [[], ["ma"]])
+async def test_hints_leave_no_sum_to_load_at_the_seal(cluster, merger_holders):
+    await cluster.reducer.send_hints(cluster.add_sums(["ab", "bc", "ab", "ac", "ad"]))
+    inputs = cluster.add_sums(["cd", "da", "ab", *merger_holders])
+    await cluster.reducer.send_hints(inputs)
+    assert cluster.get_sum_loads("a") == {"0", "2", "3", "4", "7"}
+    cluster.load_counts.clear()
+
+    await cluster.check_total(inputs)
+
+    assert not any(map(cluster.get_sum_loads, NODES))
+
+
+async def test_other_holders_replace_a_dead_worker(cluster):
+    inputs = cluster.add_sums(["ab", "ac", "ad", "bc", "cd"])
+    await cluster.reducer.send_hints(inputs)
+    await cluster.servers["a"].close()
+
+    await cluster.check_total(inputs)
+
+    assert cluster.get_sum_loads("m") == set()
+
+
+async def test_a_returned_worker_takes_its_sums_back_without_doubling_them(cluster):
+    absent = cluster.workers.pop(1)
+    await cluster.reducer.send_hints(cluster.add_sums(["ab", "ac", "bc", "cd"]))
+    cluster.workers.append(absent)
+
+    await cluster.check_total(cluster.add_sums(["ba"]))
+
+    assert cluster.get_sum_loads("a") == {"0", "1"}
+
+
+@pytest.mark.parametrize(("failure_count", "expected_loads"), [(1, 0), (1000, 4)])
+async def test_a_failed_range_is_retried_before_the_merger_loads_every_sum(
+    cluster, failure_count, expected_loads
+):
+    cluster.range_failure_counts["b"] = failure_count
+
+    await cluster.check_total(cluster.add_sums(["ab", "bc", "cd", "da"]))
+
+    assert len(cluster.get_sum_loads("m")) == expected_loads
+
+
+async def test_a_lost_sum_fails_the_total(cluster):
+    inputs = cluster.add_sums(["ab", "bc"])
+    del cluster.blobs["0"]
+
+    with pytest.raises(LomaraError, match="blob 0"):
+        await cluster.reducer.compute_total(inputs)
+
+
+async def test_a_subtotal_is_freed_with_its_sums(cluster):
+    await cluster.reducer.send_hints(cluster.add_sums(["ma", "mb"]))
+    buffers = cluster.contexts["m"].buffers
+    cluster.stores["m"].drop_subtotals(["other"])
+    assert buffers.used_bytes > 0
+
+    cluster.stores["m"].drop_subtotals(["1"])
+
+    assert buffers.used_bytes == 0
 
 
 def test_models_built_from_subtotals_are_exact():

@@ -18,6 +18,7 @@ def route_leases(state: ClusterState, upload_bytes: int, lease_count: int, mbps:
     """Return how many of one job's concurrent leases each worker gets, in the second round."""
     spec = SimpleNamespace(train_seconds=0.0)
     job = SimpleNamespace(name="job", spec=spec, upload_bytes=upload_bytes, demand="train")
+    job.leases = {}
     state.jobs["job"] = job
     router = UploadRouter(state)
     for _ in range(2):
@@ -41,6 +42,40 @@ def test_heavy_job_is_spread_evenly() -> None:
 
     assert len(counts) >= 9
     assert max(counts.values()) <= 1.2 * counts.total() / 10
+
+
+def grant_leases(state: ClusterState, job_names: list[str], lease_count: int) -> None:
+    """Route that many more leases of each job, in rotation, with a new leader's router."""
+    router = UploadRouter(state)
+    spec = SimpleNamespace(train_seconds=0.0)
+    for name in job_names:
+        job = SimpleNamespace(name=name, spec=spec, upload_bytes=10**8, demand="train", leases={})
+        state.jobs.setdefault(name, job)
+    for name in job_names * lease_count:
+        router.plan(state.workers)
+        job, box = state.jobs[name], str(len(state.boxes))
+        worker_name = router.choose_worker(job, 8.0)
+        state.workers[worker_name].reserved_bytes += job.upload_bytes
+        lease = SimpleNamespace(
+            job=name,
+            upload_worker=worker_name,
+            upload_bytes=10**8,
+            uplink_mbps=8.0,
+            decision="open",
+        )
+        job.leases[box], state.boxes[box] = box, SimpleNamespace(leases={box: lease})
+
+
+def test_heavy_jobs_rarely_share_a_worker_and_a_failover_overloads_none() -> None:
+    state = create_state(30)
+    job_names = ["a", "b", "c", "d"]
+
+    grant_leases(state, job_names, 300)
+    grant_leases(state, job_names, 300)
+
+    leases = [lease for box in state.boxes.values() for lease in box.leases.values()]
+    assert max(Counter(lease.upload_worker for lease in leases).values()) <= 110
+    assert len({(lease.job, lease.upload_worker) for lease in leases}) <= 32
 
 
 def test_no_lease_exceeds_the_spool_or_reaches_a_draining_node() -> None:

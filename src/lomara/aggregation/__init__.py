@@ -6,7 +6,7 @@ Every function is blocking, thread-safe and free of I/O, and releases the GIL fo
 from lomara.aggregation.blocks import get_sum_layout
 from lomara.aggregation.composition import compose_model, extract_member
 from lomara.aggregation.optimizers import MergeResult, merge_round
-from lomara.aggregation.sums import Term, accumulate_terms
+from lomara.aggregation.sums import Term, accumulate_terms, add_sum_ranges, split_sum
 from lomara.aggregation.validation import ValidatedUpdate, get_max_update_size, validate_update
 
 __all__ = [
@@ -14,10 +14,12 @@ __all__ = [
     "Term",
     "ValidatedUpdate",
     "accumulate_terms",
+    "add_sum_ranges",
     "compose_model",
     "extract_member",
     "get_max_update_size",
     "get_sum_layout",
     "merge_round",
+    "split_sum",
     "validate_update",
 ]

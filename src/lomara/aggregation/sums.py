@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 from functools import partial
-from itertools import groupby
+from itertools import groupby, pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -53,6 +53,25 @@ def accumulate_terms(
         blocks = plan_blocks(model_layout, layout, tuple(members), source_members)
         map_ranges(partial(_accumulate_blocks, output, list(group), add), blocks, thread_count)
         add = True
+
+
+def split_sum(sum_layout: Layout, max_range_count: int) -> list[tuple[int, int]]:
+    """Return about equal (start, end) byte ranges of whole blocks, which cover a sum's tensors."""
+    offsets = [block.sum_offset for block in plan_blocks(sum_layout, sum_layout)]
+    step = max(1, -(-len(offsets) // max_range_count))
+    return list(pairwise([*offsets[::step], sum_layout.size]))
+
+
+def add_sum_ranges(
+    output: memoryview, sum_layout: Layout, start: int, ranges: Sequence[Buffer]
+) -> None:
+    """Write the total of `ranges` to output. Each is one range of split_sum, from `start`."""
+    blocks = [
+        block._replace(source_offset=offset, sum_offset=offset)
+        for block in plan_blocks(sum_layout, sum_layout)
+        if 0 <= (offset := block.sum_offset - start) < len(output)
+    ]
+    _accumulate_blocks(output, [Term(data, 1.0) for data in ranges], False, blocks)
 
 
 def _accumulate_blocks(

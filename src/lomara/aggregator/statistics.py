@@ -21,7 +21,7 @@ class WorkerStatistics(Struct):
     acknowledged_count: int = 0
     acknowledged_bytes: int = 0
     sum_count: int = 0
-    subtotal_count: int = 0  # Sent to mergers.
+    subtotal_count: int = 0  # Ranges of subtotals sent to other workers.
     durable_bytes: int = 0
     spool_written_bytes: int = 0
     buffer_bytes: int = 0  # In use now.

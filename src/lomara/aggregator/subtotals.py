@@ -1,134 +1,176 @@
-"""Adding a round's stored sums on the nodes that hold them.
-
-A busy job makes sums faster than one worker can receive them. When several of the sums that the
-merger still lacks are on one node, that node adds them and sends one subtotal, so the merger's
-traffic is bounded by the number of nodes, whatever its backlog.
-"""
+"""A worker's subtotals: for each round, the total of the sums that its merger assigned here."""
 
 import asyncio
-import logging
-from collections import defaultdict
-from collections.abc import Awaitable, Callable, Collection, Sequence
-from functools import partial
+import time
+from collections.abc import Collection, Sequence
+from dataclasses import dataclass, field
+from typing import NamedTuple
 
-from msgspec.structs import replace
-
-from lomara.aggregation import Term, accumulate_terms, get_sum_layout
+from lomara.aggregation import Term, accumulate_terms, add_sum_ranges, get_sum_layout
 from lomara.aggregator.context import SUM_MEMORY_SHARE, THREADS_PER_OPERATION, WorkerContext
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.link import RoundInputs, SumInput
-from lomara.protocol.tensors import Layout, parse_layout
-from lomara.runtime.concurrency import ByteLimiter
+from lomara.protocol.link import RoundInputs, SumInput, WorkerInfo
+from lomara.protocol.tensors import Layout, compute_digest, parse_layout
+from lomara.runtime.concurrency import SingleFlight
 from lomara.transport.connection import Connection
-from lomara.transport.messages import Body
+from lomara.transport.messages import AddSums, Body, GetRange, Stored
 from lomara.transport.server import send_pending_frames
 
-logger = logging.getLogger(__name__)
-
 MAX_CONCURRENT_SUM_COUNT = 32
-# Bounds the size of a request.
-MAX_SUBTOTAL_SUM_COUNT = 32
-
-TermLoader = Callable[[], Awaitable[Term]]
-
-
-def group_sums_by_node(
-    sums: Sequence[SumInput], own_node: str, live_nodes: Collection[str]
-) -> tuple[list[SumInput], list[tuple[str, list[SumInput]]]]:
-    """Return the sums to load one by one, and groups of two or more that another node holds."""
-    remaining = {item.blob.id: item for item in sums}
-    sums_by_node: defaultdict[str, list[SumInput]] = defaultdict(list)
-    for item in sums:
-        for node in item.blob.nodes if own_node not in item.blob.nodes else ():
-            if node in live_nodes:
-                sums_by_node[node].append(item)
-    groups = []
-    for node in sorted(sums_by_node, key=lambda node: -len(sums_by_node[node])):
-        held = [item for item in sums_by_node[node] if item.blob.id in remaining]
-        for start in range(0, len(held) - 1, MAX_SUBTOTAL_SUM_COUNT):
-            group = held[start : start + MAX_SUBTOTAL_SUM_COUNT]
-            groups.append((node, [remaining.pop(item.blob.id) for item in group]))
-    return list(remaining.values()), groups
+# Real seconds after which an unused subtotal is dropped. The stored sums rebuild it.
+IDLE_SUBTOTAL_SECONDS = 300.0
+IDLE_ROUND_SECONDS = 1.0  # Without a subtotal.
 
 
-class SumAdder:
-    def __init__(self, context: WorkerContext) -> None:
+def compute_subtotal_key(sums: Sequence[SumInput]) -> str:
+    return compute_digest(" ".join(sorted(item.blob.id for item in sums)).encode())
+
+
+class Subtotal(NamedTuple):
+    """Immutable, so that it can be sent or stored while its successor is computed."""
+
+    key: str
+    blob_ids: frozenset[str]
+    layout: Layout  # Of `data`.
+    data: memoryview
+
+
+@dataclass
+class _Round:
+    lock: asyncio.Lock = field(default_factory=asyncio.Lock)
+    subtotal: Subtotal | None = None
+    last_use_time: float = 0.0
+
+
+class SubtotalStore:
+    def __init__(self, context: WorkerContext, worker_name: str) -> None:
+        self.worker_name = worker_name
         self._context = context
-        self._limiter = ByteLimiter(context.get_memory_share(SUM_MEMORY_SHARE))
+        self._rounds: dict[int, _Round] = {}  # By round ID.
+        self._additions: SingleFlight[Subtotal] = SingleFlight()
 
-    async def load_layout(self, inputs: RoundInputs) -> Layout:
-        context = self._context
-        model = await context.blobs.load(inputs.model, inputs.job, is_shared=True)
-        return await context.compute_threads.run(parse_layout, model)
-
-    async def add_sums(
-        self, total: memoryview, layout: Layout, inputs: RoundInputs, *, add: bool
-    ) -> None:
-        """Write the scaled inputs.sums to `total`, or add them. A failure leaves it undefined."""
-        context = self._context
-        live_nodes = {worker.node for worker in context.directory.workers}
-        singles, groups = group_sums_by_node(inputs.sums, context.config.name, live_nodes)
-        loaders: list[TermLoader] = [partial(self._load_sum, item, inputs.job) for item in singles]
-        loaders += [
-            partial(self._load_subtotal, node, layout, replace(inputs, sums=group))
-            for node, group in groups
-        ]
-        await self._add_terms(total, layout, inputs, loaders, add)
-
-    async def send_subtotal(self, connection: Connection, inputs: RoundInputs) -> None:
-        with send_pending_frames(connection):
-            layout = await self.load_layout(inputs)
-            async with self._limiter.reserve(get_sum_layout(layout).size):
-                subtotal = await self._compute_subtotal(layout, inputs)
+    async def handle_request(self, connection: Connection, request: AddSums | GetRange) -> None:
+        if isinstance(request, AddSums):
+            with send_pending_frames(connection):
+                await self.add_sums(request.inputs, is_hint=request.is_hint)
+            connection.send_header(Stored())
+            return
+        subtotal = self._get_subtotal(request)
+        data = subtotal.data[request.start : request.end]
+        if len(request.keys) > 1:
+            data = self._context.buffers.allocate(len(data))
+            with send_pending_frames(connection):
+                await self.add_ranges(request, subtotal.layout, data)
         self._context.statistics.subtotal_count += 1
-        connection.send_header(Body(len(subtotal)))
-        await connection.send_body(subtotal)
+        connection.send_header(Body(len(data)))
+        await connection.send_body(data)
 
-    async def _compute_subtotal(self, layout: Layout, inputs: RoundInputs) -> memoryview:
-        subtotal = self._context.buffers.allocate(get_sum_layout(layout).size)
-        loaders = [partial(self._load_sum, item, inputs.job) for item in inputs.sums]
-        await self._add_terms(subtotal, layout, inputs, loaders, add=False)
+    async def add_sums(self, inputs: RoundInputs, *, is_hint: bool) -> Subtotal:
+        """Make the round's subtotal that of exactly inputs.sums. This outlives a cancellation."""
+        state = self._rounds.setdefault(inputs.round_id, _Round())
+        if is_hint and not (state.subtotal or self._context.buffers.has_space(inputs.model.size)):
+            raise LomaraError("overloaded", f"no memory for a subtotal of job {inputs.job}")
+        state.last_use_time = time.monotonic()
+        key = compute_subtotal_key(inputs.sums)
+        return await self._additions.run(
+            f"{inputs.round_id} {key}", lambda: self._replace_subtotal(state, inputs, key)
+        )
+
+    async def add_ranges(self, request: GetRange, layout: Layout, output: memoryview) -> None:
+        """Write the total of the requested range of each subtotal in request.keys to `output`."""
+
+        async def load_range(worker_name: str) -> memoryview:
+            if worker_name == self.worker_name:
+                return self._get_subtotal(request).data[request.start : request.end]
+            data = self._context.buffers.allocate(len(output))
+            keys = {worker_name: request.keys[worker_name]}
+            await self.fetch_range(
+                worker_name, GetRange(request.round_id, request.start, request.end, keys), data
+            )
+            return data
+
+        ranges = await asyncio.gather(*map(load_range, request.keys))
+        threads = self._context.compute_threads
+        await threads.run(add_sum_ranges, output, layout, request.start, ranges)
+
+    async def fetch_range(self, worker_name: str, request: GetRange, output: memoryview) -> None:
+        peers = self._context.blobs.peers
+        try:
+            address = peers.get_address(self._get_worker(worker_name))
+            await peers.client.get_range(address, request, output)
+        except OSError as error:
+            raise LomaraError("unavailable", f"no range from {worker_name}: {error!r}") from error
+
+    def drop_subtotals(self, deleted_blob_ids: Collection[str]) -> None:
+        """A sum is deleted once it is published or compacted, which outdates its subtotal."""
+        for state in self._rounds.values():
+            if state.subtotal and not state.subtotal.blob_ids.isdisjoint(deleted_blob_ids):
+                state.subtotal = None
+
+    def drop_idle_rounds(self) -> None:
+        now = time.monotonic()
+        for round_id, state in list(self._rounds.items()):
+            idle_seconds = IDLE_SUBTOTAL_SECONDS if state.subtotal else IDLE_ROUND_SECONDS
+            if now > state.last_use_time + idle_seconds and not state.lock.locked():
+                del self._rounds[round_id]
+
+    def _get_worker(self, worker_name: str) -> WorkerInfo:
+        for worker in self._context.directory.workers:
+            if worker.name == worker_name:
+                return worker
+        raise LomaraError("unavailable", f"worker {worker_name} is not live")
+
+    def _get_subtotal(self, request: GetRange) -> Subtotal:
+        state = self._rounds.get(request.round_id)
+        subtotal = state.subtotal if state else None
+        if subtotal is None or subtotal.key != request.keys.get(self.worker_name):
+            raise LomaraError(
+                "not_found", f"{self.worker_name} lacks this subtotal of round {request.round_id}"
+            )
         return subtotal
 
-    async def _add_terms(
-        self,
-        total: memoryview,
-        layout: Layout,
-        inputs: RoundInputs,
-        loaders: Sequence[TermLoader],
-        add: bool,
-    ) -> None:
+    async def _replace_subtotal(self, state: _Round, inputs: RoundInputs, key: str) -> Subtotal:
         context = self._context
-        batch_size = context.get_memory_share(SUM_MEMORY_SHARE) // len(total)
+        blob_ids = frozenset(item.blob.id for item in inputs.sums)
+        batch_size = context.get_memory_share(SUM_MEMORY_SHARE) // inputs.sums[0].blob.size
         batch_size = max(2, min(batch_size, MAX_CONCURRENT_SUM_COUNT))
-        for start in range(0, len(loaders), batch_size):
-            terms = await asyncio.gather(*(load() for load in loaders[start : start + batch_size]))
-            await context.compute_threads.run(
-                accumulate_terms,
-                total,
-                layout,
-                terms,
-                members=inputs.members,
-                add=add or start > 0,
-                thread_count=THREADS_PER_OPERATION,
-            )
+        async with state.lock:
+            if state.subtotal and not state.subtotal.blob_ids <= blob_ids:
+                state.subtotal = None
+            previous = state.subtotal
+            if previous and previous.key == key:
+                return previous
+            remaining = [
+                item for item in inputs.sums if not (previous and item.blob.id in previous.blob_ids)
+            ]
+            layout = previous.layout if previous else await self._load_layout(inputs)
+            data = context.buffers.allocate(layout.size)
+            terms = [Term(previous.data, 1.0)] if previous else []
+            for start in range(0, len(remaining), batch_size):
+                batch = remaining[start : start + batch_size]
+                terms += await asyncio.gather(*(self._load_sum(item, inputs.job) for item in batch))
+                await context.compute_threads.run(
+                    accumulate_terms,
+                    data,
+                    layout,
+                    terms,
+                    members=inputs.members,
+                    add=start > 0,
+                    thread_count=THREADS_PER_OPERATION,
+                )
+                terms = []
+            state.subtotal = Subtotal(key, blob_ids, layout, data)
+            return state.subtotal
+
+    async def _load_layout(self, inputs: RoundInputs) -> Layout:
+        """A sum is on this node, unlike the model, but one from before a split has more tensors."""
+        first = inputs.sums[0]
+        blob = first.blob if first.members == inputs.members else inputs.model
+        data = await self._context.blobs.load(blob, inputs.job)
+        return get_sum_layout(await self._context.compute_threads.run(parse_layout, data))
 
     async def _load_sum(self, item: SumInput, job_name: str) -> Term:
         blobs = self._context.blobs
         data = await blobs.load(item.blob, job_name)
         blobs.memory_cache.remove(item.blob.id)
         return Term(data, item.scale, item.members)
-
-    async def _load_subtotal(self, node: str, layout: Layout, inputs: RoundInputs) -> Term:
-        """Ask the node for the subtotal. If it fails, fetch each sum from any of its copies."""
-        context = self._context
-        peers = context.blobs.peers
-        workers = [worker for worker in context.directory.workers if worker.node == node]
-        for worker in peers.order_workers(inputs.job, workers)[:1]:
-            subtotal = context.buffers.allocate(get_sum_layout(layout).size)
-            try:
-                await peers.fetch_subtotal(worker, inputs, subtotal)
-                return Term(subtotal, 1.0)
-            except (OSError, LomaraError) as error:
-                logger.info("no subtotal from %s: %r", worker.name, error)
-        return Term(await self._compute_subtotal(layout, inputs), 1.0)

@@ -15,7 +15,6 @@ from lomara.aggregator.tickets import SumKey, Ticket
 from lomara.protocol.box import Receipt, Rejection
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import SumVerdict, Update
-from lomara.protocol.placement import rank_workers
 from lomara.protocol.tensors import Layout, compute_digest
 from lomara.protocol.values import Blob
 from lomara.runtime.concurrency import ByteLimiter
@@ -27,7 +26,7 @@ logger = logging.getLogger(__name__)
 _POLL_SECONDS = 0.02
 # Real seconds past its lease's deadline for which an update that cannot be stored is kept.
 _STORE_GRACE_SECONDS = 60.0
-# Only this many nodes send their second copies to a job's merger.
+# Up to this many nodes send their second copies to a job's merger.
 _MAX_MERGER_SOURCE_COUNT = 3
 
 
@@ -160,18 +159,13 @@ class SumWriter:
             total = context.buffers.allocate(size)
             await context.compute_threads.run(_compute_sum, total, members)
             cluster_time = context.link.get_cluster_time()
-            placement_key = self._get_placement_key(first.ticket.job)
+            placement_key = self._get_placement_key(first.ticket)
             return await context.blobs.store(total, cluster_time, placement_key)
 
-    def _get_placement_key(self, job_name: str) -> str:
-        """The job's name places the second copy on its merger, which saves a fetch.
+    def _get_placement_key(self, ticket: Ticket) -> str:
+        """The job's name places the second copy on its merger, which can then add all sums alone.
 
-        Uploads reach a node far down the job's rank only when the job is busy, and the copies of
-        all those nodes would overload one.
+        In a larger cluster that would overload the merger, so the lease ID spreads the copies.
         """
-        context = self._context
-        nodes = {worker.name: worker.node for worker in context.directory.workers}
-        ranked_nodes = list(dict.fromkeys(nodes[name] for name in rank_workers(job_name, nodes)))
-        own_node = context.config.name
-        is_near = own_node in ranked_nodes[:_MAX_MERGER_SOURCE_COUNT]
-        return job_name if is_near else f"{job_name} {own_node}"
+        node_count = len({worker.node for worker in self._context.directory.workers})
+        return ticket.job if node_count <= _MAX_MERGER_SOURCE_COUNT else ticket.lease

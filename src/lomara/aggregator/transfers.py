@@ -6,7 +6,7 @@ from functools import partial
 from lomara.aggregator.access import Peer
 from lomara.aggregator.context import SUM_MEMORY_SHARE, WorkerContext
 from lomara.aggregator.forecast import ArrivalForecast
-from lomara.aggregator.subtotals import SumAdder
+from lomara.aggregator.subtotals import SubtotalStore
 from lomara.aggregator.tickets import Ticket
 from lomara.aggregator.uploads import UploadReceiver, is_ticket_expired
 from lomara.protocol.errors import LomaraError
@@ -14,11 +14,12 @@ from lomara.protocol.values import parse_lease_id
 from lomara.storage.blob_service import BlobService
 from lomara.transport.connection import Connection
 from lomara.transport.messages import (
+    AddSums,
     AnyRequest,
     Body,
     Download,
     GetBlob,
-    GetSubtotal,
+    GetRange,
     PutBlob,
     Upload,
 )
@@ -30,7 +31,11 @@ MAX_REQUESTS_PER_SECOND = 50
 
 class TransferService:
     def __init__(
-        self, context: WorkerContext, uploads: UploadReceiver, forecast: ArrivalForecast
+        self,
+        context: WorkerContext,
+        uploads: UploadReceiver,
+        forecast: ArrivalForecast,
+        subtotals: SubtotalStore,
     ) -> None:
         self._context = context
         self._uploads = uploads
@@ -38,7 +43,7 @@ class TransferService:
         self._blob_service = BlobService(
             context.blobs, context.buffers, context.get_memory_share(SUM_MEMORY_SHARE)
         )
-        self._adder = SumAdder(context)
+        self._subtotals = subtotals
         self._box_requests: dict[Connection, tuple[Peer, Ticket]] = {}
         self._request_counts: dict[str, int] = {}  # By lease ID, in request_second.
         self._request_second = 0
@@ -62,9 +67,9 @@ class TransferService:
             context.access.check_role(peer, "node")
             await self._blob_service.handle_request(connection, request)
             return
-        if isinstance(request, GetSubtotal):
+        if isinstance(request, AddSums | GetRange):
             context.access.check_role(peer, "node")
-            await self._adder.send_subtotal(connection, request.inputs)
+            await self._subtotals.handle_request(connection, request)
             return
         ticket = context.tickets.decode_ticket(request.ticket)
         self._check_access(peer, ticket)

@@ -27,6 +27,7 @@ from lomara.aggregator.link import LeaderLink
 from lomara.aggregator.merging import Merger
 from lomara.aggregator.resolver import Resolver
 from lomara.aggregator.statistics import STATISTICS_PATH, WorkerStatistics
+from lomara.aggregator.subtotals import SubtotalStore
 from lomara.aggregator.sums import SumWriter
 from lomara.aggregator.tickets import TicketSigner
 from lomara.aggregator.transfers import TransferService
@@ -100,8 +101,9 @@ class Worker:
         self._forecast = ArrivalForecast(context.time_scale)
         self._sums = SumWriter(context, self._forecast)
         self._uploads = UploadReceiver(context, self._spool, self._sums, self._forecast)
-        self._transfers = TransferService(context, self._uploads, self._forecast)
-        self._merger = Merger(context)
+        self._subtotals = SubtotalStore(context, self._get_info().name)
+        self._transfers = TransferService(context, self._uploads, self._forecast, self._subtotals)
+        self._merger = Merger(context, self._subtotals)
         descriptor_limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
         self._control = ControlService(
             context,
@@ -162,6 +164,7 @@ class Worker:
             case link.CopyBlob(blob):
                 context.tasks.start(context.blobs.repair_copy(blob))
             case link.DeleteBlobs(blob_ids):
+                self._subtotals.drop_subtotals(blob_ids)
                 context.tasks.start(context.blobs.delete(blob_ids))
             case link.ListBlobs(requested_time):
                 context.tasks.start(context.blobs.report_inventory(requested_time))
@@ -241,7 +244,7 @@ class Worker:
             await asyncio.sleep(_MAINTENANCE_SECONDS)
             self._uploads.drop_expired_uploads()
             self._forecast.remove_expired(time.monotonic())
-            self._merger.drop_idle_totals()
+            self._subtotals.drop_idle_rounds()
             context.blobs.memory_cache.evict_idle_blobs()
             if not context.buffers.has_space(0):
                 gc.collect(1)  # A traceback's reference cycle can hold a large buffer.

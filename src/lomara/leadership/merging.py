@@ -19,15 +19,17 @@ from lomara.protocol.link import (
     RoundInputs,
     SumInput,
 )
-from lomara.protocol.placement import rank_workers
+from lomara.protocol.placement import assign_sums, rank_workers
 
 MANIFEST_FORMAT_VERSION = 1
-# A round is compacted at this many bytes of sums, which bounds the work of redoing its merge.
+# A round is compacted when one worker has added this many bytes of its sums, which bounds the disk
+# that they take and the work of adding them again elsewhere.
 COMPACTION_BYTES = 2 * 10**9
 MIN_COMPACTION_SUM_COUNT = 8
 MAX_COMPACTION_SUM_COUNT = 64
-# A hint lists every sum of the round, so a smaller model is hinted once per interval.
+# A hint lists every sum of the round, so one beyond these limits is sent once per interval.
 MIN_PROMPT_HINT_BYTES = 10**6
+MAX_PROMPT_HINT_SUM_COUNT = 64
 # Real seconds.
 HINT_INTERVAL_SECONDS = 2.0
 RETRY_DELAY_SECONDS = 0.2
@@ -104,7 +106,7 @@ class MergeDispatcher:
             self._preference_worker_names = names
 
     def _get_assignment(self, job: Job, workers: dict[str, Worker]) -> Assignment:
-        """Within a round a job stays with its worker, which has the running total in memory."""
+        """Within a round a job stays with its worker, because a move reassigns some of its sums."""
         state = self._state
         current = self._assignments.get(job.name)
         failed = current.failed_workers if current else set()
@@ -149,19 +151,25 @@ class MergeDispatcher:
         is_compacting = assignment.compacting > (current.id, current.sums[0].end_index) and (
             state.time < assignment.compaction_order_time + ORDER_TIMEOUT_SECONDS * state.time_scale
         )
-        if is_compacting:
-            return None
-        if len(current.sums) >= threshold:
-            assignment.compacting = assignment.hinted = position
-            assignment.compaction_order_time = state.time
-            return CompactSums(self._create_inputs(job, current))
-        if assignment.hinted != position and (
-            job.download_bytes >= MIN_PROMPT_HINT_BYTES or state.time >= assignment.next_hint_time
+        is_prompt = (
+            job.download_bytes >= MIN_PROMPT_HINT_BYTES
+            and len(current.sums) <= MAX_PROMPT_HINT_SUM_COUNT
+        )
+        if (
+            is_compacting
+            or assignment.hinted == position
+            or (not is_prompt and state.time < assignment.next_hint_time)
         ):
-            assignment.hinted = position
-            assignment.next_hint_time = state.time + HINT_INTERVAL_SECONDS * state.time_scale
-            return AccumulateSums(self._create_inputs(job, current))
-        return None
+            return None
+        assignment.hinted = position
+        assignment.next_hint_time = state.time + HINT_INTERVAL_SECONDS * state.time_scale
+        inputs = self._create_inputs(job, current)
+        if len(inputs.sums) >= threshold:
+            workers = [worker.info for worker in state.workers.values()]
+            if max(map(len, assign_sums(inputs, assignment.worker, workers).values())) >= threshold:
+                assignment.compacting, assignment.compaction_order_time = position, state.time
+                return CompactSums(inputs)
+        return AccumulateSums(inputs)
 
     def _create_inputs(self, job: Job, source: Round) -> RoundInputs:
         assert job.model_id is not None

@@ -1,7 +1,7 @@
 """Choosing the workers that serve a job's leases and merge its rounds."""
 
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Collection
 from dataclasses import dataclass
 
@@ -25,8 +25,8 @@ LIGHT_MERGE_BYTES = 50 * 10**6
 def assign_mergers(model_sizes: dict[str, int], worker_names: Collection[str]) -> dict[str, str]:
     """Return each job's merging worker: the first in its rank that has room.
 
-    The rank also places the job's uploads and copies, so most sums reach the merger unasked. The
-    result depends on nothing else, so a new leader finds the running totals where they are.
+    The rank also places a job's first uploads, so a light job's sums are made on its merger. The
+    result depends on nothing else, so a new leader leaves the subtotals where they are.
     """
     max_bytes = max(LIGHT_MERGE_BYTES, sum(model_sizes.values()) / len(worker_names))
     assigned_bytes: Counter[str] = Counter()
@@ -40,7 +40,7 @@ def assign_mergers(model_sizes: dict[str, int], worker_names: Collection[str]) -
 
 @dataclass
 class _Route:
-    preference: list[str]  # Every usable worker.
+    workers: list[str]  # Those that the job has used, in order of preference.
     current: str = ""
     run_length: int = 0
 
@@ -54,38 +54,43 @@ class _Load:
 
 
 class UploadRouter:
-    """Rendezvous hashing with bounded loads.
+    """First fit with bounded loads.
 
     A job's uploads meet on as few workers as can carry them, because only updates on one worker
-    can share a sum. See journal/group-commit.md.
+    can share a sum. It starts on the first worker of its rank, and adds the least loaded one
+    whenever its own are full. See journal/group-commit.md and journal/scale.md.
     """
 
     def __init__(self, state: ClusterState) -> None:
         self._state = state
         self._routes: dict[str, _Route] = {}
-        self._loads: dict[str, _Load] = {}  # Of every usable worker.
+        self._loads: defaultdict[str, _Load] = defaultdict(_Load)  # Also of unusable workers.
+        self._usable_loads: dict[str, _Load] = {}
         self._total_bytes_per_second = 0.0
+        self._is_restored = False
 
     def plan(self, responsive_workers: dict[str, Worker]) -> None:
         """Call before each pass of choose_worker."""
         state = self._state
+        if not self._is_restored:
+            self._restore_routes()
         loads = {}
         for name, worker in responsive_workers.items():
             if worker.info.node not in state.draining_nodes:
-                load = loads[name] = self._loads.get(name) or _Load()
+                load = loads[name] = self._loads[name]
                 if worker.reserved_bytes < load.reserved_bytes:
                     load.bytes_per_second *= worker.reserved_bytes / load.reserved_bytes
                 load.reserved_bytes = worker.reserved_bytes
-        if loads.keys() != self._loads.keys() or len(self._routes) > len(state.jobs):
-            self._routes.clear()
-        self._loads = loads
+        for job_name in self._routes.keys() - state.jobs.keys():
+            del self._routes[job_name]
+        self._usable_loads = loads
         self._total_bytes_per_second = math.fsum(load.bytes_per_second for load in loads.values())
 
     def choose_worker(self, job: Job, uplink_mbps: float) -> str | None:
         """Return None if no worker has spool space for another upload of the job."""
         route = self._routes.get(job.name)
         if route is None:
-            route = self._routes[job.name] = _Route(rank_workers(job.name, self._loads))
+            route = self._routes[job.name] = _Route([])
         size = job.upload_bytes if job.demand == "train" else 0
         if (
             job.leases
@@ -93,32 +98,56 @@ class UploadRouter:
             and self._has_space(route.current, size)
         ):
             route.run_length += 1
-        elif worker_name := self._find_worker(route.preference, size):
+        elif worker_name := self._find_worker(job.name, route, size):
             route.current, route.run_length = worker_name, 1
         else:
             return None
+        self._add_load(route.current, job, size, uplink_mbps)
+        return route.current
+
+    def _restore_routes(self) -> None:
+        """Without this, a new leader would take every worker for idle and overload the first."""
+        self._is_restored = True
+        boxes = self._state.boxes
+        for job in self._state.jobs.values():
+            lease_counts: Counter[str] = Counter()
+            for box, lease_id in job.leases.items():
+                lease = boxes[box].leases[lease_id]
+                if lease.decision == "open":
+                    self._add_load(lease.upload_worker, job, lease.upload_bytes, lease.uplink_mbps)
+                    lease_counts[lease.upload_worker] += 1
+            self._routes[job.name] = _Route([name for name, _ in lease_counts.most_common()])
+
+    def _add_load(self, worker_name: str, job: Job, size: int, uplink_mbps: float) -> None:
         if size:
             seconds = job.spec.train_seconds + size / (uplink_mbps * BYTES_PER_MEGABIT)
             seconds = max(seconds / self._state.time_scale, MIN_LEASE_SECONDS)
             # Leases that follow each other within a second reuse their connection.
             bytes_per_second = size / seconds + LEASE_OVERHEAD_BYTES / max(seconds, 1.0)
-            load = self._loads[route.current]
+            load = self._loads[worker_name]
             load.bytes_per_second += bytes_per_second
             load.reserved_bytes += size
             self._total_bytes_per_second += bytes_per_second
-        return route.current
 
-    def _find_worker(self, preference: list[str], size: int) -> str | None:
-        mean_load = self._total_bytes_per_second / max(1, len(preference))
+    def _find_worker(self, job_name: str, route: _Route, size: int) -> str | None:
+        loads = self._usable_loads
+        mean_load = self._total_bytes_per_second / max(1, len(loads))
         max_load = max(LIGHT_LOAD_BYTES_PER_SECOND, MAX_LOAD_RATIO * mean_load)
-        overloaded = []
-        for name in preference:
-            if self._has_space(name, size):
-                if self._loads[name].bytes_per_second < max_load:
-                    return name
-                overloaded.append(name)
-        return min(overloaded, key=lambda name: self._loads[name].bytes_per_second, default=None)
+        if not route.workers:
+            route.workers = rank_workers(job_name, loads)[:1]
+        for name in route.workers:
+            if self._has_space(name, size) and loads[name].bytes_per_second < max_load:
+                return name
+        candidates = [name for name in rank_workers(job_name, loads) if self._has_space(name, size)]
+        if not candidates:
+            return None
+        name = min(candidates, key=lambda name: loads[name].bytes_per_second)
+        if name not in route.workers:
+            route.workers.append(name)
+        return name
 
     def _has_space(self, worker_name: str, size: int) -> bool:
+        if worker_name not in self._usable_loads:
+            return False
         worker = self._state.workers[worker_name]
         return worker.reserved_bytes + size <= worker.info.spool_bytes

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from lomara.config import NodeConfig, get_bulk_offset
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.link import RoundInputs, WorkerInfo
+from lomara.protocol.link import WorkerInfo
 from lomara.protocol.placement import rank_workers
 from lomara.protocol.tensors import create_hasher
 from lomara.protocol.values import Blob, create_blob_id
@@ -159,7 +159,8 @@ class BlobPeers:
             for task in running:
                 task.cancel()
             await asyncio.gather(*running, return_exceptions=True)
-        return replace(blob, nodes=nodes)
+        # This node comes first, which placement.assign_sums relies on.
+        return replace(blob, nodes=sorted(nodes, key=lambda node: node != self._config.name))
 
     async def fetch(
         self,
@@ -203,20 +204,6 @@ class BlobPeers:
             "not_found" if nodes_without_copy.issuperset(blob.nodes) else "unavailable",
             f"cannot fetch blob {blob.id}: " + ("; ".join(errors) or "no other live node has it"),
         )
-
-    async def fetch_subtotal(
-        self, worker: WorkerInfo, inputs: RoundInputs, destination: memoryview
-    ) -> None:
-        """Fill `destination` with the total of inputs.sums, which the worker's node holds."""
-        read_seconds = sum(item.blob.size for item in inputs.sums) / MIN_READ_BYTES_PER_SECOND
-        response_seconds = get_response_timeout(inputs.model) + read_seconds
-        try:
-            async with asyncio.timeout(response_seconds + _get_timeout(inputs.model)):
-                address = self.get_address(worker)
-                await self.client.get_subtotal(address, inputs, destination, response_seconds)
-        except OSError:
-            self.record_failure(worker)
-            raise
 
     async def _copy(
         self, worker: WorkerInfo, blob: Blob, data: memoryview, write_local: LocalWriter | None

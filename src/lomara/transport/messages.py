@@ -73,10 +73,20 @@ class GetBlob(Request, tag="get_blob"):
     fetch_nodes: list[str] = []
 
 
-class GetSubtotal(Request, tag="get_subtotal"):
-    """Nodes only: read the total of these scaled sums, which the worker's node holds."""
+class AddSums(Request, tag="add_sums"):
+    """Nodes only: keep the total of these scaled sums in memory, as the round's subtotal."""
 
     inputs: RoundInputs
+    is_hint: bool  # A worker that is short of memory refuses a hint.
+
+
+class GetRange(Request, tag="get_range"):
+    """Nodes only: read the total of one byte range of several workers' subtotals."""
+
+    round_id: int
+    start: NonNegativeInt
+    end: NonNegativeInt
+    keys: dict[str, str]  # Which subtotal, by worker name. The server is one of the workers.
 
 
 class Reply(Struct, tag_field="type", gc=False):
@@ -104,7 +114,7 @@ class Received(Reply, tag="received"):
 
 
 class Stored(Reply, tag="stored"):
-    """The copy is fsynced."""
+    """The copy is fsynced, or the subtotal is in memory."""
 
 
 class Failure(Reply, tag="error"):
@@ -114,5 +124,5 @@ class Failure(Reply, tag="error"):
     message: str
 
 
-AnyRequest = Download | Upload | Query | PutBlob | GetBlob | GetSubtotal
+AnyRequest = Download | Upload | Query | PutBlob | GetBlob | AddSums | GetRange
 AnyReply = Pending | Body | Continue | Received | Stored | Failure | Receipt | Rejection

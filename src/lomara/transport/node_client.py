@@ -6,10 +6,9 @@ from collections.abc import AsyncIterator, Sequence
 from contextlib import asynccontextmanager
 
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.link import RoundInputs
 from lomara.protocol.values import Blob
 from lomara.transport.connection import Connection
-from lomara.transport.messages import Body, Continue, GetBlob, GetSubtotal, PutBlob, Stored
+from lomara.transport.messages import AddSums, Body, Continue, GetBlob, GetRange, PutBlob, Stored
 from lomara.transport.pool import ConnectionPool, expect_reply, receive_reply
 
 # A working server sends Pending several times within this many real seconds.
@@ -37,15 +36,17 @@ class NodeTransferClient:
                 reply = await receive_reply(connection)
             expect_reply(reply, Stored)
 
-    async def get_subtotal(
-        self, address: str, inputs: RoundInputs, destination: memoryview, response_seconds: float
-    ) -> None:
-        async with asyncio.timeout(response_seconds):
-            connection, reply = await self._pool.send_request(address, GetSubtotal(inputs))
+    async def add_sums(self, address: str, request: AddSums) -> None:
+        connection, reply = await self._pool.send_request(address, request)
+        with self._pool.use(connection):
+            expect_reply(reply, Stored)
+
+    async def get_range(self, address: str, request: GetRange, destination: memoryview) -> None:
+        connection, reply = await self._pool.send_request(address, request)
         with self._pool.use(connection):
             size = expect_reply(reply, Body).size
             if size != len(destination):
-                raise LomaraError("corrupt", f"a subtotal has {size} bytes, not {len(destination)}")
+                raise LomaraError("corrupt", f"a range has {size} bytes, not {len(destination)}")
             await connection.receive_into(destination)
 
     @asynccontextmanager

@@ -79,7 +79,7 @@ class IngestReport(Struct, kw_only=True):
     ack_latency_seconds: Percentiles | None
     # Over the whole run, from the workers that are alive at its end.
     updates_per_sum: float
-    subtotal_count: int  # Above 0 when the merger fell behind.
+    subtotal_count: int  # Above 0 when several workers added a round's sums.
     durable_bytes_ratio: float  # Bytes fsynced, models included, over bytes acknowledged.
     spool_bytes_ratio: float  # Bytes written to spool files, over bytes acknowledged.
 
