@@ -106,9 +106,9 @@ class Cluster:
         await self.stores[node].handle_request(connection, request)
 
 
-@pytest.fixture(params=[1, 10**9], ids=["all-reduce-ranges", "merger-reduces"])
+@pytest.fixture(params=[1, 10**9], ids=["many-ranges", "one-range"])
 async def cluster(request, monkeypatch):
-    monkeypatch.setattr(reduction, "MIN_BYTES_PER_REDUCER", request.param)
+    monkeypatch.setattr(reduction, "BYTES_PER_RANGE", request.param)
     cluster = Cluster()
     await cluster.start()
     yield cluster

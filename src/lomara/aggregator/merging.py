@@ -1,8 +1,11 @@
 """The leader's orders on a job's rounds: accumulating, compacting, merging and composing."""
 
 import asyncio
+import contextlib
 import logging
+import time
 from dataclasses import dataclass
+from itertools import pairwise
 
 from lomara.aggregation import compose_model, extract_member, merge_round
 from lomara.aggregator.context import THREADS_PER_OPERATION, WorkerContext
@@ -25,6 +28,9 @@ from lomara.protocol.tensors import Buffer
 from lomara.protocol.values import Blob
 
 logger = logging.getLogger(__name__)
+
+# A merge that takes more real seconds is logged.
+SLOW_MERGE_SECONDS = 1.0
 
 MergeOrder = AccumulateSums | CompactSums | MergeRound | ComposeJob
 
@@ -80,6 +86,7 @@ class Merger:
         context = self._context
         match order:
             case AccumulateSums(inputs):
+                self._prefetch_model(inputs)
                 await self._reducer.send_hints(inputs)
             case CompactSums(inputs):
                 blob = await self._store(await self._reducer.compute_total(inputs), inputs.job)
@@ -93,13 +100,26 @@ class Merger:
                 blob = await self._store(model, order.job)
                 context.link.send_report(JobComposed(order.job, order.round_id, blob))
 
+    def _prefetch_model(self, inputs: RoundInputs) -> None:
+        """Keep the model in the cache, so that a new merger need not fetch it after the seal."""
+        context, model = self._context, inputs.model
+
+        async def load_model() -> None:
+            with contextlib.suppress(LomaraError):
+                await self._load_model(model, inputs.job)
+
+        if context.config.name not in model.nodes and context.buffers.has_space(model.size):
+            context.tasks.start(load_model())
+
     async def _merge_round(self, order: MergeRound) -> RoundMerged:
         context, inputs, state = self._context, order.inputs, order.optimizer_state
+        phase_times = [time.monotonic()]
         total, base_model, *base_states = await asyncio.gather(
             self._reducer.compute_total(inputs),
             self._load_model(inputs.model, inputs.job),
             *([context.blobs.load(state, inputs.job)] if state else []),
         )
+        phase_times.append(time.monotonic())
         result = await context.compute_threads.run(
             merge_round,
             base_model,
@@ -113,6 +133,7 @@ class Merger:
             thread_count=THREADS_PER_OPERATION,
         )
         del total, base_model, base_states
+        phase_times.append(time.monotonic())
         outputs = [result.model, order.manifest]
         if result.optimizer_state is not None:
             outputs.append(result.optimizer_state)
@@ -123,6 +144,13 @@ class Merger:
             await self._store_member_model(result.model, member, inputs)
             for member in (inputs.members if len(inputs.members) > 1 else ())
         ]
+        phase_times.append(time.monotonic())
+        if phase_times[-1] - phase_times[0] > SLOW_MERGE_SECONDS:
+            logger.info(
+                "job %s took %.1f s to add its sums, %.1f s to optimize and %.1f s to store",
+                inputs.job,
+                *(end - start for start, end in pairwise(phase_times)),
+            )
         return RoundMerged(
             job=inputs.job,
             round_id=inputs.round_id,

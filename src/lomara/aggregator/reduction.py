@@ -23,8 +23,10 @@ from lomara.transport.messages import AddSums, GetRange
 
 logger = logging.getLogger(__name__)
 
-# Another worker adds a range for each this many bytes of subtotals.
-MIN_BYTES_PER_REDUCER = 16 * 10**6
+# A range stands for this many bytes of all subtotals together. Ranges travel on separate
+# connections, which is several times faster than one connection that competes with the boxes'.
+BYTES_PER_RANGE = 32 * 10**6
+MAX_RANGE_COUNT = 32
 # Then the merger fetches every sum itself, which needs no connection between the other workers.
 MAX_ATTEMPT_COUNT = 4
 
@@ -53,8 +55,8 @@ class RoundReducer:
             layout = get_sum_layout(await context.compute_threads.run(parse_layout, model))
             total = context.buffers.allocate(layout.size)
             total[: len(layout.header)] = layout.header
-            reducer_count = min(len(keys), 1 + len(keys) * layout.size // MIN_BYTES_PER_REDUCER)
-            ranges = split_sum(layout, reducer_count)
+            range_count = 1 + len(keys) * layout.size // BYTES_PER_RANGE
+            ranges = split_sum(layout, min(range_count, MAX_RANGE_COUNT))
 
             async def reduce_range(reducer: str, start: int, end: int) -> None:
                 request = GetRange(inputs.round_id, start, end, keys)
