@@ -66,11 +66,11 @@ def _has_free_slot(
 ) -> bool:
     """Tell whether some pending task could have been granted a lease at `time`."""
     box_count = len(eligibility.slot_counts)
-    is_started = table.start_times <= time
-    is_active = is_started & (time < table.stop_times)
+    started_count = table.start_times.searchsorted(time, "right")
+    active_rows = np.flatnonzero(time < table.stop_times[:started_count])
     used_slots, used_compute, used_uplink = (
-        np.bincount(table.declaration_indexes[is_active], amounts, box_count)
-        for amounts in table.slices[is_active].T * table.fractions[is_active]
+        np.bincount(table.declaration_indexes[active_rows], amounts, box_count)
+        for amounts in table.slices[active_rows].T * table.fractions[active_rows]
     )
     is_online = np.zeros(box_count, bool)
     is_open = (eligibility.session_start_times <= time) & (time < eligibility.session_end_times)
@@ -94,13 +94,15 @@ def _has_free_slot(
         )
         if not is_free.any():
             continue
-        is_own = table.task_indexes == index
-        if task.max_leases is not None and (is_own & is_active).sum() >= task.max_leases:
+        own_rows = active_rows[table.task_indexes[active_rows] == index]
+        if task.max_leases is not None and len(own_rows) >= task.max_leases:
             continue
         # A box contributes once per base version, and holds one lease of a task at a time.
         published = max((t for t in version_times[name] if t <= time), default=-np.inf)
-        has_contributed = is_started & table.is_uploaded & (table.start_times >= published)
-        is_free[table.declaration_indexes[is_own & (is_active | has_contributed)]] = False
+        recent = slice(table.start_times.searchsorted(published), started_count)
+        has_contributed = table.is_uploaded[recent] & (table.task_indexes[recent] == index)
+        is_free[table.declaration_indexes[recent][has_contributed]] = False
+        is_free[table.declaration_indexes[own_rows]] = False
         if is_free.any():
             return True
     return False

@@ -1,13 +1,13 @@
-"""Leases as arrays, for the metrics."""
+"""Each task's part of each lease, for the metrics."""
 
 import bisect
-from array import array
 from dataclasses import dataclass
 
 import numpy as np
 
 from lomara.verification.eligibility import BoolArray, Eligibility, FloatArray, IntArray
 from lomara.verification.history import LeaseStart
+from lomara.verification.lease_columns import LeaseColumns
 from lomara.verification.run import Run
 
 
@@ -26,48 +26,36 @@ class LeaseTable:
     is_acknowledged: BoolArray
 
 
-def tabulate_leases(run: Run, eligibility: Eligibility) -> LeaseTable:
-    task_indexes = {name: index for index, name in enumerate(run.tasks)}
-    values = array("d")
-    for lease in run.leases.values():
-        if lease.session is None:
-            continue
-        start = lease.start
-        fractions = _divide_lease(run, start) if len(start.tasks) > 1 else {start.tasks[0]: 1.0}
-        for task, fraction in fractions.items():
-            values.fromlist(
-                [
-                    task_indexes[task],
-                    lease.session.declaration_index,
-                    start.time,
-                    lease.stop_time,
-                    fraction,
-                    start.slot_count,
-                    start.compute_units,
-                    start.uplink_mbps,
-                    lease.outcome != "revoked",
-                    lease.outcome == "uploaded",
-                    lease.ack_time is not None,
-                ]
-            )
-    columns = np.asarray(values).reshape(-1, 11).T.copy()
-    tasks, declarations = columns[:2].astype(np.int64)
+def tabulate_leases(run: Run, eligibility: Eligibility, leases: LeaseColumns) -> LeaseTable:
+    """Leave out the leases of offline boxes."""
+    indexes, tasks, _ = leases.members
+    is_online = leases.declaration_indexes[indexes] >= 0
+    indexes, tasks = indexes[is_online], tasks[is_online]
+    declarations, slices = leases.declaration_indexes[indexes], leases.slices[indexes]
+    member_counts = np.bincount(indexes)
+    is_merged = member_counts[indexes] > 1
+    fractions = np.ones(len(indexes))
+    fractions[is_merged] = [
+        fraction
+        for index in np.flatnonzero(member_counts > 1).tolist()
+        for fraction in _divide_lease(run, leases.starts[index])
+    ]
     # A lease counts for several slots only if the slice that its task declares fills the box.
-    slot_counts = np.minimum(columns[5], eligibility.lease_slot_counts[declarations, tasks])
+    slot_counts = np.minimum(slices[:, 0], eligibility.lease_slot_counts[declarations, tasks])
     return LeaseTable(
         task_indexes=tasks,
         declaration_indexes=declarations,
-        start_times=columns[2],
-        stop_times=columns[3],
-        fractions=columns[4],
-        slices=columns[5:8].T,
-        counted_slots=slot_counts * columns[4] * columns[8],
-        is_uploaded=columns[9] > 0,
-        is_acknowledged=columns[10] > 0,
+        start_times=leases.start_times[indexes],
+        stop_times=leases.stop_times[indexes],
+        fractions=fractions,
+        slices=slices,
+        counted_slots=slot_counts * fractions * ~leases.is_revoked[indexes],
+        is_uploaded=leases.is_uploaded[indexes],
+        is_acknowledged=~np.isnan(leases.ack_times[indexes]),
     )
 
 
-def _divide_lease(run: Run, start: LeaseStart) -> dict[str, float]:
+def _divide_lease(run: Run, start: LeaseStart) -> list[float]:
     """Return each member's fraction of a merged lease, by the effective weights at its start."""
     index = bisect.bisect(run.phases, start.time, key=lambda phase: phase.start_time)
     # A member's task_start line can follow its first lease, so the next phase may be the first
@@ -75,5 +63,5 @@ def _divide_lease(run: Run, start: LeaseStart) -> dict[str, float]:
     for phase in run.phases[max(0, index - 1) :]:
         if all(task in phase.effective_weights for task in start.tasks):
             total = sum(phase.effective_weights[task] for task in start.tasks)
-            return {task: phase.effective_weights[task] / total for task in start.tasks}
-    return dict.fromkeys(start.tasks, 1 / len(start.tasks))
+            return [phase.effective_weights[task] / total for task in start.tasks]
+    return [1 / len(start.tasks)] * len(start.tasks)

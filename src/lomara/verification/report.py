@@ -9,8 +9,10 @@ from msgspec import Struct
 
 from lomara.verification import safety
 from lomara.verification.bound import compute_throughput_bound
+from lomara.verification.box_limits import check_capacity, check_contributions
 from lomara.verification.eligibility import compute_eligibility
 from lomara.verification.history import Event
+from lomara.verification.lease_columns import LeaseColumns, create_lease_columns
 from lomara.verification.lease_gap import compute_lease_gap
 from lomara.verification.lease_table import tabulate_leases
 from lomara.verification.recomputation import check_models
@@ -97,10 +99,11 @@ def create_report(
     """Check a history whose events are ordered by time."""
     run = index_history(events)
     eligibility = compute_eligibility(run)
-    table = tabulate_leases(run, eligibility)
+    leases = create_lease_columns(run)
+    table = tabulate_leases(run, eligibility, leases)
     shares = compute_shares(run, eligibility, table)
     throughput = compute_throughput(run, eligibility)
-    promises = _judge_promises(run, shares, clock_skew_seconds)
+    promises = _judge_promises(run, leases, shares, clock_skew_seconds)
     tasks = {
         name: TaskReport(
             throughput[name].version_count,
@@ -120,6 +123,7 @@ def create_report(
     for version in run.versions:
         update_sizes.update(dict.fromkeys(version.leases, run.tasks[version.task].update_mb))
     published_mb = sum(update_sizes.values())
+    ack_latencies = np.maximum(0.0, leases.ack_times - leases.end_times)
     duration = run.end.time
     return Report(
         is_broken=any(result.verdict == "broken" for result in promises.values()),
@@ -144,13 +148,7 @@ def create_report(
         slow_box_participation=_find_least(task.slow_box_participation for task in tasks.values()),
         publish_lag_seconds=compute_percentiles([v.time - v.due_time for v in run.versions]),
         lease_gap_seconds=compute_lease_gap(run, eligibility, table),
-        ack_latency_seconds=compute_percentiles(
-            [
-                max(0.0, lease.ack_time - lease.end_time)
-                for lease in run.leases.values()
-                if lease.ack_time is not None
-            ]
-        ),
+        ack_latency_seconds=compute_percentiles(ack_latencies[~np.isnan(ack_latencies)].tolist()),
         updates_per_second=len(update_sizes) / duration if duration > 0 else 0.0,
         ingest_mb_per_second=published_mb / duration if duration > 0 else 0.0,
         cpu_seconds_per_gb=usage.cpu_seconds * 1e3 / published_mb
@@ -176,7 +174,7 @@ def _find_least(values: Iterable[float | None]) -> float | None:
 
 
 def _judge_promises(
-    run: Run, shares: dict[str, TaskShare], clock_skew_seconds: float
+    run: Run, leases: LeaseColumns, shares: dict[str, TaskShare], clock_skew_seconds: float
 ) -> dict[PromiseName, PromiseResult]:
     has_window = any(share.worst for share in shares.values())
     return {
@@ -187,11 +185,13 @@ def _judge_promises(
             else "the history has no end line, so it may lack the last rounds",
         ),
         "versions": _judge_promise(safety.check_versions(run)),
-        "capacity": _judge_promise(safety.check_capacity(run)),
+        "capacity": _judge_promise(check_capacity(run, leases)),
         "share": _judge_promise(
             _check_shares(shares), "" if has_window else "no task has a complete 600 s window"
         ),
-        "minimum": _judge_promise(safety.check_minimum(run)),
+        "minimum": _judge_promise(
+            chain(safety.check_minimum(run), check_contributions(run, leases))
+        ),
         "minority": _judge_promise(
             safety.check_minority(run), "" if safety.list_partitions(run) else "no node was cut off"
         ),

@@ -31,16 +31,6 @@ class LeaseRecord(Struct, gc=False):
     sample_count: int | None = None
     sketch: dict[str, list[float]] | None = None
 
-    @property
-    def stop_time(self) -> float:
-        """When its device time stops: at its end, or earlier if its box vanishes."""
-        return min(self.end_time, self.session.end_time if self.session else self.start.time)
-
-    @property
-    def release_time(self) -> float:
-        """When its capacity is free. A box may return from an outage with its lease."""
-        return self.stop_time if self.outcome in (None, "vanished") else self.end_time
-
 
 class Phase(Struct):
     """An interval in which the pending tasks, their groups and all weights are constant."""
@@ -63,7 +53,6 @@ class Run:
     pending_periods: dict[str, list[tuple[float, float]]] = field(default_factory=dict)
     phases: list[Phase] = field(default_factory=list)
     leases: dict[str, LeaseRecord] = field(default_factory=dict)  # In order of start time.
-    leases_by_box: dict[str, list[LeaseRecord]] = field(default_factory=lambda: defaultdict(list))
     repeated_leases: list[LeaseStart] = field(default_factory=list)
     unknown_acks: list[history.Ack] = field(default_factory=list)
     refusals: list[history.LeaseRefused] = field(default_factory=list)
@@ -90,18 +79,18 @@ def index_history(events: Iterable[Event]) -> Run:
                 "invalid", f"the history is not ordered by time: {event.time} follows {time}"
             )
         time = event.time
-        if isinstance(event, LeaseStart):
+        # isinstance is five times slower when it fails, because Struct has a metaclass.
+        if type(event) is LeaseStart:
             if event.lease in leases:
                 run.repeated_leases.append(event)
             else:
                 leases[event.lease] = LeaseRecord(event, open_sessions.get(event.box))
-                run.leases_by_box[event.box].append(leases[event.lease])
             if not event.tasks:
                 raise LomaraError("invalid", f"lease {event.lease} has an empty list of tasks")
             if groups.get(event.tasks[0]) != event.tasks:
                 groups.update(dict.fromkeys(event.tasks, event.tasks))
                 task_events.append(event)
-        elif isinstance(event, history.LeaseEnd):
+        elif type(event) is history.LeaseEnd:
             if (lease := leases.get(event.lease)) is None:
                 raise LomaraError(
                     "invalid", f"lease {event.lease} ends at {time} without a lease_start"
@@ -109,7 +98,7 @@ def index_history(events: Iterable[Event]) -> Run:
             if lease.outcome is None:
                 lease.end_time, lease.outcome = time, event.outcome
                 lease.sample_count, lease.sketch = event.sample_count, event.sketch
-        elif isinstance(event, history.Ack):
+        elif type(event) is history.Ack:
             if (lease := leases.get(event.lease)) is None:
                 run.unknown_acks.append(event)
             elif lease.ack_time is None:
@@ -144,7 +133,7 @@ def index_history(events: Iterable[Event]) -> Run:
             if run.is_complete:
                 raise LomaraError("invalid", f"the history has a second end line at {time}")
             run.end, run.is_complete = event, True
-        else:
+        elif isinstance(event, TaskStart | history.TaskStop | history.WeightSet):
             task_events.append(event)
     if time == -math.inf:
         raise LomaraError("invalid", "the history is empty")

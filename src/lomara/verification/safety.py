@@ -1,13 +1,12 @@
 """The checks that need no entitlement. Each yields one message per violation."""
 
 import bisect
-import heapq
 import itertools
 import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 
-from lomara.verification.history import FaultStart, LeaseStart, VersionPublished, VersionRead
+from lomara.verification.history import FaultStart, VersionPublished, VersionRead
 from lomara.verification.run import LeaseRecord, Run
 
 ROUNDING_TOLERANCE = 1e-6  # Relative, for sums of slices.
@@ -56,15 +55,16 @@ def _describe_listing(task: str, number: float) -> str:
 def _check_acknowledged(
     run: Run, numbers: dict[str, dict[str, float]], clock_skew_seconds: float
 ) -> Iterator[str]:
-    rounds: dict[str, list[tuple[float, float]]] = {name: [] for name in run.tasks}
+    rounds: dict[str, list[VersionPublished]] = {name: [] for name in run.tasks}
     for version in sorted(run.versions, key=lambda version: version.due_time):
-        rounds[version.task].append((version.due_time, version.version))
+        rounds[version.task].append(version)
+    due_times = {name: [version.due_time for version in rounds[name]] for name in rounds}
     for lease_id, lease in run.leases.items():
         if lease.ack_time is None:
             continue
         for task in lease.start.tasks:
             number = numbers[task].get(lease_id)
-            index = bisect.bisect(rounds[task], (lease.ack_time + clock_skew_seconds, math.inf))
+            index = bisect.bisect(due_times[task], lease.ack_time + clock_skew_seconds)
             is_due = index < len(rounds[task])
             if number is None:
                 if run.is_complete or is_due:
@@ -72,11 +72,11 @@ def _check_acknowledged(
                         f"lease {lease_id} was acknowledged at {lease.ack_time:.3f} but is in no "
                         f"version of {task} and is not pending"
                     )
-            elif is_due and number > rounds[task][index][1]:
-                due_time, expected = rounds[task][index]
+            elif is_due and number > rounds[task][index].version:
+                expected = rounds[task][index]
                 yield (
                     f"lease {lease_id} was acknowledged at {lease.ack_time:.3f}, before version "
-                    f"{expected} was due at {due_time:.3f}, but is in "
+                    f"{expected.version} was due at {expected.due_time:.3f}, but is in "
                     f"{_describe_listing(task, number)}"
                 )
 
@@ -147,48 +147,6 @@ def _check_read_order(run: Run) -> Iterator[str]:
             yield f"{_describe_read(read)}, but version {expected} was visible before it began"
 
 
-def check_capacity(run: Run) -> Iterator[str]:
-    """Promise 3, first sentence: a box's leases never exceed what it declared."""
-    for refusal in run.refusals:
-        if refusal.reason == "capacity":
-            yield f"{refusal.box} refused lease {refusal.lease} for capacity at {refusal.time:.3f}"
-    for leases in run.leases_by_box.values():
-        yield from _check_box_capacity(run, leases)
-
-
-def _check_box_capacity(run: Run, leases: list[LeaseRecord]) -> Iterator[str]:
-    active: list[tuple[float, str, LeaseStart]] = []  # A heap, by release time.
-    slot_count, compute_units, uplink_mbps = 0, 0.0, 0.0
-    for lease in leases:
-        start = lease.start
-        if lease.session is None:
-            yield f"lease {start.lease} started at {start.time:.3f} on offline box {start.box}"
-            continue
-        while active and active[0][0] <= start.time:
-            released = heapq.heappop(active)[2]
-            slot_count -= released.slot_count
-            compute_units -= released.compute_units
-            uplink_mbps -= released.uplink_mbps
-        heapq.heappush(active, (lease.release_time, start.lease, start))
-        slot_count += start.slot_count
-        compute_units += start.compute_units
-        uplink_mbps += start.uplink_mbps
-        box = run.declarations[lease.session.declaration_index]
-        for key, used, declared in (
-            ("slot_count", slot_count, box.slot_count),
-            ("compute_units", compute_units, box.compute_units),
-            ("uplink_mbps", uplink_mbps, box.uplink_mbps),
-        ):
-            if used > declared * (1 + ROUNDING_TOLERANCE):
-                yield (
-                    f"lease {start.lease} at {start.time:.3f} brings {key} of {start.box} to "
-                    f"{used:g}; it declared {declared:g}"
-                )
-        for task in start.tasks:
-            if run.tasks[task].dataset not in box.datasets:
-                yield f"lease {start.lease} of {task} is on {start.box}, which lacks its dataset"
-
-
 def check_minimum(run: Run) -> Iterator[str]:
     """Promise 4: every version has updates from min_updates distinct boxes."""
     for version, manifest in zip(run.versions, run.manifests, strict=True):
@@ -199,27 +157,6 @@ def check_minimum(run: Run) -> Iterator[str]:
                 f"{version.task} version {version.version} has updates from {box_count} boxes; "
                 f"{min_updates=}"
             )
-    for box, leases in run.leases_by_box.items():
-        yield from _check_box_contributions(box, leases)
-
-
-def _check_box_contributions(box: str, leases: list[LeaseRecord]) -> Iterator[str]:
-    latest: dict[str, LeaseRecord] = {}
-    contributions: dict[tuple[str, int], str] = {}  # Lease IDs, by task and base version.
-    for lease in leases:
-        start = lease.start
-        for task in start.tasks:
-            previous = latest.get(task)
-            if previous is not None and previous.release_time > start.time:
-                yield f"{box} holds two leases of {task}: {previous.start.lease}, {start.lease}"
-            latest[task] = lease
-        if lease.ack_time is not None and start.base_versions is not None:
-            for key in zip(start.tasks, start.base_versions, strict=False):
-                if contributions.setdefault(key, start.lease) != start.lease:
-                    yield (
-                        f"leases {contributions[key]} and {start.lease} are both acknowledged for "
-                        f"{key[0]} base version {key[1]}"
-                    )
 
 
 def _count_boxes(leases: Iterable[LeaseRecord | None], limit: int) -> int:
