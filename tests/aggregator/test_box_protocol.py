@@ -17,6 +17,7 @@ from lomara.protocol import box as control
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tasks import TaskSpec
 from lomara.protocol.tensors import compute_digest, serialize_tensors
+from lomara.protocol.values import IntegerChanges
 from lomara.security.credentials import Credentials
 from lomara.security.identity import Identity
 from lomara.transport import messages
@@ -109,7 +110,9 @@ class Scenario:
         self.task = f"task{next(_name_numbers)}"
         self.boxes: list[ScriptedBox] = []
 
-    def submit_task(self, update_count: int = 1) -> None:
+    def submit_task(
+        self, update_count: int = 1, model: memoryview | None = None, max_norm: float | None = 1e4
+    ) -> None:
         spec = TaskSpec(
             name=self.task,
             tenant="tenant",
@@ -120,10 +123,10 @@ class Scenario:
             min_updates=update_count,
             target_updates=update_count,
             max_versions=1,
-            max_update_norm=1e4,
+            max_update_norm=max_norm,
             scalars=("recall",),
         )
-        self.client.submit_task(spec, create_update(0.0))
+        self.client.submit_task(spec, model or create_update(0.0))
 
     def create_box(self, credentials: Credentials | None = None) -> ScriptedBox:
         self.boxes.append(ScriptedBox(self.cluster, self.task, credentials))
@@ -163,6 +166,29 @@ async def test_repeated_upload_gets_one_receipt_from_every_node(scenario: Scenar
     assert await first.upload(create_update(np.nan), 2) == expected
     await first.send(control.Resolve(first.grant.lease))
     assert await first.receive(control.Receipt) == expected
+
+
+async def test_one_box_corrupts_no_tensor_of_the_first_version(scenario: Scenario) -> None:
+    def create_tensors(weight: float, step_count: int, index: int) -> memoryview:
+        tensors = {
+            "weight": np.full(100, weight, np.float32),
+            "step_count": np.array(step_count),
+            "indices": np.full(4, index, np.int64),
+        }
+        return serialize_tensors(tensors)
+
+    scenario.submit_task(update_count=3, model=create_tensors(0.0, 0, 7), max_norm=None)
+    *correct_boxes, faulty_box = [await scenario.join_box() for _ in range(3)]
+    for box in correct_boxes:
+        await box.upload(create_tensors(0.01, 2, 0), sample_count=10)
+    answer = await faulty_box.upload(create_tensors(90.0, 2**32, 2**32), sample_count=100_000)
+
+    assert isinstance(answer, control.Receipt)
+    # The bound on the norm is 20 times the median, which is 0.2 for each weight.
+    assert await scenario.pull_published_values() == [pytest.approx(0.2, rel=0.05)]
+    tensors = scenario.client.pull_model(scenario.task, 1).to_numpy()
+    assert (tensors["step_count"], tensors["indices"].tolist()) == (2000, [7] * 4)
+    assert scenario.client.get_manifest(scenario.task, 1).integer_limits == IntegerChanges(2000, 0)
 
 
 async def test_sum_with_an_abandoned_member_is_rebuilt_without_it(scenario: Scenario) -> None:

@@ -27,6 +27,7 @@ from lomara.protocol.tensors.layout import allocate_file, view_components
 from lomara.protocol.tensors.members import matches_any
 from lomara.protocol.tensors.normalization import VARIANCE_TENSORS, is_statistic
 from lomara.protocol.tensors.norms import BLOCK_SIZE, sum_block_squares
+from lomara.protocol.values import IntegerChanges
 
 _STATE_METADATA = {"format": "lomara-optimizer-state", "format_version": "1"}
 _MOMENT_NAMES = {"fedavg": (), "fedavgm": ("momentum",), "fedadam": ("momentum", "second_moment")}
@@ -50,6 +51,7 @@ class _TensorStep(NamedTuple):
     output_moments: list[Array]
     optimizer: OptimizerSpec | None  # None for an integer tensor.
     is_variance: bool
+    max_integer_change: float
 
 
 def merge_round(
@@ -61,6 +63,7 @@ def merge_round(
     *,
     members: Sequence[Member] = (),
     optimizer_members: Sequence[Member] = (),
+    integer_limits: IntegerChanges | None = None,
     allocate: Callable[[int], memoryview] = allocate_buffer,
     thread_count: int = 1,
 ) -> MergeResult:
@@ -97,6 +100,7 @@ def merge_round(
             output_moments=[output_moments[f"{moment}/{name}"] for moment in moment_names],
             optimizer=optimizers[name],
             is_variance=matches_any(parse_job_name(name, members)[1], VARIANCE_TENSORS),
+            max_integer_change=_get_integer_limit(integer_limits, entry.element_count),
         )
         starts = range(0, step.current.size, BLOCK_SIZE)
         blocks.extend((step, slice(start, start + BLOCK_SIZE)) for start in starts)
@@ -109,6 +113,12 @@ def _choose_optimizer(name: str, dtype: str, optimizer: OptimizerSpec) -> Optimi
         return None
     # Momentum or a learning rate would carry an estimate past what the boxes measured.
     return _PLAIN_AVERAGE if is_statistic(name, optimizer.buffer_tensors) else optimizer
+
+
+def _get_integer_limit(limits: IntegerChanges | None, element_count: int) -> float:
+    if limits is None:
+        return math.inf
+    return limits.counter if element_count == 1 else limits.table
 
 
 def _get_moment_names(optimizer: OptimizerSpec | None) -> tuple[str, ...]:
@@ -144,7 +154,8 @@ def _merge_blocks(total_weight: float, blocks: Sequence[tuple[_TensorStep, slice
         for step, indices in blocks:
             current, output = step.current[indices], step.output[indices]
             if step.optimizer is None:
-                output[:] = _add_rounded(current, step.total[indices] / total_weight)
+                mean, limit = step.total[indices] / total_weight, step.max_integer_change
+                output[:] = _add_rounded(current, mean.clip(-limit, limit))
                 continue
             change = _compute_change(
                 step.optimizer,

@@ -129,6 +129,7 @@ class Merger:
             base_states[0] if base_states else None,
             members=inputs.members,
             optimizer_members=order.optimizer_members,
+            integer_limits=order.integer_limits,
             allocate=context.buffers.allocate,
             thread_count=THREADS_PER_OPERATION,
         )

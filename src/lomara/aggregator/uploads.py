@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from typing import TypeVar
 
 from lomara.aggregation import ValidatedUpdate, get_max_update_size, validate_update
+from lomara.aggregation.integers import list_integer_tensors, measure_integer_changes
 from lomara.aggregator.context import WorkerContext
 from lomara.aggregator.forecast import ArrivalForecast
 from lomara.aggregator.sums import SumWriter
@@ -198,6 +199,11 @@ class UploadReceiver:
         try:
             try:
                 validated = await context.compute_threads.run(_validate_upload, upload, layout)
+                integer_changes = None
+                if list_integer_tensors(layout):
+                    integer_changes = await context.compute_threads.run(
+                        lambda: measure_integer_changes(upload.slot.map_data(), layout)
+                    )
             finally:
                 self._forecast.remove(ticket)
             weight = float(min(request.sample_count, ticket.max_sample_count))
@@ -208,6 +214,7 @@ class UploadReceiver:
                 validated.norm,
                 request.scalars,
                 request.affinity,
+                integer_changes,
             )
             answer = await self._sums.commit_update(
                 ticket, layout, upload.slot, upload.digest, update

@@ -138,6 +138,7 @@ def _create_child(state: ClusterState, parent: Job, group: list[str]) -> Job:
         entries=list(inherited.entries),
         boxes=set(inherited.boxes),
         norms=list(inherited.norms),
+        integer_changes=dict(inherited.integer_changes),
         metrics={name: copy.deepcopy(inherited.metrics.get(name, {})) for name in group},
         affinity_total=[],
         affinity_count=0,

@@ -8,7 +8,7 @@ from lomara.protocol.box import Capacity
 from lomara.protocol.errors import ErrorCode
 from lomara.protocol.link import WorkerInfo
 from lomara.protocol.tasks import Member, ModelInfo, TaskSpec, TaskStatus
-from lomara.protocol.values import Record
+from lomara.protocol.values import IntegerChanges, Record
 
 # Slices are floats, so their sum may exceed a capacity by this relative rounding error.
 CAPACITY_TOLERANCE = 1e-9
@@ -95,6 +95,7 @@ class Round(Struct):
     metrics: dict[str, dict[str, Mean]] = {}  # By task, then scalar.
     affinity_total: list[list[float]] = []
     affinity_count: int = 0
+    integer_changes: dict[str, IntegerChanges] = {}  # The largest of each box.
 
 
 class RoundSummary(Struct):

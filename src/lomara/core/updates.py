@@ -1,6 +1,7 @@
 """Commit of updates and evaluations."""
 
 from lomara.core.blobs import add_blob, discard_blobs, is_referenceable
+from lomara.core.bounds import record_integer_changes
 from lomara.core.context import Context
 from lomara.core.demand import get_latest_version, get_open_version
 from lomara.core.leases import (
@@ -75,11 +76,13 @@ def _add_sum(state: ClusterState, job: Job, report: SumStored, leases: list[Leas
     if base_version == get_latest_version(state, job):
         job.contributors.update(box_names)
     has_affinity = job.measure_affinity and leases[0].tasks == job.tasks
-    for update in report.updates:
+    for update, box_name in zip(report.updates, box_names, strict=True):
         entry = ManifestEntry(update.lease, update.sample_count, staleness, update.weight * scale)
         current.entries.append(entry)
         current.total_weight += update.weight
         current.norms.append(update.norm)
+        if update.integer_changes is not None:
+            record_integer_changes(current, box_name, update.integer_changes)
         if has_affinity:
             _add_affinity(current, update, len(job.tasks))
     sites = [state.boxes[name].site for name in box_names]

@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 import msgspec
 
 from lomara.core.blobs import get_blob
+from lomara.core.bounds import compute_divisor, compute_integer_limits
 from lomara.core.state import ClusterState, Job, Round, Worker
 from lomara.leadership.routing import assign_mergers
 from lomara.protocol.link import (
@@ -189,18 +190,22 @@ class MergeDispatcher:
     def _create_merge(self, job: Job) -> MergeRound:
         sealed, state_id = job.sealed_round, job.optimizer_state_id
         assert sealed is not None
+        divisor, integer_limits = compute_divisor(job, sealed), compute_integer_limits(sealed)
         manifest = {
             "format_version": MANIFEST_FORMAT_VERSION,
-            "total_weight": sealed.total_weight,
+            "total_weight": divisor,
             "updates": sealed.entries,
         }
+        if integer_limits is not None:
+            manifest["integer_limits"] = integer_limits
         return MergeRound(
             inputs=self._create_inputs(job, sealed),
-            total_weight=sealed.total_weight,
+            total_weight=divisor,
             optimizer=job.spec.optimizer,
             optimizer_state=get_blob(self._state, state_id) if state_id else None,
             optimizer_members=job.optimizer_members,
             manifest=msgspec.json.encode(manifest),
+            integer_limits=integer_limits,
         )
 
     def _create_composition(self, job: Job) -> ComposeJob:

@@ -9,7 +9,7 @@ from msgspec import Meta, Struct
 
 from lomara.protocol.errors import ErrorCode
 from lomara.protocol.tasks import TaskSpec, TaskStatus
-from lomara.protocol.values import Digest, Name, NonNegativeInt, PositiveFloat
+from lomara.protocol.values import Digest, IntegerChanges, Name, NonNegativeInt, PositiveFloat
 
 MAX_JSON_BYTES = 256 * 1024  # A JSON request body, or the first line of a submission.
 MAX_PAGE_SIZE = 1000
@@ -289,6 +289,7 @@ class Manifest(Struct):
     format_version: int
     total_weight: float  # The mean delta is the sum of weight * delta over this.
     updates: list[ManifestUpdate]
+    integer_limits: IntegerChanges | None = None  # On the mean delta, if one box was an outlier.
 
 
 # Credentials.

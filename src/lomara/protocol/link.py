@@ -9,7 +9,7 @@ grants, revocations and merge orders; the worker repeats each SumStored that has
 from lomara.protocol.box import Evaluation, Hello, Receipt, Rejection, Release, Resolve
 from lomara.protocol.errors import ErrorCode
 from lomara.protocol.tasks import Encoding, Member, OptimizerSpec, TrainerConfig
-from lomara.protocol.values import Blob, Record
+from lomara.protocol.values import Blob, IntegerChanges, Record
 
 LINK_PATH = "/v1/internal/link"
 # Real seconds. Each side sends a frame at least every LINK_HEARTBEAT_SECONDS, and a worker
@@ -60,6 +60,7 @@ class Update(Record):
     norm: float
     scalars: dict[str, dict[str, float]]
     affinity: list[list[float]] | None = None  # [recipient][source], in member order.
+    integer_changes: IntegerChanges | None = None  # None: the model has no integer tensor.
 
 
 class SumStored(Tagged):
@@ -275,6 +276,7 @@ class MergeRound(Tagged):
     optimizer_state: Blob | None
     optimizer_members: list[Member]  # Whose tensor names optimizer_state uses.
     manifest: bytes  # Stored as it is.
+    integer_limits: IntegerChanges | None = None  # The mean delta is clipped to them.
 
 
 class ComposeJob(Tagged):

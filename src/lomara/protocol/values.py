@@ -36,6 +36,13 @@ class Blob(Record):
     nodes: list[str]
 
 
+class IntegerChanges(Struct, gc=False):
+    """The largest absolute change of one element, for each kind of integer tensor."""
+
+    counter: int  # In tensors of one element, which training usually advances.
+    table: int  # In larger tensors, which are usually constant.
+
+
 def create_blob_id(cluster_time: float, random_suffix: str) -> str:
     """Embed the creation time, so that one committed horizon tombstones every older orphan."""
     return f"{int(cluster_time)}-{random_suffix}"
