@@ -89,7 +89,8 @@ class Merger:
                 self._prefetch_model(inputs)
                 await self._reducer.send_hints(inputs)
             case CompactSums(inputs):
-                blob = await self._store(await self._reducer.compute_total(inputs), inputs.job)
+                total = await self._reducer.compute_total(inputs)
+                blob = await self._store(total, inputs.job, is_urgent=False)
                 report = SumsCompacted(inputs.round_id, inputs.sums[-1].end_index, blob)
                 context.link.send_report(report)
             case MergeRound():
@@ -170,8 +171,8 @@ class Merger:
     async def _load_model(self, blob: Blob, job_name: str) -> memoryview:
         return await self._context.blobs.load(blob, job_name, is_shared=True)
 
-    async def _store(self, data: Buffer, job_name: str) -> Blob:
+    async def _store(self, data: Buffer, job_name: str, is_urgent: bool = True) -> Blob:
         context = self._context
         return await context.blobs.store(
-            memoryview(data), context.link.get_cluster_time(), job_name
+            memoryview(data), context.link.get_cluster_time(), job_name, is_urgent=is_urgent
         )

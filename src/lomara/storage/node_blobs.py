@@ -68,7 +68,9 @@ class NodeBlobs:
         self.peers.close()
         self._threads.close()
 
-    async def store(self, data: memoryview, cluster_time: float, key: str) -> Blob:
+    async def store(
+        self, data: memoryview, cluster_time: float, key: str, *, is_urgent: bool = False
+    ) -> Blob:
         """Fsync `data`, which must never change again, on f+1 nodes; or raise "unavailable"."""
         if len(data) <= _MAX_INLINE_DIGEST_BYTES:
             digest = compute_digest(data)
@@ -80,7 +82,7 @@ class NodeBlobs:
         if len({worker.node for worker in workers}) < directory.copy_count:
             workers = directory.workers  # A draining node is better than no receipt.
         return await self.peers.store(
-            blob, data, workers, directory.copy_count, key, self.write_copy
+            blob, data, workers, directory.copy_count, key, self.write_copy, is_urgent=is_urgent
         )
 
     async def write_copy(self, blob: Blob, data: memoryview) -> None:

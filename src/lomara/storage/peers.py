@@ -24,6 +24,7 @@ MIN_RESPONSE_SECONDS = 1.0
 MIN_TRANSFER_TIMEOUT_SECONDS = 30.0
 # A copy that takes this many times the recent mean is also started on a spare node.
 HEDGE_FACTOR = 4.0
+MAX_EARLY_SPARE_COUNT = 2
 # Transfers slower than this, beyond MIN_TRANSFER_TIMEOUT_SECONDS, fail.
 MIN_BYTES_PER_SECOND = 2e6
 MIN_READ_BYTES_PER_SECOND = 100e6
@@ -107,10 +108,13 @@ class BlobPeers:
         copy_count: int,
         key: str,
         write_local: LocalWriter | None = None,
+        *,
+        is_urgent: bool = False,
     ) -> Blob:
         """Return the blob with copy_count distinct nodes that fsynced it, or raise "unavailable".
 
-        `key` is the name of the job. write_local, if given, writes this node's copy.
+        `key` is the name of the job. write_local, if given, writes this node's copy. An urgent
+        blob gets its first spare copies early, because connections differ much in speed under load.
         """
         candidates = self.order_workers(key, workers)
         first_choices = candidates[:copy_count]
@@ -138,9 +142,12 @@ class BlobPeers:
                         f"fewer than copy_count={copy_count} nodes can store a blob: "
                         + ("; ".join(errors) or "too few are live"),
                     )
+                seconds_per_byte = HEDGE_FACTOR * self._seconds_per_byte
+                if is_urgent and spare_count < MAX_EARLY_SPARE_COUNT:
+                    seconds_per_byte = min(seconds_per_byte, _INITIAL_SECONDS_PER_BYTE)
                 finished, _ = await asyncio.wait(
                     running,
-                    timeout=MIN_HEDGE_SECONDS + HEDGE_FACTOR * cost_bytes * self._seconds_per_byte,
+                    timeout=MIN_HEDGE_SECONDS + cost_bytes * seconds_per_byte,
                     return_when=asyncio.FIRST_COMPLETED,
                 )
                 spare_count += not finished
