@@ -7,6 +7,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 from safetensors.numpy import save
+from support.scripted_worker import wait_until
 
 from lomara.aggregation import Term, accumulate_terms, get_sum_layout
 from lomara.aggregator import reduction
@@ -189,7 +190,7 @@ async def test_a_subtotal_is_freed_with_its_sums(cluster):
 
     cluster.stores["m"].drop_subtotals(["1"])
 
-    assert buffers.used_bytes == 0
+    await wait_until(lambda: buffers.used_bytes == 0)  # A thread may still hold its arguments.
 
 
 def test_models_built_from_subtotals_are_exact():

@@ -4,6 +4,7 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Collection
 from dataclasses import dataclass
+from itertools import islice
 
 from lomara.core.state import ClusterState, Job, Worker
 from lomara.protocol.placement import rank_workers
@@ -18,6 +19,8 @@ LEASE_OVERHEAD_BYTES = 4e6
 MIN_LEASE_SECONDS = 0.1
 # Consecutive leases of a job tend to finish together, so this many share a worker and a sum.
 MIN_RUN_LENGTH = 4
+# A new leader estimates the loads from a sample of the leases, because each delays its first grant.
+MAX_RESTORED_LEASE_COUNT = 25_000
 # A worker whose jobs' models total less than this, or than the mean, merges another job.
 LIGHT_MERGE_BYTES = 50 * 10**6
 
@@ -108,26 +111,30 @@ class UploadRouter:
     def _restore_routes(self) -> None:
         """Without this, a new leader would take every worker for idle and overload the first."""
         self._is_restored = True
-        boxes = self._state.boxes
-        for job in self._state.jobs.values():
+        state = self._state
+        step = 1 + sum(len(job.leases) for job in state.jobs.values()) // MAX_RESTORED_LEASE_COUNT
+        for job in state.jobs.values():
             lease_counts: Counter[str] = Counter()
-            for box, lease_id in job.leases.items():
-                lease = boxes[box].leases[lease_id]
+            for box, lease_id in islice(job.leases.items(), 0, None, step):
+                lease = state.boxes[box].leases[lease_id]
                 if lease.decision == "open":
-                    self._add_load(lease.upload_worker, job, lease.upload_bytes, lease.uplink_mbps)
-                    lease_counts[lease.upload_worker] += 1
+                    name = lease.upload_worker
+                    self._add_load(name, job, lease.upload_bytes, lease.uplink_mbps, step)
+                    lease_counts[name] += 1
             self._routes[job.name] = _Route([name for name, _ in lease_counts.most_common()])
 
-    def _add_load(self, worker_name: str, job: Job, size: int, uplink_mbps: float) -> None:
+    def _add_load(
+        self, worker_name: str, job: Job, size: int, uplink_mbps: float, lease_count: int = 1
+    ) -> None:
         if size:
             seconds = job.spec.train_seconds + size / (uplink_mbps * BYTES_PER_MEGABIT)
             seconds = max(seconds / self._state.time_scale, MIN_LEASE_SECONDS)
             # Leases that follow each other within a second reuse their connection.
             bytes_per_second = size / seconds + LEASE_OVERHEAD_BYTES / max(seconds, 1.0)
             load = self._loads[worker_name]
-            load.bytes_per_second += bytes_per_second
-            load.reserved_bytes += size
-            self._total_bytes_per_second += bytes_per_second
+            load.bytes_per_second += bytes_per_second * lease_count
+            load.reserved_bytes += size * lease_count
+            self._total_bytes_per_second += bytes_per_second * lease_count
 
     def _find_worker(self, job_name: str, route: _Route, size: int) -> str | None:
         loads = self._usable_loads
