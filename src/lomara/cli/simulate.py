@@ -36,6 +36,7 @@ def simulate_workload(
     require_writable(report_path, history_path)
     gc.disable()  # The history is millions of objects without cycles.
     events = Simulator(workload, scale).run()
+    gc.freeze()  # Otherwise the interpreter's last collection frees them one by one.
     if history_path is not None:
         write_history(history_path, events)
     finish_run(create_report(events), report_path)

@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 from lomara.protocol.box import Capacity
 from lomara.security.identity import SIMULATED_BOX_PREFIX
 from lomara.simulation.workload import ModelFamily, Workload, WorkloadEvent
+from lomara.verification.history import BoxUp
 
 MEDIAN_SAMPLE_COUNT = 20
 TRAINERS: tuple[str, ...] = get_args(ModelFamily)
@@ -35,6 +36,19 @@ class SimulatedBox(Struct, frozen=True, gc=False):
             if start <= time < end:
                 product *= factor
         return product
+
+    def create_up_event(self, time: float) -> BoxUp:
+        capacity = self.capacity
+        return BoxUp(
+            time,
+            self.name,
+            self.site,
+            capacity.slot_count,
+            capacity.compute_units,
+            capacity.uplink_mbps,
+            capacity.downlink_mbps,
+            capacity.datasets,
+        )
 
 
 class Population:

@@ -61,19 +61,7 @@ class FleetBox(BoxHost):
         self._uploads: dict[str, SketchedUpdate] = {}  # By lease.
 
     def start(self) -> None:
-        spec, capacity = self._spec, self._spec.capacity
-        self._context.record(
-            history.BoxUp(
-                self._get_time(),
-                spec.name,
-                spec.site,
-                capacity.slot_count,
-                capacity.compute_units,
-                capacity.uplink_mbps,
-                capacity.downlink_mbps,
-                capacity.datasets,
-            )
-        )
+        self._context.record(self._spec.create_up_event(self._get_time()))
         self._runner = asyncio.create_task(self.box.run())
 
     async def stop(self) -> None:

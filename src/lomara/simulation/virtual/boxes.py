@@ -166,22 +166,11 @@ class VirtualFleet:
         box.progress_time = time
 
     def _connect(self, box: VirtualBox, time: float) -> None:
-        spec, capacity = box.spec, box.spec.capacity
+        spec = box.spec
         box.is_online = True
         box.connection += 1
-        self._record(
-            history.BoxUp(
-                time,
-                spec.name,
-                spec.site,
-                capacity.slot_count,
-                capacity.compute_units,
-                capacity.uplink_mbps,
-                capacity.downlink_mbps,
-                capacity.datasets,
-            )
-        )
-        hello = Hello(PROTOCOL_VERSION, spec.name, spec.site, capacity, [], [])
+        self._record(spec.create_up_event(time))
+        hello = Hello(PROTOCOL_VERSION, spec.name, spec.site, spec.capacity, [], [])
         self._worker.reports.append(BoxJoined(box.connection, hello))
 
     def _vanish(self, box: VirtualBox, time: float) -> None:
