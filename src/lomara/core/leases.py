@@ -71,13 +71,15 @@ def grant_lease(context: Context, grant: GrantLease) -> Lease:
     _validate_grant(box, job, grant)
     assert job.model_id is not None
     train = job.demand == "train"
+    base_versions = (get_latest_version(state, job),) * len(job.tasks)
+    # With more keyword arguments, CPython would pass them all through a temporary dictionary.
     lease = Lease(
-        id=create_lease_id(box.name, box.next_sequence),
-        box=box.name,
-        job=job.name,
-        tasks=job.tasks,
-        base_versions=(get_latest_version(state, job),) * len(job.tasks),
-        model_id=job.model_id,
+        create_lease_id(box.name, box.next_sequence),
+        box.name,
+        job.name,
+        job.tasks,
+        base_versions,
+        job.model_id,
         slot_count=grant.slot_count,
         compute_units=grant.compute_units,
         uplink_mbps=grant.uplink_mbps,
