@@ -10,7 +10,7 @@ import msgspec
 
 from lomara.protocol.errors import LomaraError
 from lomara.transport.messages import MAX_HEADER_BYTES
-from lomara.transport.stream import LOW_WATER_BYTES, SocketStream
+from lomara.transport.stream import READ_BYTES, SocketStream
 
 _LENGTH = struct.Struct("!I")
 # A transfer that never has to wait yields to the event loop after this many reads or writes.
@@ -29,7 +29,7 @@ class _Scratch(threading.local):
     """The buffer through which all connections of an event loop pass streamed bodies."""
 
     def __init__(self) -> None:
-        self.view = memoryview(bytearray(LOW_WATER_BYTES))
+        self.view = memoryview(bytearray(READ_BYTES))
 
 
 _scratch = _Scratch()
@@ -62,16 +62,11 @@ class Connection:
         self.stream.write(_LENGTH.pack(len(encoded)) + encoded)
 
     async def send_body(self, data: memoryview, pace: Pacer | None = None) -> None:
-        stream = self.stream
-        offset = 0
-        allowed_end = len(data) if pace is None else 0
-        while offset < len(data):
-            if pace is not None and offset == allowed_end:
-                allowed_end = offset + await pace(len(data) - offset)
-            end = min(offset + stream.write_size, allowed_end)
-            stream.write(data[offset:end])
-            offset = end
-            if self._is_turn_over(has_waited=await stream.drain()):
+        while data:
+            size = len(data) if pace is None else await pace(len(data))
+            self.stream.write(data[:size])
+            data = data[size:]
+            if self._is_turn_over(has_waited=await self.stream.drain()):
                 await asyncio.sleep(0)
 
     async def receive_header(self, decoder: msgspec.json.Decoder[_Header]) -> _Header:
@@ -103,7 +98,7 @@ class Connection:
             if destination is None:
                 target = _scratch.view[:remaining]
             else:
-                target = destination[-remaining:][: stream.read_size]
+                target = destination[-remaining:][:READ_BYTES]
             byte_count = stream.read_into(target)
             if byte_count and consume is not None:
                 consume(target[:byte_count])

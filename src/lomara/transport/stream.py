@@ -15,6 +15,8 @@ from typing import Any
 
 # A reader wakes up once this much has arrived, instead of once per packet.
 LOW_WATER_BYTES = 256 * 1024
+# One read takes all that has arrived by then, and still fits the CPU cache.
+READ_BYTES = 2 * LOW_WATER_BYTES
 # Unsent bytes that the kernel may hold. Without a limit, each slow download pins megabytes.
 _MAX_UNSENT_BYTES = 512 * 1024
 _CHECKS_PER_TIMEOUT = 4
@@ -25,9 +27,8 @@ _TCP_NOTSENT_LOWAT: int = getattr(socket, "TCP_NOTSENT_LOWAT", 25)
 class SocketStream(asyncio.Transport):
     """One task at a time waits on it. Reads and waits raise OSError once it has failed."""
 
-    # The most that one `write` should be given, and that one `read_into` should be asked for.
+    # The most that is sent in one iteration of the event loop.
     write_size = 1024 * 1024
-    read_size = 1024 * 1024
 
     def __init__(self, connected: socket.socket, timeout_seconds: float) -> None:
         super().__init__()
@@ -39,7 +40,9 @@ class SocketStream(asyncio.Transport):
         self._timeout_seconds = timeout_seconds
         self._loop = asyncio.get_running_loop()
         self._error: OSError | None = None
-        self._output: deque[memoryview] = deque()
+        self._queued: deque[memoryview] = deque()  # Written, and not yet given to _encode.
+        self._output: deque[memoryview] = deque()  # Encoded, and not yet taken by the kernel.
+        self._is_polling_writes = False
         self._low_water = 1
         self._is_polling_reads = False
         self._read_waiter: asyncio.Future[None] | None = None
@@ -101,14 +104,14 @@ class SocketStream(asyncio.Transport):
     def write(self, data: bytes | bytearray | memoryview) -> None:
         """Send `data`, which must not change until `drain` returns or raises a failure."""
         if self._error is None:
-            self._output.append(memoryview(data))
-            if len(self._output) == 1 and not self._send_output():
-                self._loop.add_writer(self._descriptor, self._on_writable)
+            self._queued.append(memoryview(data))
+            if not self._is_polling_writes:
+                self._send_output()
 
     async def drain(self) -> bool:
         """Wait until the kernel has taken all output, and return whether that took a wait."""
-        is_blocked = bool(self._output)
-        while self._output:
+        is_blocked = self._is_polling_writes
+        while self._is_polling_writes:
             self._write_waiter = self._create_waiter()
             try:
                 await self._write_waiter
@@ -117,26 +120,36 @@ class SocketStream(asyncio.Transport):
         self._check_open()
         return is_blocked
 
-    def _send_output(self) -> bool:
-        """Return whether no output is left."""
+    def _encode(self, data: memoryview) -> memoryview:
+        """Return the bytes on the wire. Called just before they are sent."""
+        return data
+
+    def _send_output(self) -> None:
+        """Send up to write_size bytes, and continue whenever the socket is writable."""
+        self._wait_count += 1
         try:
+            if self._queued and not self._output:
+                data = self._queued.popleft()
+                if len(data) > self.write_size:
+                    self._queued.appendleft(data[self.write_size :])
+                self._output.append(self._encode(data[: self.write_size]))
             while self._output:
                 byte_count = self._socket.send(self._output[0])
                 if byte_count < len(self._output[0]):
                     self._output[0] = self._output[0][byte_count:]
-                    return False
+                    break
                 self._output.popleft()
         except BlockingIOError:
-            return False
+            pass
         except OSError as error:
             self._fail(error)
-        return True
-
-    def _on_writable(self) -> None:
-        self._wait_count += 1
-        if self._send_output() and self._error is None:
+        has_output = bool(self._output or self._queued)
+        if has_output and not self._is_polling_writes:
+            self._loop.add_writer(self._descriptor, self._send_output)
+        elif self._is_polling_writes and not has_output:
             self._loop.remove_writer(self._descriptor)
             _wake_waiter(self._write_waiter)
+        self._is_polling_writes = has_output
 
     def _on_readable(self) -> None:
         # Polling continues between consecutive waits, which saves two system calls for each.
@@ -157,7 +170,9 @@ class SocketStream(asyncio.Transport):
         self._loop.remove_reader(self._descriptor)
         self._loop.remove_writer(self._descriptor)
         self._socket.close()
+        self._queued.clear()
         self._output.clear()
+        self._is_polling_writes = False
         self._cancel_check()
         _wake_waiter(self._read_waiter)
         _wake_waiter(self._write_waiter)

@@ -1,28 +1,32 @@
-"""TLS on a SocketStream, with buffers that are small or shared."""
+"""TLS on a SocketStream, through buffers that all streams of a thread share."""
 
+import contextlib
 import socket
 import ssl
 import threading
 from typing import Any
 
-from lomara.runtime.concurrency import ThreadPool
-from lomara.transport.stream import LOW_WATER_BYTES, SocketStream
+from lomara.transport.stream import READ_BYTES, SocketStream
 
-# A MemoryBIO never shrinks, so each connection keeps two buffers of about this size.
-_BIO_BYTES = 64 * 1024
 # More than one record, the most that OpenSSL holds without decrypting it.
 _RECORD_MARGIN_BYTES = 17 * 1024
+# Ciphertext passes through the buffers in pieces that stay in the CPU cache.
+_PIECE_BYTES = 128 * 1024
 
-# A handshake takes milliseconds, without the GIL. OpenSSL's locks limit the gain of more threads.
-_handshake_threads = ThreadPool("handshake", 2)
 
+class _SharedBuffers(threading.local):
+    """A MemoryBIO never shrinks, and one for each connection would always be out of the cache.
 
-class _Scratch(threading.local):
+    Every use leaves both BIOs empty before it returns to the event loop.
+    """
+
     def __init__(self) -> None:
-        self.ciphertext = memoryview(bytearray(LOW_WATER_BYTES + _RECORD_MARGIN_BYTES))
+        self.incoming = ssl.MemoryBIO()
+        self.outgoing = ssl.MemoryBIO()
+        self.ciphertext = memoryview(bytearray(READ_BYTES + _RECORD_MARGIN_BYTES))
 
 
-_scratch = _Scratch()
+_buffers = _SharedBuffers()
 
 
 class TlsStream(SocketStream):
@@ -31,8 +35,7 @@ class TlsStream(SocketStream):
     No close_notify is sent or expected: the framing above detects truncation.
     """
 
-    write_size = _BIO_BYTES
-    read_size = LOW_WATER_BYTES
+    write_size = 256 * 1024
 
     def __init__(
         self,
@@ -42,27 +45,25 @@ class TlsStream(SocketStream):
         server_hostname: str | None = None,
     ) -> None:
         super().__init__(connected, timeout_seconds)
-        self._incoming = ssl.MemoryBIO()
-        self._outgoing = ssl.MemoryBIO()
+        self._incoming = _buffers.incoming
+        self._outgoing = _buffers.outgoing
+        self._ciphertext = _buffers.ciphertext
+        self._unread = b""  # Received ciphertext that OpenSSL has not taken.
         self._tls = context.wrap_bio(
             self._incoming, self._outgoing, server_hostname is None, server_hostname
         )
 
     async def complete_handshake(self) -> None:
+        byte_count = 0
         while True:
             try:
-                await _handshake_threads.run(self._tls.do_handshake)
-            except ssl.SSLWantReadError:
-                self._flush_ciphertext()
-            except ssl.SSLError:
-                self._flush_ciphertext()  # The alert tells the peer the cause.
-                raise
-            else:
-                self._flush_ciphertext()
-                return
-            while not (byte_count := super().read_into(_scratch.ciphertext[:_BIO_BYTES])):
+                self._incoming.write(self._ciphertext[:byte_count])
+                with contextlib.suppress(ssl.SSLWantReadError):
+                    return self._tls.do_handshake()
+            finally:
+                self._release_buffers()  # After a failure, the alert tells the peer the cause.
+            while not (byte_count := super().read_into(self._ciphertext[:_PIECE_BYTES])):
                 await super().wait_until_readable(1)
-            self._incoming.write(_scratch.ciphertext[:byte_count])
 
     def get_extra_info(self, name: str, default: Any = None) -> Any:
         if name == "peercert":
@@ -71,41 +72,53 @@ class TlsStream(SocketStream):
 
     def read_into(self, destination: memoryview) -> int:
         self._check_open()
-        size = self._decrypt_into(destination, 0)
+        try:
+            self._incoming.write(self._unread)
+            return self._receive_records(destination)
+        finally:
+            self._release_buffers()
+
+    async def wait_until_readable(self, expected_bytes: int) -> None:
+        await super().wait_until_readable(expected_bytes - _RECORD_MARGIN_BYTES)
+
+    def _encode(self, data: memoryview) -> memoryview:
+        try:
+            while data:
+                data = data[self._tls.write(data) :]
+        finally:
+            ciphertext = self._outgoing.read()
+        return memoryview(ciphertext)
+
+    def _release_buffers(self) -> None:
+        self._unread = self._incoming.read()
+        if (ciphertext := self._outgoing.read()) and not self.is_closing():
+            self._output.append(memoryview(ciphertext))
+            self._send_output()
+
+    def _receive_records(self, destination: memoryview) -> int:
+        has_records = self._unread or self._tls.pending()
+        size = self._decrypt_into(destination, 0) if has_records else 0
         while size < len(destination):
-            ciphertext = _scratch.ciphertext[: len(destination) - size + _RECORD_MARGIN_BYTES]
+            ciphertext = self._ciphertext[: len(destination) - size + _RECORD_MARGIN_BYTES]
             try:
                 byte_count = super().read_into(ciphertext)
             except OSError:
                 if size == 0:
                     raise
                 break  # The next call raises, after the caller has taken these bytes.
-            for start in range(0, byte_count, _BIO_BYTES):
-                self._incoming.write(ciphertext[start : min(start + _BIO_BYTES, byte_count)])
+            for start in range(0, byte_count, _PIECE_BYTES):
+                self._incoming.write(ciphertext[start : min(start + _PIECE_BYTES, byte_count)])
                 size = self._decrypt_into(destination, size)
             if byte_count < len(ciphertext):
                 break
         return size
 
-    async def wait_until_readable(self, expected_bytes: int) -> None:
-        await super().wait_until_readable(expected_bytes - _RECORD_MARGIN_BYTES)
-
-    def write(self, data: bytes | bytearray | memoryview) -> None:
-        remaining = memoryview(data)
-        while remaining and not self.is_closing():
-            remaining = remaining[self._tls.write(remaining[:_BIO_BYTES]) :]
-            self._flush_ciphertext()
-
-    def _flush_ciphertext(self) -> None:
-        if self._outgoing.pending:
-            super().write(self._outgoing.read())
-
     def _decrypt_into(self, destination: memoryview, offset: int) -> int:
         """Decrypt the buffered records to destination[offset:], and return the new offset."""
-        tls, end = self._tls, len(destination)
+        read_record, end = self._tls.read, len(destination)
         try:
-            while offset < end and (self._incoming.pending or tls.pending()):
-                byte_count: Any = tls.read(end - offset, destination[offset:])
+            while offset < end:
+                byte_count: Any = read_record(end - offset, destination[offset:])
                 if byte_count == 0:  # close_notify
                     self._fail(ConnectionResetError("the peer closed the connection"))
                     break
