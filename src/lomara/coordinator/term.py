@@ -114,14 +114,12 @@ class Term:
             self._controller.apply(RestoreBackup())
         self._controller.start_epoch(epoch, self._config.name)
         try:
+            self._plan()
             while self._failure is None:
                 index += 1
                 deadline = asyncio.get_running_loop().time() + BATCH_INTERVAL_SECONDS
                 await self._commit_batch(epoch, index)
-                if not self._controller.has_more_decisions:
-                    with contextlib.suppress(TimeoutError):
-                        async with asyncio.timeout_at(deadline):
-                            await self._wakeup.wait()
+                await self._plan_batch(deadline)
             raise self._failure
         finally:
             self.is_active = False
@@ -130,7 +128,31 @@ class Term:
             for link in self.links.values():
                 link.close()
 
-    async def _commit_batch(self, epoch: int, index: int) -> None:
+    async def _plan_batch(self, deadline: float) -> None:
+        """Plan at each wake-up, until something waits for the batch or the heartbeat is due.
+
+        An append costs the cluster about 10 ms of CPU, so reports without an effect share one.
+        """
+        controller = self._controller
+        while True:
+            if not controller.has_more_decisions:
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout_at(deadline):
+                        await self._wakeup.wait()
+            if self._failure is not None:
+                return
+            is_due = not self._wakeup.is_set() or self._is_batch_full()
+            self._plan()
+            if (
+                is_due
+                or self._commit_waiters
+                or controller.has_orders
+                or controller.has_more_decisions
+                or asyncio.get_running_loop().time() >= deadline
+            ):
+                return
+
+    def _plan(self) -> None:
         controller, state = self._controller, self._controller.state
         self._wakeup.clear()
         self._advance_time()
@@ -141,6 +163,9 @@ class Term:
             controller.plan(should_stop=self._is_batch_full)
         except LomaraError:
             logger.exception("planning stopped early")
+
+    async def _commit_batch(self, epoch: int, index: int) -> None:
+        controller, state = self._controller, self._controller.state
         commands, orders = controller.take_output()
         batch_time, waiter_count = state.time, len(self._commit_waiters)
         deliveries = []

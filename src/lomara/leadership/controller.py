@@ -222,6 +222,11 @@ class Controller:
                 break
         self.has_more_decisions = scheduler.has_pending_work
 
+    @property
+    def has_orders(self) -> bool:
+        """Whether `take_output` has an order that should not wait for the next heartbeat."""
+        return bool(self._granted) or any(self._context.orders.values())
+
     def take_output(self) -> tuple[list[Command], dict[str, list[Order]]]:
         """Return the commands to commit, and the orders to send only after they commit."""
         context = self._context
