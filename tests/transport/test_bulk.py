@@ -1,7 +1,9 @@
 """The bulk transport against an in-process server, with and without TLS."""
 
 import asyncio
+import contextlib
 import random
+import ssl
 import struct
 from collections.abc import AsyncIterator, Callable
 from dataclasses import dataclass, field
@@ -18,6 +20,7 @@ from lomara.security.credentials import Credentials
 from lomara.transport import messages
 from lomara.transport.box_client import BoxTransferClient
 from lomara.transport.connection import Connection
+from lomara.transport.dialer import open_stream
 from lomara.transport.server import BulkServer, send_pending_frames
 
 CONTENT = random.Random(1).randbytes(1_500_001)
@@ -123,6 +126,28 @@ async def test_paced_transfers_share_one_connection(service: Service, seed: int)
     assert service.received == CONTENT
     assert len(service.requests) == 2
     assert len(service.connections) == 1
+
+
+@pytest.mark.parametrize("service", ["tls"], indirect=True)
+async def test_damaged_tls_streams_leave_concurrent_transfers_intact(
+    service: Service, credentials: Credentials
+) -> None:
+    async def send_damaged_records() -> None:
+        stream = await open_stream(service.address, credentials.create_client_context(), 10)
+        stream.get_extra_info("socket").send(b"\x17\x03\x03\x00\x20" + CONTENT[:5000])
+        with contextlib.closing(stream), pytest.raises(ssl.SSLError, match="BAD_RECORD_MAC"):
+            await Connection(stream).receive_stream(1, len)
+
+    contents = await asyncio.gather(
+        *(
+            download(service, service.create_client(), create_uneven_pacer(seed))
+            for seed in range(8)
+        ),
+        *(send_damaged_records() for _ in range(8)),
+    )
+
+    assert contents[:8] == [CONTENT] * 8
+    assert len(service.requests) == 8
 
 
 async def test_interrupted_download_resumes(service: Service) -> None:

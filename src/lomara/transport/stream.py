@@ -13,10 +13,13 @@ from collections import deque
 from collections.abc import Iterator
 from typing import Any
 
-# A reader wakes up once this much has arrived, instead of once per packet.
-LOW_WATER_BYTES = 256 * 1024
-# One read takes all that has arrived by then, and still fits the CPU cache.
-READ_BYTES = 2 * LOW_WATER_BYTES
+# A reader wakes up once this much has arrived, instead of once per packet. The kernel holds those
+# bytes, so the mark is the minimum while the marks of all readers exceed the total.
+_MAX_LOW_WATER_BYTES = 1024 * 1024
+_MIN_LOW_WATER_BYTES = 256 * 1024
+_TOTAL_LOW_WATER_BYTES = 512 * 1024 * 1024
+# One read takes all that has arrived by then.
+READ_BYTES = _MAX_LOW_WATER_BYTES + _MIN_LOW_WATER_BYTES
 # Unsent bytes that the kernel may hold. Without a limit, each slow download pins megabytes.
 _MAX_UNSENT_BYTES = 512 * 1024
 _CHECKS_PER_TIMEOUT = 4
@@ -29,6 +32,7 @@ class SocketStream(asyncio.Transport):
 
     # The most that is sent in one iteration of the event loop.
     write_size = 1024 * 1024
+    _waiting_bytes = 0  # The total of the low-water marks of the process's waiting readers.
 
     def __init__(self, connected: socket.socket, timeout_seconds: float) -> None:
         super().__init__()
@@ -88,7 +92,9 @@ class SocketStream(asyncio.Transport):
     async def wait_until_readable(self, expected_bytes: int) -> None:
         """Wait for input, of which the peer is to send at least expected_bytes unprompted."""
         self._check_open()
-        low_water = max(1, min(expected_bytes, LOW_WATER_BYTES))
+        has_space = SocketStream._waiting_bytes < _TOTAL_LOW_WATER_BYTES
+        max_low_water = _MAX_LOW_WATER_BYTES if has_space else _MIN_LOW_WATER_BYTES
+        low_water = max(1, min(expected_bytes, max_low_water))
         if low_water != self._low_water:
             self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, low_water)
             self._low_water = low_water
@@ -96,9 +102,11 @@ class SocketStream(asyncio.Transport):
             self._is_polling_reads = True
             self._loop.add_reader(self._descriptor, self._on_readable)
         self._read_waiter = self._create_waiter()
+        SocketStream._waiting_bytes += low_water
         try:
             await self._read_waiter
         finally:
+            SocketStream._waiting_bytes -= low_water
             self._read_waiter = None
 
     def write(self, data: bytes | bytearray | memoryview) -> None:
