@@ -1,12 +1,21 @@
 """Encoding on the box, and validation and accumulation on the aggregator."""
 
+import itertools
+
 import numpy as np
 import pytest
 import safetensors.numpy
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from lomara.aggregation import Term, accumulate_terms, get_sum_layout, validate_update
+from lomara.aggregation import (
+    Term,
+    UpdateScanner,
+    accumulate_checked_term,
+    accumulate_terms,
+    get_sum_layout,
+    validate_update,
+)
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tensors import (
     compute_digest,
@@ -192,3 +201,78 @@ def test_integer_delta_is_bounded(delta):
     update = encode_update(MODEL, {**ZEROS, "count": np.array(delta)}, "native").data
     with pytest.raises(LomaraError, match=f"integer tensor 'count' by {abs(delta)}"):
         validate_update(update, LAYOUT, "native")
+
+
+MIXED = {
+    "double": np.ones(3, "f8"),
+    "counts": np.ones(2, "i8"),
+    "complex": np.ones(1, "c8"),
+    "single": np.ones(5, "f4"),
+    "half": np.ones(3, "f2"),
+    "flags": np.ones(1, "u1"),
+}
+MIXED_MODEL = serialize_tensors({name: np.zeros_like(tensor) for name, tensor in MIXED.items()})
+
+
+def scan_update(update, layout, encoding, part_sizes, *, digest=None, max_norm=1e15):
+    scanner, remaining = UpdateScanner(layout, encoding), memoryview(update)
+    for size in itertools.cycle(part_sizes):
+        scanner.consume(remaining[:size])
+        if not (remaining := remaining[size:]):
+            return scanner.compute_accepted_norm(digest or compute_digest(update), max_norm)
+
+
+@settings(max_examples=1000, deadline=None, derandomize=True, database=None)
+@given(
+    st.sampled_from(ENCODINGS),
+    st.integers(1, 90) | st.integers(1, 500),
+    st.binary(max_size=4) | st.sampled_from([b"\xff" * 4, b"\x7f" * 4, b"\0\0\x80\x7f"]),
+    st.lists(st.integers(1, 40), min_size=1),
+)
+def test_scanner_accepts_only_what_validation_accepts(encoding, distance, replacement, part_sizes):
+    layout, update = parse_layout(MIXED_MODEL), encode_update(MIXED_MODEL, MIXED, encoding).data
+    start = max(0, len(update) - distance)
+    mutated = bytes(update[:start]) + replacement + bytes(update[start + len(replacement) :])
+
+    norm = scan_update(mutated, layout, encoding, part_sizes, max_norm=100)
+
+    try:
+        expected_norm = validate_update(mutated, layout, encoding, max_norm=100).norm
+    except LomaraError:
+        assert norm is None
+        return
+    if encoding != "int8" and start >= len(parse_layout(update).header):
+        assert norm is not None
+    assert norm is None or norm == pytest.approx(expected_norm, rel=1e-6)
+
+
+def test_scanner_covers_every_block_and_checks_the_digest_and_the_size():
+    base, trained = (create_random_tensors(seed, 2 * BLOCK_SIZE + 77) for seed in range(2))
+    model = serialize_tensors(base)
+    layout, update = parse_layout(model), encode_update(model, trained).data
+    part_sizes = [70_001, 1_500_003]
+
+    norm = scan_update(update, layout, "native", part_sizes)
+
+    assert norm == pytest.approx(validate_update(update, layout, "native").norm, rel=1e-5)
+    assert scan_update(update, layout, "native", part_sizes, digest="0" * 32) is None
+    assert scan_update(update[:-4], layout, "native", part_sizes) is None
+    assert scan_update(bytes(update) + bytes(8), layout, "native", part_sizes) is None
+
+
+@pytest.mark.parametrize("encoding", ENCODINGS)
+def test_checked_term_is_refused_after_damage_to_any_byte(encoding):
+    layout, update = parse_layout(MIXED_MODEL), encode_update(MIXED_MODEL, MIXED, encoding).data
+    total = bytearray(get_sum_layout(layout).size)
+
+    def accumulate_data(data):
+        term = Term(data, 2)
+        list(accumulate_checked_term(total, layout, term, compute_digest(update), add=False))
+
+    accumulate_data(update)
+    assert total == compute_sum(layout, [Term(update, 2)])
+    for index in range(len(update)):
+        damaged = bytearray(update)
+        damaged[index] ^= 1
+        with pytest.raises(LomaraError), np.errstate(all="ignore"):
+            accumulate_data(damaged)

@@ -244,11 +244,13 @@ async def test_spool_uses_memory_then_reused_files_then_refuses(tmp_path: Path) 
         contents = [random.Random(3 * seed + index).randbytes(size) for index in range(3)]
         for slot, content in zip(slots, contents, strict=True):
             connection = StubConnection(memoryview(content), failure_offset=1_500_000)
+            consumed = bytearray()
             with pytest.raises(ConnectionResetError):
-                await slot.receive(connection)
+                await slot.receive(connection, consumed.extend)
             assert 0 < slot.received_bytes <= connection.offset
             connection.offset = slot.received_bytes
-            await slot.receive(connection)
+            await slot.receive(connection, consumed.extend)
+            assert consumed == content
         for slot, content in zip(slots, contents, strict=True):
             assert bytes(slot.map_data()) == content
             slot.release()

@@ -6,14 +6,25 @@ Every function is blocking, thread-safe and free of I/O, and releases the GIL fo
 from lomara.aggregation.blocks import get_sum_layout
 from lomara.aggregation.composition import compose_model, extract_member
 from lomara.aggregation.optimizers import MergeResult, merge_round
-from lomara.aggregation.sums import Term, accumulate_terms, add_sum_ranges, split_sum
+from lomara.aggregation.scanning import UpdateScanner
+from lomara.aggregation.sums import (
+    Term,
+    accumulate_checked_term,
+    accumulate_terms,
+    accumulate_terms_in_steps,
+    add_sum_ranges,
+    split_sum,
+)
 from lomara.aggregation.validation import ValidatedUpdate, get_max_update_size, validate_update
 
 __all__ = [
     "MergeResult",
     "Term",
+    "UpdateScanner",
     "ValidatedUpdate",
+    "accumulate_checked_term",
     "accumulate_terms",
+    "accumulate_terms_in_steps",
     "add_sum_ranges",
     "compose_model",
     "extract_member",

@@ -2,6 +2,7 @@
 
 from functools import lru_cache
 
+from lomara.aggregation.validation import get_max_magnitude
 from lomara.protocol.tensors import Buffer, Layout, parse_layout
 from lomara.protocol.tensors.dtypes import is_integer
 from lomara.protocol.tensors.layout import LAYOUT_CACHE_SIZE, view_components
@@ -20,7 +21,7 @@ def measure_integer_changes(update: Buffer, model_layout: Layout) -> IntegerChan
     counter_change = table_change = 0
     for name in list_integer_tensors(model_layout):
         deltas = view_components(update, entries[name])
-        magnitude = max(int(deltas.max()), -int(deltas.min()))
+        magnitude = get_max_magnitude(deltas)
         if deltas.size == 1:
             counter_change = max(counter_change, magnitude)
         else:

@@ -1,6 +1,6 @@
 """Weighted sums of updates and of other sums."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from functools import partial
 from itertools import groupby, pairwise
 from typing import NamedTuple
@@ -15,8 +15,9 @@ from lomara.aggregation.blocks import (
     map_ranges,
     plan_blocks,
 )
+from lomara.protocol.errors import LomaraError
 from lomara.protocol.tasks import Member
-from lomara.protocol.tensors import Buffer, Layout, parse_layout
+from lomara.protocol.tensors import Buffer, Layout, create_hasher, parse_layout
 from lomara.protocol.tensors.layout import write_header
 
 
@@ -43,6 +44,45 @@ def accumulate_terms(
     are those of the model, and matter only if a term has others. Terms are added in order, so
     the result is bit-identical for every thread_count and every division into calls.
     """
+    for blocks, group, is_added in _plan_passes(output, model_layout, terms, members, add):
+        map_ranges(partial(_accumulate_blocks, output, group, is_added), blocks, thread_count)
+
+
+def accumulate_terms_in_steps(
+    output: Buffer, model_layout: Layout, terms: Sequence[Term], *, add: bool = False
+) -> Iterator[Block]:
+    """Like accumulate_terms, but yield each block of each term once it is added."""
+    for blocks, group, is_added in _plan_passes(output, model_layout, terms, (), add):
+        yield from _generate_steps(output, group, is_added, blocks)
+
+
+def accumulate_checked_term(
+    output: Buffer, model_layout: Layout, term: Term, expected_digest: str, *, add: bool
+) -> Iterator[Block]:
+    """Add one term in steps, and hash each block while it is in the CPU cache.
+
+    Raises LomaraError if the term is damaged, which leaves output undefined.
+    """
+    hasher, hashed_size, data = create_hasher(), 0, memoryview(term.data)
+    for block in accumulate_terms_in_steps(output, model_layout, [term], add=add):
+        hasher.update(data[hashed_size : block.source_end])
+        hashed_size = block.source_end
+        yield block
+    hasher.update(data[hashed_size:])
+    if hasher.hexdigest() != expected_digest:
+        raise LomaraError(
+            "corrupt", f"a term has digest {hasher.hexdigest()}, not {expected_digest}"
+        )
+
+
+def _plan_passes(
+    output: Buffer,
+    model_layout: Layout,
+    terms: Sequence[Term],
+    members: Sequence[Member],
+    add: bool,
+) -> Iterator[tuple[list[Block], list[Term], bool]]:
+    """Prepare the output, and yield (blocks, terms, add) for each run of terms of one layout."""
     sum_layout = get_sum_layout(model_layout)
     write_header(output, sum_layout)
     if not terms and not add:
@@ -50,8 +90,7 @@ def accumulate_terms(
     for (layout, source_members), group in groupby(
         terms, key=lambda term: (parse_layout(term.data), tuple(term.members or members))
     ):
-        blocks = plan_blocks(model_layout, layout, tuple(members), source_members)
-        map_ranges(partial(_accumulate_blocks, output, list(group), add), blocks, thread_count)
+        yield plan_blocks(model_layout, layout, tuple(members), source_members), list(group), add
         add = True
 
 
@@ -77,13 +116,20 @@ def add_sum_ranges(
 def _accumulate_blocks(
     output: Buffer, terms: Sequence[Term], add: bool, blocks: Sequence[Block]
 ) -> None:
+    for _ in _generate_steps(output, terms, add, blocks):
+        pass
+
+
+def _generate_steps(
+    output: Buffer, terms: Sequence[Term], add: bool, blocks: Sequence[Block]
+) -> Iterator[Block]:
     # Terms are the inner loop, so each output block is written to memory once for all of them.
     for block in blocks:
         total = np.frombuffer(output, block.sum_dtype, block.length, block.sum_offset)
         scratch = get_scratch(block)
-        if not add:
-            values = decode_block(terms[0].data, block, terms[0].factor, total)
-            if values is not total:
+        for index, term in enumerate(terms):
+            if add or index:
+                total += decode_block(term.data, block, term.factor, scratch)
+            elif (values := decode_block(term.data, block, term.factor, total)) is not total:
                 total[:] = values
-        for term in terms if add else terms[1:]:
-            total += decode_block(term.data, block, term.factor, scratch)
+            yield block

@@ -10,6 +10,7 @@ from lomara.aggregation.blocks import Block, decode_block, get_scratch, plan_blo
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tasks import Encoding
 from lomara.protocol.tensors import (
+    Array,
     Buffer,
     Layout,
     compute_digest,
@@ -75,11 +76,15 @@ def validate_update(
     return ValidatedUpdate(digest, norm)
 
 
+def get_max_magnitude(integers: Array) -> int:
+    return max(int(integers.max()), -int(integers.min()))
+
+
 def _check_integer_deltas(update: Buffer, layout: Layout) -> None:
     for name, entry in layout.tensors.items():
         if entry.dtype == "I64" and entry.element_count:
-            deltas = view_components(update, entry)
-            if (magnitude := max(int(deltas.max()), -int(deltas.min()))) > MAX_INTEGER_DELTA:
+            magnitude = get_max_magnitude(view_components(update, entry))
+            if magnitude > MAX_INTEGER_DELTA:
                 raise LomaraError(
                     "invalid",
                     f"the update changes integer tensor {name!r} by {magnitude}; "

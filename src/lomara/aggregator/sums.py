@@ -1,23 +1,26 @@
 """Summing validated updates, storing the sums, and turning verdicts into answers."""
 
 import asyncio
-import contextlib
 import logging
 import time
-from functools import partial
 from typing import NamedTuple
 
-from lomara.aggregation import Term, accumulate_terms, get_sum_layout
+from lomara.aggregation import (
+    Term,
+    accumulate_checked_term,
+    accumulate_terms_in_steps,
+    get_sum_layout,
+)
 from lomara.aggregator.commit import MAX_BATCH_SIZE, Batch, SumCommitter
-from lomara.aggregator.context import SUM_MEMORY_SHARE, THREADS_PER_OPERATION, WorkerContext
+from lomara.aggregator.context import SUM_MEMORY_SHARE, WorkerContext
 from lomara.aggregator.forecast import ArrivalForecast
 from lomara.aggregator.tickets import SumKey, Ticket
 from lomara.protocol.box import Receipt, Rejection
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import SumVerdict, Update
-from lomara.protocol.tensors import Layout, compute_digest
+from lomara.protocol.tensors import Layout
 from lomara.protocol.values import Blob
-from lomara.runtime.concurrency import ByteLimiter
+from lomara.runtime.concurrency import ByteLimiter, StepRunner
 from lomara.storage.spool import Slot
 
 logger = logging.getLogger(__name__)
@@ -44,29 +47,6 @@ class _LostUpdateError(LomaraError):
         self.lease_id = lease_id
 
 
-def _map_update(member: _Member) -> memoryview:
-    """A disk can change a file after its validation, so the digest is checked again."""
-    with contextlib.suppress(OSError):
-        data = member.slot.map_data()
-        if compute_digest(data) == member.digest:
-            return data
-    raise _LostUpdateError(member.ticket.lease)
-
-
-def _compute_sum(total: memoryview, members: list[tuple[_Member, float]]) -> None:
-    """Add the updates in memory in one pass, and the files one at a time to bound the memory."""
-    add_terms = partial(
-        accumulate_terms, total, members[0][0].layout, thread_count=THREADS_PER_OPERATION
-    )
-    terms = [
-        Term(item.slot.map_data(), weight) for item, weight in members if not item.slot.is_file
-    ]
-    add_terms(terms)
-    for member, weight in members:
-        if member.slot.is_file:
-            add_terms([Term(_map_update(member), weight)], add=True)
-
-
 class SumWriter:
     """Performs the I/O that a SumCommitter decides."""
 
@@ -77,6 +57,7 @@ class SumWriter:
         self._committer: SumCommitter[SumKey] = SumCommitter(MAX_BATCH_SIZE if group_commit else 1)
         self._members: dict[str, _Member] = {}  # By lease ID.
         self._limiter = ByteLimiter(context.get_memory_share(SUM_MEMORY_SHARE))
+        self._steps = StepRunner()
         self._timer: asyncio.TimerHandle | None = None
 
     async def commit_update(
@@ -157,10 +138,32 @@ class SumWriter:
         size = get_sum_layout(first.layout).size
         async with self._limiter.reserve(size):
             total = context.buffers.allocate(size)
-            await context.compute_threads.run(_compute_sum, total, members)
+            await self._compute_sum(total, members)
             cluster_time = context.link.get_cluster_time()
             placement_key = self._get_placement_key(first.ticket)
             return await context.blobs.store(total, cluster_time, placement_key)
+
+    async def _compute_sum(self, total: memoryview, members: list[tuple[_Member, float]]) -> None:
+        """Add the updates in memory in one pass, and files one at a time to bound the memory."""
+        terms = [
+            Term(item.slot.map_data(), weight) for item, weight in members if not item.slot.is_file
+        ]
+        if add := bool(terms):
+            await self._steps.run(accumulate_terms_in_steps(total, members[0][0].layout, terms))
+        for member, weight in members:
+            if member.slot.is_file:
+                await self._add_file(total, member, weight, add)
+                add = True
+
+    async def _add_file(self, total: memoryview, member: _Member, weight: float, add: bool) -> None:
+        """A disk can change a file after its validation, so the digest is checked again."""
+        try:
+            term = Term(await self._context.compute_threads.run(member.slot.map_data), weight)
+            await self._steps.run(
+                accumulate_checked_term(total, member.layout, term, member.digest, add=add)
+            )
+        except (OSError, LomaraError):
+            raise _LostUpdateError(member.ticket.lease) from None
 
     def _get_placement_key(self, ticket: Ticket) -> str:
         """The job's name places the second copy on its merger, which can then add all sums alone.

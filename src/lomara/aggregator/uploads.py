@@ -6,7 +6,7 @@ from collections import OrderedDict
 from dataclasses import dataclass, field
 from typing import TypeVar
 
-from lomara.aggregation import ValidatedUpdate, get_max_update_size, validate_update
+from lomara.aggregation import UpdateScanner, get_max_update_size, validate_update
 from lomara.aggregation.integers import list_integer_tensors, measure_integer_changes
 from lomara.aggregator.context import WorkerContext
 from lomara.aggregator.forecast import ArrivalForecast
@@ -44,6 +44,7 @@ class _Upload:
     ticket: Ticket
     digest: str
     slot: Slot
+    scanner: UpdateScanner
     connection: Connection | None = None  # The one that is sending the body.
     idle: asyncio.Event = field(default_factory=asyncio.Event)  # Set without a connection.
     idle_time: float = 0.0
@@ -77,14 +78,15 @@ def check_declared_values(ticket: Ticket, request: Upload) -> None:
             raise LomaraError("invalid", f"the update's affinity is not a {size} by {size} matrix")
 
 
-def _validate_upload(upload: _Upload, layout: Layout) -> ValidatedUpdate:
+def _validate_upload(upload: _Upload, layout: Layout) -> float:
+    """Return the update's norm."""
     return validate_update(
         upload.slot.map_data(),
         layout,
         upload.ticket.encoding,
         max_norm=upload.ticket.max_update_norm,
         expected_digest=upload.digest,
-    )
+    ).norm
 
 
 class UploadReceiver:
@@ -125,7 +127,7 @@ class UploadReceiver:
                 upload.connection.abort()  # The box gave it up, or it would not send again.
                 await upload.idle.wait()
         if ticket.lease not in self._recent_answers and not (upload and upload.outcome):
-            upload = self._prepare_upload(ticket, request)
+            upload = self._prepare_upload(ticket, request, layout)
             await self._receive_body(connection, upload)
             upload.outcome = self._context.tasks.start(self._commit(upload, request, layout))
         await self._send_known_outcome(connection, ticket)
@@ -154,7 +156,7 @@ class UploadReceiver:
             _add_bounded(self._layouts, ticket.model.id, layout, _LAYOUT_COUNT)
         return layout
 
-    def _prepare_upload(self, ticket: Ticket, request: Upload) -> _Upload:
+    def _prepare_upload(self, ticket: Ticket, request: Upload, layout: Layout) -> _Upload:
         if upload := self._uploads.get(ticket.lease):
             if (upload.digest, upload.slot.size) == (request.digest, request.size):
                 return upload
@@ -171,7 +173,8 @@ class UploadReceiver:
                 slot = self._spool.allocate(request.size)
         if slot is None:
             raise LomaraError("overloaded", f"the spool has no space for {request.size} bytes")
-        upload = self._uploads[ticket.lease] = _Upload(ticket, request.digest, slot)
+        scanner = UpdateScanner(layout, ticket.encoding)
+        upload = self._uploads[ticket.lease] = _Upload(ticket, request.digest, slot, scanner)
         return upload
 
     async def _receive_body(self, connection: Connection, upload: _Upload) -> None:
@@ -180,7 +183,7 @@ class UploadReceiver:
         self._forecast.record_upload(upload.ticket, time.monotonic(), upload.slot)
         connection.send_header(Continue(upload.slot.received_bytes))
         try:
-            await upload.slot.receive(connection)
+            await upload.slot.receive(connection, upload.scanner.consume)
         except OSError as error:
             self._forecast.remove(upload.ticket)
             if isinstance(error, SpoolError):
@@ -198,7 +201,9 @@ class UploadReceiver:
         context, ticket = self._context, upload.ticket
         try:
             try:
-                validated = await context.compute_threads.run(_validate_upload, upload, layout)
+                norm = upload.scanner.compute_accepted_norm(upload.digest, ticket.max_update_norm)
+                if norm is None:
+                    norm = await context.compute_threads.run(_validate_upload, upload, layout)
                 integer_changes = None
                 if list_integer_tensors(layout):
                     integer_changes = await context.compute_threads.run(
@@ -211,7 +216,7 @@ class UploadReceiver:
                 ticket.lease,
                 request.sample_count,
                 weight,
-                validated.norm,
+                norm,
                 request.scalars,
                 request.affinity,
                 integer_changes,

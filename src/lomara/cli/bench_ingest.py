@@ -59,6 +59,8 @@ def run_ingest_benchmark(
             print(f"{key:<26}{value:,.3f}")
         elif key.endswith("_count"):
             print(f"{key:<26}{value:,}")
+        elif isinstance(value, str):
+            print(f"{key:<26}{value}")
     for violation in result.violations:
         print(f"violation: {violation}")
     if result.is_broken:

@@ -4,7 +4,8 @@ import asyncio
 import contextlib
 import logging
 import threading
-from collections.abc import AsyncIterator, Callable, Coroutine
+import time
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterable
 from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
 from typing import Any, Generic, ParamSpec, TypeVar
@@ -13,6 +14,9 @@ logger = logging.getLogger(__name__)
 
 _Parameters = ParamSpec("_Parameters")
 _Result = TypeVar("_Result")
+# The real seconds for which a StepRunner holds the event loop at a time.
+_MIN_TURN_SECONDS = 0.002
+_MAX_TURN_SECONDS = 0.02
 
 
 class ThreadPool:
@@ -33,6 +37,30 @@ class ThreadPool:
 
     def close(self) -> None:
         self._executor.shutdown(wait=False, cancel_futures=True)
+
+
+class StepRunner:
+    """Runs computations of short steps on the event loop, one computation in each iteration.
+
+    A thread would take the GIL from a busy loop after every step, which costs as much as a step
+    of 0.1 ms. See journal/aggregation-kernels.md.
+    """
+
+    def __init__(self) -> None:
+        self._turn_lock = asyncio.Lock()
+        self._turn_seconds = _MIN_TURN_SECONDS
+
+    async def run(self, steps: Iterable[object]) -> None:
+        iterator = iter(steps)
+        while True:
+            async with self._turn_lock:
+                end_time = time.perf_counter() + self._turn_seconds
+                if all(time.perf_counter() < end_time for _ in iterator):
+                    return
+                await asyncio.sleep(0)
+                # Matching the time of the loop's other work gives computations half of it.
+                other_seconds = time.perf_counter() - end_time
+                self._turn_seconds = min(max(other_seconds, _MIN_TURN_SECONDS), _MAX_TURN_SECONDS)
 
 
 class BackgroundTasks:

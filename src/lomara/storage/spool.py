@@ -14,7 +14,7 @@ from pathlib import Path
 from lomara.runtime.concurrency import BackgroundTasks, ThreadPool
 from lomara.storage.blob_store import get_usable_disk_bytes, transfer_range
 from lomara.storage.buffers import BufferPool, round_to_size_class
-from lomara.transport.connection import Connection
+from lomara.transport.connection import Connection, Consumer
 
 logger = logging.getLogger(__name__)
 
@@ -40,8 +40,11 @@ class Slot(ABC):
         self.received_bytes = 0
 
     @abstractmethod
-    async def receive(self, connection: Connection) -> None:
-        """Receive the bytes from received_bytes to the end. After an OSError it can resume."""
+    async def receive(self, connection: Connection, consume: Consumer) -> None:
+        """Receive the bytes from received_bytes to the end. After an OSError it can resume.
+
+        `consume` is given each byte once, in order.
+        """
 
     @abstractmethod
     def map_data(self) -> memoryview:
@@ -135,8 +138,12 @@ class _MemorySlot(Slot):
         self._spool = spool
         self._data = data
 
-    async def receive(self, connection: Connection) -> None:
-        await connection.receive_into(self._data[self.received_bytes :], self._count_part)
+    async def receive(self, connection: Connection, consume: Consumer) -> None:
+        def consume_part(part: memoryview) -> None:
+            self.received_bytes += len(part)
+            consume(part)
+
+        await connection.receive_into(self._data[self.received_bytes :], consume_part)
 
     def map_data(self) -> memoryview:
         return self._data
@@ -144,9 +151,6 @@ class _MemorySlot(Slot):
     def release(self) -> None:
         self._spool._memory_bytes -= round_to_size_class(self.size)
         del self._data
-
-    def _count_part(self, part: memoryview) -> None:
-        self.received_bytes += len(part)
 
 
 class _FileSlot(Slot):
@@ -159,7 +163,7 @@ class _FileSlot(Slot):
         self._spool = spool
         self._path = path
 
-    async def receive(self, connection: Connection) -> None:
+    async def receive(self, connection: Connection, consume: Consumer) -> None:
         spool = self._spool
         has_space = spool._buffers.has_space(_FILE_CHUNK_BYTES)
         chunk_bytes = _FILE_CHUNK_BYTES if has_space else _SMALL_FILE_CHUNK_BYTES
@@ -174,6 +178,7 @@ class _FileSlot(Slot):
                 raise SpoolError(f"cannot write to the spool: {error.strerror}") from error
             self.received_bytes += len(chunk)
             spool.written_bytes += len(chunk)
+            consume(chunk)
 
     def map_data(self) -> memoryview:
         with self._path.open("rb") as file:

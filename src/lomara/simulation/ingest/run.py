@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import ssl
 import subprocess
 import sys
 import tempfile
@@ -67,6 +68,7 @@ class IngestReport(Struct, kw_only=True):
     is_broken: bool
     violations: list[str]
     core_count: int  # Shared by the servers and the boxes.
+    openssl_version: str  # Of the servers and the boxes, which use this interpreter.
     duration_seconds: float
     version_count: int
     recomputed_version_count: int  # Every version, the warm-up's too.
@@ -274,6 +276,7 @@ def _create_report(
         is_broken=bool(violations),
         violations=violations,
         core_count=count_usable_cores(),
+        openssl_version=ssl.OPENSSL_VERSION,
         duration_seconds=duration_seconds,
         version_count=len(measured),
         recomputed_version_count=recomputed_version_count,

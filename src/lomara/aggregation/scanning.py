@@ -1,0 +1,82 @@
+"""Validating an update while it arrives, when each part is still in the CPU cache."""
+
+import math
+from bisect import bisect_right
+from operator import attrgetter
+
+import numpy as np
+
+from lomara.aggregation.blocks import decode_block, get_scratch, plan_blocks
+from lomara.aggregation.validation import MAX_INTEGER_DELTA, MAX_UPDATE_NORM, get_max_magnitude
+from lomara.protocol.tasks import Encoding
+from lomara.protocol.tensors import Layout, create_hasher, get_update_layout
+from lomara.protocol.tensors.norms import sum_block_squares
+
+# In the canonical layout, no element spans a multiple of this offset.
+_ALIGNMENT = 8
+
+
+class UpdateScanner:
+    """Accepts a valid update in the canonical layout, unless it is quantized.
+
+    It never rejects: `validate_update` decides on every other update, and names the fault.
+    """
+
+    def __init__(self, model_layout: Layout, encoding: Encoding) -> None:
+        self._layout = get_update_layout(model_layout, encoding)
+        self._blocks = plan_blocks(model_layout, self._layout)
+        self._hasher = create_hasher()
+        self._is_acceptable = encoding != "int8"
+        self._offset = 0  # Of the first byte that is not scanned.
+        self._unscanned = b""  # Fewer than _ALIGNMENT bytes.
+        self._square_sum = 0.0
+
+    def consume(self, part: memoryview) -> None:
+        """Take the next bytes of the update."""
+        if not self._is_acceptable:
+            return
+        self._hasher.update(part)
+        if self._unscanned:
+            missing_size = _ALIGNMENT - len(self._unscanned)
+            self._unscanned += part[:missing_size]
+            if len(self._unscanned) < _ALIGNMENT:
+                return
+            self._scan(memoryview(self._unscanned))
+            part = part[missing_size:]
+        aligned_size = len(part) - len(part) % _ALIGNMENT
+        self._scan(part[:aligned_size])
+        self._unscanned = bytes(part[aligned_size:])
+
+    def compute_accepted_norm(self, expected_digest: str, max_norm: float) -> float | None:
+        """After the last part, return the update's norm, or None if it is not accepted."""
+        if (
+            not self._is_acceptable
+            or self._offset + len(self._unscanned) != self._layout.size
+            or self._hasher.hexdigest() != expected_digest
+        ):
+            return None
+        self._scan(memoryview(self._unscanned))
+        self._unscanned = b""
+        norm = math.sqrt(self._square_sum)
+        return norm if self._is_acceptable and norm <= min(max_norm, MAX_UPDATE_NORM) else None
+
+    def _scan(self, data: memoryview) -> None:
+        start, end = self._offset, self._offset + len(data)
+        self._offset = end
+        if header := self._layout.header[start:end]:
+            self._is_acceptable &= bytes(data[: len(header)]) == header
+        blocks = self._blocks
+        for index in range(bisect_right(blocks, start, key=attrgetter("source_end")), len(blocks)):
+            block = blocks[index]
+            first = max(start, block.source_offset)
+            if first >= end:
+                break
+            length = (min(end, block.source_end) - first) // block.source_dtype.itemsize
+            block = block._replace(source_offset=first - start, length=length)
+            if not block.is_integer:
+                with np.errstate(all="ignore"):
+                    values = decode_block(data, block, 1.0, get_scratch(block))
+                    self._square_sum += sum_block_squares(values)
+            elif block.source_dtype == np.int64:
+                deltas = np.frombuffer(data, np.int64, length, block.source_offset)
+                self._is_acceptable &= get_max_magnitude(deltas) <= MAX_INTEGER_DELTA
