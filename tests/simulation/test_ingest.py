@@ -51,5 +51,6 @@ def test_every_version_is_right_through_spool_files_and_a_leader_kill(group_comm
     report = run_ingest(options)
 
     assert report.violations == []
+    assert report.kill_lag_seconds > 0
     assert report.recomputed_version_count > report.version_count > 0
     assert (report.updates_per_sum > 1) == group_commit

@@ -27,7 +27,8 @@ def run_ingest_benchmark(
     shards: Annotated[int | None, typer.Option(min=1, help="Processes for the boxes.")] = None,
     memory_mb: Annotated[int, typer.Option(min=1, help="Each worker's memory budget.")] = 2000,
     kill: Annotated[
-        Literal["leader", "aggregator"] | None, typer.Option(help="Kill this node halfway.")
+        Literal["leader", "aggregator"] | None,
+        typer.Option(help="Kill the leading or the merging node during a merge."),
     ] = None,
     report: ReportOption = None,
 ) -> None:

@@ -8,7 +8,7 @@ import sys
 import tempfile
 import time
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Literal
 
@@ -19,14 +19,14 @@ from lomara.aggregator.statistics import WorkerStatistics, fetch_statistics
 from lomara.client import Client
 from lomara.config import NodeSettings
 from lomara.deployment.local import LocalCluster
-from lomara.protocol.api import VersionInfo
+from lomara.leadership.routing import assign_mergers
+from lomara.protocol.api import TaskDetail, VersionInfo
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tasks import TaskSpec
 from lomara.runtime.children import ChildProcess, start_child
 from lomara.runtime.process import count_usable_cores
 from lomara.simulation.bench.shards import MAX_BOXES_PER_SHARD
 from lomara.simulation.bench.usage import UsageMonitor
-from lomara.simulation.faults.injector import FaultInjector
 from lomara.simulation.ingest.model import IngestModel
 from lomara.simulation.ingest.shard import (
     TASK_NAME,
@@ -41,6 +41,7 @@ from lomara.verification.report import Percentiles, ServerUsage, compute_percent
 WARM_UP_SECONDS = 3.0
 ROUND_TIMEOUT_SECONDS = 600.0
 _POLL_SECONDS = 0.1
+_MERGE_POLL_SECONDS = 0.01
 _SHARD_EXIT_TIMEOUT_SECONDS = 30.0
 _RETAINED_VERSION_COUNT = 2
 
@@ -57,7 +58,7 @@ class IngestOptions(Struct, kw_only=True):
     worker_count: int = 2  # Per aggregator node.
     shard_count: int | None = None  # None: half of the cores.
     memory_budget_mb: int = NodeSettings().memory_budget_mb
-    kill: Literal["leader", "aggregator"] | None = None  # Killed halfway through the run.
+    kill: Literal["leader", "aggregator"] | None = None  # Killed during a merge, from halfway on.
 
 
 class IngestReport(Struct, kw_only=True):
@@ -78,6 +79,8 @@ class IngestReport(Struct, kw_only=True):
     cpu_seconds_per_gb: float
     peak_rss_mb: float
     publish_lag_seconds: Percentiles | None
+    # Real seconds from the due time of the round that `kill` hit until its version was read.
+    kill_lag_seconds: float | None
     ack_latency_seconds: Percentiles | None
     # Over the whole run, from the workers that are alive at its end.
     updates_per_sum: float
@@ -144,9 +147,10 @@ def measure_ingest(cluster: LocalCluster, options: IngestOptions) -> IngestRepor
         first = watcher.wait_for_next_version()
         with UsageMonitor(cluster.list_processes) as monitor:
             start_time = time.monotonic()
+            kill_lag_seconds = None
             if options.kill is not None:
                 watcher.poll_until(start_time + options.seconds / 2)
-                cluster.kill_nodes(asyncio.run(FaultInjector(cluster).select_nodes(options.kill)))
+                kill_lag_seconds = _kill_during_merge(cluster, client, options.kill)
             watcher.poll_until(start_time + options.seconds)
             last = watcher.wait_for_next_version()
             duration_seconds = time.monotonic() - start_time
@@ -173,12 +177,40 @@ def measure_ingest(cluster: LocalCluster, options: IngestOptions) -> IngestRepor
             for item in updates
             if first.number <= item.base_version < last.number
         ],
+        kill_lag_seconds=kill_lag_seconds,
         usage=monitor.get_usage(),
         statistics=list(statistics.values()),
         violations=violations,
         recomputed_version_count=len(versions) - 1,
         failed_lease_count=sum(result.failure_count for result in results),
     )
+
+
+def _kill_during_merge(cluster: LocalCluster, client: Client, target: str) -> float:
+    """Kill the leader's node or the merger's, and return an upper bound of the round's lag."""
+    status = client.get_status()
+    latest = client.get_version(TASK_NAME)
+    nodes = {worker.name: worker.node for worker in status.workers}
+    merger = assign_mergers({latest.job: latest.size}, nodes)[latest.job]
+    assert status.leader is not None
+    _, open_time = _poll_task(client, lambda task: not task.open_round.merging, time.monotonic())
+    sealed, open_time = _poll_task(client, lambda task: task.open_round.merging, open_time)
+    cluster.kill_nodes([status.leader if target == "leader" else nodes[merger]])
+    _poll_task(client, lambda task: task.latest.number > sealed.latest.number, open_time)
+    return time.monotonic() - open_time
+
+
+def _poll_task(
+    client: Client, is_reached: Callable[[TaskDetail], bool], start_time: float
+) -> tuple[TaskDetail, float]:
+    """Return the first state that passes, and when the request before it began, or start_time."""
+    previous_time = start_time
+    while (request_time := time.monotonic()) < start_time + ROUND_TIMEOUT_SECONDS:
+        if is_reached(task := client.get_task(TASK_NAME)):
+            return task, previous_time
+        previous_time = request_time
+        time.sleep(_MERGE_POLL_SECONDS)
+    raise LomaraError("unavailable", f"no merge started or ended in {ROUND_TIMEOUT_SECONDS:g} s")
 
 
 def _create_task_spec(options: IngestOptions) -> TaskSpec:
@@ -262,6 +294,7 @@ def _create_report(
     measured: list[VersionInfo],
     duration_seconds: float,
     latencies: list[float],
+    kill_lag_seconds: float | None,
     usage: ServerUsage,
     statistics: list[WorkerStatistics],
     violations: list[str],
@@ -286,6 +319,7 @@ def _create_report(
         cpu_seconds_per_gb=usage.cpu_seconds * 1e3 / published_mb,
         peak_rss_mb=usage.peak_rss_mb,
         publish_lag_seconds=compute_percentiles([v.publish_time - v.due_time for v in measured]),
+        kill_lag_seconds=kill_lag_seconds,
         ack_latency_seconds=compute_percentiles(latencies),
         updates_per_sum=sum(item.acknowledged_count for item in statistics)
         / max(1, sum(item.sum_count for item in statistics)),
