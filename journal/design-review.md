@@ -70,5 +70,4 @@ handlers and callbacks with a fixed signature.
 
 - The tests have six `wait_until` helpers, with different timeouts and for blocking, awaitable and
   plain conditions.
-- The real and the virtual simulated box each build the `box_up` history line.
 - Methods keep a bare verb where the receiver is the noun (`log.append`, `scheduler.plan`).

@@ -40,6 +40,8 @@ One box could move an integer tensor across its whole range. No option was measu
 | Refuse changes except to known counters | It breaks any `state_dict` with a counter or a mask of its own. |
 | A fixed limit of 2³² for each element (chosen) | It only prevents saturation. An index can still be pushed out of range, which `docs/security.md` states. |
 
+`outliers.md` has the rule that was added to this limit later.
+
 ## Left as it is
 
 - A scalar that a site's policy omits is named only in that site's trainer log.

@@ -90,3 +90,10 @@ was a bug in the leader. The next two broke the share promise (at most 0.884 at 
 0.897 at 3), with the first scheduler. With its next version, `worst_share` was 0.912 and 0.902 at
 time scale 10, and 0.926 at 5. The margin is thin at 10, where each failover lasts ten times longer
 in workload seconds.
+
+## Rerun on new seeds
+
+The split rule and the search changed after the result above. `lomara bench grouping --seeds 100-119`
+at `9ae4dd6` ran once, on seeds that had never been run; `docs/performance.md` has its table. Cosine
+recovered 99 of 100 partitions and lookahead 79. The smallest margins are in `2+2+2`, at 2.8% below
+independent training against a target of 2%, and in `unrelated`, at 2.2% above against a limit of 3%.

@@ -36,3 +36,7 @@ A member that arrives after its family's first acknowledged update trains apart.
 ## Cancelling
 
 Cancelling first revoked the running leases. A revoked lease counts for nothing, so the task's last window lost half a lease: shares of 0.72 to 0.87 with 200 to 400 s leases, which no scheduler can foresee. Cancelling now only stops new leases, and the last round seals when no running lease is left. Deleting revokes.
+
+## An exception in the scheduler
+
+The scheduler's callbacks run inside commands, so one exception crashed every replica, again in every replay. Catching it around the command would leave the state half changed. It is now caught around the callback, and the scheduler is rebuilt from the state at its next use, at most every 10 s. The rebuild may fail on the same state, so loading, saving and a task's status work without a scheduler, and the task at fault can be deleted. The old scheduler's share windows are not carried over, because they may be the cause. The simulator, the tests and the fault campaign still fail on such an exception. The wrapper costs 80 of about 3,400 bytecodes a lease.
