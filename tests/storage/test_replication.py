@@ -124,15 +124,37 @@ async def test_draining_node_receives_no_copy(nodes) -> None:
     assert sorted(blob.nodes) == ["node1", "node2"]
 
 
-async def test_copy_with_another_digest_is_not_stored(nodes) -> None:
+@pytest.mark.parametrize("stripe_count", [1, 3])
+async def test_copy_with_another_digest_is_not_stored(nodes, stripe_count: int) -> None:
     peers = BlobPeers(nodes["node0"].config)
     address = peers.get_address(nodes["node0"].directory.workers[1])
 
     with pytest.raises(LomaraError, match="another digest"):
-        await peers.client.put_blob(address, create_blob(0.0, "0" * 32, len(DATA)), DATA)
+        await peers.client.put_blob(
+            address, create_blob(0.0, "0" * 32, len(DATA)), DATA, stripe_count
+        )
 
     assert nodes["node1"].store.list_ids() == []
     peers.close()
+
+
+@pytest.mark.parametrize("is_release_0_1", [False, True])
+async def test_urgent_blob_is_stored_in_stripes(nodes, monkeypatch, is_release_0_1: bool) -> None:
+    monkeypatch.setattr("lomara.storage.peers.STRIPE_BYTES", len(DATA) // 3)
+    handle_request, requests = BlobService.handle_request, []
+
+    async def record_request(service, connection, request) -> None:
+        if is_release_0_1 and type(request) is not PutBlob:
+            raise LomaraError("invalid", "malformed header")
+        requests.append(type(request).__name__)
+        await handle_request(service, connection, request)
+
+    monkeypatch.setattr(BlobService, "handle_request", record_request)
+
+    blob = await nodes["node0"].blobs.store(DATA, 0.0, "job", is_urgent=True)
+
+    assert set(requests) == ({"PutBlob"} if is_release_0_1 else {"PutStripedBlob", "PutStripe"})
+    assert all(nodes[name].store.read(blob.id) == DATA for name in blob.nodes)
 
 
 async def test_corrupt_copy_is_reported_on_read_and_repaired(nodes) -> None:

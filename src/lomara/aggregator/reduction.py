@@ -3,7 +3,7 @@
 A busy job makes sums faster than one worker can receive them, so each is added to a subtotal on a
 node that holds it. The total is then a reduce-scatter and a gather: each of those workers adds one
 byte range of all subtotals, and the merger collects the ranges. Whatever the number of sums, a
-worker sends and receives about twice the size of one.
+worker sends and receives about the size of one.
 """
 
 import asyncio
@@ -56,7 +56,10 @@ class RoundReducer:
             total = context.buffers.allocate(layout.size)
             total[: len(layout.header)] = layout.header
             range_count = 1 + len(keys) * layout.size // BYTES_PER_RANGE
-            ranges = split_sum(layout, min(range_count, MAX_RANGE_COUNT))
+            range_count = min(range_count, MAX_RANGE_COUNT)
+            if range_count > (reducer_count := len(self._choose_reducers(keys))):
+                range_count -= range_count % reducer_count
+            ranges = split_sum(layout, range_count)
 
             async def reduce_range(reducer: str, start: int, end: int) -> None:
                 request = GetRange(inputs.round_id, start, end, keys)
@@ -72,8 +75,8 @@ class RoundReducer:
             for attempt in range(MAX_ATTEMPT_COUNT):
                 if attempt:
                     keys = await self._prepare_subtotals(inputs, failed_nodes)
+                reducers = self._choose_reducers(keys)
                 # The rotation gives a range that failed to another worker.
-                reducers = sorted(keys, key=lambda name: name != self._name)
                 await asyncio.gather(
                     *(
                         reduce_range(reducers[index % len(reducers)], *byte_range)
@@ -83,6 +86,11 @@ class RoundReducer:
                 if not ranges:
                     return total
         return (await self._subtotals.add_sums(inputs, is_hint=False)).data
+
+    def _choose_reducers(self, keys: dict[str, str]) -> list[str]:
+        """The merger has the total to receive and the model to send, so others add if they can."""
+        others = [name for name in keys if name != self._name]
+        return others if len(others) > 1 else [self._name]
 
     async def _prepare_subtotals(
         self, inputs: RoundInputs, failed_nodes: set[str]

@@ -16,11 +16,10 @@ from lomara.transport.connection import Connection
 from lomara.transport.messages import (
     AddSums,
     AnyRequest,
+    BlobRequest,
     Body,
     Download,
-    GetBlob,
     GetRange,
-    PutBlob,
     Upload,
 )
 from lomara.transport.server import RequestHandler, send_pending_frames
@@ -63,7 +62,7 @@ class TransferService:
         self, connection: Connection, peer: Peer, request: AnyRequest
     ) -> None:
         context = self._context
-        if isinstance(request, PutBlob | GetBlob):
+        if isinstance(request, BlobRequest):
             context.access.check_role(peer, "node")
             await self._blob_service.handle_request(connection, request)
             return

@@ -5,7 +5,7 @@ import contextlib
 import logging
 import threading
 import time
-from collections.abc import AsyncIterator, Callable, Coroutine, Iterable
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
 from typing import Any, Generic, ParamSpec, TypeVar
@@ -145,18 +145,32 @@ async def call_in_thread(
     return await asyncio.wrap_future(future)
 
 
-async def run_with_background(
-    main: Coroutine[Any, Any, object], *background: Coroutine[Any, Any, object]
-) -> None:
-    """Run the coroutines together until `main` returns. Raise the first error of any."""
+@contextlib.contextmanager
+def _raise_first_error() -> Iterator[None]:
     try:
-        async with asyncio.TaskGroup() as group:
-            tasks = [group.create_task(coroutine) for coroutine in background]
-            await group.create_task(main)
-            for task in tasks:
-                task.cancel()
+        yield
     except ExceptionGroup as errors:
         error: Exception = errors
         while isinstance(error, ExceptionGroup):
             error = error.exceptions[0]
         raise error from None
+
+
+async def run_together(coroutines: Iterable[Coroutine[Any, Any, object]]) -> None:
+    """Run all to their end. The first error cancels the others, and is raised."""
+    with _raise_first_error():
+        async with asyncio.TaskGroup() as group:
+            for coroutine in coroutines:
+                group.create_task(coroutine)
+
+
+async def run_with_background(
+    main: Coroutine[Any, Any, object], *background: Coroutine[Any, Any, object]
+) -> None:
+    """Run the coroutines together until `main` returns. Raise the first error of any."""
+    with _raise_first_error():
+        async with asyncio.TaskGroup() as group:
+            tasks = [group.create_task(coroutine) for coroutine in background]
+            await group.create_task(main)
+            for task in tasks:
+                task.cancel()

@@ -1,16 +1,28 @@
 """Serving other nodes' requests to store and to read blobs."""
 
+import asyncio
 from contextlib import AsyncExitStack
 
 from lomara.protocol.errors import LomaraError
+from lomara.protocol.tensors import compute_digest
 from lomara.protocol.values import Blob
 from lomara.runtime.concurrency import ByteLimiter
 from lomara.storage.buffers import BufferPool
 from lomara.storage.node_blobs import NodeBlobs
-from lomara.storage.peers import receive_blob
+from lomara.storage.peers import check_digest, receive_blob
 from lomara.transport.connection import Connection
-from lomara.transport.messages import Body, Continue, GetBlob, PutBlob, Stored
+from lomara.transport.messages import (
+    BlobRequest,
+    Body,
+    Continue,
+    PutBlob,
+    PutStripe,
+    PutStripedBlob,
+    Received,
+    Stored,
+)
 from lomara.transport.node_client import PEER_TIMEOUT_SECONDS
+from lomara.transport.pool import expect_reply, receive_reply
 from lomara.transport.server import send_pending_frames
 
 # The optimizer state of the largest model with the narrowest dtype is under this.
@@ -24,12 +36,16 @@ class BlobService:
         self._blobs = blobs
         self._buffers = buffers
         self._limiter = ByteLimiter(receive_bytes)
+        self._striped_copies: dict[str, memoryview] = {}  # Those being received, by blob ID.
 
-    async def handle_request(self, connection: Connection, request: PutBlob | GetBlob) -> None:
+    async def handle_request(self, connection: Connection, request: BlobRequest) -> None:
+        if isinstance(request, PutStripe):
+            await self._receive_stripe(connection, request)
+            return
         if request.size > MAX_BLOB_BYTES:
             raise LomaraError("too_large", f"{request.size=} exceeds {MAX_BLOB_BYTES}")
         if isinstance(request, PutBlob):
-            await self._receive_copy(connection, Blob(request.id, request.digest, request.size, []))
+            await self._receive_copy(connection, request)
             return
         blob = Blob(request.id, request.digest, request.size, request.fetch_nodes)
         with send_pending_frames(connection):
@@ -40,7 +56,8 @@ class BlobService:
         connection.send_header(Body(len(data)))
         await connection.send_body(data)
 
-    async def _receive_copy(self, connection: Connection, blob: Blob) -> None:
+    async def _receive_copy(self, connection: Connection, request: PutBlob) -> None:
+        blob = Blob(request.id, request.digest, request.size, [])
         async with AsyncExitStack() as stack:
             with send_pending_frames(connection):
                 await stack.enter_async_context(self._limiter.reserve(blob.size))
@@ -48,7 +65,28 @@ class BlobService:
             connection.send_header(Continue(0))
             # A paused sender must not hold the memory that other copies wait for.
             with connection.stream.override_timeout(PEER_TIMEOUT_SECONDS):
-                await receive_blob(connection, blob, data)
+                if isinstance(request, PutStripedBlob):
+                    await self._wait_for_stripes(connection, blob, data)
+                else:
+                    await receive_blob(connection, blob, data)
             with send_pending_frames(connection):
                 await self._blobs.write_copy(blob, data)
+        connection.send_header(Stored())
+
+    async def _wait_for_stripes(self, connection: Connection, blob: Blob, data: memoryview) -> None:
+        self._striped_copies[blob.id] = data
+        try:
+            expect_reply(await receive_reply(connection), Received)
+        finally:
+            self._striped_copies.pop(blob.id, None)
+        with send_pending_frames(connection):
+            check_digest(blob, await asyncio.to_thread(compute_digest, data))
+
+    async def _receive_stripe(self, connection: Connection, request: PutStripe) -> None:
+        data = self._striped_copies.get(request.id)
+        if data is None or not request.start <= request.end <= len(data):
+            raise LomaraError("not_found", f"no copy in progress has the range of {request}")
+        connection.send_header(Continue(0))
+        with connection.stream.override_timeout(PEER_TIMEOUT_SECONDS):
+            await connection.receive_into(data[request.start : request.end])
         connection.send_header(Stored())

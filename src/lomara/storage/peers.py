@@ -24,7 +24,10 @@ MIN_RESPONSE_SECONDS = 1.0
 MIN_TRANSFER_TIMEOUT_SECONDS = 30.0
 # A copy that takes this many times the recent mean is also started on a spare node.
 HEDGE_FACTOR = 4.0
-MAX_EARLY_SPARE_COUNT = 2
+# An urgent blob is sent on a connection for each this many bytes. Among the boxes' transfers, one
+# connection gets a small part of a node's bandwidth. See journal/scale.md.
+STRIPE_BYTES = 16 * 10**6
+MAX_STRIPE_COUNT = 8
 # Transfers slower than this, beyond MIN_TRANSFER_TIMEOUT_SECONDS, fail.
 MIN_BYTES_PER_SECOND = 2e6
 MIN_READ_BYTES_PER_SECOND = 100e6
@@ -49,7 +52,11 @@ def get_response_timeout(blob: Blob) -> float:
 async def receive_blob(connection: Connection, blob: Blob, destination: memoryview) -> None:
     hasher = create_hasher()
     await connection.receive_into(destination, hasher.update)
-    if hasher.hexdigest() != blob.digest:
+    check_digest(blob, hasher.hexdigest())
+
+
+def check_digest(blob: Blob, received_digest: str) -> None:
+    if received_digest != blob.digest:
         raise LomaraError("corrupt", f"the received bytes of blob {blob.id} have another digest")
 
 
@@ -113,8 +120,7 @@ class BlobPeers:
     ) -> Blob:
         """Return the blob with copy_count distinct nodes that fsynced it, or raise "unavailable".
 
-        `key` is the name of the job. write_local, if given, writes this node's copy. An urgent
-        blob gets its first spare copies early, because connections differ much in speed under load.
+        `key` is the name of the job. write_local, if given, writes this node's copy.
         """
         candidates = self.order_workers(key, workers)
         first_choices = candidates[:copy_count]
@@ -123,6 +129,7 @@ class BlobPeers:
         errors: list[str] = []
         cost_bytes = blob.size + _COPY_OVERHEAD_BYTES
         spare_count = 0
+        stripe_count = min(MAX_STRIPE_COUNT, blob.size // STRIPE_BYTES) if is_urgent else 1
         try:
             while len(nodes) < copy_count:
                 while len(nodes) + len(running) < copy_count + spare_count:
@@ -133,21 +140,17 @@ class BlobPeers:
                     if worker is None:
                         break
                     candidates.remove(worker)
-                    running[asyncio.create_task(self._copy(worker, blob, data, write_local))] = (
-                        worker
-                    )
+                    copy = self._copy(worker, blob, data, write_local, stripe_count)
+                    running[asyncio.create_task(copy)] = worker
                 if len(nodes) + len(running) < copy_count:
                     raise LomaraError(
                         "unavailable",
                         f"fewer than copy_count={copy_count} nodes can store a blob: "
                         + ("; ".join(errors) or "too few are live"),
                     )
-                seconds_per_byte = HEDGE_FACTOR * self._seconds_per_byte
-                if is_urgent and spare_count < MAX_EARLY_SPARE_COUNT:
-                    seconds_per_byte = min(seconds_per_byte, _INITIAL_SECONDS_PER_BYTE)
                 finished, _ = await asyncio.wait(
                     running,
-                    timeout=MIN_HEDGE_SECONDS + cost_bytes * seconds_per_byte,
+                    timeout=MIN_HEDGE_SECONDS + HEDGE_FACTOR * cost_bytes * self._seconds_per_byte,
                     return_when=asyncio.FIRST_COMPLETED,
                 )
                 spare_count += not finished
@@ -213,14 +216,19 @@ class BlobPeers:
         )
 
     async def _copy(
-        self, worker: WorkerInfo, blob: Blob, data: memoryview, write_local: LocalWriter | None
+        self,
+        worker: WorkerInfo,
+        blob: Blob,
+        data: memoryview,
+        write_local: LocalWriter | None,
+        stripe_count: int,
     ) -> None:
         start_time = time.monotonic()
         async with asyncio.timeout(_get_timeout(blob)):
             if write_local is not None and worker.node == self._config.name:
                 await write_local(blob, data)
                 return
-            await self.client.put_blob(self.get_address(worker), blob, data)
+            await self.client.put_blob(self.get_address(worker), blob, data, stripe_count)
         seconds_per_byte = (time.monotonic() - start_time) / (blob.size + _COPY_OVERHEAD_BYTES)
         # The cap keeps one stall from delaying the spare copies of many later blobs.
         seconds_per_byte = min(seconds_per_byte, HEDGE_FACTOR * self._seconds_per_byte)

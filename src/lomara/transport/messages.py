@@ -64,6 +64,18 @@ class PutBlob(Request, tag="put_blob"):
     size: NonNegativeInt
 
 
+class PutStripedBlob(PutBlob, tag="put_striped_blob"):
+    """After Continue, the client sends the bytes as PutStripe requests, and then Received here."""
+
+
+class PutStripe(Request, tag="put_stripe"):
+    """Nodes only: a byte range of the blob of a PutStripedBlob that is in progress."""
+
+    id: BlobId
+    start: NonNegativeInt
+    end: NonNegativeInt
+
+
 class GetBlob(Request, tag="get_blob"):
     """Nodes only: read a blob. A worker whose node lacks it first fetches it from fetch_nodes."""
 
@@ -114,7 +126,7 @@ class Received(Reply, tag="received"):
 
 
 class Stored(Reply, tag="stored"):
-    """The copy is fsynced, or the subtotal is in memory."""
+    """The copy is fsynced, or the stripe or the subtotal is in memory."""
 
 
 class Failure(Reply, tag="error"):
@@ -124,5 +136,6 @@ class Failure(Reply, tag="error"):
     message: str
 
 
-AnyRequest = Download | Upload | Query | PutBlob | GetBlob | AddSums | GetRange
+BlobRequest = PutBlob | PutStripedBlob | PutStripe | GetBlob
+AnyRequest = Download | Upload | Query | BlobRequest | AddSums | GetRange
 AnyReply = Pending | Body | Continue | Received | Stored | Failure | Receipt | Rejection

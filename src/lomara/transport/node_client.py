@@ -4,12 +4,26 @@ import asyncio
 import ssl
 from collections.abc import AsyncIterator, Sequence
 from contextlib import asynccontextmanager
+from itertools import pairwise
 
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.values import Blob
+from lomara.runtime.concurrency import run_together
 from lomara.transport.connection import Connection
-from lomara.transport.messages import AddSums, Body, Continue, GetBlob, GetRange, PutBlob, Stored
+from lomara.transport.messages import (
+    AddSums,
+    Body,
+    Continue,
+    GetBlob,
+    GetRange,
+    PutBlob,
+    PutStripe,
+    PutStripedBlob,
+    Received,
+    Stored,
+)
 from lomara.transport.pool import ConnectionPool, expect_reply, receive_reply
+from lomara.transport.server import send_pending_frames
 
 # A working server sends Pending several times within this many real seconds.
 PEER_TIMEOUT_SECONDS = 2.0
@@ -26,9 +40,37 @@ class NodeTransferClient:
     def close(self) -> None:
         self._pool.close()
 
-    async def put_blob(self, address: str, blob: Blob, data: memoryview) -> None:
+    async def put_blob(
+        self, address: str, blob: Blob, data: memoryview, stripe_count: int = 1
+    ) -> None:
         """Return once the worker's node has checked the digest and fsynced its copy."""
-        request = PutBlob(blob.id, blob.digest, blob.size)
+        if stripe_count > 1:
+            try:
+                return await self._put_stripes(address, blob, data, stripe_count)
+            except LomaraError as error:
+                if error.code != "invalid":  # The reply of a 0.1.0 node, in a rolling upgrade.
+                    raise
+        await self._put_bytes(address, PutBlob(blob.id, blob.digest, blob.size), data)
+
+    async def _put_stripes(
+        self, address: str, blob: Blob, data: memoryview, stripe_count: int
+    ) -> None:
+        request = PutStripedBlob(blob.id, blob.digest, blob.size)
+        offsets = [blob.size * index // stripe_count for index in range(stripe_count + 1)]
+        connection, reply = await self._pool.send_request(address, request)
+        with self._pool.use(connection):
+            expect_reply(reply, Continue)
+            with send_pending_frames(connection):
+                await run_together(
+                    self._put_bytes(address, PutStripe(blob.id, start, end), data[start:end])
+                    for start, end in pairwise(offsets)
+                )
+            connection.send_header(Received())
+            expect_reply(await receive_reply(connection), Stored)
+
+    async def _put_bytes(
+        self, address: str, request: PutBlob | PutStripe, data: memoryview
+    ) -> None:
         connection, reply = await self._pool.send_request(address, request)
         with self._pool.use(connection):
             if isinstance(reply, Continue):
