@@ -128,6 +128,17 @@ def test_lease_gap_counts_only_time_with_a_free_eligible_slot():
     assert check_events(ONE_BOX, leases).lease_gap_seconds == pytest.approx(7)
 
 
+@pytest.mark.parametrize(("idle_box_count", "expected_seconds"), [(0, 0), (1, 600)])
+def test_lease_gap_is_not_stretched_by_many_vanishing_boxes(idle_box_count, expected_seconds):
+    events = [*create_boxes(50 + idle_box_count, slot_count=1), create_task("a")]
+    for index in range(50):
+        time = 10.0 * index + 7
+        events += create_lease(f"box-{index}:1", "a", 0, time, "vanished")
+        events.append(history.BoxDown(time + 0.001, f"box-{index}"))
+
+    assert check_events(events).lease_gap_seconds == pytest.approx(expected_seconds, abs=0.01)
+
+
 def test_bound_of_fleet_limited_by_slots():
     tasks = [create_task(name, train_seconds=60, round_seconds=30) for name in "ab"]
 

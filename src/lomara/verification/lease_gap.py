@@ -9,7 +9,7 @@ from lomara.verification.lease_table import LeaseTable
 from lomara.verification.run import Run
 from lomara.verification.safety import ROUNDING_TOLERANCE
 
-# Within one gap, the fleet is examined at no more than this many of the instants that change it.
+# Within one gap, the fleet is examined at each change, or else at this many evenly spaced times.
 _MAX_PROBE_COUNT = 32
 
 
@@ -54,7 +54,11 @@ def compute_lease_gap(run: Run, eligibility: Eligibility, table: LeaseTable) -> 
 def _select_probes(change_times: FloatArray, start_time: float, end_time: float) -> FloatArray:
     first = np.searchsorted(change_times, start_time, "right")
     last = np.searchsorted(change_times, end_time, "left")
-    return change_times[first : last : 1 + (last - first) // _MAX_PROBE_COUNT]
+    if last - first <= _MAX_PROBE_COUNT:
+        return change_times[first:last]
+    # A sample of the changes would be biased: a vanishing box is free from the end of its lease
+    # until its box_down, which is a change apart but only an instant later.
+    return np.linspace(start_time, end_time, _MAX_PROBE_COUNT + 2)[1:-1]
 
 
 def _has_free_slot(
