@@ -8,6 +8,7 @@ from lomara.coordinator.api import local_handlers
 @pytest.fixture
 async def api_cluster(tmp_path, monkeypatch):
     monkeypatch.setattr(driver, "POLL_INTERVAL_SECONDS", 0.02)
+    monkeypatch.setattr(driver, "PROGRESS_POLL_INTERVAL_SECONDS", 0.02)
     monkeypatch.setattr(local_handlers, "SAMPLE_INTERVAL_SECONDS", 0.0)
     async with start_api_cluster(tmp_path / "cluster") as cluster:
         yield cluster

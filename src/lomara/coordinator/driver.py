@@ -18,6 +18,8 @@ from lomara.protocol.errors import LomaraError
 
 # Real seconds.
 POLL_INTERVAL_SECONDS = 0.08
+# After a read that showed progress. Each read costs the cluster about 7 ms of CPU.
+PROGRESS_POLL_INTERVAL_SECONDS = 0.2
 TAKEOVER_SECONDS = 0.5
 # A larger state makes a healthy leader's longest step, and a needless takeover, more costly.
 TAKEOVER_SECONDS_PER_BOX = 1e-5
@@ -113,7 +115,7 @@ class Driver:
         position = (-1, -1)
         progress_time = quorum_time = get_time()
         while True:
-            read_time = get_time()
+            read_time, delay_seconds = get_time(), POLL_INTERVAL_SECONDS
             try:
                 tail = await self._log.read(self._index)
                 self.leader = tail.leader if tail.leader not in ("", self._config.name) else None
@@ -124,15 +126,18 @@ class Driver:
                     continue
                 box_count = len(self.controller.state.boxes)
                 timeout = TAKEOVER_SECONDS + TAKEOVER_SECONDS_PER_BOX * box_count
-                if read_time > max(
-                    progress_time + timeout, quorum_time + QUORUM_RECOVERY_SECONDS
-                ) and await self._log.acquire(tail.epoch, tail.head_index):
+                takeover_time = max(progress_time + timeout, quorum_time + QUORUM_RECOVERY_SECONDS)
+                if progress_time >= read_time:
+                    delay_seconds = PROGRESS_POLL_INTERVAL_SECONDS
+                elif read_time <= takeover_time:
+                    delay_seconds = min(delay_seconds, takeover_time - get_time())
+                elif await self._log.acquire(tail.epoch, tail.head_index):
                     return tail.epoch + 1, progress_time
             except LogCompacted:
                 raise
             except LomaraError:
                 self.leader, quorum_time = None, get_time()
-            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+            await asyncio.sleep(delay_seconds)
 
     async def _apply_tail(self, tail: LogTail) -> None:
         for batch in tail.batches:
