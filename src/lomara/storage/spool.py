@@ -19,8 +19,9 @@ from lomara.transport.connection import Connection, Consumer
 logger = logging.getLogger(__name__)
 
 _THREAD_COUNT = 8
-# An upload to a file holds one buffer of the first size, or of the second when memory is short.
-_FILE_CHUNK_BYTES = 1024 * 1024
+# An upload to a file holds one buffer: of the first size whose share of the memory budget is free.
+# Each write hands the GIL to a thread, so large ones cost less.
+_FILE_CHUNK_BYTES_BY_FREE_SHARE = {0.25: 4 * 1024 * 1024, 0.0: 1024 * 1024}
 _SMALL_FILE_CHUNK_BYTES = 128 * 1024
 # Real seconds.
 _FAILURE_PAUSE_SECONDS = 5.0
@@ -53,6 +54,15 @@ class Slot(ABC):
     @abstractmethod
     def release(self) -> None:
         """Call once, when neither `receive` nor a reader of the data is running."""
+
+    async def _fill_buffer(
+        self, connection: Connection, buffer: memoryview, consume: Consumer
+    ) -> None:
+        def consume_part(part: memoryview) -> None:
+            self.received_bytes += len(part)
+            consume(part)
+
+        await connection.receive_into(buffer, consume_part)
 
 
 class Spool:
@@ -139,11 +149,7 @@ class _MemorySlot(Slot):
         self._data = data
 
     async def receive(self, connection: Connection, consume: Consumer) -> None:
-        def consume_part(part: memoryview) -> None:
-            self.received_bytes += len(part)
-            consume(part)
-
-        await connection.receive_into(self._data[self.received_bytes :], consume_part)
+        await self._fill_buffer(connection, self._data[self.received_bytes :], consume)
 
     def map_data(self) -> memoryview:
         return self._data
@@ -164,21 +170,14 @@ class _FileSlot(Slot):
         self._path = path
 
     async def receive(self, connection: Connection, consume: Consumer) -> None:
-        spool = self._spool
-        has_space = spool._buffers.has_space(_FILE_CHUNK_BYTES)
-        chunk_bytes = _FILE_CHUNK_BYTES if has_space else _SMALL_FILE_CHUNK_BYTES
-        buffer = spool._buffers.allocate(min(self.size, chunk_bytes))
-        while self.received_bytes < self.size:
-            chunk = buffer[: self.size - self.received_bytes]
-            await connection.receive_into(chunk)
+        buffer = self._allocate_chunk()
+        while (offset := self.received_bytes) < self.size:
             try:
-                await spool._threads.run(self._write_chunk, chunk, self.received_bytes)
-            except OSError as error:
-                spool._record_failure(error)
-                raise SpoolError(f"cannot write to the spool: {error.strerror}") from error
-            self.received_bytes += len(chunk)
-            spool.written_bytes += len(chunk)
-            consume(chunk)
+                await self._fill_buffer(connection, buffer[: self.size - offset], consume)
+            except OSError:
+                await self._store_chunk(buffer[: self.received_bytes - offset], offset)
+                raise
+            await self._store_chunk(buffer[: self.received_bytes - offset], offset)
 
     def map_data(self) -> memoryview:
         with self._path.open("rb") as file:
@@ -192,6 +191,22 @@ class _FileSlot(Slot):
         spool._used_file_bytes -= capacity
         spool._free_file_bytes += capacity
         spool._free_files[capacity].append((self._path, time.monotonic()))
+
+    def _allocate_chunk(self) -> memoryview:
+        buffers = self._spool._buffers
+        for share, chunk_bytes in _FILE_CHUNK_BYTES_BY_FREE_SHARE.items():
+            if buffers.has_space(chunk_bytes + int(share * buffers.budget_bytes)):
+                return buffers.allocate(min(self.size, chunk_bytes))
+        return buffers.allocate(min(self.size, _SMALL_FILE_CHUNK_BYTES))
+
+    async def _store_chunk(self, chunk: memoryview, offset: int) -> None:
+        spool = self._spool
+        try:
+            await spool._threads.run(self._write_chunk, chunk, offset)
+        except OSError as error:
+            spool._record_failure(error)
+            raise SpoolError(f"cannot write to the spool: {error.strerror}") from error
+        spool.written_bytes += len(chunk)
 
     def _write_chunk(self, chunk: memoryview, offset: int) -> None:
         descriptor = os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o600)

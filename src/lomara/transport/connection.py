@@ -13,7 +13,8 @@ from lomara.transport.messages import MAX_HEADER_BYTES
 from lomara.transport.stream import READ_BYTES, SocketStream
 
 _LENGTH = struct.Struct("!I")
-# A transfer that never has to wait yields to the event loop after this many reads or writes.
+# A transfer that never has to wait yields to the event loop after this many reads or writes,
+# and after each read of READ_BYTES.
 _OPERATIONS_PER_TURN = 4
 
 _Header = TypeVar("_Header")
@@ -106,7 +107,7 @@ class Connection:
             is_drained = byte_count < len(target)
             if is_drained:
                 await stream.wait_until_readable(remaining)
-            if self._is_turn_over(has_waited=is_drained):
+            if self._is_turn_over(has_waited=is_drained) or byte_count == READ_BYTES:
                 await asyncio.sleep(0)
 
     def _is_turn_over(self, has_waited: bool) -> bool:
