@@ -157,6 +157,22 @@ async def test_urgent_blob_is_stored_in_stripes(nodes, monkeypatch, is_release_0
     assert all(nodes[name].store.read(blob.id) == DATA for name in blob.nodes)
 
 
+@pytest.mark.parametrize(("slow_name", "fast_name"), [("node1", "node2"), ("node2", "node1")])
+async def test_urgent_blob_goes_to_the_fastest_peer(
+    nodes, monkeypatch, slow_name, fast_name
+) -> None:
+    monkeypatch.setattr("lomara.storage.peers.STRIPE_BYTES", len(DATA))
+    monkeypatch.setattr("lomara.storage.peers.MIN_HEDGE_SECONDS", 60.0)
+    blobs = nodes["node0"].blobs
+    blobs.peers._last_seconds_per_byte[slow_name] = 1.0
+    blobs.peers._last_seconds_per_byte[fast_name] = 0.5
+
+    blob = await blobs.store(DATA, 0.0, "job", is_urgent=True)
+
+    assert blob.nodes == ["node0", fast_name]
+    assert blobs.peers._last_seconds_per_byte[fast_name] != 0.5
+
+
 async def test_corrupt_copy_is_reported_on_read_and_repaired(nodes) -> None:
     node = nodes["node0"]
     blob = await node.blobs.store(DATA, 0.0, "job")

@@ -1,6 +1,7 @@
 """Storing a blob on f+1 nodes and fetching it from any, around slow, full and dead workers."""
 
 import asyncio
+import math
 import random
 import secrets
 import time
@@ -24,8 +25,8 @@ MIN_RESPONSE_SECONDS = 1.0
 MIN_TRANSFER_TIMEOUT_SECONDS = 30.0
 # A copy that takes this many times the recent mean is also started on a spare node.
 HEDGE_FACTOR = 4.0
-# An urgent blob is sent on a connection for each this many bytes. Among the boxes' transfers, one
-# connection gets a small part of a node's bandwidth. See journal/scale.md.
+# A large urgent blob goes to the node that took its last copy fastest, on a connection for each
+# this many bytes. Under load, connections differ fivefold in speed. See journal/scale.md.
 STRIPE_BYTES = 16 * 10**6
 MAX_STRIPE_COUNT = 8
 # Transfers slower than this, beyond MIN_TRANSFER_TIMEOUT_SECONDS, fail.
@@ -71,6 +72,7 @@ class BlobPeers:
         )
         self._penalty_end_times: dict[str, float] = {}  # By worker name and by node name.
         self._seconds_per_byte = _INITIAL_SECONDS_PER_BYTE
+        self._last_seconds_per_byte: dict[str, float] = {}  # Of large copies, by node name.
 
     def close(self) -> None:
         self.client.close()
@@ -81,9 +83,13 @@ class BlobPeers:
         return self._config.get_local_address(get_bulk_offset(int(worker.name.partition("/")[2])))
 
     def order_workers(
-        self, key: str, workers: Collection[WorkerInfo], *, shuffle_nodes: bool = False
+        self,
+        key: str,
+        workers: Collection[WorkerInfo],
+        *,
+        get_cost: Callable[[str], float] = lambda node: 0.0,
     ) -> list[WorkerInfo]:
-        """Order by: no recent failure, one worker per node, this node, then rank for `key`."""
+        """Order by: no recent failure, one per node, this node, its cost, then rank for `key`."""
         by_name = {worker.name: worker for worker in workers}
         ranked = [by_name[name] for name in rank_workers(key, by_name)]
         now = time.monotonic()
@@ -98,7 +104,7 @@ class BlobPeers:
                 worker.node in penalized,
                 worker is not first_by_node.get(worker.node),
                 worker.node != self._config.name,
-                random.random() if shuffle_nodes else 0.0,
+                get_cost(worker.node),
             ),
         )
 
@@ -122,14 +128,17 @@ class BlobPeers:
 
         `key` is the name of the job. write_local, if given, writes this node's copy.
         """
-        candidates = self.order_workers(key, workers)
+        stripe_count = min(MAX_STRIPE_COUNT, blob.size // STRIPE_BYTES) if is_urgent else 0
+        costs = self._last_seconds_per_byte if stripe_count else {}
+        candidates = self.order_workers(
+            key, workers, get_cost=lambda node: costs.get(node, math.inf)
+        )
         first_choices = candidates[:copy_count]
         running: dict[asyncio.Task[None], WorkerInfo] = {}
         nodes: list[str] = []
         errors: list[str] = []
         cost_bytes = blob.size + _COPY_OVERHEAD_BYTES
         spare_count = 0
-        stripe_count = min(MAX_STRIPE_COUNT, blob.size // STRIPE_BYTES) if is_urgent else 1
         try:
             while len(nodes) < copy_count:
                 while len(nodes) + len(running) < copy_count + spare_count:
@@ -186,7 +195,7 @@ class BlobPeers:
         """
         nodes_without_copy = {self._config.name}
         errors = []
-        candidates = self.order_workers(key, workers, shuffle_nodes=True)
+        candidates = self.order_workers(key, workers, get_cost=lambda node: random.random())
         for index, worker in enumerate(candidates, 1):
             if worker.node in nodes_without_copy:
                 continue
@@ -230,6 +239,8 @@ class BlobPeers:
                 return
             await self.client.put_blob(self.get_address(worker), blob, data, stripe_count)
         seconds_per_byte = (time.monotonic() - start_time) / (blob.size + _COPY_OVERHEAD_BYTES)
+        if blob.size >= STRIPE_BYTES:
+            self._last_seconds_per_byte[worker.node] = seconds_per_byte
         # The cap keeps one stall from delaying the spare copies of many later blobs.
         seconds_per_byte = min(seconds_per_byte, HEDGE_FACTOR * self._seconds_per_byte)
         self._seconds_per_byte += _SMOOTHING * (seconds_per_byte - self._seconds_per_byte)
