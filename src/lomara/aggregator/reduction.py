@@ -26,7 +26,7 @@ logger = logging.getLogger(__name__)
 # A range stands for this many bytes of all subtotals together. Ranges travel on separate
 # connections, which is several times faster than one connection that competes with the boxes'.
 BYTES_PER_RANGE = 32 * 10**6
-MAX_RANGE_COUNT = 32
+MAX_RANGE_COUNT = 64
 # Then the merger fetches every sum itself, which needs no connection between the other workers.
 MAX_ATTEMPT_COUNT = 4
 
