@@ -69,6 +69,94 @@ Reserving by expected overlap was considered and not built.
 12,000 boxes were not run at full size. A 2-core machine saturates near 100 MB/s of ingest, so 8.9 GB/s
 needs about 180 busy cores for the aggregators alone, and 1.5 TB of reserved spool.
 
+## A merge on every holder
+
+### The limits of these machines
+
+Plain TCP between idle 4-core machines, each sending and receiving at once, in MB/s each way:
+
+| Peers | Connections to each | Per machine | Cores used |
+| --- | --- | --- | --- |
+| 1 | 1 | 59 to 233, median 114 | 1.2 |
+| 1 | 6 | 114 to 351, median 175 | 1.9 |
+| 9 | 1 | 225 to 373, median 330 | 2.2 |
+
+Their disks wrote 0.6 to 1.3 GB/s and read 1.6 to 4.5 GB/s, so the earlier blame on the disks' speed was
+wrong. Between loaded aggregators, one connection carried 20 to 115 MB/s. At full size the busiest job
+makes about 1 GB/s of sums on 30 workers, because a worker of this speed finds only two or three
+updates for a sum. No single merger can receive that.
+
+### Reproducing the lag
+
+A tenth of the fleet at full size on 10 aggregators (`9ae4dd6`) showed the earlier failure: the version
+whose merger had been killed and had returned was 59.5 s late, and every other under 10 s. The mergers'
+logs had eight `no subtotal: TimeoutError`. A merger could barely keep up, so a move of the job gave its
+successor a backlog. The holders then read and added that backlog only when asked, two at a time, and
+each timeout made the merger fetch the same sums one by one. The quarter-size run's logs were not
+kept, so that this was its cause too is an inference.
+
+A second fault showed in a replay of the consortium's leases through the router alone. A new leader
+took every worker for idle, and gave the first of each job's rank a second full load.
+
+### Options
+
+| Option | Outcome |
+| --- | --- |
+| Subtotals on demand (`069827f`) | Removed. They start the work at the seal, and still send the merger one whole sum for each node. |
+| A tree of subtotals | Not built. Its time is that of its slowest edge, at every level. |
+| Holders compact their own sums | Not built. It needs a new log command, which a follower of the last release cannot replay. |
+| Holders keep subtotals in memory, and the seal is a reduce-scatter by byte range | Kept. The leader's orders and the log are unchanged. A worker of the last release refuses the new requests, and the merger then fetches its sums. |
+
+The rehearsals were at full size, with a leader kill and a kill of one merger, and were stopped after
+the first round of the large jobs. They are single runs, and their worst lags are within each other's
+noise, except the first.
+
+| Change | Fleet; aggregators | Worst lags, s | Remark |
+| --- | --- | --- | --- |
+| None | 0.1; 10 of 4 cores | 59.5, 9.7, 8.8 | |
+| The reduce-scatter, and the routing below | The same | 21.2, 10.1, 7.6 | One range for each holder, so three or four connections. |
+| Ranges of a few MB; the merger prefetches the model; spare copies of the new model start early | 0.2; 24 of 3 cores | 15.4, 8.9, 6.5 | 9.6 s of the worst was the store. Racing copies only divide the sender's bandwidth, and were removed. |
+| The model is stored in stripes; the merger adds no range | 0.15; 18 of 3 cores | 13.9, 8.7, 6.2 | 8.9 s of the worst was the store. |
+
+We guessed that one connection was limited by its congestion window, so that eight would be several
+times faster. In 18 loaded pairs, 100 MB took a median of 1.8 s on one and 1.4 s on eight, and eight
+were faster in 13. The limit is mostly the pair's, and it persists: the slowest pair took over 3 s both
+times. So a new model now goes to the node that took its last copy fastest. That change's own gain was
+not measured.
+
+On three nodes one worker still adds every sum. `bench ingest --insecure --seconds 4` on a busy machine,
+alternately, in updates a second before and after: 348 (326-384) and 341 (335-343) at 2 MB x 32; 89
+(88-89) and 85 (79-87) at 20 MB x 32; 4.1 (4.0-4.2) and 4.1 (3.3-5.1) at 200 MB x 8. A subtotal is
+immutable, so each addition writes a new buffer, which may be the loss at 20 MB.
+
+`lomara bench faults --seconds 200 --seed 5 --aggregators 8 --size-scale 20` kept every safety promise
+with this merge, over 280 recomputed versions.
+
+### Routing
+
+Rendezvous hashing with bounded loads mixes the jobs once most workers are full. First fit gives a job
+the least loaded worker when its own are full, and a new leader restores the loads from the open
+leases. In the replay at full size on 140 workers, with a failover at 400 s:
+
+| Router | Pairs of a job and a worker | Bytes of sums per byte of updates | Busiest worker after the failover, MB/s |
+| --- | --- | --- | --- |
+| Rendezvous | 281 | 0.41 | 177 |
+| Rendezvous, without the failover | 290 | 0.45 | 104 |
+| First fit, with restored loads | 121 | 0.35 | 108 |
+
+Restoring from all 240,000 leases of the headroom run took over 1 s, so it uses a sample of 25,000.
+
+## The lease gap
+
+Several runs reported gaps of 10 to 13 workload seconds, one of them without any fault. A local run of
+12,000 boxes reproduced 10.39 s, in the quiet time between the first fill and the end of the first
+leases. The checker probed 32 of the gap's changes, and kept hitting the milliseconds between a
+vanishing box's `lease_end` and its `box_down`. Probing every change gives 0.20 s, and the even spacing
+that it now uses gives 0.67 s. The earlier histories were not kept, so their figures were not recomputed.
+
+Through two kills, a partition and a pause of the leader of 12,000 boxes, on one machine at a load
+average of up to 67, grants stopped for 1.23, 1.68, 1.00 and 1.40 s.
+
 ## Many machines
 
 The rehearsal (`fec984c`) had three 5-core servers and 96 one-core machines for 3,600 boxes, behind
