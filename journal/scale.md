@@ -179,7 +179,20 @@ kill, an aggregator kill and a partition, without any allowance for skew.
 promise through 622 faults. The medians of memory, descriptors and disk in the last quarter hour are
 within 4% of those in the second. Counting only samples with all 15 processes up, they are within 5%.
 etcd's three databases went from 28 to 45 MB in all between 1,400 and 1,500 s, and never grew again.
-The cause was not examined; such a file keeps its peak size, so one burst would explain it.
+
+The first guess was bbolt's allocation step of 16 MiB, which matches the difference. Sampling each
+member every 3 s refuted it: all three files grew together and smoothly, while the compacted revision
+stood still. etcd's periodic compactor runs only on etcd's leader and waits a whole period after its
+process starts, so a fault every 6 s can postpone it without bound. Within 10 minutes of the same seed it
+once paused for 150 s, and left a backlog of 8,369 revisions and 9.3 MB in use in one member.
+
+Each snapshot now compacts the history itself, up to the last revision but one: compacting a final
+deletion can lower a crashed member's revision in etcd 3.4.16. In a second hour, at `2cda6d4`, the
+backlog peaked at 3,050 revisions and the size in use at 4.6 MB; its medians by quarter hour were 1.8,
+1.7, 2.0 and 1.8 MB. The files' peak still rose, from 9 MB in all at minute 3 to 11, 14 and 15 at
+minutes 13, 30 and 58. A coordinator that is down or leads misses its turn to write a snapshot, and the
+log once reached 4,415 batches, against 1,000 after a snapshot. Letting another follower take a missed
+turn would lower that peak; it was not tried.
 
 Random faults make a weak leak test, because they restart each process many times in the hour. An hour
 without faults was not run.
