@@ -75,6 +75,12 @@ class BoxQueue:
     def add(self, box: BoxState) -> None:
         self._changed[box] = None
 
+    def add_idle_boxes(self) -> None:
+        """One visit offers a box to all jobs, whereas each new job would search every idle box."""
+        for group in self._fleet.groups:
+            self._changed.update(group.idle)
+            group.idle.clear()
+
     def count_backlog(self) -> int:
         """Return about how many boxes await a decision. The jobs' searches overlap."""
         scan_counts = (scan.remaining_count for job, scan in self._scans.items() if job.is_open)

@@ -175,6 +175,7 @@ class Scheduler(StateObserver):
             self._placer = Placer(jobs, self._reservations)
             self._refresh_factor = min(max(1.0, len(jobs) / REFRESH_JOB_COUNT), 5.0)
             planner.restart(self._placer)
+            self._queue.add_idle_boxes()
         while self._deferred_jobs:
             job = self._deferred_jobs.pop()
             job.is_deferred = False
