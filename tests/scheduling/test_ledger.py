@@ -14,13 +14,13 @@ def create_ledger(held_slot_count, until):
     return ledger
 
 
-def test_deficit_is_made_up_before_its_window_closes():
-    catch_up, critical_catch_up, share = create_ledger(6, 300).compute_outlook(300, 1.0, 0.9)
-    assert (catch_up, critical_catch_up, share) == pytest.approx((4, 3, 0.8))
+def test_forecast_includes_the_deficit_of_the_worst_open_window():
+    assert create_ledger(6, 300).forecast_share(300, 1.0) == pytest.approx(0.8)
+    assert create_ledger(6, 300).forecast_share(300, 0.9) == pytest.approx(0.75)
 
 
 def test_surplus_buys_no_credit_for_later_windows():
-    assert create_ledger(20, 300).compute_outlook(300, 1.0, 0.9) == pytest.approx((0, 0, 1))
+    assert create_ledger(20, 300).forecast_share(300, 1.0) == pytest.approx(1)
 
 
 def test_revocation_erases_device_time_from_every_window():

@@ -106,7 +106,9 @@ def take_census(
             Supply(
                 box_count=count,
                 slow_fraction=int((eligible & is_slow).sum()) / count,
-                slot_count=min(lease_count, job.spec.max_leases or np.inf) * slots_per_lease,
+                slot_count=min(
+                    usable_slot_count, (job.spec.max_leases or np.inf) * float(slot_counts.max())
+                ),
                 slots_per_lease=slots_per_lease,
                 lease_seconds=float(durations @ eligible) / count,
                 downlink_mbps=count / float((eligible / fleet.downlinks).sum()),
@@ -150,6 +152,11 @@ def compute_entitlements(
         yield _SECONDS_PER_JOB + box_count * _SECONDS_PER_BOX
 
     polytope = Polytope(len(jobs))
+    limit_rows = {
+        index: polytope.add_row(job.spec.max_leases)
+        for index, job in enumerate(jobs)
+        if job.spec.max_leases
+    }
     variables: list[tuple[int, int, int]] = []  # Variable, class and job indices.
     for row, class_index in enumerate(sampled.tolist()):
         shapes = {
@@ -166,6 +173,8 @@ def compute_entitlements(
         usage = _add_class(polytope, sizes[class_index] * scales[class_index], capacity, shapes)
         for index, coefficients in usage.items():
             coefficients[index] = shapes[index][0]
+            if index in limit_rows:
+                coefficients[limit_rows[index]] = 1.0
             variable = polytope.add_variable(lease_counts[row, index], coefficients)
             variables.append((variable, class_index, index))
         yield (len(polytope.starts) - variable_count + 10) * _SECONDS_PER_VARIABLE
@@ -239,10 +248,18 @@ def _add_class(
         return {index: dict(zip(rows, shape, strict=True)) for index, shape in shapes.items()}
     time_row = polytope.add_row(box_count)
     shape_rows = {shape: polytope.add_row(0.0) for shape in multiplicities}
+    # A job has one lease on a box, even if the configuration there has two slices of its shape.
+    repeated = {shape for items in configurations for shape, count in items if count > 1}
+    job_rows = {index: polytope.add_row(0.0) for index in shapes if shapes[index] in repeated}
     for configuration in configurations:
+        counts = dict(configuration)
         supplied = {shape_rows[shape]: -float(count) for shape, count in configuration}
+        supplied |= {row: -1.0 for index, row in job_rows.items() if shapes[index] in counts}
         polytope.add_variable(np.inf, {time_row: 1.0, **supplied})
-    return {index: {shape_rows[shape]: 1.0} for index, shape in shapes.items()}
+    usage = {index: {shape_rows[shape]: 1.0} for index, shape in shapes.items()}
+    for index, row in job_rows.items():
+        usage[index][row] = 1.0
+    return usage
 
 
 def _list_configurations(

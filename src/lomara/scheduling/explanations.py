@@ -114,6 +114,7 @@ def _describe_wait(job: JobState, now: float) -> str:
     if ledger.slot_count + 0.5 < job.floor_slot_count:
         return (
             f"it holds {ledger.slot_count:.0f} of the {job.floor_slot_count:.0f} slots of its "
-            f"floor, and waits for other leases to end; {job.reserved_count} boxes are reserved"
+            f"floor, and waits for other leases to end; "
+            f"{job.reserved_slot_counts.total()} slots are reserved"
         )
     return "it is above its floor, and shares the remaining capacity by dominant resource fairness"

@@ -36,15 +36,22 @@ class RunningLease(Struct, gc=False):
     end_time: float  # Expected.
     # Each job that is charged, with its slots. There are several after a split.
     charges: "list[tuple[JobState, float]]"
-    # Each job that it keeps from the box, with the slots that the job loses on average.
-    exclusions: "Sequence[tuple[JobState, float]]"
 
 
 class Reservation(Struct, gc=False):
-    """The box grants nothing that would keep `job` from starting on it by `start_by`."""
+    """A box keeps slots idle for a lease of `job` that starts in `period`."""
 
     job: "JobState"
-    start_by: float
+    period: int
+    slot_count: int
+
+
+class Exclusion(Struct, gc=False):
+    """A box's leases keep `job` from the rounds that start from a range of its versions."""
+
+    job: "JobState"
+    first_version: int
+    end_version: int
 
 
 class Backoff(Struct, gc=False):
@@ -70,13 +77,14 @@ class BoxState:
     __slots__ = (
         "box",
         "capacity",
+        "exclusions",
         "failures",
         "group",
         "index",
         "is_online",
         "is_speed_measured",
         "leases",
-        "reservation",
+        "reservations",
         "slowdown",
         "uplink_bin",
         "uplink_limit",
@@ -92,7 +100,8 @@ class BoxState:
         self.is_online = False
         self.uplink_bin = get_uplink_bin(box.capacity.uplink_mbps)
         self.leases: dict[str, RunningLease] = {}
-        self.reservation: Reservation | None = None
+        self.reservations: Sequence[Reservation] = ()
+        self.exclusions: Sequence[Exclusion] = ()
         self.failures: dict[str, Backoff] = {}  # By job name.
         self.slowdown = 1.0  # Its training time over that of the median box.
         self.is_speed_measured = False

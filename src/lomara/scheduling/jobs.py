@@ -1,11 +1,14 @@
 """The scheduler's view of one job."""
 
 import math
+from collections import Counter
 
 from lomara.core.state import Job
+from lomara.protocol.box import Capacity
 from lomara.scheduling.entitlement import Supply
 from lomara.scheduling.fleet import RunningLease
 from lomara.scheduling.ledger import WINDOW_SECONDS, Ledger
+from lomara.scheduling.quotas import RoundQuota
 from lomara.scheduling.requirements import MEGABITS_PER_BYTE, Requirements
 
 # An upload ends this long before its round is sealed, so that it is committed in time.
@@ -13,26 +16,9 @@ MAX_COMMIT_MARGIN_SECONDS = 4.0
 COMMIT_MARGIN_FRACTION = 0.02  # Of round_seconds.
 # A late round leases this many times the boxes that it lacks, since some will drop out.
 OVER_SELECTION = 1.1
-
-# The cost of leasing a job rises with its slots, and more steeply below its floor. One unit of
-# cost is worth as much as one slot's throughput.
-TARGET_SLOPE = 6.0
-FLOOR_SLOPE = 14.0
-CRITICAL_SLOPE = 30.0
-# Evaluations are few and short, so they go first.
-EVALUATION_COST = -1e3
-
-# In a conflict, a slot-second is worth e times more to a job whose share is this much lower.
-PRICE_SHARE_SCALE = 0.015
-MAX_PRICE = 1e30
-# A shortage of slots is assumed to last for at least this fraction of a window.
-MIN_RATE_WEIGHT = 0.3
-# A job that holds less than this fraction of its slots is usually about to get them elsewhere.
-MIN_PRICED_FILL = 0.75
-# Boxes to spare count less than missing ones, since the job may fail to get them.
-SPARE_REACH_WEIGHT = 0.4
-# The fraction of the boxes that it can reach which a job gets in practice.
-REACH_EFFICIENCY = 0.92
+# A synchronous job can make up a lag while its round is young, so the lag counts this much.
+LAG_WEIGHT = 0.6
+MIN_PERIOD_SECONDS = 10.0
 
 
 class JobState:
@@ -56,7 +42,11 @@ class JobState:
             MAX_COMMIT_MARGIN_SECONDS, COMMIT_MARGIN_FRACTION * spec.round_seconds
         )
 
+        is_synchronous = spec.max_staleness == 0 and spec.target_updates is None
+        self.quota = RoundQuota(self.ledger, spec.round_seconds) if is_synchronous else None
+
         # From the rounds.
+        self.version = 0  # The latest.
         self.next_version_time = now  # Expected.
         self.finish_time = now  # When a lease granted now must have ended.
 
@@ -68,35 +58,41 @@ class JobState:
         self.grant_count = 0
         self.failure_count = 0  # Since the last acknowledged update.
 
-        # From the entitlement, the ledger and DRF.
+        # From the entitlement, the ledger and DRF. A fill is slots over entitled slots.
         self.supply = Supply()
         self.obstacles: list[str] = []  # Why too few online boxes can run it.
         self.entitled_slot_count = 0.0  # At the last solution, before scaling to the fleet now.
-        self.floor_slot_count = 1e-6
-        self.critical_slot_count = 0.0  # Below this, the promise itself is at risk.
-        self.target_slot_count = 1e-6
+        self.least_slot_count = 1  # Per lease, for max_leases to permit the entitlement.
         self.drf_slot_count = 0.0
-        self.burst_factor = 1.0  # Slots while it can start leases, over its mean slots.
+        self.level = 1.0  # The recent mean fill of all jobs.
+        self.floor_fill = self.target_fill = 1.0
+        self.undecided_fill = 0.0  # Its part of the free slots that await a decision.
         self.paced_lease_count = math.inf
-        self.forecast_share = 1.0  # Of its worst open window, if it gets its entitlement from now.
+        self.forecast_share = 1.0  # Of its worst open window, at `level` from now on.
+        self.window_seconds = WINDOW_SECONDS  # What a window owes it, at its present entitlement.
         self.slow_box_credit = 0.0  # Grants that the job owes to slow boxes.
 
+        # Prices.
+        self.price = 1.0
+        self.priced_slot_count = 0.0  # Its slots when `price` was computed.
+        self.price_step = 0.0  # The change in them that outdates it.
+        self.mean_price = 0.0
+        self.bias = 0.0  # Added to the price's logarithm.
+        self.share_per_fill = 0.0
+        self.scarcities = [0.0]  # By round, from the latest version's. The last one repeats.
+
         # Conflicts with other jobs.
-        self.reserved_count = 0  # Boxes that are draining for it.
+        self.reserved_slot_counts: Counter[int] = Counter()  # By period.
+        # By version: how many more boxes cannot serve its round than the one before.
+        self.exclusion_changes: Counter[int] = Counter()
+        self.needed_box_fraction = 0.0  # Of its boxes, in each round.
+        self.is_scarce = False
         self.starving_since = math.inf  # Since when it has been well under its floor.
         self.is_starving = False
-        self.relative_deficit = 0.0  # How far its forecast share is below the mean.
-        self.turnover_slot_count = 0.0  # Freed on its boxes during one start window.
-        self.lookahead_end_time = 0.0  # Until then, decisions consider its next rounds.
-        self.reachable_slot_count = 0.0  # Its mean slots if it had every box in every round.
-        self.needed_box_fraction = 0.0  # Of its boxes, in each round.
-        self.excluded_slot_count = 0.0  # The part of those that running leases keep from it.
-        self.pool_slot_count = 1.0  # The entitlement over which a loss of its slots is spread.
         self.entitlement_rise_time = -math.inf
         self.next_preemption_time = now
 
         # The search for idle boxes.
-        self.cost = math.inf
         self.is_open = False  # It takes another lease now.
         self.is_deferred = False
         self.needs_scan = True
@@ -124,38 +120,65 @@ class JobState:
         limit = self.job.spec.max_leases
         return limit is not None and len(self.leases) >= limit
 
-    def get_cost(self) -> float:
-        """Return the job's rank for the next free slot: the least cost goes first."""
-        if not self.is_pending:
-            return EVALUATION_COST
-        slot_count = self.ledger.slot_count + 0.5
-        cost = TARGET_SLOPE * slot_count / self.target_slot_count
-        if slot_count < self.floor_slot_count:
-            cost += FLOOR_SLOPE * (slot_count / self.floor_slot_count - 1)
-            if slot_count < self.critical_slot_count:
-                cost += CRITICAL_SLOPE * (slot_count / self.critical_slot_count - 1)
-        return cost
+    @property
+    def duty(self) -> float:
+        """The fraction of the time in which one box can run the job."""
+        spec = self.job.spec
+        return 1.0 if spec.target_updates else min(1.0, self.lease_seconds / spec.round_seconds)
 
-    def get_reach(self) -> float:
-        """Return the slots that the job can still reach, over its entitlement."""
-        slot_count = (self.reachable_slot_count - self.excluded_slot_count) * REACH_EFFICIENCY
-        return slot_count / max(self.ledger.entitled_slot_count, 1e-6)
+    @property
+    def floor_slot_count(self) -> float:
+        return self.floor_fill * self.ledger.entitled_slot_count
 
-    def get_slot_price(self, seconds: float = WINDOW_SECONDS / 4) -> float:
-        """Return the worth, to the least share of all jobs, of each slot-second of a new lease."""
-        if not self.is_pending:
-            return MAX_PRICE
-        expected = max(self.ledger.entitled_slot_count * self.burst_factor, 1e-6)
-        fill = (self.ledger.slot_count + 0.5) / expected
-        return self._get_price(min(max(fill, MIN_PRICED_FILL), 2.0) - 1, seconds)
+    def count_slots(self, capacity: Capacity) -> int:
+        """A lease holds every slot of a box whose compute or uplink its declared slice fills."""
+        if (
+            self.compute_units >= capacity.compute_units
+            or self.declared_uplink >= capacity.uplink_mbps
+        ):
+            return capacity.slot_count
+        return 1
 
-    def get_reach_price(self, seconds: float = WINDOW_SECONDS / 4) -> float:
-        """Return the worth of each slot-second that a lease of `seconds` keeps from the job."""
-        excess = min(self.get_reach(), 3.0) - 1
-        return self._get_price(excess * SPARE_REACH_WEIGHT if excess > 0 else excess, seconds)
+    def get_fill(self) -> float:
+        """Return the job's fill halfway through taking another lease.
 
-    def _get_price(self, rate_excess: float, seconds: float) -> float:
-        """Price the share that results if the slots differ from the entitlement for `seconds`."""
-        weight = min(max(seconds / WINDOW_SECONDS, MIN_RATE_WEIGHT), 1.0)
-        shortfall = min(1 - self.forecast_share - rate_excess * weight, 1.0)
-        return math.exp(shortfall / PRICE_SHARE_SCALE) / self.pool_slot_count
+        A synchronous job is measured by the leases that it has started in the round.
+        """
+        entitled, slots_per_lease = self.ledger.entitled_slot_count, self.supply.slots_per_lease
+        if self.quota is None:
+            return (self.ledger.slot_count + slots_per_lease / 2) / entitled + self.undecided_fill
+        due_count = self.quota.due_seconds / max(self.lease_seconds, 1e-3)
+        lead = self._count_started_slots() + slots_per_lease / 2 - due_count
+        return self.level + LAG_WEIGHT * lead / entitled + self.undecided_fill
+
+    def sum_scarcities(self, first_index: int, count: int) -> float:
+        listed = self.scarcities[first_index : first_index + count]
+        return sum(listed) + self.scarcities[-1] * (count - len(listed))
+
+    def find_period(self, start_time: float, now: float) -> tuple[int, float]:
+        """Return the period of a lease's start, and how many slots should yet start in it.
+
+        A period is a round if the job is synchronous, and else about one lease long.
+        """
+        rate = self.floor_slot_count / max(self.lease_seconds, 1e-3)
+        round_seconds = self.job.spec.round_seconds
+        if self.quota is not None:
+            index = int((start_time - self.next_version_time) // round_seconds)
+            slot_count = rate * round_seconds * self.quota.burst_factor
+            return self.version + 1 + index, slot_count - self._count_started_slots() * (index < 0)
+        if self.is_scarce:
+            return self.version, math.inf
+        count = max(1, int(round_seconds / max(self.supply.lease_seconds, MIN_PERIOD_SECONDS)))
+        seconds = round_seconds / count
+        index = int((start_time - self.next_version_time) // seconds)
+        period, start_time = (
+            (self.version + 1) * count + index,
+            self.next_version_time + index * seconds,
+        )
+        if index >= 0 or start_time > now:
+            return period, rate * seconds
+        missing_count = max(0.0, self.floor_slot_count - self.ledger.slot_count)
+        return period, missing_count + rate * (start_time + seconds - now)
+
+    def _count_started_slots(self) -> float:
+        return (len(self.job.contributors) + len(self.job.leases)) * self.supply.slots_per_lease

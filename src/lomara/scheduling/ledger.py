@@ -1,14 +1,18 @@
 """Device time and entitlement of one job over sliding windows."""
 
+from collections.abc import Callable
+
 import numpy as np
 from msgspec import Struct
+
+from lomara.scheduling.drf import FloatArray
 
 WINDOW_SECONDS = 600.0
 SAMPLE_SECONDS = 10.0
 # Two windows: a revocation also removes device time from windows that have closed.
 SAMPLE_COUNT = 2 * int(WINDOW_SECONDS / SAMPLE_SECONDS) + 1
-# A deficit is made up over no less than this, however soon its window closes.
-CATCH_UP_SECONDS = 120.0
+# A forecast has at least this long to make up a deficit, however soon its window closes.
+CATCH_UP_SECONDS = 60.0
 
 
 class SavedLedger(Struct, array_like=True):
@@ -69,24 +73,42 @@ class Ledger:
         sample = np.array([[now], *([total] for total in self._get_totals(now))])
         self._samples = np.hstack([self._samples[:, 1 - SAMPLE_COUNT :], sample])
 
-    def compute_outlook(
-        self, now: float, floor: float, critical_share: float
-    ) -> tuple[float, float, float]:
-        """Return the extra slots that bring every open window to each share, and the worst share.
-
-        The worst share assumes that the job gets exactly its entitlement from now on.
-        """
+    def forecast_share(self, now: float, level: float) -> float:
+        """Return the share of the worst open window, if the job gets `level` from now on."""
         times, received, entitled = self._samples
         first = min(int(times.searchsorted(now - WINDOW_SECONDS)), len(times) - 1)
         total_received, total_entitled = self._get_totals(now)
-        received, entitled = total_received - received[first:], total_entitled - entitled[first:]
         remaining = np.maximum(times[first:] + (WINDOW_SECONDS - now), CATCH_UP_SECONDS)
-        rate = self.entitled_slot_count
-        catch_ups = (np.outer((floor, critical_share), entitled) - received) / remaining
-        catch_up, critical_catch_up = catch_ups.max(axis=1, initial=0.0).tolist()
-        future = rate * remaining
-        forecast = (received + future) / (entitled + future)
-        return catch_up, critical_catch_up, float(forecast.min())
+        future = self.entitled_slot_count * remaining
+        shares = (total_received - received[first:] + level * future) / (
+            total_entitled - entitled[first:] + future
+        )
+        return min(float(shares.min()), level)
+
+    def forecast_varying_share(
+        self, now: float, start_time: float, forecast: Callable[[FloatArray], FloatArray]
+    ) -> float:
+        """Return the share of the worst open window, for a job whose slots vary.
+
+        `forecast` maps seconds since `start_time` to the slot-seconds received since then.
+        """
+        oldest_time = now + CATCH_UP_SECONDS / 2 - WINDOW_SECONDS
+        first = min(int(self._samples[0].searchsorted(oldest_time)), self._samples.shape[1] - 1)
+        times, received, entitled = self._samples[:, first:]
+        offsets = times - start_time
+        start_total = self.interpolate_received(np.array([start_time]), now)
+        earlier = np.where(offsets < 0, start_total - received, -forecast(offsets))
+        owed = (
+            self.entitled_slot_count * (times + WINDOW_SECONDS) + self._entitled_offset - entitled
+        )
+        return float(
+            ((earlier + forecast(offsets + WINDOW_SECONDS)) / np.maximum(owed, 1e-9)).min()
+        )
+
+    def interpolate_received(self, times: FloatArray, now: float) -> FloatArray:
+        sample_times, received, _ = self._samples
+        totals = np.append(received, self._get_totals(now)[0])
+        return np.asarray(np.interp(times, np.append(sample_times, now), totals))
 
     def compute_surplus(self, now: float, floor: float, age: float) -> float:
         """Return the slot-seconds that leases started `age` ago can lose while `floor` holds."""

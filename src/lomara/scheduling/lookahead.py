@@ -1,206 +1,224 @@
-"""What a lease would cost the jobs that depend on its box in their next rounds.
-
-A box gives a job one update per version. A job that needs most of its boxes in every round, or can
-start only early in a round, therefore loses device time for good when other leases occupy a box
-through the job's start window.
-"""
+"""The worth of starting a lease on a box, or of waiting, with its effect on the next leases."""
 
 import math
 from collections.abc import Sequence
 
 from msgspec import Struct
 
-from lomara.core.state import CAPACITY_TOLERANCE
+from lomara.core.commands import GrantLease
+from lomara.scheduling.demands import Demand, Slice, find_round, list_slices
 from lomara.scheduling.estimates import estimate_lease_seconds
-from lomara.scheduling.fleet import BoxState
+from lomara.scheduling.fleet import BoxState, Exclusion, Reservation
 from lomara.scheduling.jobs import JobState
-from lomara.scheduling.slicing import (
-    LANE_RESERVE,
-    MEASURED_SPEED_MARGIN,
-    compute_least_uplink,
-    get_slot_count,
-)
+from lomara.scheduling.markets import Market
 
-# A decision looks ahead for at most this many jobs, the neediest first.
-MAX_DEMAND_COUNT = 5
-# A job whose leases outlast its rounds loses time whenever it waits longer than this.
-CONTINUOUS_SLACK_SECONDS = 3.0
-# Leases end later than estimated, so a start is planned this fraction of a round early.
-START_MARGIN_FRACTION = 0.05
-
-# Leases that cannot be interrupted use at most this fraction of the time that others leave them.
-PACKING_EFFICIENCY = 0.85
-# A job that needs less than this fraction of its boxes is assumed to take other ones.
-OCCUPYING_FRACTION = 0.5
-
-# A lease's end time, start time, slots, compute units and uplink.
-Slice = tuple[float, float, int, float, float]
-
-
-class Demand(Struct, gc=False):
-    """A job's next lease on one box."""
-
-    job: JobState
-    release_time: float  # The earliest start.
-    last_start_time: float
-    seconds: float
-    slot_count: int
-    uplink_mbps: float  # The least that it needs.
+# A later lease is worth this fraction of one that starts now.
+DISCOUNT = 0.9
+# A job's price returns to its mean with this time constant.
+PRICE_MEMORY_SECONDS = 30.0
+# A job's future rounds are worth this much more than its mean price, before their scarcity.
+BASE_PREMIUM = 0.3
+# When other leases can fill a gap, this fraction of a short lease still stays idle: more if the
+# gap must end at an exact time.
+EXACT_GAP_RESIDUE = 0.3
+LOOSE_GAP_RESIDUE = 0.1
+# If no job that can start is worth the market's rate, a better one can start after this long with
+# this probability.
+RECOVERY_SECONDS = 30.0
+RECOVERY_PROBABILITY = 0.9
+# The box then waits for one if the best job lacks this fraction of the rate.
+WAITING_DEFICIT = 0.4
+# A wait reserves the demands that start within this time of its end. A shorter one has no quota.
+WAIT_TOLERANCE_SECONDS = 2.0
 
 
-def list_slices(box: BoxState, now: float) -> list[Slice]:
-    return [
-        (max(now + 1, item.end_time), now, lease.slot_count, lease.compute_units, lease.uplink_mbps)
-        for item in box.leases.values()
-        for lease in (item.lease,)
-    ]
+class Plan(Struct, gc=False):
+    value: float
+    grant: GrantLease | None  # None to wait.
+    end_time: float
+    reservations: list[Reservation]
+    exclusions: list[Exclusion]
 
 
-def find_start_time(box: BoxState, slices: list[Slice], demand: Demand) -> float:
-    """Return the first time from the demand's release at which it fits beside `slices`."""
-    capacity, slack = box.capacity, 1 + CAPACITY_TOLERANCE
-    spare_slots = capacity.slot_count - demand.slot_count
-    spare_compute = capacity.compute_units * slack - demand.job.compute_units
-    spare_uplink = capacity.uplink_mbps * slack - demand.uplink_mbps
-    start_time = demand.release_time
-    while True:
-        # Usage is greatest at the demand's start, or at the start of a slice during it.
-        time, stop_time = start_time, start_time + demand.seconds
-        while time < stop_time:
-            slots, compute, uplink = spare_slots, spare_compute, spare_uplink
-            first_end_time = next_time = math.inf
-            for end_time, begin_time, slot_count, compute_units, uplink_mbps in slices:
-                if begin_time > time:
-                    if begin_time < next_time:
-                        next_time = begin_time
-                elif end_time > time:
-                    slots -= slot_count
-                    compute -= compute_units
-                    uplink -= uplink_mbps
-                    if end_time < first_end_time:
-                        first_end_time = end_time
-            if slots < 0 or compute < 0 or uplink < 0:
-                break
-            time = next_time
-        else:
-            return start_time
-        start_time = first_end_time
+class Prospect(Struct, gc=False):
+    """What a demand is worth beyond the leases that it would displace."""
+
+    demand: Demand
+    start_time: float  # Its first, beside the running leases.
+    round_gain: float  # In a round with a scarcity of 1.
+    late_gain: float  # In its first round.
+    early_gain: float  # More, if it starts while the job's price is above its mean.
 
 
-def create_demand(
-    box: BoxState, job: JobState, uplink_fraction: float, now: float
-) -> Demand | None:
-    """Return None if the job cannot run on the box."""
-    core, capacity = job.job, box.capacity
-    spec, name = core.spec, box.box.name
-    time_limit = job.time_limit - job.commit_margin
-    least_uplink = compute_least_uplink(box, job, time_limit, 1.0)
-    uplink = job.declared_uplink or max(least_uplink, uplink_fraction * capacity.uplink_mbps)
-    if (
-        least_uplink > min(uplink, box.uplink_limit)
-        or uplink > capacity.uplink_mbps * (1 + CAPACITY_TOLERANCE)
-        or job.is_deferred
-        or (box.failures and core.name in box.failures)
-    ):
-        return None
-    seconds = estimate_lease_seconds(box, job, uplink, 1.0)
-    margin = (MEASURED_SPEED_MARGIN - 1) * seconds + START_MARGIN_FRACTION * spec.round_seconds
+class Lookahead:
+    """Values the plans of one box. A plan that leaves less room is never worth more."""
 
-    release_time, is_served = now, name in core.contributors
-    if name in core.leases:
-        lease_id = core.leases[name]
-        running = box.leases.get(lease_id)
-        release_time = max(now + 1, running.end_time) if running else now + 1
-        is_served = box.box.leases[lease_id].model_id == core.model_id
-    last_start_time = min(job.next_version_time, job.finish_time - seconds)
-    if is_served or last_start_time < release_time or core.demand == "none":
-        release_time = max(release_time, job.next_version_time + 1)
-        last_start_time = job.next_version_time + min(spec.round_seconds, time_limit - seconds)
-    if seconds >= spec.round_seconds:
-        last_start_time = release_time + CONTINUOUS_SLACK_SECONDS
-    else:
-        last_start_time = max(release_time, last_start_time - margin)
-    if not job.declared_uplink:
-        uplink = max(least_uplink, LANE_RESERVE * uplink)
-    return Demand(job, release_time, last_start_time, seconds, get_slot_count(box, job), uplink)
+    def __init__(
+        self,
+        box: BoxState,
+        market: Market,
+        demands: Sequence[tuple[Demand, float]],
+        best_job: JobState,
+        deficit: float,
+        now: float,
+    ) -> None:
+        """Each demand has the rate that it would displace.
 
+        `best_job` is the best that can start, and is `deficit` below the rate that it displaces.
+        """
+        self._box = box
+        self._market = market
+        self._deficit = max(0.0, deficit)
+        self._recoverable_rate = 0.0
+        if deficit > 0:
+            excess = market.find_waiting_price(box, best_job) - best_job.price
+            self._recoverable_rate = min(deficit, max(0.0, excess))
+        self._now = now
+        self._slices = sorted(list_slices(box, now))
+        self._prospects = [self._create_prospect(*item) for item in demands]
+        self._max_gain = sum(self._get_gain(item, item.start_time) for item in self._prospects)
 
-def list_demands(
-    box: BoxState,
-    jobs: Sequence[JobState],
-    offered: list[bool],
-    uplink_fractions: list[float],
-    now: float,
-) -> list[Demand]:
-    """Return the demands of the first jobs that can run on the box."""
-    demands = []
-    for job in jobs:
-        if offered[job.index] and (
-            demand := create_demand(box, job, uplink_fractions[job.index], now)
-        ):
-            demands.append(demand)
-            if len(demands) == MAX_DEMAND_COUNT:
-                break
-    return demands
-
-
-def compute_losses(
-    box: BoxState, slices: list[Slice], demands: list[Demand], started_job: JobState | None
-) -> list[float]:
-    """Schedule the demands in order beside `slices`, and return the slot-seconds that each loses.
-
-    One of the slices is the lease of `started_job`, if that is given.
-    """
-    slices = list(slices)
-    losses = []
-    for demand in demands:
-        job = demand.job
-        if job is started_job:
-            losses.append(0.0)
-            continue
-        start_time = find_start_time(box, slices, demand)
-        losses.append(compute_delay_loss(demand, start_time))
-        if start_time <= demand.last_start_time and job.needed_box_fraction > OCCUPYING_FRACTION:
-            end_time = start_time + demand.seconds
-            slices.append(
-                (end_time, start_time, demand.slot_count, job.compute_units, demand.uplink_mbps)
+    def plan_lease(self, job: JobState, grant: GrantLease, price: float, best: Plan | None) -> Plan:
+        """Return the better of `best` and the plan that starts the lease."""
+        now, free, rates = self._now, self._box.box, self._market.rates
+        seconds = estimate_lease_seconds(self._box, job, grant.uplink_mbps, grant.work_fraction)
+        slot_count, units, end_time = grant.slot_count, grant.compute_units, now + seconds
+        own = (end_time, now, slot_count, units, grant.uplink_mbps)
+        recovered_seconds = RECOVERY_PROBABILITY * max(0.0, seconds - RECOVERY_SECONDS)
+        value = (price * slot_count + self._deficit) * seconds
+        value -= self._recoverable_rate * recovered_seconds
+        free_slots, free_units, time = free.free_slot_count, free.free_compute_units, now
+        for other_end_time, _, other_slots, other_units, _ in (*self._slices, own):
+            rate = (
+                rates[free_slots, free_units] - rates[free_slots - slot_count, free_units - units]
             )
-    return losses
+            if other_end_time >= end_time:
+                value -= rate * (end_time - time)
+                break
+            value -= rate * (other_end_time - time)
+            time = other_end_time
+            free_slots += other_slots
+            free_units += other_units
+        if best is not None and value + self._max_gain <= best.value:
+            return best
+        plan = self._add_prospects(Plan(value, grant, end_time, [], []), own, job)
+        return plan if best is None or plan.value > best.value else best
 
+    def plan_wait(self, best: Plan) -> Plan:
+        """Return the better of `best` and the plan that keeps the free capacity idle."""
+        now, free = self._now, self._box.box
+        market_rate = self._market.rates[free.free_slot_count, free.free_compute_units]
+        rate = max(0.0, market_rate - self._deficit)
+        end_time = min(
+            (
+                item.start_time
+                for item in self._prospects
+                if item.start_time - now > 0
+                and rate * (item.start_time - now) < self._get_gain(item, item.start_time)
+                and self._propose_reservation(item.demand, item.start_time)
+            ),
+            default=None,
+        )
+        if end_time is None:
+            if self._recoverable_rate <= WAITING_DEFICIT * market_rate:
+                return best
+            end_time = now + RECOVERY_SECONDS
+        own = (end_time, now, free.free_slot_count, free.free_compute_units, 0.0)
+        plan = self._add_prospects(Plan(rate * (now - end_time), None, end_time, [], []), own, None)
+        return plan if plan.value > best.value else best
 
-def compute_delay_loss(demand: Demand, start_time: float) -> float:
-    delay = start_time - demand.last_start_time
-    round_seconds = demand.job.job.spec.round_seconds
-    if delay <= 0:
-        return 0.0
-    if demand.seconds >= round_seconds:
-        return delay * demand.slot_count
-    return math.ceil(delay / round_seconds) * demand.seconds * demand.slot_count
+    def _create_prospect(self, demand: Demand, displaced: float) -> Prospect:
+        job = demand.job
+        start_time = find_round(self._box, self._slices, demand)[0]
+        mean_rate = job.mean_price * demand.slot_count
+        premium = max(0.0, mean_rate - displaced) + BASE_PREMIUM * min(displaced, mean_rate)
+        round_gain = DISCOUNT * premium * demand.seconds
+        late_gain, early_gain = round_gain * job.sum_scarcities(demand.round_index, 1), 0.0
+        if job.quota is None or start_time < job.next_version_time:
+            gain = DISCOUNT * max(0.0, job.price * demand.slot_count - displaced) * demand.seconds
+            # Otherwise a box would postpone the job for ever, in the hope of its mean price.
+            if job.quota is not None or start_time <= self._now:
+                late_gain = min(late_gain, gain)
+            early_gain = max(0.0, gain - late_gain)
+        return Prospect(demand, start_time, round_gain, late_gain, early_gain)
 
+    def _get_gain(self, prospect: Prospect, start_time: float) -> float:
+        memory = math.exp((self._now - start_time) / PRICE_MEMORY_SECONDS)
+        return prospect.late_gain + prospect.early_gain * memory
 
-def compute_crowding_losses(
-    box: BoxState, demands: list[Demand], job: JobState, slot_count: int, seconds: float, now: float
-) -> list[float]:
-    """Return what the demands lose in later rounds, if they share what a lease of `job` leaves.
+    def _propose_reservation(self, demand: Demand, start_time: float) -> Reservation | None:
+        """Return None if enough boxes wait for the job already."""
+        job = demand.job
+        period, slot_count = job.find_period(start_time, self._now)
+        is_brief = start_time < self._now + WAIT_TOLERANCE_SECONDS
+        if not is_brief and job.reserved_slot_counts[period] >= slot_count:
+            return None
+        return Reservation(job, period, demand.slot_count)
 
-    Each alone may still fit. Together they need the sum of their duty cycles.
-    """
-    free = float(box.capacity.slot_count)
-    for running in box.leases.values():
-        if not any(demand.job is running.charges[0][0] for demand in demands):
-            free -= running.lease.slot_count * min(1.0, max(0.0, running.end_time - now) / seconds)
-    free_with_lease = free - slot_count
-    losses = []
-    for demand in demands:
-        round_seconds = demand.job.job.spec.round_seconds
-        duty = min(1.0, demand.seconds / round_seconds / PACKING_EFFICIENCY) * demand.slot_count
-        duty *= demand.job.needed_box_fraction
-        served, served_with_lease = min(duty, max(free, 0.0)), min(duty, max(free_with_lease, 0.0))
-        free -= duty
-        if demand.job is job:
-            losses.append(0.0)
-            continue
-        free_with_lease -= duty
-        overlap_seconds = max(0.0, now + seconds - demand.last_start_time)
-        losses.append(max(0.0, served - served_with_lease) * overlap_seconds * PACKING_EFFICIENCY)
-    return losses
+    def _add_prospects(self, plan: Plan, own: Slice, started_job: JobState | None) -> Plan:
+        """Schedule each demand that is worth the idle time before it, the most valuable first."""
+        slices = [*self._slices, own]
+        for prospect in self._prospects:
+            demand = prospect.demand
+            job, index = demand.job, demand.round_index
+            if job is started_job:
+                continue
+            start_time, last_start_time, missed = find_round(self._box, slices, demand)
+            missed_count = round(missed)
+            if not missed:
+                gain = self._get_gain(prospect, start_time)
+            elif demand.is_continuous:
+                gain = self._get_gain(prospect, start_time)
+                plan.value -= prospect.round_gain * missed * job.sum_scarcities(index, 1)
+            else:
+                gain = prospect.round_gain * job.sum_scarcities(index + missed_count, 1)
+                plan.value -= prospect.round_gain * job.sum_scarcities(index + 1, missed_count)
+            gain -= self._estimate_waste(slices, demand, start_time, last_start_time)
+            if gain > 0 and started_job is None and start_time <= own[0] + WAIT_TOLERANCE_SECONDS:
+                if reservation := self._propose_reservation(demand, start_time):
+                    plan.reservations.append(reservation)
+                else:
+                    gain = 0.0
+            if gain > 0:
+                plan.value += gain
+                end_time = start_time + demand.seconds
+                slices.append(
+                    (end_time, start_time, demand.slot_count, job.compute_units, demand.uplink_mbps)
+                )
+            else:
+                missed_count += 1
+            if missed_count:
+                version = job.version + index
+                plan.exclusions.append(Exclusion(job, version, version + missed_count))
+        return plan
+
+    def _estimate_waste(
+        self, slices: list[Slice], demand: Demand, start_time: float, last_start_time: float
+    ) -> float:
+        """Return what the capacity that idles before the demand's start would have earned."""
+        capacity, rates = self._box.capacity, self._market.rates
+        free_slots, free_units = capacity.slot_count, capacity.compute_units
+        ended = []
+        for item in slices:
+            if item[0] <= start_time:
+                ended.append(item)
+            elif item[1] <= start_time:
+                free_slots -= item[2]
+                free_units -= item[3]
+        ended.sort(reverse=True)
+        ended.append((self._now, self._now, capacity.slot_count, 0.0, 0.0))
+        spare_rate = rates[free_slots - demand.slot_count, free_units - demand.job.compute_units]
+        slack = last_start_time - start_time if demand.slot_count == 1 else 0.0
+        filler = self._market.filler_seconds
+        residue = filler * (EXACT_GAP_RESIDUE if slack < filler else LOOSE_GAP_RESIDUE)
+        waste, rate = 0.0, rates[free_slots, free_units]
+        for end_time, _, slot_count, compute_units, _ in ended:
+            if rate <= spare_rate:
+                break
+            free_slots -= slot_count
+            free_units -= compute_units
+            earlier_rate = max(spare_rate, rates[free_slots, free_units])
+            gap = start_time - end_time
+            waste += (rate - earlier_rate) * (gap if gap + slack < filler else min(gap, residue))
+            rate = earlier_rate
+        return waste

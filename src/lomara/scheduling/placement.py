@@ -1,27 +1,45 @@
 """The choice of a job for a box's free capacity."""
 
 import math
-from collections.abc import Sequence
-from itertools import chain
+from collections.abc import Iterator, Sequence
+from itertools import islice
 
 import numpy as np
 
 from lomara.core.commands import GrantLease
-from lomara.scheduling.arbiter import Arbiter
+from lomara.scheduling.demands import create_demand
+from lomara.scheduling.drf import FloatArray
 from lomara.scheduling.fleet import BoxGroup, BoxState
-from lomara.scheduling.jobs import TARGET_SLOPE, JobState
-from lomara.scheduling.lookahead import list_demands
-from lomara.scheduling.reservations import ReservationBook
+from lomara.scheduling.jobs import JobState
+from lomara.scheduling.lookahead import Lookahead, Plan
+from lomara.scheduling.markets import Market
+from lomara.scheduling.pricing import compute_price
+from lomara.scheduling.reservations import BoxTimers, set_exclusions, set_reservations
 from lomara.scheduling.slicing import size_lease
 from lomara.scheduling.suitability import GroupProfile, Suitability
-from lomara.scheduling.targets import compare_jobs
 
 # A box is no longer idle when less than this fraction of its uplink is free.
 MIN_FREE_UPLINK_FRACTION = 1e-6
-# A job that cannot start on a box may reserve it if its cost is below NEEDY_COST, and COST_GAP
-# below that of the job that would take the box.
-NEEDY_COST = TARGET_SLOPE - 0.5
-COST_GAP = 1.5
+# A lookahead covers at most this many jobs, and compares at most this many leases.
+MAX_DEMAND_COUNT = 4
+MAX_CANDIDATE_COUNT = 6
+# A lookahead takes ten times as long as a decision without one, so their number is limited.
+LOOKAHEADS_PER_SECOND = 1000
+MAX_LOOKAHEAD_BURST = 15_000
+# A market with lookaheads is rebuilt after this time. Another lasts QUIET_MARKET_FACTOR times as
+# long, unless a mean price changes by MAX_MARKET_DRIFT.
+MARKET_SECONDS = 6.0
+QUIET_MARKET_FACTOR = 6.0
+MAX_MARKET_DRIFT = 0.15
+# A price is recomputed when the job's slots have changed by this fraction of its entitlement.
+PRICE_STEP_FILL = 0.002
+# A box that waits is examined again after at most this long, since prices change.
+MAX_WAIT_SECONDS = 15.0
+# A job's price is this much higher on a box that has waited for it.
+RESERVED_FACTOR = 1.3
+# A job that cannot start gets a lookahead if its price is this multiple of the best that can.
+RIVAL_FACTOR = 2.0
+MAX_SKIPPED_RIVAL_COUNT = 2
 
 
 def has_free_capacity(box: BoxState) -> bool:
@@ -34,18 +52,18 @@ def has_free_capacity(box: BoxState) -> bool:
 
 
 class Placer:
-    """Valid for one list of jobs. A job's cost on a box is its own cost plus its unsuitability."""
+    """Valid for one list of jobs. A box takes the job that most exceeds what it displaces."""
 
-    def __init__(self, jobs: Sequence[JobState], reservations: ReservationBook) -> None:
+    def __init__(self, jobs: Sequence[JobState], timers: BoxTimers) -> None:
         self.jobs = jobs
         self.suitability = Suitability(jobs)
-        self.reserving_jobs: list[JobState] = []  # The neediest first.
-        self._lookahead_jobs: list[JobState] = []
-        self.exclusions: Sequence[tuple[JobState, float]] = ()  # Of the last chosen lease.
-        self._contested_groups: dict[BoxGroup, bool] = {}  # Whether either list has a job there.
-        self._is_filling = False
-        self._reservations = reservations
-        self._costs = np.full(len(jobs), math.inf)
+        self._timers = timers
+        self._ranked_jobs = list(jobs)
+        self._markets: dict[BoxGroup, Market] = {}
+        self._market_seconds = MARKET_SECONDS
+        self._market_prices = np.zeros(len(jobs))
+        self._prices = np.full(len(jobs), -math.inf)
+        self._lookahead_budget = float(MAX_LOOKAHEAD_BURST)
         for index, job in enumerate(jobs):
             job.index, job.is_open = index, False
 
@@ -62,77 +80,89 @@ class Placer:
         if is_open != job.is_open:
             job.is_open = is_open
             job.needs_scan = True
-        self._costs[job.index] = job.cost = job.get_cost() if is_open else math.inf
+            self._update_price(job)
+        elif job.quota or abs(job.ledger.slot_count - job.priced_slot_count) >= job.price_step:
+            self._update_price(job)
 
-    def rank_jobs(self, online_count: int, is_filling: bool, now: float) -> None:
-        """List the jobs that decisions must consider beyond the cost of the next lease."""
-        jobs = [job for job in self.jobs if job.ledger.entitled_slot_count and not job.obstacles]
-        compare_jobs(jobs, online_count)
-        self._is_filling = is_filling
-        self._contested_groups.clear()
-        self._lookahead_jobs = sorted(
-            (job for job in jobs if job.lookahead_end_time > now),
-            key=JobState.get_reach_price,
-            reverse=True,
-        )
-        self.reserving_jobs = sorted(
-            (job for job in jobs if job.is_starving or _is_limited(job)),
-            key=JobState.get_slot_price,
-            reverse=True,
-        )
+    def _update_price(self, job: JobState) -> None:
+        job.price, job.priced_slot_count = compute_price(job), job.ledger.slot_count
+        self._prices[job.index] = job.price if job.is_open else -math.inf
+
+    def refresh(self, real_seconds: float, refresh_factor: float, is_filling: bool) -> None:
+        """Adopt the jobs' mean prices, `real_seconds` after the last refresh."""
+        for job in self.jobs:
+            job.price_step = PRICE_STEP_FILL * job.ledger.entitled_slot_count
+            self._update_price(job)
+        self._ranked_jobs.sort(key=lambda job: -job.mean_price)
+        self._market_seconds = MARKET_SECONDS * refresh_factor
+        budget = self._lookahead_budget + LOOKAHEADS_PER_SECOND * real_seconds
+        self._lookahead_budget = min(budget, MAX_LOOKAHEAD_BURST)
+        mean_prices = np.array([job.mean_price for job in self.jobs])
+        if is_filling or not np.allclose(mean_prices, self._market_prices, MAX_MARKET_DRIFT):
+            self._market_prices = mean_prices
+            self._markets = {
+                group: market
+                for group, market in self._markets.items()
+                if market.premium_jobs and not is_filling
+            }
+        self.suitability.refresh()
 
     def choose_lease(self, box: BoxState, now: float) -> GrantLease | None:
-        """Return the next lease for a box that has free capacity. May reserve the box."""
-        self.exclusions = ()
+        """Return the next lease for a box that has free capacity. May reserve the box instead."""
         profile = self.suitability.get_profile(box.group)
         if profile.job_count == 0:
             return None
         box.expire_uplink_limit(now)
         fractions = self.suitability.get_uplink_fractions(box, profile)
-        arbiter = None
-        if box.reservation is not None and (
-            grant := self._size_reserved_lease(box, profile, fractions, now)
-        ):
-            job = box.reservation.job
-            arbiter = self._create_arbiter(box, profile, fractions, now)
-            arbiter.add_reservation([], grant, job)
-            if arbiter.consider(grant, job):
-                grant, self.exclusions = arbiter.decide()
-                return grant
-
-        costs = self.suitability.get_costs(box, profile)
-        costs += self._costs
-        jobs, name, offered = self.jobs, box.box.name, profile.offered
-        skipped_jobs = []  # Under their floor and ahead of the lease, but unable to start now.
-        for index in costs.argsort().tolist():
+        market, free = self._markets.get(box.group), box.box
+        if market is None or market.expiry_time < now:
+            market = self._create_market(box.group, profile, now)
+        prices = self._prices * self.suitability.get_preferences(box, profile)
+        if box.reservations:
+            indices = [item.job.index for item in box.reservations if item.job.index >= 0]
+            prices[indices] *= RESERVED_FACTOR
+            set_reservations(box, ())
+        deficits = market.compute_deficits(prices, (free.free_slot_count, free.free_compute_units))
+        jobs, name, offered = self.jobs, free.name, profile.offered
+        lookahead: Lookahead | None = None
+        best: Plan | None = None
+        skipped_jobs: list[JobState] = []
+        candidate_count = 0
+        for index in _rank_lazily(deficits):
             job = jobs[index]
-            if not (job.is_open and offered[index]):
+            if not (job.is_open and offered[index]) or candidate_count == MAX_CANDIDATE_COUNT:
                 break
-            core, grant = job.job, None
-            if name not in core.contributors and name not in core.leases:
+            grant = None
+            if name not in job.job.contributors and name not in job.job.leases:
                 grant = size_lease(box, job, profile, fractions[index], now)
             if grant is None:
-                if (
-                    job.cost < NEEDY_COST
-                    and not job.obstacles
-                    and core.leases.get(name) not in box.leases
-                ):
-                    skipped_jobs.append(job)
+                skipped_jobs.append(job)
                 continue
-            if arbiter is None:
-                cost_limit = -math.inf if self._is_filling else job.cost - COST_GAP
-                skipped_jobs = [other for other in skipped_jobs if other.cost < cost_limit]
-                if not (skipped_jobs or box.reservation or self._is_contested(box.group, offered)):
+            if lookahead is None:
+                rivals = _find_rivals(market, skipped_jobs, job)
+                is_contested = rivals or deficits[index] > prices[index]
+                if not (is_contested and job.is_pending and self._lookahead_budget >= 1):
+                    if box.exclusions:
+                        set_exclusions(box, ())
                     return grant
-                arbiter = self._create_arbiter(box, profile, fractions, now)
-                others = (other for other in self.reserving_jobs if other not in skipped_jobs)
-                arbiter.add_reservation(chain(skipped_jobs, others), grant, job)
-            if arbiter.consider(grant, job):
-                break
-        if arbiter is None:
+                self._lookahead_budget -= 1
+                demands = (
+                    create_demand(box, rival, fractions[rival.index], rival in skipped_jobs, now)
+                    for rival in rivals
+                )
+                first_demands = islice(filter(None, demands), MAX_DEMAND_COUNT)
+                displaced = [(demand, rivals[demand.job]) for demand in first_demands]
+                lookahead = Lookahead(box, market, displaced, job, float(deficits[index]), now)
+            best = lookahead.plan_lease(job, grant, float(prices[index]), best)
+            candidate_count += 1
+        if lookahead is None or best is None:
             return None
-        grant, self.exclusions = arbiter.decide()
-        return grant
+        best = lookahead.plan_wait(best)
+        if best.grant is None:
+            self._timers.wake_at(box, min(best.end_time + 1, now + MAX_WAIT_SECONDS))
+        set_reservations(box, best.reservations)
+        set_exclusions(box, best.exclusions)
+        return best.grant
 
     def can_start(self, box: BoxState, job: JobState, now: float) -> bool:
         profile = self.suitability.get_profile(box.group)
@@ -142,38 +172,31 @@ class Placer:
         fraction = self.suitability.get_uplink_fractions(box, profile)[job.index]
         return size_lease(box, job, profile, fraction, now) is not None
 
-    def _is_contested(self, group: BoxGroup, offered: list[bool]) -> bool:
-        is_contested = self._contested_groups.get(group)
-        if is_contested is None:
-            contenders = chain(self._lookahead_jobs, self.reserving_jobs)
-            is_contested = any(offered[job.index] for job in contenders)
-            self._contested_groups[group] = is_contested
-        return is_contested
-
-    def _create_arbiter(
-        self, box: BoxState, profile: GroupProfile, fractions: list[float], now: float
-    ) -> Arbiter:
-        demands = list_demands(box, self._lookahead_jobs, profile.offered, fractions, now)
-        return Arbiter(box, demands, self._reservations, profile, fractions, now)
-
-    def _size_reserved_lease(
-        self, box: BoxState, profile: GroupProfile, fractions: list[float], now: float
-    ) -> GrantLease | None:
-        """Return the lease of the box's reserved job, if it can start now."""
-        assert box.reservation is not None
-        job = box.reservation.job
-        name, core = box.box.name, job.job
-        if job.index < 0 or not profile.offered[job.index]:
-            self._reservations.remove(box)
-            return None
-        if core.demand == "none" or job.is_deferred or job.is_at_lease_limit():
-            return None
-        if name in core.contributors or name in core.leases:
-            return None
-        return size_lease(box, job, profile, fractions[job.index], now)
+    def _create_market(self, group: BoxGroup, profile: GroupProfile, now: float) -> Market:
+        jobs = [job for job in self._ranked_jobs if profile.offered[job.index]]
+        market = self._markets[group] = Market(group.capacity, jobs, len(self.jobs))
+        factor = 1.0 if market.premium_jobs else QUIET_MARKET_FACTOR
+        market.expiry_time = now + self._market_seconds * factor
+        return market
 
 
-def _is_limited(job: JobState) -> bool:
-    """Return whether max_leases leaves the job no way to make up for a wait."""
-    limit = job.job.spec.max_leases
-    return limit is not None and job.floor_slot_count >= 0.9 * limit * job.supply.slots_per_lease
+def _rank_lazily(values: FloatArray) -> Iterator[int]:
+    """Yield the indices by rising value. Most decisions need only the first."""
+    yield int(values.argmin())
+    yield from values.argsort(kind="stable").tolist()[1:]
+
+
+def _find_rivals(
+    market: Market, skipped_jobs: list[JobState], job: JobState
+) -> dict[JobState, float]:
+    """Return the jobs that a lease of `job` could harm, with the rate that each would displace."""
+    if not skipped_jobs or skipped_jobs[0].price <= RIVAL_FACTOR * job.price:
+        return market.premium_jobs
+    rivals = {
+        other: min(
+            market.premium_jobs.get(other, math.inf), job.price * market.slot_counts[other.index]
+        )
+        for other in skipped_jobs[:MAX_SKIPPED_RIVAL_COUNT]
+        if other.price > RIVAL_FACTOR * job.price and other.mean_price
+    }
+    return rivals | market.premium_jobs | rivals  # First in order, and with their own rates.

@@ -11,6 +11,7 @@ from lomara.scheduling.entitlement import compute_entitlements, take_census
 from lomara.scheduling.explanations import find_obstacles
 from lomara.scheduling.fleet import Fleet
 from lomara.scheduling.placement import Placer
+from lomara.scheduling.pricing import update_prices
 from lomara.scheduling.targets import update_drf_allocations, update_targets
 
 # The estimated CPU time that one call may spend on the entitlement.
@@ -27,8 +28,17 @@ RISE_FACTOR = 1.1
 # Real seconds for which an idle fleet waits for a merged model.
 MAX_COMPOSITION_WAIT_SECONDS = 5.0
 DRF_INTERVAL_SECONDS = 20.0
+# A job at max_leases skips smaller boxes unless its mean lease may be this many slots smaller.
+LEASE_SIZE_ROUNDING = 0.25
 # The dropout rate is averaged over about this long.
 HAZARD_SECONDS = 600.0
+# The level is the jobs' mean fill over about this long, from MIN_LEVEL to 1.
+LEVEL_SECONDS = 200.0
+MIN_LEVEL = 0.9
+INITIAL_LEVEL = 0.97
+# Refreshes are less frequent in proportion to the jobs beyond this many.
+REFRESH_JOB_COUNT = 30
+MAX_REFRESH_FACTOR = 5.0
 
 
 def list_claims(state: ClusterState, consumers: Sequence[tuple[str, ...]]) -> list[Claim]:
@@ -48,6 +58,7 @@ class Planner:
         self._fleet = fleet
         self.capacity: FloatArray = np.zeros(3)  # Online slots, compute and uplink.
         self.is_filling = False  # Free boxes await a decision in large numbers.
+        self._level = INITIAL_LEVEL
         self.vanished_slot_count = 0.0
         self.exposure_seconds = 0.0
         self.last_refresh_time = state.time
@@ -63,6 +74,8 @@ class Planner:
     def restart(self, placer: Placer) -> None:
         """Discard the solution in progress, because the jobs or their weights changed."""
         self._placer = placer
+        factor = len(placer.jobs) / REFRESH_JOB_COUNT
+        self.refresh_factor = min(max(1.0, factor), MAX_REFRESH_FACTOR)
         self._merged_jobs = [job for job in placer.jobs if job.job.model_id is None]
         self._claims = list_claims(self._state, [job.job.tasks for job in placer.jobs])
         self._solver: Generator[float, None, None] | None = self._solve(is_urgent=True)
@@ -119,15 +132,27 @@ class Planner:
         if now >= self._next_drf_time and self.capacity.all() and jobs:
             self._next_drf_time = now + DRF_INTERVAL_SECONDS
             update_drf_allocations(jobs, self._claims, self.capacity, hazard)
+        undecided_fill = self._update_level(elapsed)
         for job in jobs:
             job.update_times(now)
+            job.level, job.undecided_fill = self._level, undecided_fill
             # Estimates expire and rounds become late without any event on a box.
             job.needs_scan |= job.ledger.slot_count < job.floor_slot_count or job.is_round_late(now)
-            update_targets(job, hazard, self.is_filling, now)
+            update_targets(job, hazard, now)
+            update_prices(job, elapsed)
             placer.update_job(job, now)
-        placer.rank_jobs(self._solved_box_count, self.is_filling, now)
-        placer.suitability.refresh()
+        placer.refresh(elapsed / self._state.time_scale, self.refresh_factor, undecided_fill > 0)
         self._check_drift(box_counts)
+
+    def _update_level(self, elapsed: float) -> float:
+        """Return the fill that every job can expect from the boxes that await a decision."""
+        ledgers = [job.ledger for job in self._placer.jobs if not job.obstacles]
+        entitled = sum(ledger.entitled_slot_count for ledger in ledgers)
+        fill = sum(ledger.slot_count for ledger in ledgers) / max(entitled, 1e-9)
+        undecided_fill = max(0.0, self._level - fill) if self.is_filling else 0.0
+        level = min(max(fill + undecided_fill, MIN_LEVEL), 1.0)
+        self._level += -math.expm1(-elapsed / LEVEL_SECONDS) * (level - self._level)
+        return undecided_fill
 
     def _check_drift(self, box_counts: FloatArray) -> None:
         if self._solver is not None or self._fleet.change_count == self._solved_change_count:
@@ -203,6 +228,8 @@ class Planner:
             if not self.has_targets and is_comparable and slot_count > RISE_FACTOR * previous:
                 job.entitlement_rise_time = now
             job.entitled_slot_count = slot_count
+            slots_per_lease = slot_count / (job.job.spec.max_leases or math.inf)
+            job.least_slot_count = int(slots_per_lease + LEASE_SIZE_ROUNDING)
             if self._unknown_since_time is not None:
                 since_time = max(self._unknown_since_time, job.pending_since)
                 job.ledger.rewrite_entitlement(slot_count, since_time)

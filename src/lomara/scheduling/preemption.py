@@ -11,26 +11,25 @@ from statistics import median
 import numpy as np
 
 from lomara.core.commands import PreemptLease
+from lomara.scheduling.demands import Demand, create_demand, find_start_time, list_slices
 from lomara.scheduling.fleet import BoxState, Fleet, Reservation, RunningLease
 from lomara.scheduling.jobs import JobState
 from lomara.scheduling.ledger import WINDOW_SECONDS
-from lomara.scheduling.lookahead import Demand, create_demand, find_start_time, list_slices
 from lomara.scheduling.placement import Placer
-from lomara.scheduling.reservations import ReservationBook
-from lomara.scheduling.slicing import get_slot_count
+from lomara.scheduling.reservations import set_reservations
 from lomara.scheduling.suitability import Suitability
 
 # A job waits for leases to end as long as its forecast share stays above this.
-WAITING_SHARE = 0.93
+WAITING_SHARE = 0.95
 MAX_BENEFICIARY_FILL = 0.9  # Of its entitlement.
-MIN_WAIT_SECONDS = 10.0
+MIN_WAIT_SECONDS = 4.0
 # It waits at most this multiple of the age of the leases that it would preempt.
 WAIT_PER_AGE = 2.0
 # A victim's windows stay above this share after they lose the preempted device time.
 VICTIM_SHARE = 0.915
 VICTIM_FILL = 0.95  # Of the slots of its floor.
-# A preempted box waits this long for the revocation's confirmation and the new lease.
-HANDOVER_SECONDS = 10.0
+# The period of a reservation for which leases were preempted.
+HANDOVER_PERIOD = -1
 # One pass examines about this many boxes.
 SAMPLE_SIZE = 1000
 MIN_RETRY_SECONDS = 0.5
@@ -38,19 +37,18 @@ RETRY_FRACTION = 0.15
 
 
 class Preemptor:
-    def __init__(self, fleet: Fleet, reservations: ReservationBook) -> None:
+    def __init__(self, fleet: Fleet) -> None:
         self._fleet = fleet
-        self._reservations = reservations
         self._generator = np.random.default_rng(0)
 
     def plan(self, placer: Placer, now: float) -> Iterator[PreemptLease]:
         """Serve the starving jobs that have waited longest, within SAMPLE_SIZE boxes."""
         jobs = [
             job
-            for job in placer.reserving_jobs
+            for job in placer.jobs
             if job.is_starving
-            and job.ledger.slot_count
-            < MAX_BENEFICIARY_FILL * job.ledger.entitled_slot_count * job.burst_factor
+            and not job.obstacles
+            and job.get_fill() < MAX_BENEFICIARY_FILL
             and now < job.entitlement_rise_time + WINDOW_SECONDS
         ]
         if not jobs or not any(_can_spare_slots(job, 1.0) for job in placer.jobs):
@@ -72,19 +70,15 @@ class Preemptor:
             budget -= len(sample)
             if boxes := [self._fleet.indexed_boxes[index] for index in sample.tolist()]:
                 supply_weight = len(indices) / len(boxes) * missing / total_missing
-                for decision in _plan_for_job(
-                    job, boxes, supply_weight, placer.suitability, self._reservations, now
-                ):
+                for decision in _plan_for_job(job, boxes, supply_weight, placer.suitability, now):
                     if len(sample) < len(indices):
                         job.next_preemption_time = now
                     yield decision
 
 
 def _count_missing_slots(job: JobState) -> float:
-    needed = min(job.floor_slot_count, job.ledger.entitled_slot_count * job.burst_factor)
-    return max(
-        0.0, needed - job.ledger.slot_count - job.reserved_count * job.supply.slots_per_lease
-    )
+    missing = (min(job.floor_fill, 1.0) - job.get_fill()) * job.ledger.entitled_slot_count
+    return max(0.0, missing - job.reserved_slot_counts[HANDOVER_PERIOD])
 
 
 def _plan_for_job(
@@ -92,7 +86,6 @@ def _plan_for_job(
     boxes: Sequence[BoxState],
     supply_weight: float,
     suitability: Suitability,
-    reservations: ReservationBook,
     now: float,
 ) -> Iterator[PreemptLease]:
     """Preempt the leases with the least work lost, on `boxes`: a sample of the job's boxes.
@@ -101,7 +94,7 @@ def _plan_for_job(
     """
     entitled = job.ledger.entitled_slot_count
     missing = _count_missing_slots(job)
-    affordable = max(0.0, job.forecast_share - WAITING_SHARE) * WINDOW_SECONDS * entitled
+    affordable = max(0.0, job.forecast_share - WAITING_SHARE) * job.window_seconds * entitled
     wait_seconds = max(MIN_WAIT_SECONDS, 2 * affordable / missing)
 
     # Right after a submission, the leases to preempt have done almost no work.
@@ -113,18 +106,18 @@ def _plan_for_job(
     for box in boxes:
         profile = suitability.get_profile(box.group)
         fraction = suitability.get_uplink_fractions(box, profile)[job.index]
-        demand = create_demand(box, job, fraction, now)
+        demand = create_demand(box, job, fraction, False, now)
         if (
             demand is None
             or demand.release_time > now
             or demand.seconds + now + 1 > job.finish_time
         ):
             continue
-        start_time = find_start_time(box, list_slices(box, now), demand)
+        start_time = find_start_time(box, list_slices(box, now), demand, now)
         if start_time <= min(now + wait_seconds, job.finish_time - demand.seconds):
-            if box.reservation is None:
-                missing -= get_slot_count(box, job) * supply_weight
-        elif box.reservation is None and (victims := _select_victims(box, demand, now)):
+            if not _is_handing_over(box):
+                missing -= job.count_slots(box.capacity) * supply_weight
+        elif not _is_handing_over(box) and (victims := _select_victims(box, demand, now)):
             lost = sum((now - item.lease.start_time) * item.lease.slot_count for item in victims)
             candidates.append((lost, box.index, box, victims))
 
@@ -132,10 +125,16 @@ def _plan_for_job(
         if missing < 0.5:
             return
         if _can_afford(victims, now):
-            reservations.add(box, Reservation(job, now + HANDOVER_SECONDS))
-            missing -= get_slot_count(box, job)
+            set_reservations(
+                box, [Reservation(job, HANDOVER_PERIOD, job.count_slots(box.capacity))]
+            )
+            missing -= job.count_slots(box.capacity)
             for victim in victims:
                 yield PreemptLease(victim.lease.id)
+
+
+def _is_handing_over(box: BoxState) -> bool:
+    return any(item.period == HANDOVER_PERIOD for item in box.reservations)
 
 
 def _get_victim_age(boxes: Sequence[BoxState], job: JobState, now: float) -> float:
@@ -154,16 +153,18 @@ def _select_victims(box: BoxState, demand: Demand, now: float) -> list[RunningLe
         ):
             victims.append(running)
             del slices[index]
-            if find_start_time(box, slices, demand) <= now:
+            if find_start_time(box, slices, demand, now) <= now:
                 return victims
     return []
 
 
 def _can_spare_slots(job: JobState, lost_slot_count: float) -> bool:
-    return job.is_pending and (
-        job.ledger.slot_count - lost_slot_count >= VICTIM_SHARE * job.ledger.entitled_slot_count
-        and job.ledger.slot_count - lost_slot_count >= VICTIM_FILL * job.floor_slot_count
-    )
+    entitled = job.ledger.entitled_slot_count
+    if not job.is_pending or entitled <= 0:
+        return job.is_pending
+    # A synchronous job holds more than its share at the start of a round.
+    slot_count = min(job.ledger.slot_count, job.get_fill() * entitled) - lost_slot_count
+    return slot_count >= max(VICTIM_SHARE * entitled, VICTIM_FILL * job.floor_slot_count)
 
 
 def _can_afford(victims: list[RunningLease], now: float) -> bool:

@@ -1,100 +1,45 @@
-"""Reservations with backfill: a box drains for a job whose lease does not fit beside the others."""
+"""What each box's plan means for the jobs, and the times at which waiting boxes are examined."""
 
 import heapq
-import math
-from collections.abc import Iterator
+from collections import Counter
+from collections.abc import Iterator, Sequence
 
-from lomara.scheduling.fleet import BoxState, Reservation
-from lomara.scheduling.jobs import JobState
-from lomara.scheduling.lookahead import Demand, Slice, find_start_time
-
-# A backfilled lease may delay the reserved job by this fraction of that job's lease.
-BACKFILL_SLACK = 0.1
-# A reservation that was not used lapses this long after its time.
-EXPIRY_SECONDS = 5.0
-# A box drains for at most this fraction of the reserved lease, and more for each unit of share
-# that the job lacks. So the boxes that drain soonest are reserved first.
-BASE_WAIT_FRACTION = 0.15
-WAIT_FRACTION_PER_DEFICIT = 8.0
-# It also drains for this fraction of a competing lease that would exceed its own job's target.
-SURPLUS_WAIT_FRACTION = 0.3
-# A job counts on this part of the slots that become free in its start window, and on e times less
-# for each such deficit.
-TURNOVER_FRACTION = 0.7
-TURNOVER_DEFICIT_SCALE = 0.1
-# A job at its max_leases reserves boxes for the leases that follow, if it has at most this many.
-MAX_PIPELINED_LEASE_COUNT = 32
+from lomara.scheduling.fleet import BoxState, Exclusion, Reservation
 
 
-def propose_reservation(
-    box: BoxState, slices: list[Slice], demand: Demand, surplus_seconds: float, now: float
-) -> Reservation | None:
-    """Return a reservation if the job lacks slots and the box can drain for it soon enough.
-
-    `surplus_seconds` is the length of the competing lease if its job is above its target, else 0.
-    """
-    job = demand.job
-    limit = job.job.spec.max_leases
-    excess_count = len(job.leases) + job.reserved_count - limit if limit else -1
-    if excess_count >= 0:
-        if not excess_count < len(job.leases) <= MAX_PIPELINED_LEASE_COUNT:
-            return None
-        end_times = sorted(running.end_time for running in job.leases.values())
-        demand.release_time = max(demand.release_time, end_times[excess_count])
-    elif _count_expected_slots(job, demand, now) + 0.5 >= job.floor_slot_count:
-        return None
-    start_time = find_start_time(box, slices, demand)
-    wait_fraction = BASE_WAIT_FRACTION + WAIT_FRACTION_PER_DEFICIT * job.relative_deficit
-    if start_time - now > max(
-        wait_fraction * demand.seconds, SURPLUS_WAIT_FRACTION * surplus_seconds
-    ):
-        return None
-    is_this_version = demand.release_time <= job.next_version_time
-    is_too_late = (
-        start_time + demand.seconds > job.finish_time
-        if is_this_version
-        else (start_time + demand.seconds > job.next_version_time + job.time_limit)
-    )
-    if is_too_late and not job.is_round_late(now):
-        return None
-    return Reservation(job, start_time + BACKFILL_SLACK * demand.seconds)
+def set_reservations(box: BoxState, reservations: Sequence[Reservation]) -> None:
+    for sign, items in ((-1, box.reservations), (1, reservations)):
+        for item in items:
+            _add_count(item.job.reserved_slot_counts, item.period, sign * item.slot_count)
+    box.reservations = reservations
 
 
-def _count_expected_slots(job: JobState, demand: Demand, now: float) -> float:
-    """Return the slots that the job will hold without another reservation."""
-    reserved = job.reserved_count * job.supply.slots_per_lease
-    if job.burst_factor == 1 or demand.release_time <= now:
-        return job.ledger.slot_count + reserved
-    # Its next round starts with the slots that other leases free by themselves.
-    usable = TURNOVER_FRACTION * math.exp(-job.relative_deficit / TURNOVER_DEFICIT_SCALE)
-    if demand.slot_count > 1:
-        usable = 0.0  # Single slots do not add up to a whole box.
-    return max(job.ledger.slot_count, reserved + usable * job.turnover_slot_count)
+def set_exclusions(box: BoxState, exclusions: Sequence[Exclusion]) -> None:
+    for sign, items in ((-1, box.exclusions), (1, exclusions)):
+        for item in items:
+            _add_count(item.job.exclusion_changes, item.first_version, sign)
+            _add_count(item.job.exclusion_changes, item.end_version, -sign)
+    box.exclusions = exclusions
 
 
-class ReservationBook:
-    """Keeps the jobs' counts of reservations, and the times at which boxes are examined again."""
+def _add_count(counts: Counter[int], key: int, increment: int) -> None:
+    counts[key] += increment
+    if not counts[key]:
+        del counts[key]
+
+
+class BoxTimers:
+    """Each box has at most one timer."""
 
     def __init__(self) -> None:
         self._wake_times: list[tuple[float, int, BoxState]] = []
 
-    def add(self, box: BoxState, reservation: Reservation) -> None:
-        self.remove(box)
-        box.reservation = reservation
-        reservation.job.reserved_count += 1
-        self.wake_at(box, reservation.start_by + EXPIRY_SECONDS)
-
-    def remove(self, box: BoxState) -> None:
-        if box.reservation is not None:
-            box.reservation.job.reserved_count -= 1
-            box.reservation = None
-
     def wake_at(self, box: BoxState, time: float) -> None:
+        box.wake_time = time
         heapq.heappush(self._wake_times, (time, box.index, box))
 
     def take_due_boxes(self, now: float) -> Iterator[BoxState]:
         while self._wake_times and self._wake_times[0][0] <= now:
-            box = heapq.heappop(self._wake_times)[2]
-            if box.reservation and box.reservation.start_by + EXPIRY_SECONDS <= now:
-                self.remove(box)
-            yield box
+            time, _, box = heapq.heappop(self._wake_times)
+            if time == box.wake_time:
+                yield box

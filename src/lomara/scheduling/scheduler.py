@@ -6,6 +6,7 @@ import msgspec
 import numpy as np
 
 from lomara.core.commands import GrantLease, PreemptLease
+from lomara.core.demand import get_latest_version
 from lomara.core.observer import StateObserver, StopReason
 from lomara.core.state import Box, ClusterState, Job, Lease
 from lomara.protocol.api import ShareStatus
@@ -29,16 +30,16 @@ from lomara.scheduling.planner import Planner, list_claims
 from lomara.scheduling.preemption import Preemptor
 from lomara.scheduling.queue import BoxQueue
 from lomara.scheduling.requirements import Requirements
-from lomara.scheduling.reservations import ReservationBook
+from lomara.scheduling.reservations import BoxTimers, set_exclusions, set_reservations
 
 FORMAT_VERSION = 1
-# The targets are refreshed after this time or this many grants, and less often for many jobs.
+# The targets are refreshed after this time, and after this many grants or grants per box.
 REFRESH_SECONDS = 2.0
-REFRESH_GRANT_COUNT = 2000
-REFRESH_JOB_COUNT = 30
+MIN_REFRESH_GRANT_COUNT = 10
+REFRESH_GRANTS_PER_BOX = 0.05
 PREEMPTION_INTERVAL_SECONDS = 0.25
-# With this many free boxes awaiting a decision, no job starves: only the leader is behind.
-FILLING_BACKLOG_COUNT = 3000
+# With this fraction of the boxes awaiting a decision, no job starves: only the leader is behind.
+FILLING_BACKLOG_FRACTION = 0.1
 # One plan() examines at most this many boxes without a grant.
 MAX_IDLE_VISIT_COUNT = 500
 # The fraction of a job's grants that go to slow boxes, relative to their part of its boxes.
@@ -62,16 +63,16 @@ class Scheduler(StateObserver):
         self._state = state
         self._fleet = Fleet()
         self._jobs: dict[str, JobState] = {}
-        self._reservations = ReservationBook()
-        self._placer = Placer([], self._reservations)
+        self._timers = BoxTimers()
+        self._placer = Placer([], self._timers)
         self._planner = Planner(state, self._fleet, self._placer)
         self._queue = BoxQueue(self._fleet)
         self._are_jobs_changed = True
         self._deferred_jobs: list[JobState] = []
         self._next_sample_time = self._next_preemption_time = state.time
         self._grant_count = 0  # Since the last refresh.
-        self._refresh_factor = 1.0
-        self._preemptor = Preemptor(self._fleet, self._reservations)
+        self._has_new_round = False  # Of a synchronous job, since the last refresh.
+        self._preemptor = Preemptor(self._fleet)
         self.has_pending_work = False  # plan() stopped at a bound on its time: call it again.
 
         for job in state.jobs.values():
@@ -117,6 +118,9 @@ class Scheduler(StateObserver):
         self.has_pending_work = True
         placer = self._placer
         idle_visit_count = 0
+        refresh_grant_count = max(
+            MIN_REFRESH_GRANT_COUNT, REFRESH_GRANTS_PER_BOX * len(self._fleet.boxes)
+        )
         for box in queue.iterate(placer, now):
             idle_visit_count += 1
             if idle_visit_count > MAX_IDLE_VISIT_COUNT:
@@ -134,7 +138,7 @@ class Scheduler(StateObserver):
                 box.group.idle[box] = None
             else:
                 box.group.idle.pop(box, None)
-            if self._grant_count >= REFRESH_GRANT_COUNT * self._refresh_factor:
+            if self._grant_count >= refresh_grant_count:
                 self._refresh()
         if now >= self._next_preemption_time and not planner.is_solving:
             self._next_preemption_time = now + PREEMPTION_INTERVAL_SECONDS
@@ -164,7 +168,7 @@ class Scheduler(StateObserver):
 
     def _prepare(self, now: float) -> None:
         planner = self._planner
-        planner.is_filling = self._queue.count_backlog() > FILLING_BACKLOG_COUNT
+        self._count_backlog()
         if self._are_jobs_changed:
             self._are_jobs_changed = False
             for job in self._jobs.values():
@@ -172,8 +176,7 @@ class Scheduler(StateObserver):
             jobs = [
                 job for job in self._jobs.values() if job.is_pending or job.job.demand != "none"
             ]
-            self._placer = Placer(jobs, self._reservations)
-            self._refresh_factor = min(max(1.0, len(jobs) / REFRESH_JOB_COUNT), 5.0)
+            self._placer = Placer(jobs, self._timers)
             planner.restart(self._placer)
             self._queue.add_idle_boxes()
         while self._deferred_jobs:
@@ -183,16 +186,22 @@ class Scheduler(StateObserver):
         if now >= self._next_sample_time:
             self._record_samples(now)
         if planner.has_targets and (
-            now >= planner.last_refresh_time + REFRESH_SECONDS * self._refresh_factor
+            now >= planner.last_refresh_time + REFRESH_SECONDS * planner.refresh_factor
             or planner.is_fleet_growing()
+            or self._has_new_round
         ):
             self._refresh()
         planner.advance_solver()
-        for box in self._reservations.take_due_boxes(now):
+        for box in self._timers.take_due_boxes(now):
             self._queue.add(box)
 
+    def _count_backlog(self) -> None:
+        limit = FILLING_BACKLOG_FRACTION * len(self._fleet.boxes)
+        self._planner.is_filling = self._queue.count_backlog() > limit
+
     def _refresh(self) -> None:
-        self._grant_count = 0
+        self._count_backlog()
+        self._grant_count, self._has_new_round = 0, False
         self._planner.refresh()
 
     def _record_samples(self, now: float) -> None:
@@ -234,7 +243,8 @@ class Scheduler(StateObserver):
             or state.is_online != (box.worker is not None)
         ):
             state = self._fleet.update_box(box)
-            self._reservations.remove(state)
+            set_reservations(state, ())
+            set_exclusions(state, ())
         if box.free_slot_count > 0:
             self._queue.add(state)
 
@@ -252,14 +262,7 @@ class Scheduler(StateObserver):
             credit = job.slow_box_credit + SLOW_BOX_PARTICIPATION * job.supply.slow_fraction
             is_slow = box.capacity.uplink_mbps < self._placer.suitability.slow_uplink_mbps
             job.slow_box_credit = max(credit - is_slow, -1.0)
-        running = box.leases[lease.id] = RunningLease(
-            lease, lease.start_time + seconds, charges, self._placer.exclusions
-        )
-        self._placer.exclusions = ()
-        for excluded_job, slot_count in running.exclusions:
-            excluded_job.excluded_slot_count += slot_count
-        if box.reservation is not None and box.reservation.job is job:
-            self._reservations.remove(box)
+        running = box.leases[lease.id] = RunningLease(lease, lease.start_time + seconds, charges)
         for job, slot_count in charges:
             job.leases[lease.id] = running
             job.ledger.add_slots(slot_count, now)
@@ -272,8 +275,6 @@ class Scheduler(StateObserver):
         if reason in ("failed", "refused", "expired"):
             self._record_failure(box, lease)
         running = box.leases.pop(lease.id)
-        for job, slot_count in running.exclusions:
-            job.excluded_slot_count -= slot_count
         for job, slot_count in running.charges:
             del job.leases[lease.id]
             job.ledger.add_slots(-slot_count, time)
@@ -316,6 +317,8 @@ class Scheduler(StateObserver):
         if (is_pending or job.demand != "none") != (state.index >= 0):
             self._are_jobs_changed = True
         state.update_times(now)
+        state.version = get_latest_version(self._state, job)
+        self._has_new_round |= state.quota is not None
         state.needs_scan, state.has_new_version, state.next_scan_time = True, True, now
         self._placer.update_job(state, now)
 

@@ -19,7 +19,7 @@ LAST_LANE_FACTOR = 1.2
 # A lease leaves each other free lane this fraction of an even share of the uplink.
 LANE_RESERVE = 0.3
 # A lease is not granted on a slice that makes it this many times longer than the suitable one.
-MAX_STRETCH = 2.0
+MAX_STRETCH = 3.0
 NEGLIGIBLE_UPLOAD_FRACTION = 0.1  # Of the training time.
 # A lease that needs the other lanes' uplink takes this multiple of the least that suffices.
 RISK_UPLINK_FACTOR = 1.2
@@ -28,13 +28,6 @@ EVALUATION_UPLINK_FRACTION = 0.01
 TIMEOUT_FACTOR = 3.0
 
 _SLACK = 1 + CAPACITY_TOLERANCE / 2
-
-
-def get_slot_count(box: BoxState, job: JobState) -> int:
-    capacity = box.capacity
-    if job.compute_units >= capacity.compute_units or job.declared_uplink >= capacity.uplink_mbps:
-        return capacity.slot_count
-    return 1
 
 
 def is_backing_off(box: BoxState, job: JobState, now: float) -> bool:
@@ -57,10 +50,10 @@ def size_lease(
         job.needs_scan = True
         return None
     free = box.box
-    slot_count = get_slot_count(box, job)
+    slot_count = job.count_slots(box.capacity)
     if (
         job.compute_units > free.free_compute_units * _SLACK
-        or slot_count > free.free_slot_count
+        or not job.least_slot_count <= slot_count <= free.free_slot_count
         or job.declared_uplink > free.free_uplink_mbps * _SLACK
     ):
         return None

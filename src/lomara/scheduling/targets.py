@@ -14,30 +14,16 @@ from lomara.scheduling.ledger import WINDOW_SECONDS
 FLOOR_SHARE = 0.95
 # The floor makes up for at most this fraction of device time that is lost to dropouts.
 MAX_LOSS_COMPENSATION = 0.05
-# A job makes up a deficit below the floor with at most this fraction of its entitlement, and one
-# below the critical share with all that it takes. A job that runs in bursts needs more margin.
-MAX_GENTLE_CATCH_UP = 0.06
-CRITICAL_SHARE = 0.93
-BURST_CRITICAL_SHARE = 0.96
-# Slots are not free on demand, so a critical deficit is made up this many times sooner than needed.
-CRITICAL_CATCH_UP_GAIN = 3.0
-# A job in deficit holds at most this multiple of its entitlement.
-MAX_CATCH_UP_FACTOR = 3.0
-# A job may reserve boxes after it has been this far under its floor for STARVATION_SECONDS.
+# A job whose forecast share is under the floor raises its floor by this multiple of the deficit.
+CATCH_UP_GAIN = 3.0
+MAX_CATCH_UP = 0.06
+# The windows that a change of slots affects lie this far in the future on average.
+FUTURE_WINDOW_FRACTION = 0.15
+# A job may preempt after it has been this far under its floor for STARVATION_SECONDS.
 STARVATION_FILL = 0.85
 STARVATION_SECONDS = 4.0
-# It is less tolerant once its forecast share has fallen to WARNING_SHARE.
-WARNING_SHARE = 0.96
-WARNED_STARVATION_FILL = 0.97
 # A job that needs this fraction of its boxes in each round must not miss their rounds.
 SCARCE_FRACTION = 0.7
-SCARCE_FRACTION_IN_DEFICIT = 0.4
-# A job with this many times the boxes that it needs does not depend on any one of them.
-FLEXIBLE_REACH = 1.3
-# A job with this forecast share is never behind the others.
-COMFORTABLE_SHARE = 0.97
-# Decisions consider a job's next rounds for this long after it last needed that.
-LOOKAHEAD_SECONDS = 300.0
 # Pacing keeps the worst window of a job that runs in bursts at this fraction of the mean.
 PACED_SHARE = 0.98
 PACING_HEADROOM = 1.05
@@ -76,41 +62,46 @@ def get_slot_demand(job: JobState) -> tuple[float, float, float]:
     return 1.0, job.compute_units / slots_per_lease, job.lease_uplink / slots_per_lease
 
 
-def update_targets(job: JobState, hazard: float, is_filling: bool, now: float) -> None:
-    """`hazard` is the rate per second at which running leases vanish.
-
-    `is_filling` means that many free boxes await a decision, so jobs lack slots for no conflict.
-    """
-    round_seconds = job.job.spec.round_seconds
-    active_seconds = _get_active_seconds(job)
-    job.burst_factor = max(1.0, round_seconds / active_seconds)
+def update_targets(job: JobState, hazard: float, now: float) -> None:
+    """`hazard` is the rate per second at which running leases vanish."""
+    ledger, core = job.ledger, job.job
+    entitled = ledger.entitled_slot_count
     job.paced_lease_count = math.inf
-    if job.ledger.entitled_slot_count <= 0:
-        job.floor_slot_count = job.target_slot_count = 1e-6
-        job.forecast_share, job.is_starving, job.lookahead_end_time = 1.0, False, 0.0
+    if entitled <= 0:
+        job.forecast_share, job.is_starving = 1.0, False
         return
-    _update_slot_counts(job, hazard, now)
-    _update_pacing(job, min(compute_spread_seconds(round_seconds), active_seconds), now)
-    _update_scarcity(job, is_filling, now)
+    if job.quota is None:
+        job.forecast_share = ledger.forecast_share(now, job.level)
+    else:
+        # While a round is sealed, its successor is open but has no version to start from.
+        version = job.version + (core.sealed_round is not None)
+        waiting_count = job.reserved_slot_counts[version]
+        job.forecast_share = job.quota.update(
+            core.open_round.open_time, job.lease_seconds, waiting_count, job.level, now
+        )
+    past_seconds = ledger.get_window_totals(now)[1] / entitled
+    past_seconds += max(0.0, job.pending_since + WINDOW_SECONDS - now)
+    job.window_seconds = past_seconds + FUTURE_WINDOW_FRACTION * (WINDOW_SECONDS - past_seconds)
+    floor = _get_floor(job, hazard)
+    catch_up = CATCH_UP_GAIN * max(0.0, floor - job.forecast_share)
+    job.floor_fill = floor + min(catch_up, MAX_CATCH_UP)
+    job.target_fill = max(job.floor_fill, job.drf_slot_count / entitled)
+    reachable = job.supply.box_count * job.duty * job.supply.slots_per_lease
+    job.needed_box_fraction = min(1.0, entitled / max(reachable, 1e-9))
+    job.is_scarce = core.spec.target_updates is None and job.needed_box_fraction >= SCARCE_FRACTION
+    _update_pacing(job, now)
+    if job.get_fill() >= STARVATION_FILL * job.floor_fill:
+        job.starving_since = math.inf
+    else:
+        job.starving_since = min(job.starving_since, now)
+    job.is_starving = now - job.starving_since >= STARVATION_SECONDS
 
 
-def _update_slot_counts(job: JobState, hazard: float, now: float) -> None:
-    entitled, floor = job.ledger.entitled_slot_count, _get_floor(job, hazard)
-    critical_share = BURST_CRITICAL_SHARE if job.burst_factor > 1 else CRITICAL_SHARE
-    catch_up, critical_catch_up, job.forecast_share = job.ledger.compute_outlook(
-        now, floor, critical_share
-    )
-    critical = critical_share * entitled + CRITICAL_CATCH_UP_GAIN * critical_catch_up
-    critical = min(critical, MAX_CATCH_UP_FACTOR * entitled)
-    required = max(floor * entitled + min(catch_up, MAX_GENTLE_CATCH_UP * entitled), critical)
-    job.critical_slot_count = critical * job.burst_factor
-    job.floor_slot_count = required * job.burst_factor
-    job.target_slot_count = max(required, job.drf_slot_count) * job.burst_factor
-
-
-def _update_pacing(job: JobState, spread_seconds: float, now: float) -> None:
+def _update_pacing(job: JobState, now: float) -> None:
     """Limit the job's leases, so that it does not use all of its boxes at the start of a round."""
-    if spread_seconds <= job.lease_seconds or job.job.spec.target_updates is not None:
+    spec = job.job.spec
+    spread_seconds = min(compute_spread_seconds(spec.round_seconds), _get_active_seconds(job))
+    if spread_seconds <= job.lease_seconds or spec.target_updates is not None:
         return
     paced = job.supply.box_count * job.lease_seconds / spread_seconds * PACING_HEADROOM
     # It still reaches the boxes that are left before its start window closes.
@@ -118,48 +109,6 @@ def _update_pacing(job: JobState, spread_seconds: float, now: float) -> None:
     left_seconds = min(job.next_version_time, job.finish_time - job.lease_seconds) - now
     needed = left_count / (1 + max(0.0, left_seconds) / job.lease_seconds)
     job.paced_lease_count = max(paced, needed, job.floor_slot_count / job.supply.slots_per_lease)
-
-
-def _update_scarcity(job: JobState, is_filling: bool, now: float) -> None:
-    """Decide whether the job may reserve boxes, and whether decisions consider its next rounds."""
-    ledger, spec = job.ledger, job.job.spec
-    least_fill = STARVATION_FILL if job.forecast_share > WARNING_SHARE else WARNED_STARVATION_FILL
-    if is_filling or ledger.slot_count + 0.5 >= least_fill * job.floor_slot_count:
-        job.starving_since = math.inf
-    else:
-        job.starving_since = min(job.starving_since, now)
-    job.is_starving = now - job.starving_since >= STARVATION_SECONDS
-
-    duty = min(1.0, job.lease_seconds / spec.round_seconds)
-    reachable = job.reachable_slot_count = job.supply.box_count * duty * job.supply.slots_per_lease
-    job.needed_box_fraction = min(1.0, ledger.entitled_slot_count / max(reachable, 1e-6))
-    is_in_deficit = job.forecast_share < FLOOR_SHARE and not is_filling
-    scarce_fraction = SCARCE_FRACTION_IN_DEFICIT if is_in_deficit else SCARCE_FRACTION
-    if spec.target_updates is None and (
-        job.needed_box_fraction >= scarce_fraction or job.burst_factor > 1
-    ):
-        job.lookahead_end_time = now + LOOKAHEAD_SECONDS
-    elif job.needed_box_fraction < SCARCE_FRACTION_IN_DEFICIT:
-        job.lookahead_end_time = 0.0
-
-
-def compare_jobs(jobs: Sequence[JobState], online_count: int) -> None:
-    """Set the values of each job that depend on the other jobs. All have an entitlement."""
-    entitlements = [job.ledger.entitled_slot_count for job in jobs]
-    if not entitlements:
-        return
-    mean_share = float(np.average([job.forecast_share for job in jobs], weights=entitlements))
-    # Jobs that have boxes to spare trade slots freely, so they bear a loss together.
-    flexible = {job for job in jobs if not job.is_starving and job.get_reach() > FLEXIBLE_REACH}
-    flexible_slot_count = sum(job.ledger.entitled_slot_count for job in jobs if job in flexible)
-    turnover_rates = [job.ledger.slot_count / max(job.lease_seconds, 1.0) for job in jobs]
-    total_rate = sum(turnover_rates)
-    for job, entitled, own_rate in zip(jobs, entitlements, turnover_rates, strict=True):
-        job.pool_slot_count = flexible_slot_count if job in flexible else entitled
-        job.relative_deficit = max(0.0, min(mean_share, COMFORTABLE_SHARE) - job.forecast_share)
-        start_window = min(job.job.spec.round_seconds, max(0.0, job.time_limit - job.lease_seconds))
-        box_fraction = job.supply.box_count / max(online_count, 1)
-        job.turnover_slot_count = (total_rate - own_rate) * box_fraction * start_window
 
 
 def _get_floor(job: JobState, hazard: float) -> float:
@@ -177,7 +126,5 @@ def _get_active_seconds(job: JobState) -> float:
 
 
 def _get_usable_slot_count(job: JobState) -> float:
-    spec = job.job.spec
-    duty = 1.0 if spec.target_updates else min(1.0, job.lease_seconds / spec.round_seconds)
-    lease_count = min(job.supply.box_count * duty, spec.max_leases or math.inf)
+    lease_count = min(job.supply.box_count * job.duty, job.job.spec.max_leases or math.inf)
     return lease_count * job.supply.slots_per_lease if job.is_pending else 0.0

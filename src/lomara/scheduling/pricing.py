@@ -1,0 +1,122 @@
+"""The price of a job: what one more slot-second for it is worth. A job at its target has 1."""
+
+import math
+
+from lomara.scheduling.jobs import JobState
+from lomara.scheduling.ledger import WINDOW_SECONDS
+
+# Slopes of the price's logarithm, against the job's slots over its floor or its target.
+BELOW_FLOOR_SLOPE = 3.2
+BELOW_TARGET_SLOPE = 0.3
+ABOVE_TARGET_SLOPE = 1.5
+MIN_LOGARITHM = -10.0
+MAX_LOGARITHM = 5.0
+# The price doubles at this forecast share. The excess grows e times for each SHARE_SCALE below
+# it, and linearly after MAX_EXPONENT of those, so that one job's loss does not idle the fleet.
+CRITICAL_SHARE = 0.94
+SHARE_SCALE = 0.02
+MAX_EXPONENT = 2.5
+# The forecast assumes that a job's present slots last for one lease, within these limits.
+MIN_PERSISTENCE_SECONDS = 60.0
+MAX_PERSISTENCE_SECONDS = 200.0
+# Evaluations are few and short, so they go first.
+EVALUATION_PRICE = 1e15
+# A job with no entitlement takes only what no other job can.
+MIN_PRICE = 1e-6
+
+# The mean price follows the price with this time constant, or by this fraction at each refresh
+# while the fleet fills.
+MEAN_PRICE_SECONDS = 80.0
+FILLING_MEAN_WEIGHT = 0.3
+# The bias integrates a job's lack of slots, at this gain per second or per refresh of a fill.
+BIAS_GAIN = 0.01
+FILLING_BIAS_GAIN = 2.0
+MAX_BIAS_ERROR = 0.3
+MAX_BIAS = 1.0
+BIAS_DECAY_SECONDS = 300.0
+
+# The scarcity of a round scales the job's price in it. It is about 1 when the job can still reach
+# this multiple of the boxes that it needs.
+SCARCE_REACH = 1.1
+SCARCITY_EXPONENT = 3.0
+MIN_SCARCITY = 0.1
+MAX_SCARCITY = 2.0
+# The forecast of a job that needs most boxes includes this part of those that it cannot reach.
+SHORTAGE_WEIGHT = 1.0
+PRICED_ROUND_COUNT = 12
+
+
+def compute_price(job: JobState, fill: float | None = None) -> float:
+    """Return the job's price at `fill`, which defaults to the one that it has now."""
+    if not job.is_pending:
+        return EVALUATION_PRICE
+    if job.ledger.entitled_slot_count <= 0:
+        return MIN_PRICE
+    if fill is None:
+        fill = job.get_fill()
+    room = 1 - fill / job.target_fill
+    logarithm = job.bias + room * (BELOW_TARGET_SLOPE if room > 0 else ABOVE_TARGET_SLOPE)
+    if fill < job.floor_fill:
+        logarithm += BELOW_FLOOR_SLOPE * (1 - fill / job.floor_fill)
+    if not MIN_LOGARITHM < logarithm < MAX_LOGARITHM:
+        logarithm = min(max(logarithm, MIN_LOGARITHM), MAX_LOGARITHM)
+    share = job.forecast_share + (fill - job.level) * job.share_per_fill
+    return math.exp(logarithm) * (1 + _compute_urgency(CRITICAL_SHARE - share))
+
+
+def _compute_urgency(shortfall: float) -> float:
+    exponent = shortfall / SHARE_SCALE
+    if exponent < MAX_EXPONENT:
+        return math.exp(exponent)
+    return math.exp(MAX_EXPONENT) * (1 + exponent - MAX_EXPONENT)
+
+
+def update_prices(job: JobState, elapsed: float) -> None:
+    """Update what the price depends on, the mean price, and the scarcity of the next rounds."""
+    if job.ledger.entitled_slot_count <= 0 or job.obstacles:
+        job.mean_price = 0.0
+        return
+    seconds = min(max(job.lease_seconds, MIN_PERSISTENCE_SECONDS), MAX_PERSISTENCE_SECONDS)
+    job.share_per_fill = seconds / min(job.window_seconds, WINDOW_SECONDS)
+    _update_bias(job, elapsed)
+    _update_scarcities(job)
+    weight = (
+        FILLING_MEAN_WEIGHT if job.undecided_fill else -math.expm1(-elapsed / MEAN_PRICE_SECONDS)
+    )
+    mean_price = job.mean_price or 1.0
+    job.mean_price = mean_price * (compute_price(job) / mean_price) ** weight
+    # The slots of these jobs vary within a round, which says nothing about the next one.
+    if job.quota is not None:
+        job.mean_price = compute_price(job, job.level)
+    elif job.is_scarce:
+        job.mean_price = max(job.mean_price, compute_price(job, job.level))
+
+
+def _update_bias(job: JobState, elapsed: float) -> None:
+    """A job whose slices are hard to place needs a higher price for the same share."""
+    job.bias *= math.exp(-elapsed / BIAS_DECAY_SECONDS)
+    if job.is_open and (job.quota is None or job.quota.is_start_window_open):
+        error = min(max(job.level - job.get_fill(), -MAX_BIAS_ERROR), MAX_BIAS_ERROR)
+        gain = FILLING_BIAS_GAIN if job.undecided_fill else BIAS_GAIN * elapsed
+        job.bias = min(max(job.bias + gain * error, 0.0), MAX_BIAS)
+
+
+def _update_scarcities(job: JobState) -> None:
+    changes = [0] * PRICED_ROUND_COUNT
+    for version, change in job.exclusion_changes.items():
+        if version - job.version < PRICED_ROUND_COUNT:
+            changes[max(version - job.version, 0)] += change
+    box_count, excluded_count = max(job.supply.box_count, 1), 0
+    reaches = []
+    for change in changes:
+        excluded_count += change
+        reaches.append(max(1 - excluded_count / box_count, 0.01) / job.needed_box_fraction)
+    job.scarcities = [
+        min(MIN_SCARCITY + (SCARCE_REACH / reach) ** SCARCITY_EXPONENT, MAX_SCARCITY)
+        for reach in reaches
+    ]
+    if job.is_scarce:
+        round_count = math.ceil(WINDOW_SECONDS / job.job.spec.round_seconds)
+        round_count = min(round_count, PRICED_ROUND_COUNT - 1)
+        shortages = [max(0.0, job.level - reach) for reach in reaches[1 : 1 + round_count]]
+        job.forecast_share -= SHORTAGE_WEIGHT * sum(shortages) / round_count
