@@ -1,8 +1,4 @@
-"""Merge and split with dropouts, stale updates and failovers.
-
-The real cluster runs 10 times faster than real time, which multiplies every delay of the machine.
-The share is therefore judged in virtual time, and every other promise on the real cluster.
-"""
+"""Merge and split with dropouts, stale updates and failovers."""
 
 import asyncio
 from pathlib import Path
@@ -51,8 +47,7 @@ def test_each_model_type_splits_as_planted_when_the_leader_is_killed_at_the_spli
     report, events = run_workload(WORKLOAD_PATH, Scale(time_scale=10), options)
 
     assert groups == EXPECTED_GROUPS
-    broken = {name for name, result in report.promises.items() if result.verdict == "broken"}
-    assert broken <= {"share"}, report.promises
+    assert not report.is_broken, report.promises
     assert any(isinstance(event, FaultStart) for event in events)
     assert any(isinstance(event, BoxDown) for event in events)
     leases = {event.lease: event for event in events if isinstance(event, LeaseStart)}

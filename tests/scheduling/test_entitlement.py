@@ -41,6 +41,15 @@ CASES = {
         [create_task("a", compute_units=3), create_task("b", compute_units=2)],
         [50, 50],
     ),
+    "a task does not share a box with itself": (
+        create_boxes(100),
+        [
+            create_task("a", compute_units=2),
+            create_task("b", compute_units=2, max_leases=10),
+            create_task("c", compute_units=3),
+        ],
+        [50, 10, 50],
+    ),
     "declared uplink slices must fit together": (
         create_boxes(100),
         [create_task("a", uplink_mbps=6), create_task("b", uplink_mbps=6)],

@@ -44,7 +44,14 @@ def test_consortium_meets_its_three_targets_together():
 
 
 @pytest.mark.parametrize(
-    "name", ["hard-site-outages", "hard-weight-changes", "hard-idle-fleet", "hard-slow-links"]
+    "name",
+    [
+        "hard-site-outages",
+        "hard-weight-changes",
+        "hard-idle-fleet",
+        "hard-slow-links",
+        "hard-scarce-datasets",
+    ],
 )
 def test_hard_workload_keeps_every_promise(name):
     workload = replace(load_workload(name, Scale(0.25)), duration_seconds=1300)
@@ -84,6 +91,46 @@ def test_small_leases_do_not_starve_a_lease_that_fills_the_box():
     large = create_task("large", compute_units=4, train_seconds=120, start_seconds=100)
     workload = create_workload([create_boxes(60)], [*small, large], 900, speed_sigma=0.2)
     assert simulate(workload)[1].worst_share >= 0.9
+
+
+def test_windows_of_a_task_continue_across_its_split():
+    simulator = start_simulation(load_workload("consortium-families", Scale(0.01)))
+    scheduler, state = simulator.controller.scheduler, simulator.controller.state
+    name = next(name for name, task in state.tasks.items() if task.spec.merge_family)
+    merged_job = state.tasks[name].job
+    while state.tasks[name].job == merged_job:
+        before = scheduler.explain(name)
+        simulator.run_until(simulator.timeline.now)
+    after = scheduler.explain(name)
+    assert before.window_device_seconds > 0
+    assert after.window_device_seconds == pytest.approx(before.window_device_seconds, 0.02)
+    assert after.window_entitled_seconds == pytest.approx(before.window_entitled_seconds, 0.02)
+
+
+def test_synchronous_task_keeps_its_share_in_windows_that_end_in_mid_round():
+    buffered = [create_task(f"buffered-{n}", train_seconds=70 + 11 * n) for n in range(5)]
+    synchronous = create_task("synchronous", max_staleness=0, train_seconds=110, round_seconds=240)
+    workload = create_workload([create_boxes(100)], [*buffered, synchronous], 1500, speed_sigma=0.1)
+    assert simulate(workload)[1].worst_share >= 0.9
+
+
+def test_limited_task_that_fills_a_box_is_given_the_boxes_with_more_slots():
+    small = [create_task(f"small-{n}", train_seconds=70 + 11 * n) for n in range(4)]
+    limited = create_task("limited", compute_units=4, max_leases=10, train_seconds=100)
+    boxes = [create_boxes(50), replace(create_boxes(50, slot_count=1), name="single")]
+    events, report = simulate(create_workload(boxes, [*small, limited], 900, speed_sigma=0.1))
+    starts = [e for e in events if isinstance(e, LeaseStart) and e.tasks == ("limited",)]
+    assert {start.slot_count for start in starts} == {2}
+    assert report.worst_share >= 0.9
+
+
+def test_task_that_is_owed_less_than_one_lease_gets_leases_in_turn():
+    others = [create_task(f"other-{n}", train_seconds=70 + 11 * n, weight=10) for n in range(3)]
+    tasks = [replace(task, tenant="shared") for task in (*others, create_task("minor"))]
+    workload = create_workload([create_boxes(10, slot_count=1)], tasks, 1500, speed_sigma=0.1)
+    window = simulate(workload)[1].tasks["minor"].worst_window
+    assert window.entitled_seconds < 300
+    assert 0.5 < window.device_seconds / window.entitled_seconds < 1.5
 
 
 def test_late_task_preempts_once_and_only_leases_that_predate_it():

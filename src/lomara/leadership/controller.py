@@ -113,6 +113,7 @@ class Controller:
             apply_command(self._context, command)
         self._context.orders.clear()
         self._context.deleted_blob_ids.clear()
+        self.scheduler_guard.follow()
 
     def start_epoch(self, epoch: int, leader: str) -> None:
         self.apply(StartEpoch(epoch, leader))

@@ -28,6 +28,7 @@ class SchedulerGuard(StateObserver):
         self._next_rebuild_time = -math.inf
         self.failure_count = 0
         self.scheduler = self._create_scheduler(saved)  # None from a failure to the next rebuild.
+        self.follow = self._create_callback("follow")
         for name in vars(StateObserver):
             if name.startswith("on_"):
                 setattr(self, name, self._create_callback(name))

@@ -19,6 +19,8 @@ OVER_SELECTION = 1.1
 # A synchronous job can make up a lag while its round is young, so the lag counts this much.
 LAG_WEIGHT = 0.6
 MIN_PERIOD_SECONDS = 10.0
+# A job that is entitled to fewer leases than this is also measured by its recent fill.
+SMALL_LEASE_COUNT = 3.0
 
 
 class JobState:
@@ -66,6 +68,7 @@ class JobState:
         self.drf_slot_count = 0.0
         self.level = 1.0  # The recent mean fill of all jobs.
         self.floor_fill = self.target_fill = 1.0
+        self.recent_fill = 0.0
         self.undecided_fill = 0.0  # Its part of the free slots that await a decision.
         self.paced_lease_count = math.inf
         self.forecast_share = 1.0  # Of its worst open window, at `level` from now on.
@@ -146,7 +149,12 @@ class JobState:
         """
         entitled, slots_per_lease = self.ledger.entitled_slot_count, self.supply.slots_per_lease
         if self.quota is None:
-            return (self.ledger.slot_count + slots_per_lease / 2) / entitled + self.undecided_fill
+            fill = (self.ledger.slot_count + slots_per_lease / 2) / entitled
+            if entitled < SMALL_LEASE_COUNT * slots_per_lease:
+                # One lease is most of its entitlement, so only its mean over time can be right.
+                weight = entitled / (SMALL_LEASE_COUNT * slots_per_lease)
+                fill = weight * fill + (1 - weight) * self.recent_fill
+            return fill + self.undecided_fill
         due_count = self.quota.due_seconds / max(self.lease_seconds, 1e-3)
         lead = self._count_started_slots() + slots_per_lease / 2 - due_count
         return self.level + LAG_WEIGHT * lead / entitled + self.undecided_fill

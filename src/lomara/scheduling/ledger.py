@@ -124,11 +124,11 @@ class Ledger:
         surpluses = np.interp(end_times, times, margins) + future - margins[starts]
         return float((surpluses * age / np.maximum(overlaps, 1e-9)).min())
 
-    def get_window_totals(self, now: float) -> tuple[float, float]:
-        """Return the slot-seconds received and owed in the window that ends now."""
+    def get_window_totals(self, now: float, seconds: float = WINDOW_SECONDS) -> tuple[float, float]:
+        """Return the slot-seconds received and owed in the last `seconds`."""
         times, received, entitled = self._samples
         total_received, total_entitled = self._get_totals(now)
-        start_time = now - WINDOW_SECONDS
+        start_time = now - seconds
         owed = total_entitled - float(np.interp(start_time, times, entitled))
         held = total_received - float(np.interp(start_time, times, received))
         return max(0.0, held), max(0.0, owed)
@@ -141,6 +141,13 @@ class Ledger:
         self._received_offset = saved.received - self.slot_count * saved.time
         self._entitled_offset = saved.entitled - self.entitled_slot_count * saved.time
         self._samples = np.array(saved.samples)
+
+    def inherit(self, parent: "Ledger", fraction: float, now: float) -> None:
+        """Adopt `fraction` of the parent's history and entitlement, and keep the current slots."""
+        self.entitled_slot_count = fraction * parent.entitled_slot_count
+        received, entitled = parent._get_totals(now)
+        samples = parent._samples * np.array([[1.0], [fraction], [fraction]])
+        self.load(SavedLedger(now, fraction * received, fraction * entitled, samples.tolist()))
 
     def _get_totals(self, now: float) -> tuple[float, float]:
         return (

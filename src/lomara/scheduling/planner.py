@@ -219,7 +219,7 @@ class Planner:
 
     def _adopt(self, slot_counts: FloatArray, box_counts: FloatArray) -> None:
         now = self._state.time
-        # Only a leader refreshes, so after a takeover the recent entitlement is unknown.
+        # A replica that has just loaded a snapshot has not followed the recent entitlement.
         if now - self.last_refresh_time > DRF_INTERVAL_SECONDS:
             self._unknown_since_time = self.last_refresh_time
         for job, slot_count in zip(self._placer.jobs, slot_counts.tolist(), strict=True):

@@ -67,6 +67,7 @@ class Scheduler(StateObserver):
         self._placer = Placer([], self._timers)
         self._planner = Planner(state, self._fleet, self._placer)
         self._queue = BoxQueue(self._fleet)
+        self._removed_job: JobState | None = None  # The last one, which a split may replace.
         self._are_jobs_changed = True
         self._deferred_jobs: list[JobState] = []
         self._next_sample_time = self._next_preemption_time = state.time
@@ -111,6 +112,7 @@ class Scheduler(StateObserver):
     def plan(self) -> Iterator[GrantLease | PreemptLease]:
         """Yield the decisions that are due. The caller applies each one before it resumes."""
         now, planner, queue = self._state.time, self._planner, self._queue
+        self._count_backlog()
         self._prepare(now)
         self.has_pending_work = planner.is_solving
         if not planner.has_targets or planner.is_awaiting_composition():
@@ -139,11 +141,17 @@ class Scheduler(StateObserver):
             else:
                 box.group.idle.pop(box, None)
             if self._grant_count >= refresh_grant_count:
+                self._count_backlog()
                 self._refresh()
         if now >= self._next_preemption_time and not planner.is_solving:
             self._next_preemption_time = now + PREEMPTION_INTERVAL_SECONDS
             yield from self._preemptor.plan(placer, now)
         self.has_pending_work = planner.is_solving
+
+    def follow(self) -> None:
+        """Keep the entitlements and prices current on a follower, for when it takes over."""
+        self._planner.is_filling = False
+        self._prepare(self._state.time)
 
     def defer_job(self, job: Job) -> None:
         """Grant the job nothing more in this pass."""
@@ -168,7 +176,6 @@ class Scheduler(StateObserver):
 
     def _prepare(self, now: float) -> None:
         planner = self._planner
-        self._count_backlog()
         if self._are_jobs_changed:
             self._are_jobs_changed = False
             for job in self._jobs.values():
@@ -200,7 +207,6 @@ class Scheduler(StateObserver):
         self._planner.is_filling = self._queue.count_backlog() > limit
 
     def _refresh(self) -> None:
-        self._count_backlog()
         self._grant_count, self._has_new_round = 0, False
         self._planner.refresh()
 
@@ -309,6 +315,7 @@ class Scheduler(StateObserver):
         if state is None:
             state = self._jobs[job.name] = JobState(job, now)
             self._inherit_leases(state)
+            self._inherit_history(state)
         is_pending = all(tasks[name].status == "running" for name in job.tasks)
         if is_pending != state.is_pending:
             state.is_pending, state.pending_since = is_pending, now
@@ -325,10 +332,25 @@ class Scheduler(StateObserver):
     def on_job_removed(self, job: Job) -> None:
         if removed := self._jobs.pop(job.name, None):
             removed.index = -1
+            self._removed_job = removed
         self._are_jobs_changed = True
 
     def on_weights_changed(self) -> None:
         self._are_jobs_changed = True
+
+    def _inherit_history(self, job: JobState) -> None:
+        """A task's windows span a split, so a job that it created continues its parent's."""
+        parent, tasks = self._removed_job, job.job.tasks
+        if (
+            parent is not None
+            and parent.is_pending
+            and set(tasks) < set(parent.job.tasks)
+            and all(name in self._state.tasks for name in parent.job.tasks)
+        ):
+            parts = self._divide_among_tasks(parent.job.tasks)
+            job.ledger.inherit(parent.ledger, sum(parts[name] for name in tasks), self._state.time)
+            job.is_pending, job.pending_since = True, parent.pending_since
+            job.train_seconds = parent.train_seconds
 
     def _inherit_leases(self, job: JobState) -> None:
         """Charge a job that a split created for its part of its parent's running leases."""

@@ -19,6 +19,7 @@ CATCH_UP_GAIN = 3.0
 MAX_CATCH_UP = 0.06
 # The windows that a change of slots affects lie this far in the future on average.
 FUTURE_WINDOW_FRACTION = 0.15
+RECENT_SECONDS = 300.0  # Of the recent fill.
 # A job may preempt after it has been this far under its floor for STARVATION_SECONDS.
 STARVATION_FILL = 0.85
 STARVATION_SECONDS = 4.0
@@ -79,6 +80,8 @@ def update_targets(job: JobState, hazard: float, now: float) -> None:
         job.forecast_share = job.quota.update(
             core.open_round.open_time, job.lease_seconds, waiting_count, job.level, now
         )
+    received, owed = ledger.get_window_totals(now, RECENT_SECONDS)
+    job.recent_fill = received / owed if owed > 0 else 0.0
     past_seconds = ledger.get_window_totals(now)[1] / entitled
     past_seconds += max(0.0, job.pending_since + WINDOW_SECONDS - now)
     job.window_seconds = past_seconds + FUTURE_WINDOW_FRACTION * (WINDOW_SECONDS - past_seconds)
