@@ -10,7 +10,7 @@ from msgspec import Struct
 
 from lomara.core.state import CAPACITY_TOLERANCE
 from lomara.scheduling.estimates import estimate_lease_seconds
-from lomara.scheduling.fleet import BoxState
+from lomara.scheduling.fleet import BoxState, RunningLease
 from lomara.scheduling.jobs import JobState
 from lomara.scheduling.slicing import LANE_RESERVE, MEASURED_SPEED_MARGIN, compute_least_uplink
 
@@ -34,9 +34,20 @@ class Demand(Struct, gc=False):
     is_continuous: bool  # The lease outlasts a round, so the next one can follow it at once.
 
 
+def estimate_end_time(running: RunningLease, now: float) -> float:
+    """The longer a lease is overdue, the longer it is expected to take."""
+    return max(running.end_time, now + 1 + max(0.0, now - running.end_time))
+
+
 def list_slices(box: BoxState, now: float) -> list[Slice]:
     return [
-        (max(now + 1, item.end_time), now, lease.slot_count, lease.compute_units, lease.uplink_mbps)
+        (
+            estimate_end_time(item, now),
+            now,
+            lease.slot_count,
+            lease.compute_units,
+            lease.uplink_mbps,
+        )
         for item in box.leases.values()
         for lease in (item.lease,)
     ]
@@ -116,10 +127,10 @@ def create_demand(
     if name in core.leases:
         lease_id = core.leases[name]
         running = box.leases.get(lease_id)
-        release_time = max(now + 1, running.end_time) if running else now + 1
+        release_time = estimate_end_time(running, now) if running else now + 1
         is_served = box.box.leases[lease_id].model_id == core.model_id
     elif is_refused and not is_served:
-        end_times = (running.end_time for running in box.leases.values())
+        end_times = (estimate_end_time(running, now) for running in box.leases.values())
         release_time = max(now + 1, min(end_times, default=job.next_version_time))
     if not job.is_open and job.leases and core.demand != "none":
         # It is at its limit of leases until one of them ends.

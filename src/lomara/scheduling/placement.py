@@ -123,46 +123,32 @@ class Placer:
             prices[indices] *= RESERVED_FACTOR
             set_reservations(box, ())
         deficits = market.compute_deficits(prices, (free.free_slot_count, free.free_compute_units))
-        jobs, name, offered = self.jobs, free.name, profile.offered
-        lookahead: Lookahead | None = None
-        best: Plan | None = None
         skipped_jobs: list[JobState] = []
-        candidate_count = 0
-        for index in _rank_lazily(deficits):
-            job = jobs[index]
-            if not (job.is_open and offered[index]) or candidate_count == MAX_CANDIDATE_COUNT:
-                break
-            grant = None
-            if name not in job.job.contributors and name not in job.job.leases:
-                grant = size_lease(box, job, profile, fractions[index], now)
-            if grant is None:
-                skipped_jobs.append(job)
-                continue
-            if lookahead is None:
-                rivals = _find_rivals(market, skipped_jobs, job)
-                is_contested = rivals or deficits[index] > prices[index]
-                if not (is_contested and job.is_pending and self._lookahead_budget >= 1):
-                    if box.exclusions:
-                        set_exclusions(box, ())
-                    return grant
-                self._lookahead_budget -= 1
-                demands = (
-                    create_demand(box, rival, fractions[rival.index], rival in skipped_jobs, now)
-                    for rival in rivals
-                )
-                first_demands = islice(filter(None, demands), MAX_DEMAND_COUNT)
-                displaced = [(demand, rivals[demand.job]) for demand in first_demands]
-                lookahead = Lookahead(box, market, displaced, job, float(deficits[index]), now)
-            best = lookahead.plan_lease(job, grant, float(prices[index]), best)
-            candidate_count += 1
-        if lookahead is None or best is None:
+        candidates = self._size_candidates(box, profile, fractions, deficits, skipped_jobs, now)
+        if (first := next(candidates, None)) is None:
             return None
-        best = lookahead.plan_wait(best)
-        if best.grant is None:
-            self._timers.wake_at(box, min(best.end_time + 1, now + MAX_WAIT_SECONDS))
-        set_reservations(box, best.reservations)
-        set_exclusions(box, best.exclusions)
-        return best.grant
+        job, grant = first
+        rivals, deficit = _find_rivals(market, skipped_jobs, job), deficits[job.index]
+        is_contested = rivals or deficit > prices[job.index]
+        if not (is_contested and job.is_pending and self._lookahead_budget >= 1):
+            if box.exclusions:
+                set_exclusions(box, ())
+            return grant
+
+        self._lookahead_budget -= 1
+        demands = (
+            create_demand(box, rival, fractions[rival.index], rival in skipped_jobs, now)
+            for rival in rivals
+        )
+        displaced = [
+            (demand, rivals[demand.job])
+            for demand in islice(filter(None, demands), MAX_DEMAND_COUNT)
+        ]
+        lookahead = Lookahead(box, market, displaced, job, float(deficit), now)
+        plan = lookahead.plan_lease(job, grant, float(prices[job.index]), None)
+        for job, grant in islice(candidates, MAX_CANDIDATE_COUNT - 1):
+            plan = lookahead.plan_lease(job, grant, float(prices[job.index]), plan)
+        return self._adopt_plan(box, lookahead.plan_wait(plan), now)
 
     def can_start(self, box: BoxState, job: JobState, now: float) -> bool:
         profile = self.suitability.get_profile(box.group)
@@ -172,18 +158,42 @@ class Placer:
         fraction = self.suitability.get_uplink_fractions(box, profile)[job.index]
         return size_lease(box, job, profile, fraction, now) is not None
 
+    def _size_candidates(
+        self,
+        box: BoxState,
+        profile: GroupProfile,
+        fractions: list[float],
+        deficits: FloatArray,
+        skipped_jobs: list[JobState],
+        now: float,
+    ) -> Iterator[tuple[JobState, GrantLease]]:
+        """Yield the leases that can start, by rising deficit. Add other jobs to `skipped_jobs`."""
+        name, index, order = box.box.name, int(deficits.argmin()), None
+        while (job := self.jobs[index]).is_open and profile.offered[index]:
+            is_unused = name not in job.job.contributors and name not in job.job.leases
+            if is_unused and (grant := size_lease(box, job, profile, fractions[index], now)):
+                yield job, grant
+            else:
+                skipped_jobs.append(job)
+            if order is None:  # Most decisions need only the first job.
+                order = deficits.argsort(kind="stable").tolist()[:0:-1]
+            if not order:
+                return
+            index = order.pop()
+
+    def _adopt_plan(self, box: BoxState, plan: Plan, now: float) -> GrantLease | None:
+        if plan.grant is None:
+            self._timers.wake_at(box, min(plan.end_time + 1, now + MAX_WAIT_SECONDS))
+        set_reservations(box, plan.reservations)
+        set_exclusions(box, plan.exclusions)
+        return plan.grant
+
     def _create_market(self, group: BoxGroup, profile: GroupProfile, now: float) -> Market:
         jobs = [job for job in self._ranked_jobs if profile.offered[job.index]]
         market = self._markets[group] = Market(group.capacity, jobs, len(self.jobs))
         factor = 1.0 if market.premium_jobs else QUIET_MARKET_FACTOR
         market.expiry_time = now + self._market_seconds * factor
         return market
-
-
-def _rank_lazily(values: FloatArray) -> Iterator[int]:
-    """Yield the indices by rising value. Most decisions need only the first."""
-    yield int(values.argmin())
-    yield from values.argsort(kind="stable").tolist()[1:]
 
 
 def _find_rivals(
