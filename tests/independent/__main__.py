@@ -10,9 +10,11 @@ import tempfile
 from collections import Counter
 from pathlib import Path
 
+from independent.box_client import BEHAVIOUR_WEIGHTS
 from independent.checker import compute_worst_shares, find_violations
+from independent.faults import MERGE_BREAKPOINTS
 from independent.record import Json, Record
-from independent.scenario import Scenario, create_spec, run_scenario
+from independent.scenario import Scenario, create_family_specs, create_spec, run_scenario
 
 NODE_ACTIONS = ("kill", "pause", "partition", "wipe", "rollback")
 FAULTS = [
@@ -26,6 +28,11 @@ FAULTS = [
     ("kill", "all"),
     ("pause", "all"),
 ]
+MERGE_FAULTS = [
+    (action, target)
+    for action in ("kill", "pause", "short_pause", "wipe", "partition_inbound")
+    for target in MERGE_BREAKPOINTS
+]
 
 
 def create_scenarios(seed: int) -> dict[str, Scenario]:
@@ -34,6 +41,21 @@ def create_scenarios(seed: int) -> dict[str, Scenario]:
     return {
         "three": Scenario(faults, coordinator_count=3, seed=seed),
         "five": Scenario(faults, coordinator_count=5, seed=seed),
+        # On three nodes, the merger has a copy of every sum and adds them alone.
+        "merge": Scenario(
+            random.Random(seed).sample(MERGE_FAULTS, len(MERGE_FAULTS)),
+            fault_seconds=(0.0, 1.0),
+            aggregator_count=7,
+            box_count=16,
+            min_element_count=1_000_000,
+            specs=[
+                *create_family_specs(2.0, min_updates=5),
+                create_spec("buffered", "radiology", 2.0, min_updates=8),
+                create_spec("synchronous", "pathology", 2.0, max_staleness=0, round_seconds=3),
+            ],
+            behaviour_weights=BEHAVIOUR_WEIGHTS | {"normal": 10, "any_worker": 50},
+            seed=seed,
+        ),
         # Longer than one 600 s window, in real time, with a leader fault every two minutes.
         "share": Scenario(
             [(action, "leader") for action in NODE_ACTIONS],
@@ -67,7 +89,7 @@ def summarize_record(record: Record) -> Json:
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("scenarios", nargs="*", help="three, five or share; default: all")
+    parser.add_argument("scenarios", nargs="*", help="three, five, merge or share; default: all")
     parser.add_argument("--seed", type=int, default=1)
     arguments = parser.parse_args()
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")

@@ -8,15 +8,15 @@ import time
 from functools import partial
 
 import aiohttp
-import numpy as np
-from safetensors.numpy import load, save
+from safetensors.numpy import load
 
 from independent import bulk_client
 from independent.api_client import ApiClient, RetryableError
-from independent.record import Json, Lease, Record
+from independent.record import Json, Lease, Record, Update
 
 BEHAVIOUR_WEIGHTS = {
     "normal": 60,
+    "any_worker": 0,  # Ignores the grant's address, which spreads a round's sums over the nodes.
     "duplicate": 15,  # Uploads to two workers at once.
     "lost_answer": 10,  # Closes the connection after the last byte, and retries elsewhere.
     "early_resolve": 5,  # Races a `resolve` against the commit.
@@ -198,17 +198,9 @@ class Box:
                 lease.download_digest = bulk_client.compute_digest(model)
                 return model
 
-    def _create_delta(self, model: bytes, *, is_finite: bool = True) -> bytes:
-        generator = np.random.default_rng(self._random.getrandbits(64))
-        deltas = {
-            name: generator.integers(0, 1000, tensor.shape)
-            if tensor.dtype == np.int64
-            else generator.standard_normal(tensor.shape, np.float32)
-            for name, tensor in sorted(load(model).items())
-        }
-        if not is_finite:
-            deltas["weight"][-1] = np.nan
-        return save(deltas)
+    def _create_delta(self, model: bytes, *, is_finite: bool = True) -> Update:
+        tensor_types = {name: (tensor.shape, tensor.dtype) for name, tensor in load(model).items()}
+        return Update(tensor_types, self._random.getrandbits(64), is_finite)
 
     def _create_update(self, lease: Lease, model: bytes, behaviour: str) -> None:
         lease.update = self._create_delta(model, is_finite=behaviour != "not_finite")
@@ -217,7 +209,9 @@ class Box:
 
     async def _deliver_update(self, lease: Lease, behaviour: str) -> None:
         address, lease_id = lease.grant["bulk_address"], lease.grant["lease"]
-        if behaviour == "duplicate":
+        if behaviour == "any_worker":
+            address = self._choose_any_address()
+        elif behaviour == "duplicate":
             addresses = (address, self._choose_any_address())
             await asyncio.gather(*(self._upload_once(lease, a, lease.update) for a in addresses))
         elif behaviour in ("lost_answer", "early_resolve"):
@@ -238,7 +232,7 @@ class Box:
                 self._record_answer(await bulk_client.query_answer(self._api.tls, address, ticket))
 
     async def _upload_once(
-        self, lease: Lease, address: str, update: bytes, *, wait_for_answer: bool = True
+        self, lease: Lease, address: str, update: Update, *, wait_for_answer: bool = True
     ) -> None:
         release = partial(self._release_lease, lease, "uploaded")
         with contextlib.suppress(RetryableError):
@@ -246,7 +240,7 @@ class Box:
                 self._api.tls,
                 address,
                 lease.grant["ticket"],
-                update,
+                await asyncio.to_thread(update.generate_bytes),
                 lease.sample_count,
                 release if wait_for_answer else _drop_connection,
             )

@@ -110,11 +110,15 @@ def check_tensors(record: Record) -> Iterator[str]:
                 if not math.isclose(weight, entry["weight"]):
                     yield f"{entry} should have {weight=}"
                 divisor += sample_count
-                deltas = load(lease.update)
+                deltas = load(lease.update.generate_bytes())
                 for name, total in totals.items():
                     delta = deltas[name if name in deltas else f"{task}/{name}"]
                     total += weight * delta.astype(np.float64)
-            for name, tensor in load(version.model).items():
+            tensors = load(version.model)
+            if tensors.keys() != base.keys():
+                yield f"version {number} of {task} has the tensors {sorted(tensors)}"
+                continue
+            for name, tensor in tensors.items():
                 error = np.abs(tensor - (base[name] + totals[name] / max(divisor, 1))).max()
                 tolerance = 0.5 + 1e-6 if tensor.dtype.kind == "i" else 1e-5
                 if tensor.dtype != base[name].dtype or not error <= tolerance:

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+import random
 import resource
 from collections.abc import AsyncIterator, Sequence
 from pathlib import Path
@@ -16,12 +17,37 @@ HOST_FAULTS_DIRECTORY = Path(__file__).parent / "host_faults"
 MARKER_ACTIONS = ("slow_disk", "clock_forward", "clock_backward")
 ONE_WAY_DIRECTIONS = {"partition_inbound": "inbound", "partition_outbound": "outbound"}
 ROLLBACK_AGE_SECONDS = 3.0
+# On both sides of the 2 s after which a worker gives up on a peer.
+SHORT_PAUSE_SECONDS = (0.5, 3.5)
+# host_faults/merge_breakpoints.py says where each one is.
+MERGE_BREAKPOINTS = ("add_sums", "send_range", "add_range", "gather", "store", "receive_stripe")
+BREAKPOINT_TIMEOUT_SECONDS = 120.0
 
 
-def enable_host_faults() -> contextlib.AbstractContextManager[object]:
+def enable_host_faults(
+    *, has_breakpoints: bool = False
+) -> contextlib.AbstractContextManager[object]:
     """Make the processes that start in this context obey the marker files of MARKER_ACTIONS."""
     paths = [str(HOST_FAULTS_DIRECTORY), *filter(None, [os.environ.get("PYTHONPATH")])]
-    return mock.patch.dict(os.environ, PYTHONPATH=os.pathsep.join(paths))
+    flags = {"MERGE_BREAKPOINTS": "1"} if has_breakpoints else {}
+    return mock.patch.dict(os.environ, flags, PYTHONPATH=os.pathsep.join(paths))
+
+
+async def stop_at_breakpoint(injector: FaultInjector, name: str) -> str:
+    """Return the first node whose worker stops at the breakpoint. resume_worker releases it."""
+    directory = injector.cluster.directory
+    nodes = {node: directory.get_node_directory(node) for node in injector.cluster.node_names}
+    (next(iter(nodes.values())).parent / f"breakpoint-{name}").touch()
+    async with asyncio.timeout(BREAKPOINT_TIMEOUT_SECONDS):
+        while True:
+            for node, path in nodes.items():
+                if (path / "stopped").exists():
+                    return node
+            await asyncio.sleep(0.01)
+
+
+def resume_worker(injector: FaultInjector, node: str) -> None:
+    (injector.cluster.directory.get_node_directory(node) / "stopped").unlink(missing_ok=True)
 
 
 @contextlib.asynccontextmanager
@@ -42,6 +68,11 @@ async def inject_fault(
     elif action == "corrupt":
         for directory in directories:
             await asyncio.to_thread(_corrupt_files, directory / "data" / "blobs")
+        yield
+    elif action == "short_pause":
+        await injector.start_fault("pause", nodes)
+        await asyncio.sleep(random.uniform(*SHORT_PAUSE_SECONDS))
+        injector.end_fault("pause", nodes)
         yield
     elif action == "rollback":
         async with injector.copy_disks(nodes) as images:

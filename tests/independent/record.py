@@ -3,7 +3,31 @@
 from dataclasses import dataclass, field
 from typing import Any
 
+import numpy as np
+from safetensors.numpy import save
+
 Json = dict[str, Any]
+
+
+@dataclass
+class Update:
+    """The seed of an update's bytes, which are too large to keep for every lease."""
+
+    tensor_types: dict[str, tuple[tuple[int, ...], np.dtype]]  # (shape, dtype) by name.
+    seed: int
+    is_finite: bool = True
+
+    def generate_bytes(self) -> bytes:
+        generator = np.random.default_rng(self.seed)
+        deltas = {
+            name: generator.integers(0, 1000, shape)
+            if dtype == np.int64
+            else generator.standard_normal(shape, np.float32)
+            for name, (shape, dtype) in sorted(self.tensor_types.items())
+        }
+        if not self.is_finite:
+            deltas["weight"][-1] = np.nan
+        return save(deltas)
 
 
 @dataclass
@@ -14,7 +38,7 @@ class Lease:
     end_time: float | None = None  # When the box freed the lease's capacity.
     outcome: str = ""
     download_digest: str = ""
-    update: bytes = b""
+    update: Update | None = None
     sample_count: int = 0
     is_valid: bool = True
     answers: list[tuple[float, str]] = field(default_factory=list)  # "receipt" or an error code.

@@ -17,7 +17,13 @@ from safetensors.numpy import save
 
 from independent.api_client import ApiClient, RetryableError
 from independent.box_client import BEHAVIOUR_WEIGHTS, Box
-from independent.faults import enable_host_faults, inject_fault
+from independent.faults import (
+    MERGE_BREAKPOINTS,
+    enable_host_faults,
+    inject_fault,
+    resume_worker,
+    stop_at_breakpoint,
+)
 from independent.record import Fault, Json, Read, Record, Version
 from lomara.deployment.membership import connect_operator
 from lomara.simulation.faults.injector import FaultInjector, run_cluster
@@ -63,10 +69,15 @@ def create_model(element_count: int) -> bytes:
     return save({"weight": weight, "counter": np.zeros(4, np.int64)})
 
 
+def create_family_specs(seconds: float, **overrides: object) -> list[Json]:
+    family = {"merge_family": FAMILY, "merge_size": 3, "head_tensors": ["counter"], **overrides}
+    names = ("left", "middle", "right")
+    return [create_spec(name, "cardiology", seconds, **family) for name in names]
+
+
 def create_safety_specs() -> list[Json]:
-    family = {"merge_family": FAMILY, "merge_size": 3, "head_tensors": ["counter"]}
     return [
-        *(create_spec(name, "cardiology", 1.0, **family) for name in ("left", "middle", "right")),
+        *create_family_specs(1.0),
         create_spec("buffered", "radiology", 1.0),
         create_spec("synchronous", "radiology", 0.7, max_staleness=0, round_seconds=1.5),
         create_spec("wide", "pathology", 1.0, compute_units=1.5, min_updates=5, abort_seconds=8.0),
@@ -76,22 +87,29 @@ def create_safety_specs() -> list[Json]:
 
 @dataclass
 class Scenario:
-    # (action, target). A target is "leader", "follower", "minority" (with the leader) or "all".
+    # (action, target). A target is "leader", "follower", "minority" (with the leader), "all", or
+    # one of MERGE_BREAKPOINTS: the node that next reaches it.
     faults: Sequence[tuple[str, str]]
     fault_seconds: tuple[float, float] = (1.0, 7.0)
     min_interval_seconds: float = 0.0  # From the start of one fault to the start of the next.
     coordinator_count: int = 3
+    aggregator_count: int | None = None  # None: only the coordinators.
     box_count: int = 12
+    min_element_count: int = 0  # Of each model.
     specs: list[Json] = field(default_factory=create_safety_specs)
     behaviour_weights: dict[str, int] = field(default_factory=BEHAVIOUR_WEIGHTS.copy)
     seed: int = 1
 
 
 def run_scenario(scenario: Scenario, directory: Path) -> Record:
+    has_breakpoints = any(target in MERGE_BREAKPOINTS for _, target in scenario.faults)
     with (
-        enable_host_faults(),
+        enable_host_faults(has_breakpoints=has_breakpoints),
         run_cluster(
-            directory, partitionable=True, coordinator_count=scenario.coordinator_count
+            directory,
+            partitionable=True,
+            coordinator_count=scenario.coordinator_count,
+            aggregator_count=scenario.aggregator_count,
         ) as injector,
     ):
         return asyncio.run(_run_clients(scenario, injector))
@@ -100,7 +118,9 @@ def run_scenario(scenario: Scenario, directory: Path) -> Record:
 async def _run_clients(scenario: Scenario, injector: FaultInjector) -> Record:
     specs = {spec["name"]: spec for spec in scenario.specs}
     models = {
-        name: create_model(500 if "merge_family" in spec else 1000 * index)
+        name: create_model(
+            scenario.min_element_count + (500 if "merge_family" in spec else 1000 * index)
+        )
         for index, (name, spec) in enumerate(specs.items(), 1)
     }
     record = Record(CAPACITY, scenario.box_count, specs, models)
@@ -118,7 +138,7 @@ async def _run_clients(scenario: Scenario, injector: FaultInjector) -> Record:
             for name in (f"sim-{index}" for index in range(scenario.box_count))
         }
         tasks = [group.create_task(box.run()) for box in boxes.values()]
-        for node, address in zip(injector.cluster.node_names, api.addresses, strict=True):
+        for node, address in zip(_list_coordinators(injector), api.addresses, strict=True):
             tasks.append(group.create_task(_read_versions(api, node, address, record)))
 
         await _wait_for_progress(api, record)
@@ -132,6 +152,10 @@ async def _run_clients(scenario: Scenario, injector: FaultInjector) -> Record:
             task.cancel()
         await asyncio.gather(*(_collect_results(api, record, name) for name in specs))
     return record
+
+
+def _list_coordinators(injector: FaultInjector) -> list[str]:
+    return [node.name for node in injector.cluster.config.coordinators]
 
 
 async def _read_versions(api: ApiClient, node: str, address: str, record: Record) -> None:
@@ -181,7 +205,7 @@ async def _wait_for_repair(injector: FaultInjector, api: ApiClient, record: Reco
             and status["under_replicated_blob_count"] == 0
             and status["online_box_count"] == record.box_count
             and all(
-                node["role"] in ("leader", "follower") and node["worker_count"]
+                node["role"] in ("leader", "follower", "aggregator") and node["worker_count"]
                 for node in status["nodes"]
             )
         )
@@ -196,16 +220,17 @@ async def _inject_faults(
     has_family = any("merge_family" in spec for spec in scenario.specs)
     for index, (action, target) in enumerate(scenario.faults):
         next_time = time.monotonic() + scenario.min_interval_seconds
-        names = injector.cluster.node_names
-        nodes = tuple(names) if target == "all" else await injector.select_nodes(target)
-        logger.info("%s %s: %s", action, target, ", ".join(nodes))
         if has_family and index == len(scenario.faults) // 3:
             body = json.dumps({"groups": SPLIT_GROUPS}).encode()
             await api.request("POST", f"/v1/families/{FAMILY}/split", body)
+        nodes = await _select_nodes(injector, target)
+        logger.info("%s %s: %s", action, target, ", ".join(nodes))
         async with inject_fault(injector, action, nodes):
+            resume_worker(injector, nodes[0])
             start_time = time.monotonic()
             await asyncio.sleep(generator.uniform(*scenario.fault_seconds))
             if target != "all":
+                names = _list_coordinators(injector)
                 await _wait_for_progress(_exclude_nodes(api, names, nodes), record)
             record.faults.append(Fault(action, nodes, start_time, time.monotonic()))
         await _wait_for_repair(injector, api, record)
@@ -214,6 +239,14 @@ async def _inject_faults(
             await _wait_for_repair(injector, api, record)
         await asyncio.sleep(max(0, next_time - time.monotonic()))
     await _wait_for_progress(api, record)
+
+
+async def _select_nodes(injector: FaultInjector, target: str) -> tuple[str, ...]:
+    if target == "all":
+        return tuple(injector.cluster.node_names)
+    if target in MERGE_BREAKPOINTS:
+        return (await stop_at_breakpoint(injector, target),)
+    return await injector.select_nodes(target)
 
 
 def _exclude_nodes(api: ApiClient, names: Sequence[str], excluded: Sequence[str]) -> ApiClient:

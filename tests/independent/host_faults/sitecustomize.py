@@ -29,5 +29,9 @@ def install_faults(directory: Path) -> None:
 for argument in sys.orig_argv:
     if os.path.isfile(os.path.join(argument, "node.toml")):
         install_faults(Path(argument))
+        if "MERGE_BREAKPOINTS" in os.environ and "lomara.aggregator.worker" in sys.orig_argv:
+            from merge_breakpoints import install_breakpoints
+
+            install_breakpoints(Path(argument))
     elif argument.endswith("policy.toml"):
         install_faults(Path(argument).parent)
