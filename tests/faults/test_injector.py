@@ -44,6 +44,19 @@ def test_cut_off_leader_refuses_reads_while_the_majority_publishes(
             cluster.wait_until_ready()
 
 
+def test_worker_that_can_only_send_loses_its_session(start_cluster: StartCluster) -> None:
+    injector = start_cluster(partitionable=True, aggregator_count=4)
+
+    def has_session() -> bool:
+        return any(worker.node == "node3" for worker in injector.cluster.get_status().workers)
+
+    assert has_session()
+    asyncio.run(injector.start_fault("partition", ["node3"], direction="inbound"))
+    wait_until(lambda: not has_session())
+    injector.end_fault("partition", ["node3"])
+    wait_until(has_session)
+
+
 def test_versions_survive_each_workload_fault(start_cluster: StartCluster) -> None:
     injector = start_cluster()
     cluster = injector.cluster

@@ -218,6 +218,10 @@ class LeaderLink:
                 await socket.send_bytes(sent.encoded)
             while True:
                 self._has_output.clear()
+                if not self.has_quorum:
+                    # If only inbound traffic is lost, frames would keep this worker's session open.
+                    await asyncio.sleep(LINK_HEARTBEAT_SECONDS)
+                    continue
                 if len(self._uncommitted) >= MAX_UNCOMMITTED_FRAME_COUNT:
                     await socket.send_bytes(_encode(ReportFrame(self._sequence, [])))
                     await asyncio.sleep(LINK_HEARTBEAT_SECONDS)
