@@ -20,7 +20,10 @@ def test_forecast_includes_the_deficit_of_the_worst_open_window():
 
 
 def test_surplus_buys_no_credit_for_later_windows():
-    assert create_ledger(20, 300).forecast_share(300, 1.0) == pytest.approx(1)
+    ledger = create_ledger(20, 300)
+    assert ledger.forecast_share(300, 1.0) == pytest.approx(1)
+    ledger.add_slots(-14, 300)
+    assert ledger.forecast_share(450, 1.0) == pytest.approx(0.9)  # The window from 300 to 900.
 
 
 def test_revocation_erases_device_time_from_every_window():
