@@ -83,6 +83,11 @@ def summarize_record(record: Record) -> Json:
         "answers": Counter(answer for lease in leases for _, answer in lease.answers),
         "read_count": len(record.reads),
         "version_count": sum(len(versions) - 1 for versions in record.versions.values()),
+        "max_publish_lag_seconds": max(
+            round(version.info["publish_time"] - version.info["due_time"], 1)
+            for versions in record.versions.values()
+            for version in versions
+        ),
         "worst_shares": compute_worst_shares(record),
     }
 

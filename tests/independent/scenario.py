@@ -112,7 +112,12 @@ def run_scenario(scenario: Scenario, directory: Path) -> Record:
             aggregator_count=scenario.aggregator_count,
         ) as injector,
     ):
-        return asyncio.run(_run_clients(scenario, injector))
+        record = asyncio.run(_run_clients(scenario, injector))
+        # A coordinator survives a scheduler's exception, so no client would notice one.
+        for name in _list_coordinators(injector):
+            log = injector.cluster.get_log_path(name).read_text(errors="replace")
+            assert "the scheduler failed" not in log, f"the scheduler of {name} raised an exception"
+        return record
 
 
 async def _run_clients(scenario: Scenario, injector: FaultInjector) -> Record:
