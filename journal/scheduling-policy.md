@@ -139,6 +139,21 @@ from reading traces, which showed these faults:
 - `--size-scale` scales link rates, so "under 8 Mbps" would match every box. Slow therefore means
   the slowest quarter when more than a quarter are under 8 Mbps.
 
+## Waits without an end
+
+A seeded fuzz of 1 to 10 boxes and 1 to 3 tasks found no exception, and four ways in which free
+boxes stayed idle. `tests/scheduling/test_liveness.py` has one case of each.
+
+| Cause | Versions before the fix | The test's minimum |
+| --- | --- | --- |
+| A task with `max_leases` skipped small boxes, though the large ones were under `min_updates` | 0 | 3 |
+| A box waited for the version of a round that lacked that box's update | 0 | 12 |
+| Boxes waited for the version of a round that a failing box held up (the other task's versions) | 10 | 28 |
+| A box waited for a task that fails on it (the other task's versions) | 7 | 28 |
+
+The second and third came from treating an overdue round as about to publish. Counting only running
+leases was wrong too: a round whose updates await their receipts then looks stalled.
+
 ## Speed
 
 `python benchmarks/scheduler_speed.py headroom`: 120,000 boxes and 140 tasks, one core of a shared

@@ -104,7 +104,7 @@ def find_round(box: BoxState, slices: list[Slice], demand: Demand) -> tuple[floa
 def create_demand(
     box: BoxState, job: JobState, uplink_fraction: float, is_refused: bool, now: float
 ) -> Demand | None:
-    """Return None if the job cannot run on the box. `is_refused` if it cannot start there now."""
+    """Return None if the box can expect no lease of the job. `is_refused` if none starts now."""
     core, capacity = job.job, box.capacity
     round_seconds, name = core.spec.round_seconds, box.box.name
     time_limit = job.time_limit - job.commit_margin
@@ -136,7 +136,11 @@ def create_demand(
         # It is at its limit of leases until one of them ends.
         release_time = max(release_time, now + 1, next(iter(job.leases.values())).end_time)
     last_start_time = min(job.next_version_time, job.finish_time - seconds)
-    if is_served or last_start_time < release_time or core.demand == "none":
+    if job.is_round_stalled(now):
+        # The round takes a lease at any time, and its version has no expected time.
+        if is_served:
+            return None
+    elif is_served or last_start_time < release_time or core.demand == "none":
         release_time, round_index = max(release_time, job.next_version_time + 1), 1
         last_start_time = job.next_version_time + min(round_seconds, time_limit - seconds)
     if is_continuous := seconds >= round_seconds:

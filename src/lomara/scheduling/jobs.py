@@ -119,6 +119,14 @@ class JobState:
             and now + self.lease_seconds >= job.open_round.open_time + job.spec.round_seconds
         )
 
+    def is_round_stalled(self, now: float) -> bool:
+        """Return whether the open round is overdue, and its undecided leases cannot complete it."""
+        job = self.job
+        return (
+            now >= job.open_round.open_time + job.spec.round_seconds
+            and len(job.open_round.boxes) + len(job.leases) < job.spec.min_updates
+        )
+
     def is_at_lease_limit(self) -> bool:
         limit = self.job.spec.max_leases
         return limit is not None and len(self.leases) >= limit

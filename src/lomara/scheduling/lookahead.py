@@ -71,7 +71,7 @@ class Lookahead:
         self._deficit = max(0.0, deficit)
         self._recoverable_rate = 0.0
         if deficit > 0:
-            excess = market.find_waiting_price(box, best_job) - best_job.price
+            excess = market.find_waiting_price(box, best_job, now) - best_job.price
             self._recoverable_rate = min(deficit, max(0.0, excess))
         self._now = now
         self._slices = sorted(list_slices(box, now))

@@ -8,6 +8,7 @@ import numpy as np
 
 from lomara.core.state import CAPACITY_TOLERANCE
 from lomara.protocol.box import Capacity
+from lomara.scheduling.demands import create_demand
 from lomara.scheduling.drf import FloatArray
 from lomara.scheduling.fleet import BoxState
 from lomara.scheduling.jobs import JobState
@@ -128,11 +129,12 @@ class Market:
                 rates[indices] = later + PRESENT_WEIGHT * (present - later)
         return rates - (prices * self.slot_counts if self._has_wide_jobs else prices)
 
-    def find_waiting_price(self, box: BoxState, best_job: JobState) -> float:
+    def find_waiting_price(self, box: BoxState, best_job: JobState, now: float) -> float:
         """Return the price of the best other job that may start here with its next version."""
         for job in self._fillers:
             is_running = job.job.leases.get(box.box.name) in box.leases
-            if job is not best_job and job.is_open and not is_running:
+            is_candidate = job is not best_job and job.is_open and not is_running
+            if is_candidate and create_demand(box, job, 1.0, False, now):
                 return job.mean_price
         return 0.0
 

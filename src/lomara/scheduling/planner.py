@@ -28,8 +28,6 @@ RISE_FACTOR = 1.1
 # Real seconds for which an idle fleet waits for a merged model.
 MAX_COMPOSITION_WAIT_SECONDS = 5.0
 DRF_INTERVAL_SECONDS = 20.0
-# A job at max_leases skips smaller boxes unless its mean lease may be this many slots smaller.
-LEASE_SIZE_ROUNDING = 0.25
 # The dropout rate is averaged over about this long.
 HAZARD_SECONDS = 600.0
 # The level is the jobs' mean fill over about this long, from MIN_LEVEL to 1.
@@ -228,8 +226,6 @@ class Planner:
             if not self.has_targets and is_comparable and slot_count > RISE_FACTOR * previous:
                 job.entitlement_rise_time = now
             job.entitled_slot_count = slot_count
-            slots_per_lease = slot_count / (job.job.spec.max_leases or math.inf)
-            job.least_slot_count = int(slots_per_lease + LEASE_SIZE_ROUNDING)
             if self._unknown_since_time is not None:
                 since_time = max(self._unknown_since_time, job.pending_since)
                 job.ledger.rewrite_entitlement(slot_count, since_time)

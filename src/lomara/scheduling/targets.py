@@ -28,6 +28,8 @@ SCARCE_FRACTION = 0.7
 # Pacing keeps the worst window of a job that runs in bursts at this fraction of the mean.
 PACED_SHARE = 0.98
 PACING_HEADROOM = 1.05
+# A job at max_leases skips smaller boxes unless its mean lease may be this many slots smaller.
+LEASE_SIZE_ROUNDING = 0.25
 
 
 def compute_spread_seconds(round_seconds: float) -> float:
@@ -68,6 +70,7 @@ def update_targets(job: JobState, hazard: float, now: float) -> None:
     ledger, core = job.ledger, job.job
     entitled = ledger.entitled_slot_count
     job.paced_lease_count = math.inf
+    job.least_slot_count = _compute_least_slot_count(job, now)
     if entitled <= 0:
         job.forecast_share, job.is_starving = 1.0, False
         return
@@ -98,6 +101,15 @@ def update_targets(job: JobState, hazard: float, now: float) -> None:
     else:
         job.starving_since = min(job.starving_since, now)
     job.is_starving = now - job.starving_since >= STARVATION_SECONDS
+
+
+def _compute_least_slot_count(job: JobState, now: float) -> int:
+    """A stalled round takes any box, since the large ones may be fewer than min_updates."""
+    if job.is_round_stalled(now) and not job.is_at_lease_limit():
+        return 1
+    return int(
+        job.entitled_slot_count / (job.job.spec.max_leases or math.inf) + LEASE_SIZE_ROUNDING
+    )
 
 
 def _update_pacing(job: JobState, now: float) -> None:
