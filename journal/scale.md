@@ -51,6 +51,15 @@ within 60 s after 40% of the boxes reconnect.
 In three of three runs, the leader also stalled for 5 to 8 s just after the submissions. That ended
 with `1cde232`, which in turn brought the slow fill of attempt 4 (`scheduling-policy.md`).
 
+The slow fill reproduces on one machine with real coordinators, 84 mock workers that only take grants,
+and real submissions: 52 and 54 s. We had blamed the cost of a grant, but that was about 13 s of it. The
+first task's pass left every box idle, and each later job then searched all of them by itself.
+
+| Change | Real seconds to fill 95% of 240,000 slots |
+| --- | --- |
+| When the jobs change, each idle box is visited once for all of them | 28 |
+| Planning again until the batch's CPU budget is used, instead of appending: not kept | 48 alone, and 27 with the above. The submissions took longer, because each restarts the solver. |
+
 Attempts 3 and 4 failed in the same way: a timeout treated a slow leader as a lost peer, and the
 recovery cost the leader more than the original work.
 
