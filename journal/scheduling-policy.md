@@ -154,6 +154,11 @@ boxes stayed idle. `tests/scheduling/test_liveness.py` has one case of each.
 The second and third came from treating an overdue round as about to publish. Counting only running
 leases was wrong too: a round whose updates await their receipts then looks stalled.
 
+A box also idled for minutes before a long lease, while 2 s leases were available: a lease's plan
+pays for the gap after it at the market's rate, and a wait at the lower price of the best job. A
+lease that ends before the wait does is now always preferred. On 17 workloads of up to 800 boxes this
+changes the worst useful share in two, by -0.004 and -0.005.
+
 ## Speed
 
 `python benchmarks/scheduler_speed.py headroom`: 120,000 boxes and 140 tasks, one core of a shared

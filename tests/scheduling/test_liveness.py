@@ -16,6 +16,13 @@ def count_versions(workload, task):
     return state.tasks[task].versions[-1].number
 
 
+def set_target_updates(monkeypatch, counts):
+    def create_spec(workload, task):
+        return replace(create_task_spec(workload, task), target_updates=counts.get(task.name))
+
+    monkeypatch.setattr(simulator, "create_task_spec", create_spec)
+
+
 @pytest.fixture
 def failing_box(monkeypatch):
     """Every lease of the task `failing` fails on the first box."""
@@ -55,11 +62,22 @@ def test_box_does_not_wait_for_a_task_that_fails_on_it():
 
 
 def test_box_does_not_wait_for_the_version_that_needs_its_own_update(monkeypatch):
-    monkeypatch.setattr(
-        simulator,
-        "create_task_spec",
-        lambda workload, task: replace(create_task_spec(workload, task), target_updates=2),
-    )
+    set_target_updates(monkeypatch, {"late": 2})
     keys = {"max_staleness": 0, "max_leases": 1, "min_updates": 2, "min_work_fraction": 0.3}
     tasks = [create_task("late", compute_units=4, train_seconds=40, **keys)]
     assert count_versions(create_workload([create_boxes(2)], tasks, 1200), "late") >= 12
+
+
+def test_box_takes_short_leases_while_it_waits_for_a_long_one(monkeypatch):
+    set_target_updates(monkeypatch, {"long": 3})
+    long_keys = {"train_seconds": 270, "round_seconds": 900, "min_updates": 2, "update_mb": 20}
+    tasks = [
+        create_task("long", "shared", start_seconds=300, max_staleness=10, **long_keys),
+        create_task("short", "shared", train_seconds=1.5, round_seconds=1, max_staleness=10),
+    ]
+    workload = create_workload([create_boxes(2, slot_count=1, uplink_mbps=100)], tasks, 1200)
+    simulation = start_simulation(workload, 1100)
+    boxes = simulation.controller.state.boxes.values()
+    sequences = {box.name: box.next_sequence for box in boxes}
+    simulation.run_until(1190)
+    assert min(box.next_sequence - sequences[box.name] for box in boxes) >= 20

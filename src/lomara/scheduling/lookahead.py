@@ -123,6 +123,8 @@ class Lookahead:
             if self._recoverable_rate <= WAITING_DEFICIT * market_rate:
                 return best
             end_time = now + RECOVERY_SECONDS
+        elif best.end_time <= end_time:
+            return best  # The box can still wait after that lease.
         own = (end_time, now, free.free_slot_count, free.free_compute_units, 0.0)
         plan = self._add_prospects(Plan(rate * (now - end_time), None, end_time, [], []), own, None)
         return plan if plan.value > best.value else best

@@ -115,12 +115,12 @@ class Suitability:
         if fractions is None:
             even_uplink = get_bin_uplink(box.uplink_bin) / profile.lane_count
             upload_seconds = self._upload_megabits / even_uplink
-            appetites = np.sqrt(upload_seconds / (upload_seconds + self._preparation_seconds))
-            mean = np.average(appetites, weights=self._partner_weights * profile.offered)
-            offered = appetites[profile.offered]
-            partners = np.clip(2 * mean - appetites, offered.min(), offered.max())
+            roots = np.sqrt(upload_seconds / (upload_seconds + self._preparation_seconds))
+            mean = np.average(roots, weights=self._partner_weights * profile.offered)
+            offered = roots[profile.offered]
+            partners = np.clip(2 * mean - roots, offered.min(), offered.max())
             others = partners + mean * (profile.lane_count - 2) if profile.lane_count > 1 else 0.0
-            fractions = (appetites / (appetites + others)).tolist()
+            fractions = (roots / (roots + others)).tolist()
             profile.uplink_fractions[box.uplink_bin] = fractions
         return fractions
 
