@@ -1,5 +1,6 @@
 """Subtotals and their reduction, over real connections and with an in-memory blob store."""
 
+import asyncio
 from collections import Counter
 from functools import partial
 from types import SimpleNamespace
@@ -21,6 +22,7 @@ from lomara.protocol.tensors import parse_layout, view_tensors
 from lomara.protocol.values import Blob
 from lomara.runtime.concurrency import ThreadPool
 from lomara.simulation.ingest.run import IngestOptions, run_ingest
+from lomara.storage import peers
 from lomara.storage.buffers import BufferPool
 from lomara.storage.memory_cache import MemoryCache
 from lomara.transport.messages import GetRange
@@ -172,6 +174,27 @@ async def test_a_failed_range_is_retried_before_the_merger_loads_every_sum(
     await cluster.check_total(cluster.add_sums(["ab", "bc", "cd", "da"]))
 
     assert len(cluster.get_sum_loads("m")) == expected_loads
+
+
+@pytest.mark.parametrize("has_hints", [False, True])
+async def test_a_worker_with_blocked_threads_does_not_block_the_total(
+    cluster, monkeypatch, has_hints
+):
+    monkeypatch.setattr(peers, "MIN_TRANSFER_TIMEOUT_SECONDS", 0.5)
+    monkeypatch.setattr(peers, "MIN_BYTES_PER_SECOND", 1e9)
+    inputs = cluster.add_sums(["ab", "bc", "cd", "da"])
+    if has_hints:
+        await cluster.reducer.send_hints(inputs)
+    is_unblocked = asyncio.Event()  # As a stalled disk would, while the event loop still runs.
+
+    async def run_blocked(*arguments, **options):
+        await is_unblocked.wait()
+        return await cluster.threads.run(*arguments, **options)
+
+    cluster.contexts["a"].compute_threads = SimpleNamespace(run=run_blocked)
+
+    await asyncio.wait_for(cluster.check_total(inputs), 30)
+    is_unblocked.set()
 
 
 async def test_a_lost_sum_fails_the_total(cluster):

@@ -19,6 +19,7 @@ from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import RoundInputs, WorkerInfo
 from lomara.protocol.placement import assign_sums
 from lomara.protocol.tensors import parse_layout
+from lomara.storage.peers import get_read_timeout
 from lomara.transport.messages import AddSums, GetRange
 
 logger = logging.getLogger(__name__)
@@ -128,7 +129,10 @@ class RoundReducer:
                 if name == self._name:
                     await self._subtotals.add_sums(request.inputs, is_hint=request.is_hint)
                 elif hinted_keys is None or hinted_keys.get(name) != key:
-                    await peers.client.add_sums(addresses[name], request)
+                    # A worker whose threads wait for a stalled disk still sends Pending.
+                    size = sum(item.blob.size for item in request.inputs.sums)
+                    async with asyncio.timeout(get_read_timeout(size)):
+                        await peers.client.add_sums(addresses[name], request)
                 keys[name] = key
             except (OSError, LomaraError) as error:
                 errors[name] = error

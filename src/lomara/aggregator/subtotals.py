@@ -12,6 +12,7 @@ from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import RoundInputs, SumInput, WorkerInfo
 from lomara.protocol.tensors import Layout, compute_digest, parse_layout
 from lomara.runtime.concurrency import SingleFlight
+from lomara.storage.peers import get_transfer_timeout
 from lomara.transport.connection import Connection
 from lomara.transport.messages import AddSums, Body, GetRange, Stored
 from lomara.transport.server import send_pending_frames
@@ -97,7 +98,8 @@ class SubtotalStore:
         peers = self._context.blobs.peers
         try:
             address = peers.get_address(self._get_worker(worker_name))
-            await peers.client.get_range(address, request, output)
+            async with asyncio.timeout(get_transfer_timeout(len(output) * len(request.keys))):
+                await peers.client.get_range(address, request, output)
         except OSError as error:
             raise LomaraError("unavailable", f"no range from {worker_name}: {error!r}") from error
 

@@ -206,7 +206,7 @@ class BlobPeers:
             response_seconds = get_response_timeout(blob) if has_alternative else None
             try:
                 async with (
-                    asyncio.timeout(_get_timeout(blob)),
+                    asyncio.timeout(get_transfer_timeout(blob.size)),
                     self.client.open_blob(
                         self.get_address(worker), blob, fetch_nodes, response_seconds
                     ) as source,
@@ -233,7 +233,7 @@ class BlobPeers:
         stripe_count: int,
     ) -> None:
         start_time = time.monotonic()
-        async with asyncio.timeout(_get_timeout(blob)):
+        async with asyncio.timeout(get_transfer_timeout(blob.size)):
             if write_local is not None and worker.node == self._config.name:
                 await write_local(blob, data)
                 return
@@ -246,5 +246,10 @@ class BlobPeers:
         self._seconds_per_byte += _SMOOTHING * (seconds_per_byte - self._seconds_per_byte)
 
 
-def _get_timeout(blob: Blob) -> float:
-    return MIN_TRANSFER_TIMEOUT_SECONDS + blob.size / MIN_BYTES_PER_SECOND
+def get_transfer_timeout(size: int) -> float:
+    return MIN_TRANSFER_TIMEOUT_SECONDS + size / MIN_BYTES_PER_SECOND
+
+
+def get_read_timeout(size: int) -> float:
+    """Return the real seconds after which a peer that reads `size` stored bytes has failed."""
+    return MIN_TRANSFER_TIMEOUT_SECONDS + size / MIN_READ_BYTES_PER_SECOND
