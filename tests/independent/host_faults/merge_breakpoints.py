@@ -7,12 +7,15 @@ from pathlib import Path
 
 from lomara.aggregator import reduction
 from lomara.aggregator.subtotals import SubtotalStore
+from lomara.leadership import merging
 from lomara.storage import peers
 from lomara.storage.blob_service import BlobService
 from lomara.transport.node_client import NodeTransferClient
 
 # A 4 MB model then has as many ranges and stripes as one of 60 MB.
 SIZE_DIVISOR = 16
+# Small rounds are then compacted too, which deletes their sums.
+COMPACTION_SUM_COUNT = 4
 # Under 1, so that some of a merge's ranges and stripes are complete at the stop.
 STOP_PROBABILITY = 0.3
 
@@ -36,6 +39,7 @@ def install_breakpoints(directory: Path) -> None:
 
     reduction.BYTES_PER_RANGE //= SIZE_DIVISOR
     peers.STRIPE_BYTES //= SIZE_DIVISOR
+    merging.MAX_COMPACTION_SUM_COUNT = COMPACTION_SUM_COUNT
     add_breakpoint("add_sums", SubtotalStore, "_replace_subtotal")
     add_breakpoint("send_range", SubtotalStore, "_get_subtotal")
     add_breakpoint("add_range", SubtotalStore, "add_ranges")

@@ -6,6 +6,7 @@ import time
 from pathlib import Path
 
 FSYNC_DELAY_SECONDS = 3.0
+SERVER_MODULES = {"lomara.aggregator.worker", "lomara.coordinator.server"}
 CLOCK_OFFSETS = {"clock_forward": 30 * 86_400.0, "clock_backward": -30 * 86_400.0}
 
 
@@ -29,7 +30,7 @@ def install_faults(directory: Path) -> None:
 for argument in sys.orig_argv:
     if os.path.isfile(os.path.join(argument, "node.toml")):
         install_faults(Path(argument))
-        if "MERGE_BREAKPOINTS" in os.environ and "lomara.aggregator.worker" in sys.orig_argv:
+        if "MERGE_BREAKPOINTS" in os.environ and not SERVER_MODULES.isdisjoint(sys.orig_argv):
             from merge_breakpoints import install_breakpoints
 
             install_breakpoints(Path(argument))
