@@ -60,6 +60,16 @@ first task's pass left every box idle, and each later job then searched all of t
 | When the jobs change, each idle box is visited once for all of them | 28 |
 | Planning again until the batch's CPU budget is used, instead of appending: not kept | 48 alone, and 27 with the above. The submissions took longer, because each restarts the solver. |
 
+Attempt 6 (`9fb6aa1`) had that change and a new scheduler, and gained nothing: 55 workload s to fill, and a share
+of 0.843. A second cluster of the same shape filled in under 40 s, so the leader's processor matters as much.
+Filling is not the only loss: the leader is at 95% of its core while it refills, which took 85 s after the
+disconnection and 40 s after a failover. The share at this size needs a cheaper lease on the
+leader, or cells with a leader each.
+
+That attempt partitioned the leader. Workers found its successor after 4 to 7 s, past the 4 s at which
+they shed their boxes, and most of the fleet rejoined. We tried a shedding delay that grows with the
+fleet, but in its one trial the failover took under 4 s, so the trial showed nothing and it was not kept.
+
 Attempts 3 and 4 failed in the same way: a timeout treated a slow leader as a lost peer, and the
 recovery cost the leader more than the original work.
 
@@ -75,7 +85,7 @@ recovery cost the leader more than the original work.
 The spool is reserved at the grant, and the first run used 45 GB of the 120 GB that it reserved.
 Reserving by expected overlap was considered and not built.
 
-12,000 boxes were not run at full size. A 2-core machine saturates near 100 MB/s of ingest, so 8.9 GB/s
+12,000 boxes were not yet run at full size. A 2-core machine saturates near 100 MB/s of ingest, so 8.9 GB/s
 needs about 180 busy cores for the aggregators alone, and 1.5 TB of reserved spool.
 
 ## A merge on every holder
@@ -155,6 +165,27 @@ leases. In the replay at full size on 140 workers, with a failover at 400 s:
 
 Restoring from all 240,000 leases of the headroom run took over 1 s, so it uses a sample of 25,000.
 
+### The full-size run
+
+12,000 boxes at full size on 140 aggregators (`9fb6aa1`) kept every promise; `docs/performance.md` has the
+figures. Storing a model took at most 3.9 s in the ten slowest merges, so adding the subtotals is now the slow phase.
+
+| Late version | Add, store, s | Observation |
+| --- | --- | --- |
+| 21.2 s | 16.8, 3.9 | The leader was partitioned 4 s after the seal. An earlier kill had moved the job, and the new leader gave it back to its first worker while the second continued, so two mergers reduced the same round at once. |
+| 16.1 s | 11.7, 3.6 | No fault. |
+
+347 ranges failed in the run, all on the 2 s timeout for connecting or for progress, although their
+workers were alive: a reduction uses a connection for each pair of its workers at once. Each failure repeats a
+whole range after all the others have ended. Not tried: retrying only the failed source at once, a longer
+timeout for ranges, and telling a new leader who is merging.
+
+Why throughput was 5.8% under the simulation is not isolated. The tasks arrived over 26 s, and the first
+downloads were limited to about 11 GB/s by the fleet's machines.
+
+The reservation peaked at 1.96 TB, and spool files and blobs took about 1.1 TB. The reservation at the
+grant was left as it is: overcommitting needs a way to fail an upload midway, and 140 disks had room.
+
 ## The lease gap
 
 Several runs reported gaps of 10 to 13 workload seconds, one of them without any fault. A local run of
@@ -180,7 +211,8 @@ history cannot prove the order of those seven.
 
 The main run (`21be43a`) had 500 machines, not 1,000: the time and the budget had gone to the headroom
 and large-update attempts. With 24,000 boxes on 488 of them, it kept every promise through a leader
-kill, an aggregator kill and a partition, without any allowance for skew.
+kill, an aggregator kill and a partition, without any allowance for skew. 1,000 machines cost about as
+much to start and run as the full-size consortium, and the later budget covered only that.
 
 ## Soak
 
@@ -211,4 +243,5 @@ without faults was not run.
 A fleet machine was lost with two history shards before they were collected. The checker then finds
 manifest entries for leases that no recorded box started. We read the first two of those violations
 only, and did not check that all of them belong to the lost shards. Shards should be copied off their
-machines during a run. The figures are in `docs/performance.md`.
+machines during a run. On the
+remaining boxes the useful share was 0.925, and throughput 47,625 updates an hour.
