@@ -12,7 +12,7 @@ from lomara.core.state import CAPACITY_TOLERANCE
 from lomara.scheduling.estimates import estimate_lease_seconds
 from lomara.scheduling.fleet import BoxState, RunningLease
 from lomara.scheduling.jobs import JobState
-from lomara.scheduling.slicing import LANE_RESERVE, MEASURED_SPEED_MARGIN, compute_least_uplink
+from lomara.scheduling.slicing import MEASURED_SPEED_MARGIN, UPLINK_RESERVE, compute_least_uplink
 
 # A job whose leases outlast its rounds loses time whenever it waits longer than this.
 CONTINUOUS_SLACK_SECONDS = 3.0
@@ -149,7 +149,7 @@ def create_demand(
         margin = (MEASURED_SPEED_MARGIN - 1) * seconds + START_MARGIN_FRACTION * round_seconds
         last_start_time = max(release_time, last_start_time - margin)
     if not job.declared_uplink:
-        uplink = max(least_uplink, LANE_RESERVE * uplink)
+        uplink = max(least_uplink, UPLINK_RESERVE * uplink)
     return Demand(
         job, release_time, last_start_time, round_index, seconds, slot_count, uplink, is_continuous
     )

@@ -69,6 +69,7 @@ class JobState:
         self.level = 1.0  # The recent mean fill of all jobs.
         self.floor_fill = self.target_fill = 1.0
         self.recent_fill = 0.0
+        self.lost_fraction = 0.0  # Of its device time, through dropouts.
         self.undecided_fill = 0.0  # Its part of the free slots that await a decision.
         self.paced_lease_count = math.inf
         self.forecast_share = 1.0  # Of its worst open window, at `level` from now on.
@@ -80,8 +81,7 @@ class JobState:
         self.priced_slot_count = 0.0  # Its slots when `price` was computed.
         self.price_step = 0.0  # The change in them that outdates it.
         self.mean_price = 0.0
-        self.bias = 0.0  # Added to the price's logarithm.
-        self.share_per_fill = 0.0
+        self.surplus_seconds = 0.0  # How long it keeps the slots that it has beyond `level`.
         self.scarcities = [0.0]  # By round, from the latest version's. The last one repeats.
 
         # Conflicts with other jobs.

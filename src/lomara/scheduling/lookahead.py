@@ -40,7 +40,7 @@ class Plan(Struct, gc=False):
     exclusions: list[Exclusion]
 
 
-class Prospect(Struct, gc=False):
+class ValuedDemand(Struct, gc=False):
     """What a demand is worth beyond the leases that it would displace."""
 
     demand: Demand
@@ -75,8 +75,8 @@ class Lookahead:
             self._recoverable_rate = min(deficit, max(0.0, excess))
         self._now = now
         self._slices = sorted(list_slices(box, now))
-        self._prospects = [self._create_prospect(*item) for item in demands]
-        self._max_gain = sum(self._get_gain(item, item.start_time) for item in self._prospects)
+        self._valued_demands = [self._value_demand(*item) for item in demands]
+        self._max_gain = sum(self._get_gain(item, item.start_time) for item in self._valued_demands)
 
     def plan_lease(self, job: JobState, grant: GrantLease, price: float, best: Plan | None) -> Plan:
         """Return the better of `best` and the plan that starts the lease."""
@@ -101,7 +101,7 @@ class Lookahead:
             free_units += other_units
         if best is not None and value + self._max_gain <= best.value:
             return best
-        plan = self._add_prospects(Plan(value, grant, end_time, [], []), own, job)
+        plan = self._add_valued_demands(Plan(value, grant, end_time, [], []), own, job)
         return plan if best is None or plan.value > best.value else best
 
     def plan_wait(self, best: Plan) -> Plan:
@@ -112,7 +112,7 @@ class Lookahead:
         end_time = min(
             (
                 item.start_time
-                for item in self._prospects
+                for item in self._valued_demands
                 if item.start_time - now > 0
                 and rate * (item.start_time - now) < self._get_gain(item, item.start_time)
                 and self._propose_reservation(item.demand, item.start_time)
@@ -126,10 +126,12 @@ class Lookahead:
         elif best.end_time <= end_time:
             return best  # The box can still wait after that lease.
         own = (end_time, now, free.free_slot_count, free.free_compute_units, 0.0)
-        plan = self._add_prospects(Plan(rate * (now - end_time), None, end_time, [], []), own, None)
+        plan = self._add_valued_demands(
+            Plan(rate * (now - end_time), None, end_time, [], []), own, None
+        )
         return plan if plan.value > best.value else best
 
-    def _create_prospect(self, demand: Demand, displaced: float) -> Prospect:
+    def _value_demand(self, demand: Demand, displaced: float) -> ValuedDemand:
         job = demand.job
         start_time = find_round(self._box, self._slices, demand)[0]
         mean_rate = job.mean_price * demand.slot_count
@@ -142,11 +144,11 @@ class Lookahead:
             if job.quota is not None or start_time <= self._now:
                 late_gain = min(late_gain, gain)
             early_gain = max(0.0, gain - late_gain)
-        return Prospect(demand, start_time, round_gain, late_gain, early_gain)
+        return ValuedDemand(demand, start_time, round_gain, late_gain, early_gain)
 
-    def _get_gain(self, prospect: Prospect, start_time: float) -> float:
+    def _get_gain(self, valued: ValuedDemand, start_time: float) -> float:
         memory = math.exp((self._now - start_time) / PRICE_MEMORY_SECONDS)
-        return prospect.late_gain + prospect.early_gain * memory
+        return valued.late_gain + valued.early_gain * memory
 
     def _propose_reservation(self, demand: Demand, start_time: float) -> Reservation | None:
         """Return None if enough boxes wait for the job already."""
@@ -157,24 +159,24 @@ class Lookahead:
             return None
         return Reservation(job, period, demand.slot_count)
 
-    def _add_prospects(self, plan: Plan, own: Slice, started_job: JobState | None) -> Plan:
+    def _add_valued_demands(self, plan: Plan, own: Slice, started_job: JobState | None) -> Plan:
         """Schedule each demand that is worth the idle time before it, the most valuable first."""
         slices = [*self._slices, own]
-        for prospect in self._prospects:
-            demand = prospect.demand
+        for valued in self._valued_demands:
+            demand = valued.demand
             job, index = demand.job, demand.round_index
             if job is started_job:
                 continue
             start_time, last_start_time, missed = find_round(self._box, slices, demand)
             missed_count = round(missed)
             if not missed:
-                gain = self._get_gain(prospect, start_time)
+                gain = self._get_gain(valued, start_time)
             elif demand.is_continuous:
-                gain = self._get_gain(prospect, start_time)
-                plan.value -= prospect.round_gain * missed * job.sum_scarcities(index, 1)
+                gain = self._get_gain(valued, start_time)
+                plan.value -= valued.round_gain * missed * job.sum_scarcities(index, 1)
             else:
-                gain = prospect.round_gain * job.sum_scarcities(index + missed_count, 1)
-                plan.value -= prospect.round_gain * job.sum_scarcities(index + 1, missed_count)
+                gain = valued.round_gain * job.sum_scarcities(index + missed_count, 1)
+                plan.value -= valued.round_gain * job.sum_scarcities(index + 1, missed_count)
             gain -= self._estimate_waste(slices, demand, start_time, last_start_time)
             if gain > 0 and started_job is None and start_time <= own[0] + WAIT_TOLERANCE_SECONDS:
                 if reservation := self._propose_reservation(demand, start_time):
@@ -211,8 +213,10 @@ class Lookahead:
         ended.append((self._now, self._now, capacity.slot_count, 0.0, 0.0))
         spare_rate = rates[free_slots - demand.slot_count, free_units - demand.job.compute_units]
         slack = last_start_time - start_time if demand.slot_count == 1 else 0.0
-        filler = self._market.filler_seconds
-        residue = filler * (EXACT_GAP_RESIDUE if slack < filler else LOOSE_GAP_RESIDUE)
+        backfill_seconds = self._market.backfill_seconds
+        residue = backfill_seconds * (
+            EXACT_GAP_RESIDUE if slack < backfill_seconds else LOOSE_GAP_RESIDUE
+        )
         waste, rate = 0.0, rates[free_slots, free_units]
         for end_time, _, slot_count, compute_units, _ in ended:
             if rate <= spare_rate:
@@ -221,6 +225,8 @@ class Lookahead:
             free_units -= compute_units
             earlier_rate = max(spare_rate, rates[free_slots, free_units])
             gap = start_time - end_time
-            waste += (rate - earlier_rate) * (gap if gap + slack < filler else min(gap, residue))
+            waste += (rate - earlier_rate) * (
+                gap if gap + slack < backfill_seconds else min(gap, residue)
+            )
             rate = earlier_rate
         return waste

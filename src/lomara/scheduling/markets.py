@@ -88,19 +88,19 @@ class Market:
         self._displaced_rates: dict[tuple[int, float], FloatArray] = {}
         self.slot_counts = np.ones(job_count)
         slot_counts = [job.count_slots(capacity) for job in jobs]
-        fillers = []
+        backfill_jobs = []
         for job, slot_count in zip(jobs, slot_counts, strict=True):
             self._slices[slot_count, job.compute_units].append(job.index)
             if slot_count > 1:
                 self.slot_counts[job.index] = slot_count
             elif job.quota is None and job.mean_price:
-                fillers.append(job)
+                backfill_jobs.append(job)
         self._has_wide_jobs = max(slot_counts, default=1) > 1
-        self._fillers = fillers
-        self.rates = Rates(capacity, list_streams(fillers, capacity.slot_count))
+        self._backfill_jobs = backfill_jobs
+        self.rates = Rates(capacity, list_streams(backfill_jobs, capacity.slot_count))
         # The shortest job may have had its lease in this round.
-        seconds = sorted(job.lease_seconds for job in fillers)[:2]
-        self.filler_seconds = seconds[-1] if seconds else math.inf
+        seconds = sorted(job.lease_seconds for job in backfill_jobs)[:2]
+        self.backfill_seconds = seconds[-1] if seconds else math.inf
 
         displaced = {size: self._compute_displaced_rate(self._full, size) for size in self._slices}
         ranks = []
@@ -131,7 +131,7 @@ class Market:
 
     def find_waiting_price(self, box: BoxState, best_job: JobState, now: float) -> float:
         """Return the price of the best other job that may start here with its next version."""
-        for job in self._fillers:
+        for job in self._backfill_jobs:
             is_running = job.job.leases.get(box.box.name) in box.leases
             is_candidate = job is not best_job and job.is_open and not is_running
             if is_candidate and create_demand(box, job, 1.0, False, now):

@@ -38,8 +38,8 @@ MAX_WAIT_SECONDS = 15.0
 # A job's price is this much higher on a box that has waited for it.
 RESERVED_FACTOR = 1.3
 # A job that cannot start gets a lookahead if its price is this multiple of the best that can.
-RIVAL_FACTOR = 2.0
-MAX_SKIPPED_RIVAL_COUNT = 2
+CONTENDER_FACTOR = 2.0
+MAX_SKIPPED_CONTENDER_COUNT = 2
 
 
 def has_free_capacity(box: BoxState) -> bool:
@@ -128,8 +128,8 @@ class Placer:
         if (first := next(candidates, None)) is None:
             return None
         job, grant = first
-        rivals, deficit = _find_rivals(market, skipped_jobs, job), deficits[job.index]
-        is_contested = rivals or deficit > prices[job.index]
+        contenders, deficit = _find_contenders(market, skipped_jobs, job), deficits[job.index]
+        is_contested = contenders or deficit > prices[job.index]
         if not (is_contested and job.is_pending and self._lookahead_budget >= 1):
             if box.exclusions:
                 set_exclusions(box, ())
@@ -137,11 +137,13 @@ class Placer:
 
         self._lookahead_budget -= 1
         demands = (
-            create_demand(box, rival, fractions[rival.index], rival in skipped_jobs, now)
-            for rival in rivals
+            create_demand(
+                box, contender, fractions[contender.index], contender in skipped_jobs, now
+            )
+            for contender in contenders
         )
         displaced = [
-            (demand, rivals[demand.job])
+            (demand, contenders[demand.job])
             for demand in islice(filter(None, demands), MAX_DEMAND_COUNT)
         ]
         lookahead = Lookahead(box, market, displaced, job, float(deficit), now)
@@ -196,17 +198,19 @@ class Placer:
         return market
 
 
-def _find_rivals(
+def _find_contenders(
     market: Market, skipped_jobs: list[JobState], job: JobState
 ) -> dict[JobState, float]:
     """Return the jobs that a lease of `job` could harm, with the rate that each would displace."""
-    if not skipped_jobs or skipped_jobs[0].price <= RIVAL_FACTOR * job.price:
+    if not skipped_jobs or skipped_jobs[0].price <= CONTENDER_FACTOR * job.price:
         return market.premium_jobs
-    rivals = {
+    contenders = {
         other: min(
             market.premium_jobs.get(other, math.inf), job.price * market.slot_counts[other.index]
         )
-        for other in skipped_jobs[:MAX_SKIPPED_RIVAL_COUNT]
-        if other.price > RIVAL_FACTOR * job.price and other.mean_price
+        for other in skipped_jobs[:MAX_SKIPPED_CONTENDER_COUNT]
+        if other.price > CONTENDER_FACTOR * job.price and other.mean_price
     }
-    return rivals | market.premium_jobs | rivals  # First in order, and with their own rates.
+    return (
+        contenders | market.premium_jobs | contenders
+    )  # First in order, and with their own rates.

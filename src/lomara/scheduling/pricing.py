@@ -6,19 +6,24 @@ from lomara.scheduling.jobs import JobState
 from lomara.scheduling.ledger import WINDOW_SECONDS
 
 # Slopes of the price's logarithm, against the job's slots over its floor or its target.
-BELOW_FLOOR_SLOPE = 3.2
+BELOW_FLOOR_SLOPE = 2.0
 BELOW_TARGET_SLOPE = 0.3
 ABOVE_TARGET_SLOPE = 1.5
 MIN_LOGARITHM = -10.0
 MAX_LOGARITHM = 5.0
 # The price doubles at this forecast share. The excess grows e times for each SHARE_SCALE below
 # it, and linearly after MAX_EXPONENT of those, so that one job's loss does not idle the fleet.
-CRITICAL_SHARE = 0.94
+CRITICAL_SHARE = 0.96
 SHARE_SCALE = 0.02
 MAX_EXPONENT = 2.5
-# The forecast assumes that a job's present slots last for one lease, within these limits.
-MIN_PERSISTENCE_SECONDS = 60.0
-MAX_PERSISTENCE_SECONDS = 200.0
+# Over this range above the safe share, the price passes from all device time to the useful part.
+SAFE_SHARE = 0.935
+USEFUL_SHARE_RANGE = 0.06
+# The forecast assumes that a surplus of slots lasts for one lease, within these limits, and a
+# deficit only until other leases end. That of a synchronous or scarce job lasts as a surplus does.
+MIN_SURPLUS_SECONDS = 60.0
+MAX_SURPLUS_SECONDS = 200.0
+DEFICIT_SECONDS = 30.0
 # Evaluations are few and short, so they go first.
 EVALUATION_PRICE = 1e15
 # A job with no entitlement takes only what no other job can.
@@ -28,12 +33,6 @@ MIN_PRICE = 1e-6
 # while the fleet fills.
 MEAN_PRICE_SECONDS = 80.0
 FILLING_MEAN_WEIGHT = 0.3
-# The bias integrates a job's lack of slots, at this gain per second or per refresh of a fill.
-BIAS_GAIN = 0.01
-FILLING_BIAS_GAIN = 2.0
-MAX_BIAS_ERROR = 0.3
-MAX_BIAS = 1.0
-BIAS_DECAY_SECONDS = 300.0
 
 # The scarcity of a round scales the job's price in it. It is about 1 when the job can still reach
 # this multiple of the boxes that it needs.
@@ -43,6 +42,8 @@ MIN_SCARCITY = 0.1
 MAX_SCARCITY = 2.0
 # The forecast of a job that needs most boxes includes this part of those that it cannot reach.
 SHORTAGE_WEIGHT = 1.0
+# Such a job can hardly make up for a loss, so its forecast is also lowered by this much.
+SCARCE_MARGIN = 0.02
 PRICED_ROUND_COUNT = 12
 
 
@@ -55,12 +56,16 @@ def compute_price(job: JobState, fill: float | None = None) -> float:
     if fill is None:
         fill = job.get_fill()
     room = 1 - fill / job.target_fill
-    logarithm = job.bias + room * (BELOW_TARGET_SLOPE if room > 0 else ABOVE_TARGET_SLOPE)
+    logarithm = room * (BELOW_TARGET_SLOPE if room > 0 else ABOVE_TARGET_SLOPE)
     if fill < job.floor_fill:
         logarithm += BELOW_FLOOR_SLOPE * (1 - fill / job.floor_fill)
     if not MIN_LOGARITHM < logarithm < MAX_LOGARITHM:
         logarithm = min(max(logarithm, MIN_LOGARITHM), MAX_LOGARITHM)
-    share = job.forecast_share + (fill - job.level) * job.share_per_fill
+    is_brief = fill < job.level and job.quota is None and not job.is_scarce
+    seconds = DEFICIT_SECONDS if is_brief else job.surplus_seconds
+    share = job.forecast_share + (fill - job.level) * seconds / job.window_seconds
+    if share > SAFE_SHARE:
+        share -= job.lost_fraction * min(1.0, (share - SAFE_SHARE) / USEFUL_SHARE_RANGE)
     return math.exp(logarithm) * (1 + _compute_urgency(CRITICAL_SHARE - share))
 
 
@@ -76,9 +81,7 @@ def update_prices(job: JobState, elapsed: float) -> None:
     if job.ledger.entitled_slot_count <= 0 or job.obstacles:
         job.mean_price = 0.0
         return
-    seconds = min(max(job.lease_seconds, MIN_PERSISTENCE_SECONDS), MAX_PERSISTENCE_SECONDS)
-    job.share_per_fill = seconds / min(job.window_seconds, WINDOW_SECONDS)
-    _update_bias(job, elapsed)
+    job.surplus_seconds = min(max(job.lease_seconds, MIN_SURPLUS_SECONDS), MAX_SURPLUS_SECONDS)
     _update_scarcities(job)
     weight = (
         FILLING_MEAN_WEIGHT if job.undecided_fill else -math.expm1(-elapsed / MEAN_PRICE_SECONDS)
@@ -90,15 +93,6 @@ def update_prices(job: JobState, elapsed: float) -> None:
         job.mean_price = compute_price(job, job.level)
     elif job.is_scarce:
         job.mean_price = max(job.mean_price, compute_price(job, job.level))
-
-
-def _update_bias(job: JobState, elapsed: float) -> None:
-    """A job whose slices are hard to place needs a higher price for the same share."""
-    job.bias *= math.exp(-elapsed / BIAS_DECAY_SECONDS)
-    if job.is_open and (job.quota is None or job.quota.is_start_window_open):
-        error = min(max(job.level - job.get_fill(), -MAX_BIAS_ERROR), MAX_BIAS_ERROR)
-        gain = FILLING_BIAS_GAIN if job.undecided_fill else BIAS_GAIN * elapsed
-        job.bias = min(max(job.bias + gain * error, 0.0), MAX_BIAS)
 
 
 def _update_scarcities(job: JobState) -> None:
@@ -119,4 +113,4 @@ def _update_scarcities(job: JobState) -> None:
         round_count = math.ceil(WINDOW_SECONDS / job.job.spec.round_seconds)
         round_count = min(round_count, PRICED_ROUND_COUNT - 1)
         shortages = [max(0.0, job.level - reach) for reach in reaches[1 : 1 + round_count]]
-        job.forecast_share -= SHORTAGE_WEIGHT * sum(shortages) / round_count
+        job.forecast_share -= SCARCE_MARGIN + SHORTAGE_WEIGHT * sum(shortages) / round_count

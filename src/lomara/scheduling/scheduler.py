@@ -43,7 +43,7 @@ FILLING_BACKLOG_FRACTION = 0.1
 # One plan() examines at most this many boxes without a grant.
 MAX_IDLE_VISIT_COUNT = 500
 # The fraction of a job's grants that go to slow boxes, relative to their part of its boxes.
-SLOW_BOX_PARTICIPATION = 0.62
+SLOW_BOX_PARTICIPATION = 0.68
 
 
 class SavedJob(msgspec.Struct, array_like=True):

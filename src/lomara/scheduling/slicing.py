@@ -15,13 +15,13 @@ MEASURED_SPEED_MARGIN = 1.05
 # Transfers take this much longer than their bytes alone: connections, framing and pacing.
 TRANSFER_MARGIN = 1.01
 # The last lease on a box takes up to this multiple of the slice that suits it.
-LAST_LANE_FACTOR = 1.2
-# A lease leaves each other free lane this fraction of an even share of the uplink.
-LANE_RESERVE = 0.3
+LAST_LEASE_FACTOR = 1.2
+# A lease leaves each other usable slot this fraction of an even share of the uplink.
+UPLINK_RESERVE = 0.3
 # A lease is not granted on a slice that makes it this many times longer than the suitable one.
 MAX_STRETCH = 3.0
 NEGLIGIBLE_UPLOAD_FRACTION = 0.1  # Of the training time.
-# A lease that needs the other lanes' uplink takes this multiple of the least that suffices.
+# A lease that needs the other slots' uplink takes this multiple of the least that suffices.
 RISK_UPLINK_FACTOR = 1.2
 EVALUATION_UPLINK_FRACTION = 0.01
 # A lease that no seal can cut short gets this multiple of its estimated time.
@@ -95,20 +95,20 @@ def _choose_uplink(
     """Return the slice that makes the most of the box, or 0 if too little uplink is free."""
     free, total = box.box, box.capacity.uplink_mbps
     free_uplink, suitable = free.free_uplink_mbps, fraction * total
-    other_lane_count = profile.lane_count - len(box.leases) - 1
-    if other_lane_count > 0 and (
+    other_lease_count = profile.max_lease_count - len(box.leases) - 1
+    if other_lease_count > 0 and (
         (free.free_compute_units - job.compute_units) * _SLACK >= profile.least_compute_units
     ):
-        reserve = other_lane_count * LANE_RESERVE * total / profile.lane_count
-        uplink = min(suitable, max(free_uplink - reserve, free_uplink / (other_lane_count + 1)))
-    elif free_uplink <= suitable * LAST_LANE_FACTOR:
+        reserve = other_lease_count * UPLINK_RESERVE * total / profile.max_lease_count
+        uplink = min(suitable, max(free_uplink - reserve, free_uplink / (other_lease_count + 1)))
+    elif free_uplink <= suitable * LAST_LEASE_FACTOR:
         uplink = free_uplink
     else:
         # A larger slice costs nothing if it is returned before another lease needs it.
         end_time = now + estimate_lease_seconds(box, job, free_uplink, 1.0)
         for running in box.leases.values():
             if running.end_time < end_time:
-                return suitable * LAST_LANE_FACTOR
+                return suitable * LAST_LEASE_FACTOR
         return free_uplink
     if uplink * MAX_STRETCH < suitable and (
         estimate_lease_seconds(box, job, uplink, 1.0)
@@ -121,9 +121,11 @@ def _choose_uplink(
 def _widen_uplink(
     box: BoxState, job: JobState, profile: GroupProfile, uplink: float, safe_uplink: float
 ) -> float:
-    """Return a slice for a lease that is short of time, which leaves the other lanes usable."""
-    other_lane_count = max(0, profile.lane_count - len(box.leases) - 1)
-    reserve = other_lane_count * LANE_RESERVE * box.capacity.uplink_mbps / profile.lane_count
+    """Return a slice for a lease that is short of time, which leaves the other slots usable."""
+    other_lease_count = max(0, profile.max_lease_count - len(box.leases) - 1)
+    reserve = (
+        other_lease_count * UPLINK_RESERVE * box.capacity.uplink_mbps / profile.max_lease_count
+    )
     # Beyond this slice, the upload is too small a part of the lease to matter.
     useful_uplink = job.upload_megabits / (NEGLIGIBLE_UPLOAD_FRACTION * job.train_seconds + 1e-9)
     return max(uplink, min(safe_uplink, useful_uplink, box.box.free_uplink_mbps - reserve))

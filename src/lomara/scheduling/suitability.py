@@ -27,7 +27,7 @@ class GroupProfile(Struct):
 
     offered: list[bool]  # Per job.
     job_count: int
-    lane_count: int  # The most leases that one box can hold.
+    max_lease_count: int  # The most leases that one box can hold.
     least_compute_units: float
     uplink_fractions: dict[int, list[float]] = {}  # Per job, by the box's uplink bin.
 
@@ -82,8 +82,8 @@ class Suitability:
             ]
             slices = np.sort(self._compute_units[offered])
             limit = capacity.compute_units * (1 + CAPACITY_TOLERANCE)
-            lane_count = min(capacity.slot_count, int((slices.cumsum() <= limit).sum()))
-            profile = GroupProfile(offered, len(slices), lane_count, slices.min(initial=np.inf))
+            lease_count = min(capacity.slot_count, int((slices.cumsum() <= limit).sum()))
+            profile = GroupProfile(offered, len(slices), lease_count, slices.min(initial=np.inf))
             self._profiles[group] = profile
         return profile
 
@@ -93,8 +93,8 @@ class Suitability:
     def get_preferences(self, box: BoxState, profile: GroupProfile) -> FloatArray:
         """Return a factor on each job's price."""
         free = box.box
-        lane_count = profile.lane_count - len(box.leases)
-        uplink = free.free_uplink_mbps / lane_count if lane_count > 1 else free.free_uplink_mbps
+        lease_count = profile.max_lease_count - len(box.leases)
+        uplink = free.free_uplink_mbps / lease_count if lease_count > 1 else free.free_uplink_mbps
         is_slow = box.capacity.uplink_mbps < self.slow_uplink_mbps
         class_index = self._class_indices[box.index] if box.index < len(self._class_indices) else -1
         key = (get_uplink_bin(uplink), is_slow)
@@ -113,13 +113,17 @@ class Suitability:
         """
         fractions = profile.uplink_fractions.get(box.uplink_bin)
         if fractions is None:
-            even_uplink = get_bin_uplink(box.uplink_bin) / profile.lane_count
+            even_uplink = get_bin_uplink(box.uplink_bin) / profile.max_lease_count
             upload_seconds = self._upload_megabits / even_uplink
             roots = np.sqrt(upload_seconds / (upload_seconds + self._preparation_seconds))
             mean = np.average(roots, weights=self._partner_weights * profile.offered)
             offered = roots[profile.offered]
             partners = np.clip(2 * mean - roots, offered.min(), offered.max())
-            others = partners + mean * (profile.lane_count - 2) if profile.lane_count > 1 else 0.0
+            others = (
+                partners + mean * (profile.max_lease_count - 2)
+                if profile.max_lease_count > 1
+                else 0.0
+            )
             fractions = (roots / (roots + others)).tolist()
             profile.uplink_fractions[box.uplink_bin] = fractions
         return fractions

@@ -87,8 +87,9 @@ def update_targets(job: JobState, hazard: float, now: float) -> None:
     job.recent_fill = received / owed if owed > 0 else 0.0
     past_seconds = ledger.get_window_totals(now)[1] / entitled
     past_seconds += max(0.0, job.pending_since + WINDOW_SECONDS - now)
+    past_seconds = min(past_seconds, WINDOW_SECONDS)
     job.window_seconds = past_seconds + FUTURE_WINDOW_FRACTION * (WINDOW_SECONDS - past_seconds)
-    floor = _get_floor(job, hazard)
+    job.lost_fraction, floor = _estimate_lost_fraction(job, hazard), _get_floor(job, hazard)
     catch_up = CATCH_UP_GAIN * max(0.0, floor - job.forecast_share)
     job.floor_fill = floor + min(catch_up, MAX_CATCH_UP)
     job.target_fill = max(job.floor_fill, job.drf_slot_count / entitled)
@@ -126,9 +127,13 @@ def _update_pacing(job: JobState, now: float) -> None:
     job.paced_lease_count = max(paced, needed, job.floor_slot_count / job.supply.slots_per_lease)
 
 
-def _get_floor(job: JobState, hazard: float) -> float:
+def _estimate_lost_fraction(job: JobState, hazard: float) -> float:
     """A lease that vanishes has run for half its time on average, and none of that is useful."""
-    return FLOOR_SHARE / (1 - min(hazard * job.lease_seconds / 2, MAX_LOSS_COMPENSATION))
+    return min(hazard * job.lease_seconds / 2, MAX_LOSS_COMPENSATION)
+
+
+def _get_floor(job: JobState, hazard: float) -> float:
+    return FLOOR_SHARE / (1 - _estimate_lost_fraction(job, hazard))
 
 
 def _get_active_seconds(job: JobState) -> float:
