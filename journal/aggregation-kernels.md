@@ -82,3 +82,13 @@ model, where a bare `np.add` costs 0.14. FedAdam costs about 1.
 - Momentum on a BatchNorm variance overshoots: 1 to 0.125 in one round gives a negative value in
   the next. Exempting it from the optimizer is not enough, because a stale delta repeats a fall
   that is already applied. So a negative result also keeps the old value.
+
+## On the event loop
+
+Releasing the GIL was the wrong goal for a worker's uploads. On these virtual machines one hand-over cost
+roughly as much as a call on 1 MiB, and most of it fell on the loop. So a worker now hashes each part and
+adds its squares as it arrives, while it is in the cache. That scanner only accepts: a quantized update, another
+header or any fault goes to `validate_update` in a thread, which names the cause. Sums run on the loop in
+turns of 2 to 20 ms, which match the time of its other work. A spool file is mapped once instead of twice, and
+its second digest is taken block by block during the sum. The price: a worker no longer uses spare cores for
+its sums. [The gain](group-commit.md#the-second-pass) is listed with the other changes.

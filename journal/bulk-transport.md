@@ -49,3 +49,24 @@ clients cannot block a port.
 
 A job's uploads meet on one worker, so consecutive leases of a box usually go to different workers
 and each pays a handshake. For updates of a few MB this is the largest cost per lease.
+
+## Shared TLS buffers
+
+The sections above describe `9ae4dd6`. With 48 connections instead of one, each connection's `MemoryBIO` is
+out of the cache whenever it is used. All connections of a thread now share one pair, which every operation
+leaves empty. CPU-s/GB with OpenSSL 3.6 on the busy Zen 5 machine, median (range) of three:
+
+| | Receive | Send |
+| --- | --- | --- |
+| A pair per connection, 64 KiB | 0.71 (0.61-0.74) | 0.86 (0.85-0.88) |
+| Shared, 128 KiB | **0.50** (0.47-0.64) | 0.83 (0.82-0.87) |
+| Shared, 256 to 300 KiB | 0.55 (0.53-0.56) | **0.74** (0.72-0.84) |
+| `SSLSocket` | 0.73 (0.54-0.77) | 1.04 (0.96-1.07) |
+| `SSLSocket` with `TCP_CORK` | | 0.83 (0.68-1.05) |
+
+Sharing rules out handshakes in threads, so they run on the loop again, still eight at a time. That matters
+with OpenSSL 3.0, where one takes 4 ms. A body is now encrypted and sent piece by piece from the write
+callback, without waking its task.
+
+The low-water mark is 1 MiB after all, and 256 KiB once a process's marks total 512 MiB, which bounds the
+kernel memory. One worker with 333 slow TLS connections cost 2.07 against 2.28, in one run each.

@@ -110,3 +110,82 @@ A spooled byte adds about 0.8: a write, two mappings and a second digest. Over s
 constant part is 0.5 to 0.8, and each lease's handshake, messages and wake-ups are spread over only 4 MB.
 Not tried: `sendfile` for plain downloads, kernel TLS (absent from this kernel), and accumulating each
 update while validation has it in the cache.
+
+## The second pass
+
+The sections above describe `9ae4dd6`. Run alternately with it on an idle machine with OpenSSL 3.6.5,
+CPU-s/GB at `f7568f2`, medians of three (the ranges do not overlap):
+
+| Load | Plain, before | After | TLS, before | After |
+| --- | --- | --- | --- | --- |
+| 20 MB x 256 | 1.47 | 1.17 | 3.35 | 2.37 |
+| 200 MB x 64 | 1.95 | 1.58 | 3.84 | 2.72 |
+| 4 MB x 2,000 at 9.6 Mbps | 2.38 | 1.67 | 4.99 | 3.38 |
+
+The "unknown" difference between the two machines was probably the processor. Both call themselves "AMD
+EPYC", but the idle ones were Zen 3 and the shared one is Zen 5, on which the roofline was measured.
+AES-GCM costs about 0.7 per GB down and up on the first, and 0.25 on the second.
+
+### Each change in turn
+
+4 MB x 400 at 38.4 Mbps with TLS, one version a run. Four clusters ran at once on 8 cores each of a Zen 3
+machine, so the figures are high and noisy: only the first two steps are outside the noise.
+
+| Commit | Change | CPU-s/GB, three runs | Step in the median |
+| --- | --- | --- | --- |
+| `d03ed95` | Before | 5.52, 5.56, 5.85 | |
+| `efe87a3` | Shared TLS buffers, sending from the callback | 4.80, 4.84, 4.91 | -0.72 |
+| `5f923d9` | Reports without an effect share an append | 4.36, 4.50, 4.59 | -0.34 |
+| `895e4c8` | A low-water mark of 1 MiB | 4.20, 4.59, 4.68 | +0.09 |
+| `d2b51cd` | Validation on arrival, sums on the loop | 4.06, 4.61, 4.67 | +0.02 |
+| `5a5aeee` | Fewer follower reads | 3.87, 4.33, 4.71 | -0.28 |
+| `c53b39a` | Larger spool writes (this load spools nothing) | 4.23, 4.71; 3.03 with no other cluster | |
+
+This does not separate the later steps. Their evidence is from single profiled runs: the time of the workers'
+threads at 20 MB x 256 without TLS fell from 0.54 to 0.05 with `d2b51cd` while their loops' rose from 0.91 to
+1.03, and at 200 MB x 64 it fell from 0.37 to 0.23 with `c53b39a`.
+
+### What the profiles showed
+
+- **The GIL, not the arithmetic.** Futex waits and wake-ups were 10% of a worker. A compute thread took
+  the GIL after every 1 MiB call, from a loop that releases it for every TLS record. See
+  [the kernels](aggregation-kernels.md#on-the-event-loop).
+- **An append costs the cluster about 12 ms of CPU, and a follower's read 7.** An idle cluster spent 0.4
+  core in etcd and 0.1 in coordinators. Now reports that yield no order wait for the heartbeat. A follower
+  that sees progress polls after 0.2 s, and wakes exactly at its takeover deadline to make up for it.
+- **Equal turns keep sums large.** With reads of 1.25 MiB, an upload to memory moved five times as much in
+  a loop iteration as one to a file. They no longer finished together, and the durable ratio of 200 MB x 64
+  rose to 0.39. A yield after each full read, and file chunks of 4 MiB, restored 0.23. The chunks add 1.2 to
+  1.7 GB of RSS over 2,000 connections, within the budget.
+
+### Tried and not kept
+
+Single runs on a busy machine.
+
+| Option | Result |
+| --- | --- |
+| `sendfile` from a temporary file per version, without TLS | The workers' system time was 0.69 against 0.74 to 0.87. It would serve only `--insecure`, and needs a copy of each model outside the memory budget. |
+| `GOMAXPROCS=1` for etcd | 0.08 core less. Left out, because a large request could then delay Raft's heartbeats. |
+| `GOGC=400`, a backend batch of 1 s, a Raft heartbeat of 80 ms | No gain above the noise. |
+| Sending 1 MiB per wake-up over slow connections | No gain. |
+| Blocks of 256 KiB on the event loop | No gain. |
+
+Not tried: AES-128, which Python 3.11 cannot select for TLS 1.3; session resumption, whose tickets are valid
+on one worker only; and routing a box to its previous worker, which would help only a fleet with one task.
+
+### What still separates this from the roofline
+
+CPU-s/GB on Zen 3, from single profiled runs shortly before the last two changes:
+
+| Part | 20 MB x 256, TLS | 4 MB x 2,000, TLS | 4 MB x 2,000, plain |
+| --- | --- | --- | --- |
+| Kernel: TCP, the spool, wake-ups | 0.6 | 0.7 | 0.7 |
+| AES-GCM | 0.7 | 0.7 | |
+| The rest of OpenSSL, mostly handshakes over slow connections | 0.2 | 0.3 | |
+| Copies and allocation in libc, around `MemoryBIO` | 0.4 | 0.5 | |
+| Python and uvloop | 0.3 | 0.8 | 0.5 |
+| Digest, norm and sum | 0.2 | 0.3 | 0.3 |
+| etcd and coordinators | 0.3 | 0.5 | 0.5 |
+
+Over slow connections, 2.5 with TLS needs a record layer without Python and its copies: kernel TLS or a
+compiled transport.
