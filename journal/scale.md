@@ -49,7 +49,7 @@ within 60 s after 40% of the boxes reconnect.
 | 5, 84 workers (`21be43a`) | 2,660 a second over the whole run, through node faults. Boxes online 31 s after the disconnection, and slots full after 54 s. No unplanned leader change. **Share 0.850** in the first window. | Filling 240,000 slots takes about 60 workload seconds on the leader's one core: a tenth of the window. | None. |
 
 In three of three runs, the leader also stalled for 5 to 8 s just after the submissions. That ended
-with `1cde232`, which in turn brought the slow fill of attempt 4 (`scheduling-policy.md`).
+with `1cde232`, which in turn brought the slow fill of attempt 4 (`scheduling-costs.md`).
 
 The slow fill reproduces on one machine with real coordinators, 84 mock workers that only take grants,
 and real submissions: 52 and 54 s. We had blamed the cost of a grant, but that was about 13 s of it. The

@@ -61,7 +61,7 @@ def run_policy(name: str, fleet_scale: float, policy: str | float) -> str:
     if policy_class is StaticPartition:
         label = f"static partition, synchronous, quantile {policy}"
         simulated = tune_static_partition(workload, policy)
-    with patch("lomara.leadership.controller.Scheduler", policy_class):
+    with patch("lomara.leadership.scheduler_guard.Scheduler", policy_class):
         events = Simulator(simulated).run()
     # Every policy is judged against the entitlement of the original workload.
     tasks = {task.name: task for task in workload.tasks}
