@@ -41,8 +41,8 @@ the updates an hour. The consortium is at `--fleet-scale 0.1`, with its throughp
 | The first policy | 0.96, 49,665 | 0.96, 2,947 | 0.92, 2,313 | 0.77, 1,887 |
 | Prices | 0.96, 49,040 | 0.93, 3,001 | 0.92, 2,298 | 0.88, 1,958 |
 
-Prices are not better everywhere. Four hard workloads that passed before lose 0.01 to 0.03 of margin,
-and the consortium loses about 1% of throughput and of useful share. On `hard-tiny-fleet` with other
+Prices are not better everywhere. Seven hard workloads that passed before lose 0.01 to 0.03 of margin,
+and the consortium loses about 1% of throughput. Filling 240,000 slots takes a third longer. On `hard-tiny-fleet` with other
 seeds, the first policy passed 24 of 24 and prices 22 of 26. On extreme workloads neither works.
 
 ## Each part's own gain
