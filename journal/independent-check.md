@@ -10,7 +10,7 @@ types in the same sitting, but had not read the agent, the transport or the veri
 
 ## Design
 
-- **Keep the bytes.** Updates are 2-28 KB, so the record holds every one, and the checker recomputes
+- **Keep the inputs.** The record holds the seed of every update's bytes, and the checker recomputes
   every tensor in float64. The tolerance is 1e-5; one update moves an element by about 0.1.
 - **Date events by causality, not by grace periods.** A grant is "during a partition" only if it
   follows a release that was sent during it. An acknowledgment is "before the due time" only if a
@@ -84,5 +84,73 @@ No run lost, repeated or miscomputed an update. The defects were elsewhere.
 - The derived norm bound changes only at publication. A round that one box dominates can set it so
   low that every later update is rejected. It cannot fall under the model's own norm.
 - A sealed round whose sums have lost every copy never publishes, and its task cannot be deleted.
-- An exception in the scheduler's observer callbacks, unlike one in its plan, still ends the term on
-  every replica.
+
+## The check of the distributed merge
+
+A third model, which wrote none of the product, repeated the check after the merge, the upload path
+and the scheduler were rewritten.
+
+| Promise | Source | Checked by |
+| --- | --- | --- |
+| One answer for a lease, from any node | Promise 1 | `check_answers` |
+| An acknowledged update is in one version or pending, and in the first round that is due | Promise 1 | `check_exactly_once`, `check_inclusion_deadline` |
+| A version is the aggregation of its manifest, within `max_staleness` | Promise 1, aggregation.md | `check_tensors` |
+| Gapless, immutable and linearizable versions | Promise 2 | `check_versions`, `check_linearizability` |
+| Capacity and share | Promise 3 | `check_capacity`, `check_share` |
+| The minimum; one update for a box and base version | Promise 4 | `check_minimum` |
+| A minority does nothing | Promise 5 | `check_minority` |
+| Progress continues through faults of f nodes | guarantees.md | Every task must publish before a fault is lifted |
+| A rolling restart upgrades a cluster | deployment.md | The upgrade runs below |
+| Only updates leave a box; one box's bounded influence | guarantees.md, security.md | Not here: the boxes are the check's own, and its tasks set both bounds |
+
+**The existing scenarios were blind to the new merge.** On three nodes, a sum's second copy goes to the
+merger, which adds everything alone, and a model of 28 KB has one range. `merge` has seven nodes and
+4 MB models, and its boxes upload to any worker. A merge there is too short to hit at random, so a
+worker stops at one of six breakpoints until the fault has hit its node. The sizes of a range and a
+stripe are divided by 16, and four sums trigger a compaction. With a planted bug (a failed range
+counts as done), three faults gave two wrong versions.
+
+| Defect | Found by | Resolution |
+| --- | --- | --- |
+| A worker that could send but not receive kept its session, and was given merges that waited for the 60 s order timeout. The older scenarios cut only the leader one way. | The third fault of `merge`: a task published nothing for 65 s | A worker without a quorum sends no frame. The longest publish lag in the next run was 9.2 s. |
+| The requests for a subtotal and a range had lost their overall timeout. A holder with blocked threads still sends `Pending`, so it blocked every merger. | Review, then a test | The timeouts are back. |
+
+A stall under the 120 s recovery timeout is no violation, so the first was seen only in the log. The
+summary now has `max_publish_lag_seconds`.
+
+| Commit | Scenario, seed | Faults | Receipts | Versions recomputed | Longest lag, s | Note |
+| --- | --- | --- | --- | --- | --- | --- |
+| `f9dc729` | `three`, 3 | 19 | 2,393 | 710 | | |
+| `f9dc729` | `merge`, 1 | 30 | 2,818 | 695 | | Showed the first defect |
+| With the first fix | `merge`, 2 | 30 | 2,061 | 468 | 9.2 | |
+| The same | `merge`, 5 | 10 | 188 | 21 | 6.8 | 36 MB, the real range and stripe sizes, 5 coordinators |
+| With both fixes | `merge`, 3 | 18 | 1,072 | 250 | 8.8 | The first with compaction |
+| The same | `share`, 2 | 5 | 2,576 | 205 | 2.2 | Worst shares 0.942, 0.948, 1.050 and 1.070 |
+| `514012d` | `three`, 13 | 19 | 2,278 | 682 | 4.9 | None of the runs at this commit was retried |
+| `514012d` | `five`, 14 | 19 | 2,502 | 782 | 4.9 | |
+| `514012d` | `merge`, 12 | 30 | 2,343 | 520 | 8.8 | |
+| `514012d` | `share`, 11 | 5 | 2,575 | 205 | 1.5 | Worst shares 0.931, 0.943, 1.049 and 1.073 |
+
+### Upgrades from 0.1.0
+
+To `f9dc729`. The rolling restart and the command line were repeated to `514012d`, with the same result.
+
+- **Under the check's load,** on five nodes that started with `9ae4dd6`: all nodes at once, and one at
+  a time with the leader killed four times while the versions were mixed. No violation, and the
+  updates that were pending throughout stayed so.
+- **From the command line,** with real agents and `fedadam`: `lomara down`, then `lomara up` with the
+  new code. All 216 versions, their manifests and three pending updates were unchanged. Old agents, an
+  old agent's directory under the new code, and the old CLI kept working, and the pending updates
+  were published.
+
+### The changed tests and checkers
+
+- `lomara verify` of 0.1.0 and of `f9dc729` gave the same verdicts, violation counts and metrics on 120
+  simulated histories with up to three random edits each, of which 64 broke capacity, 47 the minimum
+  and 37 exactly-once. Only the choice of the ten listed violations differs.
+- `test_surplus_buys_no_credit_for_later_windows` could no longer fail, because the forecast is capped
+  at the asserted value. It now has a deficit after the surplus.
+- Two tests had been flaky. `test_checker_reports_receipt_before_second_copy` passed 32 of 32 runs: the
+  old merger could hold the total of a wiped node's sums, and now their only holder adds them.
+  `test_a_subtotal_is_freed_with_its_sums` passed 324 of 324, since it waits for the thread that holds
+  the buffer.
