@@ -42,7 +42,9 @@ the updates an hour. The consortium is at `--fleet-scale 0.1`, with its throughp
 | Prices | 0.96, 49,040 | 0.93, 3,001 | 0.92, 2,298 | 0.88, 1,958 |
 
 Prices are not better everywhere. Seven hard workloads that passed before lose 0.01 to 0.03 of margin,
-and the consortium loses about 1% of throughput. Filling 240,000 slots takes a third longer. On `hard-tiny-fleet` with other
+and the consortium loses about 1% of throughput. On the idle machine, alternating three times
+with `9ae4dd6`, a fill makes 26,941 decisions a second against 30,471, the steady state 21,982 against
+21,187, and `simulate consortium` takes 59.3 s against 61.3. On `hard-tiny-fleet` with other
 seeds, the first policy passed 24 of 24 and prices 22 of 26. On extreme workloads neither works.
 
 ## Each part's own gain
