@@ -63,8 +63,8 @@ Seeds 0 to 59 at `5be2f77`, with one part disabled. "Mean" is the mean worst sha
 | The larger quota and margin of synchronous jobs | 53 | 0.921 |
 
 The last shows only on 40 workloads with rounds that do not divide the window: 27 pass with it and 23
-without. Scarcity gains little here, but `hard-slow-hospitals` had 0.51 without its forecast and 0.70
-with it.
+without. Scarcity gains little here, but `hard-slow-hospitals` rose from 0.51 to 0.70 once its short
+job's scarcity was recorded even while that job's price was low.
 
 ## What failed
 
