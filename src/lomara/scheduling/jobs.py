@@ -79,7 +79,6 @@ class JobState:
         # Prices.
         self.price = 1.0
         self.priced_slot_count = 0.0  # Its slots when `price` was computed.
-        self.price_step = 0.0  # The change in them that outdates it.
         self.mean_price = 0.0
         self.surplus_seconds = 0.0  # How long it keeps the slots that it has beyond `level`.
         self.scarcities = [0.0]  # By round, from the latest version's. The last one repeats.

@@ -80,7 +80,7 @@ class Lookahead:
 
     def plan_lease(self, job: JobState, grant: GrantLease, price: float, best: Plan | None) -> Plan:
         """Return the better of `best` and the plan that starts the lease."""
-        now, free, rates = self._now, self._box.box, self._market.rates
+        now, free, market = self._now, self._box.box, self._market
         seconds = estimate_lease_seconds(self._box, job, grant.uplink_mbps, grant.work_fraction)
         slot_count, units, end_time = grant.slot_count, grant.compute_units, now + seconds
         own = (end_time, now, slot_count, units, grant.uplink_mbps)
@@ -89,9 +89,7 @@ class Lookahead:
         value -= self._recoverable_rate * recovered_seconds
         free_slots, free_units, time = free.free_slot_count, free.free_compute_units, now
         for other_end_time, _, other_slots, other_units, _ in (*self._slices, own):
-            rate = (
-                rates[free_slots, free_units] - rates[free_slots - slot_count, free_units - units]
-            )
+            rate = market.compute_displaced_rate((free_slots, free_units), (slot_count, units))
             if other_end_time >= end_time:
                 value -= rate * (end_time - time)
                 break

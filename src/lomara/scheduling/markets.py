@@ -102,7 +102,7 @@ class Market:
         seconds = sorted(job.lease_seconds for job in backfill_jobs)[:2]
         self.backfill_seconds = seconds[-1] if seconds else math.inf
 
-        displaced = {size: self._compute_displaced_rate(self._full, size) for size in self._slices}
+        displaced = {size: self.compute_displaced_rate(self._full, size) for size in self._slices}
         ranks = []
         for job, slot_count in zip(jobs, slot_counts, strict=True):
             rate, price = displaced[slot_count, job.compute_units], job.mean_price
@@ -124,8 +124,8 @@ class Market:
         if rates is None:
             rates = self._displaced_rates[free] = np.full(len(self.slot_counts), math.inf)
             for size, indices in self._slices.items():
-                present = self._compute_displaced_rate(free, size)
-                later = self._compute_displaced_rate(self._full, size)
+                present = self.compute_displaced_rate(free, size)
+                later = self.compute_displaced_rate(self._full, size)
                 rates[indices] = later + PRESENT_WEIGHT * (present - later)
         return rates - (prices * self.slot_counts if self._has_wide_jobs else prices)
 
@@ -138,5 +138,5 @@ class Market:
                 return job.mean_price
         return 0.0
 
-    def _compute_displaced_rate(self, free: tuple[int, float], size: tuple[int, float]) -> float:
+    def compute_displaced_rate(self, free: tuple[int, float], size: tuple[int, float]) -> float:
         return self.rates[free] - self.rates[free[0] - size[0], free[1] - size[1]]

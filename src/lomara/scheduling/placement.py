@@ -81,7 +81,10 @@ class Placer:
             job.is_open = is_open
             job.needs_scan = True
             self._update_price(job)
-        elif job.quota or abs(job.ledger.slot_count - job.priced_slot_count) >= job.price_step:
+        elif job.quota or (
+            abs(job.ledger.slot_count - job.priced_slot_count)
+            >= PRICE_STEP_FILL * job.ledger.entitled_slot_count
+        ):
             self._update_price(job)
 
     def _update_price(self, job: JobState) -> None:
@@ -91,7 +94,6 @@ class Placer:
     def refresh(self, real_seconds: float, refresh_factor: float, is_filling: bool) -> None:
         """Adopt the jobs' mean prices, `real_seconds` after the last refresh."""
         for job in self.jobs:
-            job.price_step = PRICE_STEP_FILL * job.ledger.entitled_slot_count
             self._update_price(job)
         self._ranked_jobs.sort(key=lambda job: -job.mean_price)
         self._market_seconds = MARKET_SECONDS * refresh_factor

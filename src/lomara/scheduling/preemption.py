@@ -104,6 +104,8 @@ def _plan_for_job(
 
     candidates: list[tuple[float, int, BoxState, list[RunningLease]]] = []
     for box in boxes:
+        if any(item.period == HANDOVER_PERIOD for item in box.reservations):
+            continue
         profile = suitability.get_profile(box.group)
         fraction = suitability.get_uplink_fractions(box, profile)[job.index]
         demand = create_demand(box, job, fraction, False, now)
@@ -115,9 +117,8 @@ def _plan_for_job(
             continue
         start_time = find_start_time(box, list_slices(box, now), demand, now)
         if start_time <= min(now + wait_seconds, job.finish_time - demand.seconds):
-            if not _is_handing_over(box):
-                missing -= job.count_slots(box.capacity) * supply_weight
-        elif not _is_handing_over(box) and (victims := _select_victims(box, demand, now)):
+            missing -= job.count_slots(box.capacity) * supply_weight
+        elif victims := _select_victims(box, demand, now):
             lost = sum((now - item.lease.start_time) * item.lease.slot_count for item in victims)
             candidates.append((lost, box.index, box, victims))
 
@@ -131,10 +132,6 @@ def _plan_for_job(
             missing -= job.count_slots(box.capacity)
             for victim in victims:
                 yield PreemptLease(victim.lease.id)
-
-
-def _is_handing_over(box: BoxState) -> bool:
-    return any(item.period == HANDOVER_PERIOD for item in box.reservations)
 
 
 def _get_victim_age(boxes: Sequence[BoxState], job: JobState, now: float) -> float:

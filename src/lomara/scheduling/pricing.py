@@ -40,9 +40,8 @@ SCARCE_REACH = 1.1
 SCARCITY_EXPONENT = 3.0
 MIN_SCARCITY = 0.1
 MAX_SCARCITY = 2.0
-# The forecast of a job that needs most boxes includes this part of those that it cannot reach.
-SHORTAGE_WEIGHT = 1.0
-# Such a job can hardly make up for a loss, so its forecast is also lowered by this much.
+# A job that needs most of its boxes can hardly make up for a loss. Its forecast is lowered by this
+# much, and by the boxes that it cannot reach.
 SCARCE_MARGIN = 0.02
 PRICED_ROUND_COUNT = 12
 
@@ -83,15 +82,16 @@ def update_prices(job: JobState, elapsed: float) -> None:
         return
     job.surplus_seconds = min(max(job.lease_seconds, MIN_SURPLUS_SECONDS), MAX_SURPLUS_SECONDS)
     _update_scarcities(job)
+    # The slots of a synchronous or scarce job vary in a round, which says nothing about the next.
+    if job.quota is not None:
+        job.mean_price = compute_price(job, job.level)
+        return
     weight = (
         FILLING_MEAN_WEIGHT if job.undecided_fill else -math.expm1(-elapsed / MEAN_PRICE_SECONDS)
     )
     mean_price = job.mean_price or 1.0
     job.mean_price = mean_price * (compute_price(job) / mean_price) ** weight
-    # The slots of these jobs vary within a round, which says nothing about the next one.
-    if job.quota is not None:
-        job.mean_price = compute_price(job, job.level)
-    elif job.is_scarce:
+    if job.is_scarce:
         job.mean_price = max(job.mean_price, compute_price(job, job.level))
 
 
@@ -113,4 +113,4 @@ def _update_scarcities(job: JobState) -> None:
         round_count = math.ceil(WINDOW_SECONDS / job.job.spec.round_seconds)
         round_count = min(round_count, PRICED_ROUND_COUNT - 1)
         shortages = [max(0.0, job.level - reach) for reach in reaches[1 : 1 + round_count]]
-        job.forecast_share -= SCARCE_MARGIN + SHORTAGE_WEIGHT * sum(shortages) / round_count
+        job.forecast_share -= SCARCE_MARGIN + sum(shortages) / round_count

@@ -7,10 +7,11 @@ from numpy.typing import NDArray
 
 from lomara.protocol.box import Capacity
 from lomara.protocol.tasks import TaskSpec
+from lomara.protocol.values import BYTES_PER_MEGABIT
 from lomara.scheduling.drf import FloatArray
 from lomara.scheduling.fleet import FleetSnapshot
 
-MEGABITS_PER_BYTE = 8e-6
+MEGABITS_PER_BYTE = 1 / BYTES_PER_MEGABIT
 
 
 @dataclass(frozen=True, slots=True)
