@@ -1,0 +1,166 @@
+"""The simulator's boxes and workers in real time, behind production links to a real leader."""
+
+import asyncio
+import math
+import time
+from collections import defaultdict
+from types import SimpleNamespace
+
+from lomara.aggregator.clock import ResponsiveClock
+from lomara.aggregator.link import LeaderLink
+from lomara.protocol import link
+from lomara.protocol.values import Blob, create_blob_id
+from lomara.simulation.population import Population
+from lomara.simulation.virtual import timeline, worker
+from lomara.simulation.virtual.boxes import VirtualFleet
+from lomara.verification import history
+
+# Workload seconds. Reports are spread as finely as a real worker's, and sums wait as long.
+timeline.TICK_SECONDS = 0.005
+worker.SUM_SECONDS = 0.5
+
+
+class MockWorker(worker.VirtualWorker):
+    def __init__(self, fleet, config, index, peer_address):
+        super().__init__(fleet.workload, fleet.timeline)
+        self._fleet = fleet
+        self.info = link.WorkerInfo(
+            f"{config.name}/{index}", config.name, "", "", peer_address, 2**50
+        )
+        self.link = LeaderLink(config, fleet.clock, lambda: self.info, self)
+        self.reports = SimpleNamespace(append=self.link.send_report)
+        self._is_first_of_node = index == 0
+        self._other_nodes = [n.name for n in config.cluster.aggregators if n.name != config.name]
+        self.session_count = 0
+
+    def create_blob(self, size):
+        self._blob_count += 1
+        suffix = f"{hash((self.info.name, self._blob_count)) % 2**64:016x}"
+        nodes = [self.info.node, self._other_nodes[self._blob_count % len(self._other_nodes)]]
+        blob = Blob(create_blob_id(self.link.get_cluster_time(), suffix), suffix * 2, size, nodes)
+        for node in nodes:
+            self._fleet.blob_ids[node].add(blob.id)
+        return blob
+
+    def on_link_opened(self, is_new_session):
+        self.session_count += is_new_session
+        for report in self._stored_sums.values():
+            self.link.send_report(report)
+
+    def on_order(self, order):
+        fleet, blob_ids = self._fleet, self._fleet.blob_ids[self.info.node]
+        match order:
+            case link.GrantLeases():
+                fleet.start_leases(order)
+            case link.SumVerdict() if order.blob_id in self._stored_sums:
+                fleet.boxes.record_receipts(order.acknowledged)
+                self.handle_verdict(order)
+            case link.WelcomeBox():
+                fleet.welcome_count += 1
+            case link.RevokeLease():
+                fleet.boxes.revoke_lease(order.lease)
+            case link.CompactSums():
+                self.compact_sums(order)
+            case link.MergeRound():
+                self.merge_round(order)
+            case link.ComposeJob():
+                self.compose_job(order, sum(model.size for model in order.models[:1]))
+            case link.CopyBlob():
+                blob_ids.add(order.blob.id)
+                self.link.send_report(link.CopyStored(order.blob.id))
+            case link.DeleteBlobs() if self._is_first_of_node:
+                blob_ids.difference_update(order.blob_ids)
+            case link.ListBlobs():
+                self.link.send_report(link.Inventory(order.requested_time, list(blob_ids)))
+
+
+class MockFleet:
+    """Divides the boxes among the workers, and counts the slots in use as the boxes see them."""
+
+    def __init__(self, workload, time_scale):
+        self.workload = workload
+        self.timeline = timeline.Timeline()
+        self.clock = ResponsiveClock()
+        self.workers = {}
+        self.blob_ids = defaultdict(set)  # By node.
+        self.welcome_count = self.lease_count = self.acknowledged_count = 0
+        self.online_slot_count = self.used_slot_count = 0
+        self.last_grant_time = 0.0  # Monotonic.
+        self.granting_node = None
+        self._time_scale = time_scale
+        self._start_time = math.inf  # Monotonic.
+        self._start_cluster_time = 0.0
+        self._worker_list = []
+        self._upload_workers = {}  # By lease ID.
+        self._lease_starts = {}  # Of the running leases, by ID.
+        self._slot_counts = {}  # By box name.
+        self._free_slot_counts = {}
+        self.reports = SimpleNamespace(append=self._send_report)
+        self.boxes = VirtualFleet(Population(workload), self.timeline, self, self._record_event)
+
+    def add_worker(self, config, index, peer_address):
+        mock = MockWorker(self, config, index, peer_address)
+        self.workers[mock.info.name] = mock
+        self._worker_list.append(mock)
+
+    async def run_links(self):
+        """The links start one after another, because their TLS handshakes share one core."""
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self.clock.run())
+            for mock in self._worker_list:
+                group.create_task(mock.link.run())
+                await asyncio.sleep(0.02)
+
+    def connect_boxes(self):
+        self.timeline.run_tick()
+
+    async def run_workload(self):
+        self._start_time = time.monotonic()
+        self._start_cluster_time = self._worker_list[0].link.get_cluster_time()
+        while True:
+            now = (time.monotonic() - self._start_time) * self._time_scale
+            while self.timeline.now < now:
+                self.timeline.run_tick()
+            await asyncio.sleep(timeline.TICK_SECONDS / self._time_scale)
+
+    def start_leases(self, order):
+        """A new leader repeats recent grants, which a box ignores."""
+        order.leases = [item for item in order.leases if item.lease not in self._upload_workers]
+        for item in order.leases:
+            self._upload_workers[item.lease] = self.workers[item.upload_worker]
+            item.deadline -= self._start_cluster_time
+        self.boxes.start_leases(order, order.terms.model.size)
+        self.last_grant_time, self.granting_node = time.monotonic(), order.node
+
+    def add_upload(self, terms, lease_id, sample_count):
+        self._upload_workers[lease_id].add_upload(terms, lease_id, sample_count)
+
+    def _send_report(self, report):
+        if isinstance(report, link.BoxSent):
+            box = report.message.lease.rpartition(":")[0]
+        else:
+            box = report.hello.box if isinstance(report, link.BoxJoined) else report.box
+        box_index = int(box.rpartition("-")[2])
+        self._worker_list[box_index % len(self._worker_list)].link.send_report(report)
+
+    def _record_event(self, event):
+        match event:
+            case history.LeaseStart():
+                self.lease_count += 1
+                self._lease_starts[event.lease] = event
+                self._add_used_slots(event.box, event.slot_count)
+            case history.LeaseEnd():
+                start = self._lease_starts.pop(event.lease)
+                self._add_used_slots(start.box, -start.slot_count)
+            case history.Ack():
+                self.acknowledged_count += 1
+            case history.BoxUp():
+                self._slot_counts[event.box] = self._free_slot_counts[event.box] = event.slot_count
+                self.online_slot_count += event.slot_count
+            case history.BoxDown():
+                self.online_slot_count -= self._slot_counts[event.box]
+
+    def _add_used_slots(self, box, slot_count):
+        self.used_slot_count += slot_count
+        self._free_slot_counts[box] -= slot_count
+        assert self._free_slot_counts[box] >= 0, f"box {box} is leased beyond its slot_count"
