@@ -274,7 +274,7 @@ class StubConnection:
 
 
 async def test_spool_uses_memory_then_reused_files_then_refuses(tmp_path: Path) -> None:
-    size = 2**21
+    size = 5 * 2**20
     spool = Spool(tmp_path, BufferPool(10**8), memory_bytes=size, file_bytes=2 * size)
     for seed in range(3):
         slots = [spool.allocate(size) for _ in range(3)]
@@ -295,4 +295,14 @@ async def test_spool_uses_memory_then_reused_files_then_refuses(tmp_path: Path) 
 
     assert len(list(tmp_path.iterdir())) == 2
     assert spool.written_bytes == 6 * size
+    await spool.close()
+
+
+async def test_small_uploads_stay_in_memory_while_a_quarter_of_it_is_free(tmp_path: Path) -> None:
+    size = 4 * 2**20
+    spool = Spool(tmp_path, BufferPool(8 * size), memory_bytes=4 * size, file_bytes=size)
+    slots = [spool.allocate(size) for _ in range(7)]
+
+    assert [slot.is_file for slot in slots] == [False] * 6 + [True]
+    assert spool.allocate(size) is None
     await spool.close()

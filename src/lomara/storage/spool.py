@@ -21,8 +21,9 @@ logger = logging.getLogger(__name__)
 _THREAD_COUNT = 8
 # An upload to a file holds one buffer: of the first size whose share of the memory budget is free.
 # Each write hands the GIL to a thread, so large ones cost less.
-_FILE_CHUNK_BYTES_BY_FREE_SHARE = {0.25: 4 * 1024 * 1024, 0.0: 1024 * 1024}
-_SMALL_FILE_CHUNK_BYTES = 128 * 1024
+_LARGE_CHUNK_BYTES = 4 * 1024 * 1024
+_CHUNK_BYTES_BY_FREE_SHARE = {0.25: _LARGE_CHUNK_BYTES, 0.0: 1024 * 1024}
+_SMALL_CHUNK_BYTES = 128 * 1024
 # Real seconds.
 _FAILURE_PAUSE_SECONDS = 5.0
 _IDLE_FILE_SECONDS = 60.0
@@ -96,7 +97,10 @@ class Spool:
 
     def allocate(self, size: int) -> Slot | None:
         capacity = round_to_size_class(size)
-        if self._memory_bytes + capacity <= self._memory_budget_bytes:
+        # Beyond the spool's memory, a file is pointless if its write buffer would hold the upload.
+        if self._memory_bytes + capacity <= self._memory_budget_bytes or (
+            size <= _LARGE_CHUNK_BYTES == self._choose_chunk_size()
+        ):
             self._memory_bytes += capacity
             return _MemorySlot(self, self._buffers.allocate(size))
         if self._used_file_bytes + capacity > self._file_limit_bytes:
@@ -124,6 +128,12 @@ class Spool:
         await self._tasks.close()
         self._threads.close()
         shutil.rmtree(self._directory, ignore_errors=True)
+
+    def _choose_chunk_size(self) -> int:
+        for share, chunk_bytes in _CHUNK_BYTES_BY_FREE_SHARE.items():
+            if self._buffers.has_space(chunk_bytes + int(share * self._buffers.budget_bytes)):
+                return chunk_bytes
+        return _SMALL_CHUNK_BYTES
 
     def _record_failure(self, error: OSError) -> None:
         logger.warning("the spool directory %s failed: %s", self._directory, error)
@@ -170,7 +180,7 @@ class _FileSlot(Slot):
         self._path = path
 
     async def receive(self, connection: Connection, consume: Consumer) -> None:
-        buffer = self._allocate_chunk()
+        buffer = self._spool._buffers.allocate(min(self.size, self._spool._choose_chunk_size()))
         while (offset := self.received_bytes) < self.size:
             try:
                 await self._fill_buffer(connection, buffer[: self.size - offset], consume)
@@ -191,13 +201,6 @@ class _FileSlot(Slot):
         spool._used_file_bytes -= capacity
         spool._free_file_bytes += capacity
         spool._free_files[capacity].append((self._path, time.monotonic()))
-
-    def _allocate_chunk(self) -> memoryview:
-        buffers = self._spool._buffers
-        for share, chunk_bytes in _FILE_CHUNK_BYTES_BY_FREE_SHARE.items():
-            if buffers.has_space(chunk_bytes + int(share * buffers.budget_bytes)):
-                return buffers.allocate(min(self.size, chunk_bytes))
-        return buffers.allocate(min(self.size, _SMALL_FILE_CHUNK_BYTES))
 
     async def _store_chunk(self, chunk: memoryview, offset: int) -> None:
         spool = self._spool
