@@ -1,6 +1,7 @@
 """Predicting whether another update will arrive in time to share a sum."""
 
 import math
+from collections.abc import Iterator
 from dataclasses import dataclass
 
 from lomara.aggregator.tickets import SumKey, Ticket
@@ -10,11 +11,12 @@ from lomara.storage.spool import Slot
 # An update waits for others for the minimum, plus the time that its size takes at this rate.
 # A worker that receives ten times this rate for a job then makes sums of ten updates.
 _WAIT_BYTES_PER_SECOND = 20e6
-# Real seconds.
+# Real seconds. The two maximums also hold in cluster seconds.
 _MIN_WAIT_SECONDS = 0.4
 _MAX_WAIT_SECONDS = 4.0
+# While every expected update will arrive within the wait, which steady traffic rules out.
+MAX_BURST_WAIT_SECONDS = 7.0
 _TURNAROUND_SECONDS = 0.05  # From the end of a box's training to its upload request.
-_MAX_WAIT_CLUSTER_SECONDS = 4.0
 
 
 @dataclass(slots=True)
@@ -40,12 +42,17 @@ class ArrivalForecast:
         self._time_scale = time_scale
         self._arrivals: dict[SumKey, dict[str, _Arrival]] = {}
 
-    def get_wait_seconds(self, ticket: Ticket, cluster_time: float | None = None) -> float:
+    def get_wait_seconds(
+        self,
+        ticket: Ticket,
+        cluster_time: float | None = None,
+        max_seconds: float = _MAX_WAIT_SECONDS,
+    ) -> float:
         """Return how long the lease's update may wait for others, if it is complete now."""
         seconds = min(
             _MIN_WAIT_SECONDS + ticket.model.size / _WAIT_BYTES_PER_SECOND,
-            _MAX_WAIT_SECONDS,
-            _MAX_WAIT_CLUSTER_SECONDS / self._time_scale,
+            max_seconds,
+            max_seconds / self._time_scale,
         )
         if cluster_time is None:
             return seconds
@@ -68,10 +75,11 @@ class ArrivalForecast:
         self._arrivals.get(ticket.sum_key, {}).pop(ticket.lease, None)
 
     def is_update_expected(self, key: SumKey, now: float, end_time: float) -> bool:
-        return any(
-            now < arrival.expiry_time and arrival.estimate_time(now) < end_time
-            for arrival in self._arrivals.get(key, {}).values()
-        )
+        return any(time < end_time for time in self._estimate_times(key, now))
+
+    def is_burst_ending(self, key: SumKey, now: float, end_time: float) -> bool:
+        """Return whether updates are expected, and all of them before end_time."""
+        return max(self._estimate_times(key, now), default=math.inf) < end_time
 
     def remove_expired(self, now: float) -> None:
         self._arrivals = {
@@ -79,6 +87,10 @@ class ArrivalForecast:
             for key, arrivals in self._arrivals.items()
             if arrivals
         }
+
+    def _estimate_times(self, key: SumKey, now: float) -> Iterator[float]:
+        arrivals = self._arrivals.get(key, {}).values()
+        return (arrival.estimate_time(now) for arrival in arrivals if now < arrival.expiry_time)
 
     def _add(self, ticket: Ticket, arrival: _Arrival) -> None:
         self._arrivals.setdefault(ticket.sum_key, {})[ticket.lease] = arrival
