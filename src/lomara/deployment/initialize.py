@@ -87,7 +87,14 @@ class ClusterDirectory:
         )
         key = create_private_key()
         certificate = authority.issue_certificate(identity, key.public_key(), lifetime, hosts)
-        credentials.save(self.node_authority_path.read_text(), encode_certificate(certificate), key)
+        authority_pem, chain_pem = (
+            self.node_authority_path.read_text(),
+            encode_certificate(certificate),
+        )
+        if is_node:
+            # Without an explicit chain, OpenSSL builds and verifies one in every handshake.
+            chain_pem += authority_pem
+        credentials.save(authority_pem, chain_pem, key)
 
     def create_node_directory(self, name: str, settings: NodeSettings = _DEFAULT_SETTINGS) -> Path:
         """Write or rewrite the configuration and credentials of a node in cluster.toml."""
