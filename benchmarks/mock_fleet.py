@@ -47,6 +47,9 @@ class MockWorker(worker.VirtualWorker):
         for report in self._stored_sums.values():
             self.link.send_report(report)
 
+    def get_merging_round_ids(self):
+        return ()
+
     def on_order(self, order):
         fleet, blob_ids = self._fleet, self._fleet.blob_ids[self.info.node]
         match order:

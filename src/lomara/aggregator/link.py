@@ -59,6 +59,8 @@ class LinkListener(Protocol):
 
     def on_order(self, order: Order) -> None: ...
 
+    def get_merging_round_ids(self) -> tuple[int, ...]: ...
+
 
 class _SentFrame(NamedTuple):
     sequence: int
@@ -164,7 +166,8 @@ class LeaderLink:
                     max_msg_size=_MAX_FRAME_BYTES,
                     timeout=aiohttp.ClientWSTimeout(ws_close=0.01),
                 )
-                hello = LinkHello(self._get_info(), self._session, self._frame_cluster_time)
+                info, round_ids = self._get_info(), self._listener.get_merging_round_ids()
+                hello = LinkHello(info, self._session, self._frame_cluster_time, round_ids)
                 await socket.send_bytes(_encode(hello))
                 frame = await _receive_frame(socket)
             self._adopt_link(address, frame)

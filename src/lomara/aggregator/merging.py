@@ -54,6 +54,10 @@ class Merger:
         self._reducer = RoundReducer(context, subtotals)
         self._running: dict[str, _RunningOrder] = {}  # By job name.
 
+    def get_merging_round_ids(self) -> tuple[int, ...]:
+        orders = [running.order for running in self._running.values()]
+        return tuple(_get_round_id(x) for x in orders if isinstance(x, MergeRound | ComposeJob))
+
     def start_order(self, order: MergeOrder) -> None:
         job_name = order.job if isinstance(order, ComposeJob) else order.inputs.job
         if running := self._running.get(job_name):

@@ -138,6 +138,9 @@ class Worker:
         self._context.resolver.repeat_questions()
         self._context.link.send_report(link.SpoolChanged(self._reported_spool_bytes))
 
+    def get_merging_round_ids(self) -> tuple[int, ...]:
+        return self._merger.get_merging_round_ids()
+
     def on_order(self, order: link.Order) -> None:
         context = self._context
         match order:

@@ -117,6 +117,7 @@ class Controller:
 
     def start_epoch(self, epoch: int, leader: str) -> None:
         self.apply(StartEpoch(epoch, leader))
+        self._merger.start_term()
         for box in self.state.boxes.values():
             for lease in box.leases.values():
                 self._expiry.add(lease)
@@ -149,7 +150,7 @@ class Controller:
             orders[name] += self._grants.create_repeated_orders(worker, hello.last_time)
         orders[name].insert(0, create_directory(state))
         self.sessions.record_frame(name)
-        self._merger.reissue_orders(name)
+        self._merger.record_connection(name, hello.merging_round_ids)
         self._repairer.record_connection(hello.info.node)
         return state.workers[name].session
 

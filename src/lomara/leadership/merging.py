@@ -2,6 +2,7 @@
 
 import logging
 from collections import defaultdict
+from collections.abc import Collection
 from dataclasses import dataclass, field
 
 import msgspec
@@ -63,12 +64,27 @@ class MergeDispatcher:
         self._assignments: dict[str, Assignment] = {}
         self._preferred_workers: dict[str, str] = {}  # By job name.
         self._preference_worker_names: set[str] = set()
+        # A worker that has not connected in this term may be merging one of these rounds.
+        self._inherited_job_names: dict[int, str] = {}  # By round ID.
+        self._connected_workers: set[str] = set()
 
-    def reissue_orders(self, worker_name: str) -> None:
-        """The worker reconnected, so orders that were sent to it may be lost."""
+    def start_term(self) -> None:
+        self._inherited_job_names = {
+            (job.sealed_round or job.open_round).id: job.name
+            for job in self._state.jobs.values()
+            if job.model_id is None or job.sealed_round
+        }
+
+    def record_connection(self, worker_name: str, merging_round_ids: Collection[int]) -> None:
+        """Orders that were sent to the worker may be lost. It keeps an earlier leader's merges."""
+        now = self._state.time
+        self._connected_workers.add(worker_name)
         for job_name, assignment in self._assignments.items():
             if assignment.worker == worker_name:
-                self._assignments[job_name] = Assignment(worker_name, self._state.time)
+                self._assignments[job_name] = Assignment(worker_name, now)
+        for round_id in self._inherited_job_names.keys() & merging_round_ids:
+            job_name = self._inherited_job_names.pop(round_id)
+            self._assignments[job_name] = Assignment(worker_name, now, round_id=round_id)
 
     def record_failure(self, worker_name: str, report: OrderFailed) -> None:
         for job_name, assignment in self._assignments.items():
@@ -84,7 +100,11 @@ class MergeDispatcher:
         for job_name in self._assignments.keys() - state.jobs.keys():
             del self._assignments[job_name]
         self._refresh_preferences(workers)
+        if self._inherited_job_names and self._connected_workers >= workers.keys():
+            self._inherited_job_names.clear()
         for job in state.jobs.values():
+            if (job.sealed_round or job.open_round).id in self._inherited_job_names:
+                continue
             if job.model_id is None or job.sealed_round or job.open_round.sums:
                 assignment = self._get_assignment(job, workers)
                 if state.time >= assignment.start_time and (

@@ -333,6 +333,7 @@ class LinkHello(Record):
     info: WorkerInfo
     session: str | None  # None starts a new session.
     last_time: float  # The time of the last OrderFrame that the worker processed.
+    merging_round_ids: tuple[int, ...] = ()  # Of its MergeRound and ComposeJob orders in progress.
 
 
 class ReportFrame(Record):

@@ -1,0 +1,80 @@
+"""A sealed round has one merger, also through a failover."""
+
+import msgspec
+import pytest
+from support.leader import Leader
+
+from lomara.leadership.sessions import UNRESPONSIVE_SECONDS
+from lomara.protocol import link
+from lomara.protocol.values import Blob
+
+
+class Failover(Leader):
+    """A new leader with a sealed round, which it would give to the `preferred` node."""
+
+    def __init__(self):
+        super().__init__()
+        self.join_box("box")
+        (grant,) = self.collect_orders(link.GrantLeases, 5)
+        update = link.Update(grant.leases[0].lease, 1, 1.0, 1.0, {})
+        self.report("c", link.SumStored(Blob("0-sum", "digest", 1000, ["a", "b"]), [update]))
+        ((self.preferred, order),) = self.collect_deliveries(link.MergeRound, 60)
+        self.round_id = order.inputs.round_id
+        self.second, self.third = sorted(set("abc") - {self.preferred})
+        self.fail_over()
+
+    def collect_mergers(self, seconds):
+        return [node for node, _ in self.collect_deliveries(link.MergeRound, seconds)]
+
+
+@pytest.fixture
+def leader():
+    return Failover()
+
+
+def test_round_stays_with_its_merger_although_the_preferred_worker_connects_first(leader):
+    leader.connect(leader.preferred)
+    assert leader.collect_mergers(0.5) == []
+
+    leader.connect(leader.second, (leader.round_id,))
+
+    assert leader.collect_mergers(0.25) == [leader.second]
+    leader.connect(leader.third)
+    assert leader.collect_mergers(10) == []
+
+
+def test_round_without_a_merger_is_ordered_once_all_workers_are_connected(leader):
+    for node in "abc":
+        leader.connect(node)
+
+    assert leader.collect_mergers(0.25) == [leader.preferred]
+
+
+def test_dead_worker_delays_the_round_only_until_it_is_unresponsive(leader):
+    leader.connect(leader.preferred)
+    leader.connect(leader.second)
+
+    assert leader.collect_mergers(UNRESPONSIVE_SECONDS + 0.5) == [leader.preferred]
+
+
+def test_round_moves_when_its_inherited_merger_fails(leader):
+    leader.connect(leader.preferred)
+    leader.connect(leader.second, (leader.round_id,))
+    leader.collect_mergers(0.25)
+
+    leader.report(leader.second, link.OrderFailed(leader.round_id, "a failure"))
+
+    assert leader.collect_mergers(0.5) == [leader.preferred]
+
+
+def test_hello_is_compatible_with_a_release_that_lists_no_merges():
+    class EarlierHello(msgspec.Struct, array_like=True):
+        info: link.WorkerInfo
+        session: str | None
+        last_time: float
+
+    fields = (link.WorkerInfo("a/0", "a", "", "", "", 1), None, 0.0)
+    encode, decode = msgspec.msgpack.encode, msgspec.msgpack.decode
+
+    assert decode(encode(EarlierHello(*fields)), type=link.LinkHello) == link.LinkHello(*fields)
+    assert decode(encode(link.LinkHello(*fields, (1,))), type=EarlierHello) == EarlierHello(*fields)
