@@ -197,6 +197,17 @@ async def test_a_worker_with_blocked_threads_does_not_block_the_total(
     is_unblocked.set()
 
 
+async def test_a_second_merger_replaces_no_subtotal(cluster):
+    inputs = cluster.add_sums(["ab", "am", "ba", "bm", "cd", "ca", "db"])
+    await cluster.reducer.send_hints(inputs)
+    cluster.load_counts.clear()
+    second_reducer = RoundReducer(cluster.contexts["a"], cluster.stores["a"])
+
+    await asyncio.gather(cluster.check_total(inputs), second_reducer.compute_total(inputs))
+
+    assert not any(map(cluster.get_sum_loads, NODES))
+
+
 async def test_a_lost_sum_fails_the_total(cluster):
     inputs = cluster.add_sums(["ab", "bc"])
     del cluster.blobs["0"]

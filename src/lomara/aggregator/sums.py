@@ -18,6 +18,7 @@ from lomara.aggregator.tickets import SumKey, Ticket
 from lomara.protocol.box import Receipt, Rejection
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import SumVerdict, Update
+from lomara.protocol.placement import is_merger_sole_adder
 from lomara.protocol.tensors import Layout
 from lomara.protocol.values import Blob
 from lomara.runtime.concurrency import ByteLimiter, StepRunner
@@ -29,8 +30,6 @@ logger = logging.getLogger(__name__)
 _POLL_SECONDS = 0.02
 # Real seconds past its lease's deadline for which an update that cannot be stored is kept.
 _STORE_GRACE_SECONDS = 60.0
-# Up to this many nodes send their second copies to a job's merger.
-_MAX_MERGER_SOURCE_COUNT = 3
 
 
 class _Member(NamedTuple):
@@ -173,9 +172,5 @@ class SumWriter:
             raise _LostUpdateError(member.ticket.lease) from None
 
     def _get_placement_key(self, ticket: Ticket) -> str:
-        """The job's name places the second copy on its merger, which can then add all sums alone.
-
-        In a larger cluster that would overload the merger, so the lease ID spreads the copies.
-        """
-        node_count = len({worker.node for worker in self._context.directory.workers})
-        return ticket.job if node_count <= _MAX_MERGER_SOURCE_COUNT else ticket.lease
+        """The job's name places the second copy on its merger, and the lease ID spreads them."""
+        return ticket.job if is_merger_sole_adder(self._context.directory.workers) else ticket.lease

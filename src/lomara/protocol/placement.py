@@ -8,6 +8,8 @@ from lomara.protocol.link import RoundInputs, SumInput, WorkerInfo
 from lomara.protocol.values import Blob
 
 RELAY_FAN_OUT = 4
+# More nodes make sums faster than one merger can receive them.
+_MAX_SOLE_ADDER_NODE_COUNT = 3
 
 
 def rank_workers(key: str, names: Iterable[str]) -> list[str]:
@@ -18,19 +20,28 @@ def rank_workers(key: str, names: Iterable[str]) -> list[str]:
     return sorted(names, key=lambda name: xxhash.xxh3_64_intdigest(f"{key} {name}".encode()))
 
 
+def is_merger_sole_adder(workers: Iterable[WorkerInfo]) -> bool:
+    """Return whether second copies go to a job's merger, which can then add all sums alone."""
+    return len({worker.node for worker in workers}) <= _MAX_SOLE_ADDER_NODE_COUNT
+
+
 def assign_sums(
     inputs: RoundInputs, merger: str, workers: Collection[WorkerInfo]
 ) -> dict[str, list[SumInput]]:
     """Return the sums that each worker adds, by its name.
 
-    A sum goes to the merger if its node has a copy, or no node of `workers` has one. Otherwise it
-    goes to the first node with a copy, which made it, and there to the job's top-ranked worker.
+    A sum goes to the first node with a copy, which made it, and there to the merger or the job's
+    top-ranked worker. A node's sums are thus the same for every merger, so neither a move nor a
+    second merger replaces a subtotal. The merger takes a sum that no node of `workers` has, and
+    in a small cluster each that its own node has.
     """
     nodes = {worker.name: worker.node for worker in workers}
-    names_by_node = {nodes[name]: name for name in reversed(rank_workers(inputs.job, nodes))}
+    ranked = sorted(rank_workers(inputs.job, nodes), key=lambda name: name != merger)
+    names_by_node = {nodes[name]: name for name in reversed(ranked)}
+    preferred_node = nodes.get(merger) if is_merger_sole_adder(workers) else None
     assigned: dict[str, list[SumInput]] = {}
     for item in inputs.sums:
-        holders = [] if nodes.get(merger) in item.blob.nodes else item.blob.nodes
+        holders = [] if preferred_node in item.blob.nodes else item.blob.nodes
         name = next((names_by_node[node] for node in holders if node in names_by_node), merger)
         assigned.setdefault(name, []).append(item)
     return assigned
