@@ -48,12 +48,21 @@ class Listener:
         while True:
             await self._slots.acquire()
             try:
-                accepted, _ = await loop.sock_accept(self._socket)
+                accepted = await self._accept()
             except OSError as error:
                 logger.warning("cannot accept a connection: %s", error)
                 loop.call_later(_ACCEPT_RETRY_SECONDS, self._slots.release)
             else:
                 self._tasks.start(self._hold_slot(self._tasks.start(self._open(accepted))))
+
+    async def _accept(self) -> socket.socket:
+        """uvloop's sock_accept always waits, which allows one client per iteration of the loop."""
+        try:
+            accepted, _ = self._socket.accept()
+        except BlockingIOError:
+            accepted, _ = await asyncio.get_running_loop().sock_accept(self._socket)
+        accepted.setblocking(False)
+        return accepted
 
     async def _hold_slot(self, opening: asyncio.Task[None]) -> None:
         await asyncio.wait([opening], timeout=HANDSHAKE_SLOT_SECONDS)
