@@ -129,6 +129,13 @@ class Stored(Reply, tag="stored"):
     """The copy is fsynced, or the stripe or the subtotal is in memory."""
 
 
+class SourceFailed(Reply, tag="source_failed"):
+    """A GetRange failed, because the server could not read this worker's subtotal."""
+
+    worker: str
+    message: str
+
+
 class Failure(Reply, tag="error"):
     """The request failed. Unlike a Rejection, it decides nothing about the update."""
 
@@ -138,4 +145,6 @@ class Failure(Reply, tag="error"):
 
 BlobRequest = PutBlob | PutStripedBlob | PutStripe | GetBlob
 AnyRequest = Download | Upload | Query | BlobRequest | AddSums | GetRange
-AnyReply = Pending | Body | Continue | Received | Stored | Failure | Receipt | Rejection
+AnyReply = (
+    Pending | Body | Continue | Received | Stored | SourceFailed | Failure | Receipt | Rejection
+)

@@ -20,6 +20,7 @@ from lomara.transport.messages import (
     PutStripe,
     PutStripedBlob,
     Received,
+    SourceFailed,
     Stored,
 )
 from lomara.transport.pool import ConnectionPool, expect_reply, receive_reply
@@ -83,13 +84,18 @@ class NodeTransferClient:
         with self._pool.use(connection):
             expect_reply(reply, Stored)
 
-    async def get_range(self, address: str, request: GetRange, destination: memoryview) -> None:
+    async def get_range(
+        self, address: str, request: GetRange, destination: memoryview
+    ) -> SourceFailed | None:
         connection, reply = await self._pool.send_request(address, request)
         with self._pool.use(connection):
+            if isinstance(reply, SourceFailed):
+                return reply
             size = expect_reply(reply, Body).size
             if size != len(destination):
                 raise LomaraError("corrupt", f"a range has {size} bytes, not {len(destination)}")
             await connection.receive_into(destination)
+        return None
 
     @asynccontextmanager
     async def open_blob(
