@@ -1,17 +1,19 @@
 """Subtotals and their reduction, over real connections and with an in-memory blob store."""
 
 import asyncio
+import socket
 from collections import Counter
 from functools import partial
 from types import SimpleNamespace
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 from safetensors.numpy import save
 from support.scripted_worker import wait_until
 
 from lomara.aggregation import Term, accumulate_terms, get_sum_layout
-from lomara.aggregator import reduction
+from lomara.aggregator import ranges, reduction, subtotals
 from lomara.aggregator.reduction import RoundReducer
 from lomara.aggregator.statistics import WorkerStatistics
 from lomara.aggregator.subtotals import SubtotalStore
@@ -25,9 +27,9 @@ from lomara.simulation.ingest.run import IngestOptions, run_ingest
 from lomara.storage import peers
 from lomara.storage.buffers import BufferPool
 from lomara.storage.memory_cache import MemoryCache
-from lomara.transport.messages import GetRange
+from lomara.transport.messages import AddSums, GetRange
 from lomara.transport.node_client import NodeTransferClient
-from lomara.transport.server import BulkServer
+from lomara.transport.server import BulkServer, send_pending_frames
 
 NODES = "mabcd"  # The merger is on the first.
 SHAPES = {"wide": (70_001, np.float64), "narrow": (400_003, np.float32), "count": (3, np.int32)}
@@ -38,6 +40,8 @@ class Cluster:
         self.workers, self.stores, self.contexts, self.servers = [], {}, {}, {}
         self.load_counts = Counter()  # By (node, blob ID).
         self.range_failure_counts = Counter()  # How many more range requests each node refuses.
+        self.requests = []  # (node, request), in order of arrival.
+        self.intercept_request = None  # Awaited with the same pair before it is served.
         self.client = NodeTransferClient(None)
         self.threads = ThreadPool("compute", 2)
         self.generator = np.random.default_rng(1)
@@ -103,6 +107,10 @@ class Cluster:
         return self.blobs[blob.id]
 
     async def _handle(self, node, connection, request):
+        self.requests.append((node, request))
+        if self.intercept_request:
+            with send_pending_frames(connection):
+                await self.intercept_request(node, request)
         if isinstance(request, GetRange) and self.range_failure_counts[node]:
             self.range_failure_counts[node] -= 1
             raise LomaraError("unavailable", "an injected failure")
@@ -111,7 +119,7 @@ class Cluster:
 
 @pytest.fixture(params=[1, 10**9], ids=["many-ranges", "one-range"])
 async def cluster(request, monkeypatch):
-    monkeypatch.setattr(reduction, "BYTES_PER_RANGE", request.param)
+    monkeypatch.setattr(ranges, "BYTES_PER_RANGE", request.param)
     cluster = Cluster()
     await cluster.start()
     yield cluster
@@ -195,6 +203,110 @@ async def test_a_worker_with_blocked_threads_does_not_block_the_total(
 
     await asyncio.wait_for(cluster.check_total(inputs), 30)
     is_unblocked.set()
+
+
+def is_source_read(request):
+    return isinstance(request, GetRange) and len(request.keys) == 1
+
+
+async def test_a_reducer_reads_few_sources_at_a_time(cluster, monkeypatch):
+    monkeypatch.setattr(subtotals, "MAX_CONCURRENT_SOURCE_COUNT", 2)
+    store = SubtotalStore(cluster.contexts["m"], "m")
+    inputs = cluster.add_sums(["ab", "bc", "cd", "da"])
+    await cluster.reducer.send_hints(inputs)
+    keys = {
+        node: subtotals.compute_subtotal_key(request.inputs.sums)
+        for node, request in cluster.requests
+    }
+    open_count = max_open_count = 0
+
+    async def delay_read(node, request):
+        nonlocal open_count, max_open_count
+        open_count += 1
+        max_open_count = max(max_open_count, open_count)
+        await asyncio.sleep(0.05)
+        open_count -= 1
+
+    cluster.intercept_request = delay_read
+    layout = get_sum_layout(parse_layout(cluster.blobs["model"]))
+
+    await store.add_ranges(GetRange(1, len(layout.header), layout.size, keys), layout)
+
+    assert max_open_count == 2
+
+
+async def test_a_failed_range_is_repeated_while_another_is_in_progress(cluster, monkeypatch):
+    monkeypatch.setattr(ranges, "BYTES_PER_RANGE", 1)
+    starts, is_repeated = [], asyncio.Event()
+
+    async def fail_first_and_block_second(node, request):
+        if not isinstance(request, GetRange) or is_source_read(request):
+            return
+        starts.append(request.start)
+        if len(starts) == 1:
+            raise LomaraError("unavailable", "an injected failure")
+        if len(starts) == 2:
+            await is_repeated.wait()
+        elif request.start == starts[0] and request.end > request.start:
+            is_repeated.set()
+
+    cluster.intercept_request = fail_first_and_block_second
+
+    await asyncio.wait_for(cluster.check_total(cluster.add_sums(["ab", "bc", "cd", "da"])), 10)
+
+
+async def test_a_failed_source_puts_no_other_worker_in_doubt(cluster):
+    async def fail_once(node, request):
+        if node == "b" and is_source_read(request):
+            cluster.intercept_request = None
+            raise LomaraError("unavailable", "an injected failure")
+
+    cluster.intercept_request = fail_once
+
+    await cluster.check_total(cluster.add_sums(["ab", "bc", "cd", "da"]))
+
+    asked = [node for node, request in cluster.requests if isinstance(request, AddSums)]
+    assert sorted(asked) == ["a", "b", "b", "c", "d"]
+
+
+async def test_other_reducers_replace_one_that_cannot_reach_a_source(cluster):
+    def get_address(worker):
+        return f"127.0.0.1:{closed_port}" if worker.name == "b" else worker.peer_address
+
+    cluster.contexts["a"].blobs.peers.get_address = get_address
+    with socket.socket() as bound:  # It does not listen, so it refuses connections.
+        bound.bind(("127.0.0.1", 0))
+        closed_port = bound.getsockname()[1]
+
+        await cluster.check_total(cluster.add_sums(["ab", "bc", "cd", "da"]))
+
+    assert cluster.get_sum_loads("m") == set()
+    assert cluster.get_sum_loads("c") == {"2"}
+
+
+@pytest.mark.parametrize("holders", [["ab", "bc", "cd", "da"], ["mc", "bc"]])
+async def test_other_holders_replace_a_worker_that_dies_among_the_ranges(cluster, holders):
+    async def kill_worker(node, request):
+        if node == "b" and is_source_read(request):
+            cluster.intercept_request = None
+            closing.append(asyncio.create_task(cluster.servers["b"].close()))
+            await asyncio.Future()
+
+    closing, cluster.intercept_request = [], kill_worker
+
+    await cluster.check_total(cluster.add_sums(holders))
+
+    assert "1" in cluster.get_sum_loads("c") - cluster.get_sum_loads("m")
+
+
+async def test_hints_of_a_job_that_is_never_merged_here_expire(cluster, monkeypatch):
+    monkeypatch.setattr(reduction, "HINT_LIFETIME_SECONDS", 0.0)
+    inputs = cluster.add_sums(["ab"])
+
+    for index in range(10):
+        await cluster.reducer.send_hints(replace(inputs, job=f"job{index}"))
+
+    assert list(cluster.reducer._hints) == ["job9"]
 
 
 async def test_a_second_merger_replaces_no_subtotal(cluster):

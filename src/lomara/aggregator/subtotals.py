@@ -6,6 +6,8 @@ from collections.abc import Collection, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from lomara.aggregation import Term, accumulate_terms, add_sum_ranges, get_sum_layout
 from lomara.aggregator.context import SUM_MEMORY_SHARE, THREADS_PER_OPERATION, WorkerContext
 from lomara.protocol.errors import LomaraError
@@ -14,10 +16,12 @@ from lomara.protocol.tensors import Layout, compute_digest, parse_layout
 from lomara.runtime.concurrency import SingleFlight
 from lomara.storage.peers import get_transfer_timeout
 from lomara.transport.connection import Connection
-from lomara.transport.messages import AddSums, Body, GetRange, Stored
+from lomara.transport.messages import AddSums, Body, GetRange, SourceFailed, Stored
 from lomara.transport.server import send_pending_frames
 
 MAX_CONCURRENT_SUM_COUNT = 32
+# More connections at once overflow a slow link's queue, and some of them then stall for seconds.
+MAX_CONCURRENT_SOURCE_COUNT = 8
 # Real seconds after which an unused subtotal is dropped. The stored sums rebuild it.
 IDLE_SUBTOTAL_SECONDS = 300.0
 IDLE_ROUND_SECONDS = 1.0  # Without a subtotal.
@@ -25,6 +29,15 @@ IDLE_ROUND_SECONDS = 1.0  # Without a subtotal.
 
 def compute_subtotal_key(sums: Sequence[SumInput]) -> str:
     return compute_digest(" ".join(sorted(item.blob.id for item in sums)).encode())
+
+
+class RangeError(LomaraError):
+    """A range failed at the named worker, or on the link to it."""
+
+    def __init__(self, worker_name: str, cause: str) -> None:
+        super().__init__("unavailable", f"no range from {worker_name}: {cause}")
+        self.worker_name = worker_name
+        self.cause = cause
 
 
 class Subtotal(NamedTuple):
@@ -49,6 +62,7 @@ class SubtotalStore:
         self._context = context
         self._rounds: dict[int, _Round] = {}  # By round ID.
         self._additions: SingleFlight[Subtotal] = SingleFlight()
+        self._source_slots = asyncio.Semaphore(MAX_CONCURRENT_SOURCE_COUNT)
 
     async def handle_request(self, connection: Connection, request: AddSums | GetRange) -> None:
         if isinstance(request, AddSums):
@@ -59,9 +73,12 @@ class SubtotalStore:
         subtotal = self._get_subtotal(request)
         data = subtotal.data[request.start : request.end]
         if len(request.keys) > 1:
-            data = self._context.buffers.allocate(len(data))
-            with send_pending_frames(connection):
-                await self.add_ranges(request, subtotal.layout, data)
+            try:
+                with send_pending_frames(connection):
+                    data = await self.add_ranges(request, subtotal.layout)
+            except RangeError as error:
+                connection.send_header(SourceFailed(error.worker_name, error.cause))
+                return
         self._context.statistics.subtotal_count += 1
         connection.send_header(Body(len(data)))
         await connection.send_body(data)
@@ -77,31 +94,45 @@ class SubtotalStore:
             f"{inputs.round_id} {key}", lambda: self._replace_subtotal(state, inputs, key)
         )
 
-    async def add_ranges(self, request: GetRange, layout: Layout, output: memoryview) -> None:
-        """Write the total of the requested range of each subtotal in request.keys to `output`."""
+    async def add_ranges(self, request: GetRange, layout: Layout) -> memoryview:
+        """Return the total of the requested range of each subtotal in request.keys."""
+        buffers, size = self._context.buffers, request.end - request.start
+        ranges: dict[str, memoryview] = {}
+        if self.worker_name in request.keys:
+            ranges[self.worker_name] = self._get_subtotal(request).data[request.start : request.end]
+        has_failed = False
 
-        async def load_range(worker_name: str) -> memoryview:
-            if worker_name == self.worker_name:
-                return self._get_subtotal(request).data[request.start : request.end]
-            data = self._context.buffers.allocate(len(output))
-            keys = {worker_name: request.keys[worker_name]}
-            await self.fetch_range(
-                worker_name, GetRange(request.round_id, request.start, request.end, keys), data
-            )
-            return data
+        async def load_range(name: str) -> None:
+            async with self._source_slots:
+                if not has_failed:
+                    ranges[name] = buffers.allocate(size)
+                    source_request = replace(request, keys={name: request.keys[name]})
+                    await self.fetch_range(name, source_request, ranges[name])
 
-        ranges = await asyncio.gather(*map(load_range, request.keys))
-        threads = self._context.compute_threads
-        await threads.run(add_sum_ranges, output, layout, request.start, ranges)
+        # Each worker starts after itself, so that all are read at once by equally many others.
+        sources = sorted(request.keys.keys() - ranges, key=lambda x: (x < self.worker_name, x))
+        try:
+            await asyncio.gather(*map(load_range, sources))
+        except LomaraError:
+            has_failed = True  # The transfers in progress finish, which keeps their connections.
+            raise
+        total, terms = buffers.allocate(size), [ranges[name] for name in request.keys]
+        await self._context.compute_threads.run(add_sum_ranges, total, layout, request.start, terms)
+        return total
 
     async def fetch_range(self, worker_name: str, request: GetRange, output: memoryview) -> None:
+        """Raise RangeError if it is known which worker failed, else another LomaraError."""
         peers = self._context.blobs.peers
+        address = peers.get_address(self._get_worker(worker_name))
         try:
-            address = peers.get_address(self._get_worker(worker_name))
             async with asyncio.timeout(get_transfer_timeout(len(output) * len(request.keys))):
-                await peers.client.get_range(address, request, output)
-        except OSError as error:
-            raise LomaraError("unavailable", f"no range from {worker_name}: {error!r}") from error
+                failure = await peers.client.get_range(address, request, output)
+        except (OSError, LomaraError) as error:
+            if isinstance(error, LomaraError) and len(request.keys) > 1:
+                raise  # A worker of an earlier release does not name a failed source.
+            raise RangeError(worker_name, repr(error)) from error
+        if failure:
+            raise RangeError(failure.worker, failure.message)
 
     def drop_subtotals(self, deleted_blob_ids: Collection[str]) -> None:
         """A sum is deleted once it is published or compacted, which outdates its subtotal."""
@@ -120,7 +151,7 @@ class SubtotalStore:
         for worker in self._context.directory.workers:
             if worker.name == worker_name:
                 return worker
-        raise LomaraError("unavailable", f"worker {worker_name} is not live")
+        raise RangeError(worker_name, "the worker is not live")
 
     def _get_subtotal(self, request: GetRange) -> Subtotal:
         state = self._rounds.get(request.round_id)

@@ -5,7 +5,7 @@ import random
 import time
 from pathlib import Path
 
-from lomara.aggregator import reduction
+from lomara.aggregator import ranges
 from lomara.aggregator.subtotals import SubtotalStore
 from lomara.leadership import merging
 from lomara.storage import peers
@@ -37,7 +37,7 @@ def install_breakpoints(directory: Path) -> None:
     def is_gather(worker_name, request, output) -> bool:
         return len(request.keys) > 1
 
-    reduction.BYTES_PER_RANGE //= SIZE_DIVISOR
+    ranges.BYTES_PER_RANGE //= SIZE_DIVISOR
     peers.STRIPE_BYTES //= SIZE_DIVISOR
     merging.MAX_COMPACTION_SUM_COUNT = COMPACTION_SUM_COUNT
     add_breakpoint("add_sums", SubtotalStore, "_replace_subtotal")
