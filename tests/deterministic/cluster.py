@@ -231,7 +231,7 @@ def run_seed(seed: int) -> Cluster:
     with (
         mock.patch.object(merging, "MAX_COMPACTION_SUM_COUNT", 2),
         # Real CPU time would make a run depend on the machine.
-        mock.patch.object(term, "BATCH_CPU_SECONDS", math.inf),
+        mock.patch.multiple(term, BATCH_CPU_SECONDS=math.inf, PLAN_STEP_SECONDS=math.inf),
         # A controller would recover from a scheduler's exception, and the seed would pass.
         mock.patch.object(scheduler_guard.logger, "error", side_effect=AssertionError),
         asyncio.Runner(loop_factory=VirtualLoop) as runner,

@@ -5,6 +5,9 @@ import os
 import pytest
 
 from deterministic.cluster import run_seed
+from lomara.coordinator import term
+from lomara.leadership import controller
+from lomara.protocol.link import LINK_HEARTBEAT_SECONDS
 
 SEED_COUNT = 300 if os.environ.get("CI") else 40
 
@@ -17,3 +20,11 @@ def test_promises_hold_under_seeded_faults(seed):
 
 def test_seed_replays_the_same_log():
     assert run_seed(1).store.batches == run_seed(1).store.batches
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_seed_with_the_batching_of_a_large_cluster(seed, monkeypatch):
+    """Grants are then decided during an append, and frames carry the orders of several batches."""
+    monkeypatch.setattr(controller, "MAX_DECISIONS_PER_PLAN", 1)
+    monkeypatch.setattr(term, "get_frame_interval", lambda worker_count: LINK_HEARTBEAT_SECONDS)
+    run_seed(seed)

@@ -18,6 +18,7 @@ from lomara.protocol.link import (
     LINK_HEARTBEAT_SECONDS,
     LINK_PATH,
     LINK_TIMEOUT_SECONDS,
+    Directory,
     LinkHello,
     Order,
     OrderFrame,
@@ -26,6 +27,7 @@ from lomara.protocol.link import (
     RoundMerged,
     SumStored,
     WorkerInfo,
+    get_frame_interval,
 )
 from lomara.runtime.concurrency import BackgroundTasks
 
@@ -95,6 +97,7 @@ class LeaderLink:
         self._sequence = 0
         self._has_output = asyncio.Event()
         self._is_collecting = False
+        self._frame_interval = 0.0  # Not even a round's reports shorten it.
 
     @property
     def has_quorum(self) -> bool:
@@ -213,6 +216,8 @@ class LeaderLink:
         while self._uncommitted and self._uncommitted[0].sequence <= frame.committed_sequence:
             self._backlog_count -= self._uncommitted.popleft().report_count
         for order in frame.orders:
+            if isinstance(order, Directory):
+                self._frame_interval = get_frame_interval(len(order.workers))
             self._listener.on_order(order)
 
     async def _send_frames(self, socket: aiohttp.ClientWebSocketResponse) -> None:
@@ -235,13 +240,18 @@ class LeaderLink:
                     await self._wait_for_output()
 
     async def _wait_for_output(self) -> None:
+        interval = self._frame_interval
+        if interval:
+            await asyncio.sleep(interval)
         if self._is_collecting:
-            await self._wait_for_wakeup(MIN_FRAME_INTERVAL_SECONDS)
+            await self._wait_for_wakeup(MIN_FRAME_INTERVAL_SECONDS - interval)
             self._is_collecting = False
         if not self._queued:
-            await self._wait_for_wakeup(LINK_HEARTBEAT_SECONDS)
+            await self._wait_for_wakeup(LINK_HEARTBEAT_SECONDS - interval)
 
     async def _wait_for_wakeup(self, timeout_seconds: float) -> None:
+        if timeout_seconds <= 0:
+            return
         timer = asyncio.get_running_loop().call_later(timeout_seconds, self._has_output.set)
         await self._has_output.wait()
         self._has_output.clear()

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 
 import msgspec
 from aiohttp import web
@@ -21,17 +22,25 @@ class WorkerLink:
         self.session = session
         self._socket = socket
         self._frames: asyncio.Queue[bytes] = asyncio.Queue()
-        self._last_send_time = 0.0
+        self._orders: list[Order] = []  # Committed, and not yet in a frame.
+        self._last_send_time = -math.inf
         self.sender = asyncio.create_task(self._send_frames())
 
-    def send_frame(self, cluster_time: float, committed_sequence: int, orders: list[Order]) -> None:
+    def send_orders(
+        self, cluster_time: float, committed_sequence: int, orders: list[Order], interval: float
+    ) -> None:
+        """Call after every commit. Orders within `interval` of a frame wait for a later call."""
+        self._orders += orders
         now = asyncio.get_running_loop().time()
+        if not self._orders:
+            interval = max(interval, LINK_HEARTBEAT_SECONDS / 2)
         if self._frames.qsize() > MAX_QUEUED_FRAME_COUNT:
             self.close()
-        elif orders or now - self._last_send_time >= LINK_HEARTBEAT_SECONDS / 2:
+        elif now - self._last_send_time >= interval:
             self._last_send_time = now
-            frame = OrderFrame(self.session, cluster_time, committed_sequence, orders)
+            frame = OrderFrame(self.session, cluster_time, committed_sequence, self._orders)
             self._frames.put_nowait(_encoder.encode(frame))
+            self._orders = []
 
     def close(self) -> None:
         self.sender.cancel()

@@ -5,6 +5,7 @@ import contextlib
 import logging
 import time
 from collections.abc import Callable
+from functools import cache
 from typing import TypeVar
 
 from lomara.config import NodeConfig
@@ -15,14 +16,20 @@ from lomara.core.commands import RestoreBackup, SetCopyCount
 from lomara.leadership.controller import Controller
 from lomara.leadership.formats import encode_batch
 from lomara.protocol.errors import LomaraError
+from lomara.protocol.link import get_frame_interval
 
 # An idle leader appends this often, which is its heartbeat to followers and workers.
 BATCH_INTERVAL_SECONDS = 0.1
 # Advancing cluster time visits every job, so it happens at most this often.
 CLOCK_RESOLUTION_SECONDS = 0.004
-# Planning gets this much CPU time per batch, and so do reports and requests together, so that a
-# burst of either never delays the heartbeat.
+# Reports and requests get this much CPU time per batch, so that a burst never delays the heartbeat.
 BATCH_CPU_SECONDS = 0.08
+# The real seconds of a planning step, and of the pause for I/O before the next.
+PLAN_STEP_SECONDS = 0.02
+PLAN_PAUSE_SECONDS = 0.001
+MAX_STEPS_PER_APPEND = 6  # Bounds the size of the next batch.
+# Commits vary in duration, and one that is slightly early must not postpone a frame to the next.
+FRAME_INTERVAL_TOLERANCE = 0.75
 
 Result = TypeVar("Result")
 logger = logging.getLogger(__name__)
@@ -44,6 +51,7 @@ class Term:
         self._snapshots = snapshots
         self._time_offset = controller.state.time - clock_origin * controller.state.time_scale
         self._wakeup = asyncio.Event()
+        self._urgent_wakeup = asyncio.Event()  # A caller waits for the next batch.
         self._commit_waiters: list[asyncio.Future[bool]] = []
         self._admission = asyncio.Lock()
         self._batch_started = asyncio.Event()
@@ -58,7 +66,7 @@ class Term:
         if self._is_batch_full():
             async with self._admission:
                 while self._is_batch_full():
-                    self._wakeup.set()
+                    self._request_batch()
                     self._batch_started.clear()
                     await self._batch_started.wait()
 
@@ -69,6 +77,10 @@ class Term:
             await self.wait_for_capacity()
         finally:
             queued_workers.discard(worker_name)
+
+    def _request_batch(self) -> None:
+        self._wakeup.set()
+        self._urgent_wakeup.set()
 
     def _is_batch_full(self) -> bool:
         return self.is_active and time.thread_time() > self._batch_cpu_time + BATCH_CPU_SECONDS
@@ -95,7 +107,7 @@ class Term:
         if self.is_active:
             waiter = asyncio.get_running_loop().create_future()
             self._commit_waiters.append(waiter)
-            self._wakeup.set()
+            self._request_batch()
             if await waiter:
                 return
         raise LomaraError(
@@ -117,9 +129,10 @@ class Term:
             self._plan()
             while self._failure is None:
                 index += 1
-                deadline = asyncio.get_running_loop().time() + BATCH_INTERVAL_SECONDS
+                start_time = asyncio.get_running_loop().time()
                 await self._commit_batch(epoch, index)
-                await self._plan_batch(deadline)
+                await self._collect_reports(start_time)
+                await self._plan_batch(start_time + BATCH_INTERVAL_SECONDS)
             raise self._failure
         finally:
             self.is_active = False
@@ -128,6 +141,16 @@ class Term:
             for link in self.links.values():
                 link.close()
 
+    async def _collect_reports(self, start_time: float) -> None:
+        """While the links are paced, so are the batches, unless a request or a backlog waits."""
+        controller = self._controller
+        interval = get_frame_interval(len(controller.state.workers))
+        if interval and not (
+            self._commit_waiters or controller.has_more_decisions or self._is_batch_full()
+        ):
+            self._urgent_wakeup.clear()
+            await _wait_for_event(self._urgent_wakeup, start_time + interval)
+
     async def _plan_batch(self, deadline: float) -> None:
         """Plan at each wake-up, until something waits for the batch or the heartbeat is due.
 
@@ -135,10 +158,10 @@ class Term:
         """
         controller = self._controller
         while True:
-            if not controller.has_more_decisions:
-                with contextlib.suppress(TimeoutError):
-                    async with asyncio.timeout_at(deadline):
-                        await self._wakeup.wait()
+            if controller.has_more_decisions:
+                await asyncio.sleep(PLAN_PAUSE_SECONDS)
+            else:
+                await _wait_for_event(self._wakeup, deadline)
             if self._failure is not None:
                 return
             is_due = not self._wakeup.is_set() or self._is_batch_full()
@@ -158,11 +181,33 @@ class Term:
         self._advance_time()
         if state.copy_count != self._config.cluster.copy_count:
             controller.apply(SetCopyCount(self._config.cluster.copy_count))
-        self._batch_cpu_time = time.thread_time()
+        start_cpu_time = time.thread_time()
+        # The step starts at its first grant, so that the solver before it cannot starve leasing.
+        get_end_time = cache(lambda: time.perf_counter() + PLAN_STEP_SECONDS)
         try:
-            controller.plan(should_stop=self._is_batch_full)
+            controller.plan(should_stop=lambda: get_end_time() < time.perf_counter())
         except LomaraError:
             logger.exception("planning stopped early")
+        self._batch_cpu_time += time.thread_time() - start_cpu_time
+
+    async def _append_while_planning(self, epoch: int, index: int, batch: bytes) -> None:
+        """Grant for the next batch while etcd commits this one.
+
+        The solver alone gets no such steps: they delay submissions, each of which restarts it.
+        """
+        append = asyncio.create_task(self._log.append(epoch, index, batch))
+        try:
+            for _ in range(MAX_STEPS_PER_APPEND):
+                if not self._controller.has_more_grants:
+                    break
+                await asyncio.wait([append], timeout=PLAN_PAUSE_SECONDS)
+                if append.done() or not self.is_active:
+                    break
+                self._plan()
+                self._wakeup.set()  # Its decisions wait for the next batch.
+            await append
+        finally:
+            append.cancel()
 
     async def _commit_batch(self, epoch: int, index: int) -> None:
         controller, state = self._controller, self._controller.state
@@ -182,14 +227,21 @@ class Term:
         self._batch_cpu_time = time.thread_time()
         self._batch_started.set()
 
-        await self._log.append(epoch, index, batch)
+        await self._append_while_planning(epoch, index, batch)
 
+        interval = FRAME_INTERVAL_TOLERANCE * get_frame_interval(len(state.workers))
         for link, committed_sequence, link_orders in deliveries:
-            link.send_frame(batch_time, committed_sequence, link_orders)
+            link.send_orders(batch_time, committed_sequence, link_orders, interval)
         _resolve_waiters(self._commit_waiters[:waiter_count], committed=True)
         del self._commit_waiters[:waiter_count]
         if snapshot:
             self._snapshots.start_saving(index, snapshot)
+
+
+async def _wait_for_event(event: asyncio.Event, deadline: float) -> None:
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout_at(deadline):
+            await event.wait()
 
 
 def _resolve_waiters(waiters: list[asyncio.Future[bool]], *, committed: bool) -> None:

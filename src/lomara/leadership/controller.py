@@ -84,6 +84,7 @@ class Controller:
         self._repairer = Repairer(self._context)
         self._deletion_time = 0.0
         self.has_more_decisions = False
+        self.has_more_grants = False  # The last plan granted leases, and has more decisions.
 
     @classmethod
     def load(cls, snapshot: bytes) -> "Controller":
@@ -174,7 +175,7 @@ class Controller:
 
     def plan(self, should_stop: Callable[[], bool] = lambda: False) -> None:
         """Make the decisions that are due. Leasing ends early once should_stop() is true."""
-        self.has_more_decisions = False
+        self.has_more_decisions = self.has_more_grants = False
         for worker_name in self.sessions.find_expired():
             self.apply(EndSession(worker_name))
         if lease_ids := self._expiry.take_expired():
@@ -205,7 +206,7 @@ class Controller:
                     return
 
     def _plan_leases(self, should_stop: Callable[[], bool]) -> None:
-        state, scheduler = self.state, self.scheduler
+        state, scheduler, granted_count = self.state, self.scheduler, len(self._granted)
         for decision in islice(self._generate_decisions(scheduler), MAX_DECISIONS_PER_PLAN):
             if not isinstance(decision, GrantLease):
                 self.apply(decision)
@@ -223,6 +224,7 @@ class Controller:
             if should_stop():
                 break
         self.has_more_decisions = scheduler.has_pending_work
+        self.has_more_grants = self.has_more_decisions and len(self._granted) > granted_count
 
     @property
     def has_orders(self) -> bool:

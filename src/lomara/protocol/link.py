@@ -16,6 +16,15 @@ LINK_PATH = "/v1/internal/link"
 # opens a new link to the same leader after LINK_TIMEOUT_SECONDS of silence.
 LINK_HEARTBEAT_SECONDS = 0.1
 LINK_TIMEOUT_SECONDS = 3.0
+# A frame costs the leader as much as a lease does, so a larger cluster's links are paced.
+_MAX_UNPACED_WORKER_COUNT = 16
+_FRAME_INTERVAL_SECONDS_PER_WORKER = 0.002
+
+
+def get_frame_interval(worker_count: int) -> float:
+    """Return the real seconds for which each side of a link collects messages after a frame."""
+    paced_count = max(0, worker_count - _MAX_UNPACED_WORKER_COUNT)
+    return min(paced_count * _FRAME_INTERVAL_SECONDS_PER_WORKER, LINK_HEARTBEAT_SECONDS)
 
 
 class Tagged(Record, tag=True):
