@@ -19,6 +19,7 @@ from lomara.config import NodeSpec, load_node_config
 from lomara.consensus.log import LeadershipLost, LogTail
 from lomara.coordinator.api.routes import add_routes
 from lomara.coordinator.driver import Driver
+from lomara.coordinator.link_handler import handle_link
 from lomara.deployment.initialize import create_cluster
 from lomara.protocol import link, routes
 from lomara.protocol.box import Capacity, Hello, Release
@@ -306,6 +307,7 @@ async def start_api_cluster(path, time_scale=1.0):
             log = cluster.logs[name] = MemoryLog(name, shared_log)
             driver = cluster.drivers[name] = Driver(config, log)
             app = web.Application()
+            app.router.add_get(link.LINK_PATH, partial(handle_link, driver))
             add_routes(app, driver, config)
             runner = web.AppRunner(app, shutdown_timeout=0.01)
             await runner.setup()

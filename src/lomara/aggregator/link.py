@@ -15,6 +15,7 @@ from lomara.aggregator.clock import ResponsiveClock
 from lomara.config import COORDINATOR_PORT, NodeConfig
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import (
+    FAILOVER_HEADER,
     LINK_HEARTBEAT_SECONDS,
     LINK_PATH,
     LINK_TIMEOUT_SECONDS,
@@ -37,6 +38,9 @@ logger = logging.getLogger(__name__)
 # link; after the second it considers itself cut off.
 SUSPICION_SECONDS = 0.25
 NO_QUORUM_SECONDS = 4.0
+# A coordinator's report of a failover restarts NO_QUORUM_SECONDS, up to this much silence: every
+# worker is then without a leader, so its boxes would gain nothing by moving.
+MAX_FAILOVER_SECONDS = 20.0
 PROBE_INTERVAL_SECONDS = 0.05
 SLOW_PROBE_INTERVAL_SECONDS = 0.2
 PROBE_TIMEOUT_SECONDS = 1.0
@@ -90,7 +94,7 @@ class LeaderLink:
         self._session: str | None = None
         self._frame_cluster_time = 0.0
         self._frame_real_time = time.monotonic()
-        self._frame_clock_time = -NO_QUORUM_SECONDS
+        self._frame_clock_time = self._quorum_clock_time = -NO_QUORUM_SECONDS
         self._queued: list[Report] = []
         self._uncommitted: deque[_SentFrame] = deque()
         self._backlog_count = 0
@@ -101,7 +105,7 @@ class LeaderLink:
 
     @property
     def has_quorum(self) -> bool:
-        return self._get_silent_seconds() < NO_QUORUM_SECONDS
+        return self._clock.get_time() - self._quorum_clock_time < NO_QUORUM_SECONDS
 
     @property
     def is_congested(self) -> bool:
@@ -129,8 +133,9 @@ class LeaderLink:
             try:
                 while True:
                     self._start_probes(http)
+                    interval = PROBE_INTERVAL_SECONDS * self._get_probe_factor()
                     await asyncio.sleep(
-                        PROBE_INTERVAL_SECONDS if self.has_quorum else SLOW_PROBE_INTERVAL_SECONDS
+                        interval if self.has_quorum else SLOW_PROBE_INTERVAL_SECONDS
                     )
             finally:
                 await self._tasks.close()
@@ -138,11 +143,20 @@ class LeaderLink:
     def _get_silent_seconds(self) -> float:
         return self._clock.get_time() - self._frame_clock_time
 
+    def _get_probe_factor(self) -> float:
+        """Return 1 to 2. Paced frames are further apart, and many probes slow a coordinator."""
+        return 1 + self._frame_interval / LINK_HEARTBEAT_SECONDS
+
+    def _record_failover(self) -> None:
+        """Only a leader's frame restores a quorum that is lost."""
+        if self.has_quorum and self._get_silent_seconds() < MAX_FAILOVER_SECONDS:
+            self._quorum_clock_time = self._clock.get_time()
+
     def _start_probes(self, http: aiohttp.ClientSession) -> None:
         """Ask all coordinators at once, so that a paused one delays nothing."""
         silent_seconds = self._get_silent_seconds()
         is_linked = self._link_task is not None and not self._link_task.done()
-        if is_linked and silent_seconds < SUSPICION_SECONDS:
+        if is_linked and silent_seconds < SUSPICION_SECONDS * self._get_probe_factor():
             return
         for node in self._config.cluster.coordinators:
             address = self._config.get_address(node, COORDINATOR_PORT)
@@ -159,9 +173,12 @@ class LeaderLink:
         socket = None
         try:
             # A refused upgrade closes its connection; a plain request saves the TLS handshakes.
-            async with asyncio.timeout(PROBE_TIMEOUT_SECONDS), http.get(url) as response:
+            timeout_seconds = PROBE_TIMEOUT_SECONDS * self._get_probe_factor()
+            async with asyncio.timeout(timeout_seconds), http.get(url) as response:
                 await response.read()
             if response.status == 503:
+                if FAILOVER_HEADER in response.headers:
+                    self._record_failover()
                 return
             async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS):
                 socket = await http.ws_connect(
@@ -212,7 +229,7 @@ class LeaderLink:
     def _process_frame(self, frame: OrderFrame) -> None:
         self._frame_cluster_time = frame.time
         self._frame_real_time = time.monotonic()
-        self._frame_clock_time = self._clock.get_time()
+        self._frame_clock_time = self._quorum_clock_time = self._clock.get_time()
         while self._uncommitted and self._uncommitted[0].sequence <= frame.committed_sequence:
             self._backlog_count -= self._uncommitted.popleft().report_count
         for order in frame.orders:

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 from collections.abc import Callable
 from functools import partial
 from typing import TypeVar
@@ -25,6 +26,10 @@ TAKEOVER_SECONDS = 0.5
 TAKEOVER_SECONDS_PER_BOX = 1e-5
 # After an etcd election, a healthy leader needs this long to append again.
 QUORUM_RECOVERY_SECONDS = 0.2
+# A failover is in progress when a quorum answers but the log has stood still for this long, and
+# for this many takeover timeouts afterwards, in which the workers link to the new leader.
+STALLED_LOG_SECONDS = 0.4
+FAILOVER_TIMEOUT_COUNT = 2
 
 Result = TypeVar("Result")
 logger = logging.getLogger(__name__)
@@ -37,6 +42,7 @@ class Driver:
         self._snapshots = SnapshotWriter(config, log)
         self._index = 0  # Of the last applied batch.
         self._term: Term | None = None
+        self._failover_end_time = -math.inf
         self.controller = self._create_controller()
         self.leader: str | None = None  # None while there is no quorum.
 
@@ -47,6 +53,10 @@ class Driver:
     @property
     def is_leader(self) -> bool:
         return self._term is not None and self._term.is_active
+
+    @property
+    def is_failover_in_progress(self) -> bool:
+        return asyncio.get_running_loop().time() < self._failover_end_time
 
     def get_term(self) -> Term:
         if self._term is None or not self._term.is_active:
@@ -86,7 +96,7 @@ class Driver:
             self._term = Term(
                 self._config, self._log, self.controller, self._snapshots, clock_origin
             )
-            self.leader = self._config.name
+            self.leader, self._failover_end_time = self._config.name, -math.inf
             try:
                 await self._term.run(epoch, self._index)
             except LeadershipLost as error:
@@ -127,6 +137,8 @@ class Driver:
                 box_count = len(self.controller.state.boxes)
                 timeout = TAKEOVER_SECONDS + TAKEOVER_SECONDS_PER_BOX * box_count
                 takeover_time = max(progress_time + timeout, quorum_time + QUORUM_RECOVERY_SECONDS)
+                if read_time > progress_time + STALLED_LOG_SECONDS:
+                    self._failover_end_time = read_time + FAILOVER_TIMEOUT_COUNT * timeout
                 if progress_time >= read_time:
                     delay_seconds = PROGRESS_POLL_INTERVAL_SECONDS
                 elif read_time <= takeover_time:
@@ -136,7 +148,7 @@ class Driver:
             except LogCompacted:
                 raise
             except LomaraError:
-                self.leader, quorum_time = None, get_time()
+                self.leader, quorum_time, self._failover_end_time = None, get_time(), -math.inf
             await asyncio.sleep(delay_seconds)
 
     async def _apply_tail(self, tail: LogTail) -> None:

@@ -12,7 +12,7 @@ from lomara.coordinator.links import WorkerLink
 from lomara.coordinator.term import Term
 from lomara.leadership.controller import Controller
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.link import LinkHello, ReportFrame
+from lomara.protocol.link import FAILOVER_HEADER, LinkHello, ReportFrame
 from lomara.security.identity import get_peer_identity
 
 MAX_FRAME_BYTES = 64 * 2**20
@@ -28,7 +28,8 @@ async def handle_link(driver: Driver, request: web.Request) -> web.StreamRespons
     except LomaraError as error:
         raise web.HTTPUnauthorized(text=error.message) from error
     if not driver.is_leader:
-        raise web.HTTPServiceUnavailable(text="this coordinator does not lead")
+        headers = {FAILOVER_HEADER: "1"} if driver.is_failover_in_progress else None
+        raise web.HTTPServiceUnavailable(text="this coordinator does not lead", headers=headers)
     term = driver.get_term()
     socket = web.WebSocketResponse(max_msg_size=MAX_FRAME_BYTES, compress=False, timeout=0.1)
     await socket.prepare(request)

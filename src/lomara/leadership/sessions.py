@@ -7,6 +7,8 @@ from lomara.protocol.link import Directory
 # all of the worker's boxes reconnect, so it happens late.
 UNRESPONSIVE_SECONDS = 1.5
 SESSION_TIMEOUT_SECONDS = 5.0
+# A new leader of a large fleet is slow to accept links, and waits this much longer for the first.
+FIRST_LINK_SECONDS_PER_BOX = 5e-5
 # A longer step of the leader's own clock is a stall of the leader, not silence of a worker.
 STALL_SECONDS = 0.5
 
@@ -15,11 +17,13 @@ class SessionMonitor:
     def __init__(self, state: ClusterState) -> None:
         self._state = state
         self._last_frame_times: dict[str, float] = {}
+        self._linked_workers: set[str] = set()  # Those that this leader has heard.
         # Workers with a frame that waits for the leader. Their silence is the leader's backlog.
         self.queued_workers: set[str] = set()
 
     def record_frame(self, worker_name: str) -> None:
         self._last_frame_times[worker_name] = self._state.time
+        self._linked_workers.add(worker_name)
 
     def discount_stall(self, step_seconds: float) -> None:
         if step_seconds > STALL_SECONDS * self._state.time_scale:
@@ -34,8 +38,13 @@ class SessionMonitor:
         return (now - self._last_frame_times.setdefault(worker_name, now)) / self._state.time_scale
 
     def find_expired(self) -> list[str]:
-        names = self._state.workers
-        return [name for name in names if self._get_silent_seconds(name) > SESSION_TIMEOUT_SECONDS]
+        first_link_seconds = FIRST_LINK_SECONDS_PER_BOX * len(self._state.boxes)
+        return [
+            name
+            for name in self._state.workers
+            if self._get_silent_seconds(name)
+            > SESSION_TIMEOUT_SECONDS + (0 if name in self._linked_workers else first_link_seconds)
+        ]
 
     def get_responsive_workers(self) -> dict[str, Worker]:
         return {

@@ -12,6 +12,8 @@ from lomara.protocol.tasks import Encoding, Member, OptimizerSpec, TrainerConfig
 from lomara.protocol.values import Blob, IntegerChanges, Record
 
 LINK_PATH = "/v1/internal/link"
+# In the refusal of a coordinator that has a quorum, while that quorum replaces its leader.
+FAILOVER_HEADER = "Lomara-Failover"
 # Real seconds. Each side sends a frame at least every LINK_HEARTBEAT_SECONDS, and a worker
 # opens a new link to the same leader after LINK_TIMEOUT_SECONDS of silence.
 LINK_HEARTBEAT_SECONDS = 0.1

@@ -1,0 +1,72 @@
+"""A worker's link through a slow failover, and through the loss of the quorum."""
+
+import asyncio
+import time
+
+import pytest
+
+from api.cluster import AGGREGATORS, COORDINATORS, wait_until
+from lomara.aggregator.clock import ResponsiveClock
+from lomara.aggregator.link import NO_QUORUM_SECONDS, LeaderLink
+from lomara.config import load_node_config
+from lomara.coordinator import driver
+from lomara.protocol.link import WorkerInfo
+
+
+class LinkedWorker:
+    def __init__(self, config):
+        info = WorkerInfo(f"{config.name}/1", config.name, "", "", "", 0)
+        self.clock = ResponsiveClock()
+        self.link = LeaderLink(config, self.clock, lambda: info, self)
+        self.is_new_session_by_link = []
+
+    def on_link_opened(self, is_new_session):
+        self.is_new_session_by_link.append(is_new_session)
+
+    def get_merging_round_ids(self):
+        return ()
+
+    def on_order(self, order):
+        pass
+
+
+@pytest.fixture
+async def worker(api_cluster):
+    worker = LinkedWorker(
+        load_node_config(api_cluster.directory.get_node_directory(AGGREGATORS[0]))
+    )
+    tasks = [asyncio.create_task(worker.clock.run()), asyncio.create_task(worker.link.run())]
+    await wait_until(lambda: worker.link.has_quorum)
+    yield worker
+    for task in tasks:
+        task.cancel()
+    await asyncio.wait(tasks)
+
+
+async def test_worker_keeps_its_quorum_through_a_slow_failover(api_cluster, worker, monkeypatch):
+    """Without a quorum it would close its boxes' connections."""
+    monkeypatch.setattr(driver, "TAKEOVER_SECONDS", NO_QUORUM_SECONDS + 1)
+    start_time = time.monotonic()
+    api_cluster.logs[api_cluster.leader].is_paused = True
+
+    await wait_until(lambda: len(worker.is_new_session_by_link) > 1 or not worker.link.has_quorum)
+
+    assert worker.is_new_session_by_link == [True, False]
+    assert time.monotonic() - start_time > NO_QUORUM_SECONDS
+
+
+async def test_worker_that_reaches_no_quorum_gets_no_extension(api_cluster, worker):
+    start_time = worker.clock.get_time()
+    for name in COORDINATORS:
+        api_cluster.logs[name].is_partitioned = True
+
+    await wait_until(lambda: not worker.link.has_quorum)
+
+    assert worker.clock.get_time() - start_time < NO_QUORUM_SECONDS + 0.5
+
+
+async def test_followers_of_a_working_leader_report_no_failover(api_cluster):
+    """A worker that is cut off from the leader alone must still give up its boxes."""
+    await wait_until(
+        lambda: not any(item.is_failover_in_progress for item in api_cluster.drivers.values())
+    )
