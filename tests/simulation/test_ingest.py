@@ -36,7 +36,10 @@ def test_checker_finds_a_dropped_repeated_or_damaged_update() -> None:
 
 
 @pytest.mark.parametrize("group_commit", [True, False])
-def test_every_version_is_right_through_spool_files_and_a_leader_kill(group_commit: bool) -> None:
+@pytest.mark.parametrize("kill_phase", ["merge", "upload"])
+def test_every_version_is_right_through_spool_files_and_a_leader_kill(
+    group_commit: bool, kill_phase: str
+) -> None:
     options = IngestOptions(
         update_mb=0.5,
         box_count=12,
@@ -46,6 +49,7 @@ def test_every_version_is_right_through_spool_files_and_a_leader_kill(group_comm
         shard_count=1,
         memory_budget_mb=4,
         kill="leader",
+        kill_phase=kill_phase,
     )
 
     report = run_ingest(options)

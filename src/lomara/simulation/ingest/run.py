@@ -58,7 +58,9 @@ class IngestOptions(Struct, kw_only=True):
     worker_count: int = 2  # Per aggregator node.
     shard_count: int | None = None  # None: half of the cores.
     memory_budget_mb: int = NodeSettings().memory_budget_mb
-    kill: Literal["leader", "aggregator"] | None = None  # Killed during a merge, from halfway on.
+    kill: Literal["leader", "aggregator"] | None = None  # Killed from halfway on.
+    # Rounds are synchronous, so a kill during a merge meets no update in flight.
+    kill_phase: Literal["merge", "upload"] = "merge"
 
 
 class IngestReport(Struct, kw_only=True):
@@ -150,7 +152,7 @@ def measure_ingest(cluster: LocalCluster, options: IngestOptions) -> IngestRepor
             kill_lag_seconds = None
             if options.kill is not None:
                 watcher.poll_until(start_time + options.seconds / 2)
-                kill_lag_seconds = _kill_during_merge(cluster, client, options.kill)
+                kill_lag_seconds = _kill_node(cluster, client, options)
             watcher.poll_until(start_time + options.seconds)
             last = watcher.wait_for_next_version()
             duration_seconds = time.monotonic() - start_time
@@ -186,18 +188,19 @@ def measure_ingest(cluster: LocalCluster, options: IngestOptions) -> IngestRepor
     )
 
 
-def _kill_during_merge(cluster: LocalCluster, client: Client, target: str) -> float:
-    """Kill the leader's node or the merger's, and return an upper bound of the round's lag."""
+def _kill_node(cluster: LocalCluster, client: Client, options: IngestOptions) -> float:
+    """Kill the leader's node or the merger's. Return an upper bound of the time until a version."""
     status = client.get_status()
     latest = client.get_version(TASK_NAME)
     nodes = {worker.name: worker.node for worker in status.workers}
     merger = assign_mergers({latest.job: latest.size}, nodes)[latest.job]
     assert status.leader is not None
-    _, open_time = _poll_task(client, lambda task: not task.open_round.merging, time.monotonic())
-    sealed, open_time = _poll_task(client, lambda task: task.open_round.merging, open_time)
-    cluster.kill_nodes([status.leader if target == "leader" else nodes[merger]])
-    _poll_task(client, lambda task: task.latest.number > sealed.latest.number, open_time)
-    return time.monotonic() - open_time
+    is_merge = options.kill_phase == "merge"
+    _, start_time = _poll_task(client, lambda x: x.open_round.merging != is_merge, time.monotonic())
+    hit, start_time = _poll_task(client, lambda x: x.open_round.merging == is_merge, start_time)
+    cluster.kill_nodes([status.leader if options.kill == "leader" else nodes[merger]])
+    _poll_task(client, lambda task: task.latest.number > hit.latest.number, start_time)
+    return time.monotonic() - start_time
 
 
 def _poll_task(
