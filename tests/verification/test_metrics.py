@@ -105,6 +105,21 @@ def test_throughput_latency_and_participation():
     assert report.ingest_mb_per_second == pytest.approx(12 / 1200)
 
 
+def test_online_ack_latency_leaves_out_a_receipt_that_waited_for_its_box():
+    report = check_events(
+        create_boxes(2),
+        create_task("a"),
+        create_lease("box-0:1", "a", 0, 20, is_acked=False),
+        history.BoxDown(20.1, "box-0"),
+        create_boxes(1, time=50.0),
+        history.Ack(50.5, "box-0:1"),
+        create_lease("box-1:1", "a", 0, 20),
+        create_version("a", 1, 60, ["box-0:1", "box-1:1"]),
+    )
+
+    assert (report.ack_latency_seconds.max, report.online_ack_latency_seconds.max) == (30.5, 1)
+
+
 def test_slow_box_threshold_follows_size_scale():
     events = [
         *create_boxes(1, uplink_mbps=0.1),

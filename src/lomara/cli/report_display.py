@@ -36,7 +36,7 @@ def print_report(report: Report) -> None:
     if report.is_broken:
         console.print("A promise is broken: these figures serve only for diagnosis.", style="red")
     for key, value in _format_metrics(report).items():
-        console.print(f"{key:<26}{value}")
+        console.print(f"{key:<28}{value}")
     console.print()
     for name, result in report.promises.items():
         verdict = Text(result.verdict, _VERDICT_STYLES[result.verdict])
@@ -66,6 +66,7 @@ def _format_metrics(report: Report) -> dict[str, str]:
         "publish_lag_seconds": _format_percentiles(report.publish_lag_seconds),
         "lease_gap_seconds": _format_number(report.lease_gap_seconds, ".2f"),
         "ack_latency_seconds": _format_percentiles(report.ack_latency_seconds),
+        "online_ack_latency_seconds": _format_percentiles(report.online_ack_latency_seconds),
         "updates_per_second": _format_number(report.updates_per_second, ",.1f"),
         "ingest_mb_per_second": _format_number(report.ingest_mb_per_second, ",.2f"),
         "cpu_seconds_per_gb": _format_number(report.cpu_seconds_per_gb, ",.1f"),

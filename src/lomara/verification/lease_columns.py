@@ -37,6 +37,7 @@ class LeaseColumns:
     # When its capacity is free. A box may return from an outage with its lease.
     release_times: FloatArray
     ack_times: FloatArray  # NaN without a receipt.
+    offline_times: FloatArray  # When its box first goes down after its start.
     slices: FloatArray  # Columns: slot_count, compute_units, uplink_mbps.
     is_uploaded: BoolArray
     is_revoked: BoolArray
@@ -83,6 +84,7 @@ def create_lease_columns(run: Run) -> LeaseColumns:
         stop_times=stop_times,
         release_times=np.where(is_unconfirmed, stop_times, end_times),
         ack_times=ack_times,
+        offline_times=offline_times,
         slices=columns[8:].T,
         is_uploaded=outcomes == _OUTCOME_CODES["uploaded"],
         is_revoked=outcomes == _OUTCOME_CODES["revoked"],

@@ -81,6 +81,7 @@ class Report(Struct, kw_only=True):
     publish_lag_seconds: Percentiles | None
     lease_gap_seconds: float
     ack_latency_seconds: Percentiles | None
+    online_ack_latency_seconds: Percentiles | None
     updates_per_second: float
     ingest_mb_per_second: float
     cpu_seconds_per_gb: float | None
@@ -149,6 +150,9 @@ def create_report(
         publish_lag_seconds=compute_percentiles([v.time - v.due_time for v in run.versions]),
         lease_gap_seconds=compute_lease_gap(run, eligibility, table),
         ack_latency_seconds=compute_percentiles(ack_latencies[~np.isnan(ack_latencies)].tolist()),
+        online_ack_latency_seconds=compute_percentiles(
+            ack_latencies[leases.ack_times <= leases.offline_times].tolist()
+        ),
         updates_per_second=len(update_sizes) / duration if duration > 0 else 0.0,
         ingest_mb_per_second=published_mb / duration if duration > 0 else 0.0,
         cpu_seconds_per_gb=usage.cpu_seconds * 1e3 / published_mb
