@@ -4,7 +4,7 @@
 
 Three real coordinators with etcd serve the `headroom` workload: 120,000 boxes on 84 mock workers,
 and 140 tasks that are submitted through the API. Then 40% of the boxes reconnect, and then the
-leader fails. The leader gets the first usable core and the mocks the second. Times are real.
+leader fails. The leader gets the last usable core, and the mocks another. Times are real.
 """
 
 import argparse
@@ -135,7 +135,7 @@ class Benchmark:
         await asyncio.sleep(self._start_time + seconds - time.monotonic())
 
     def _pin_processes(self, leader):
-        leader_core, mock_core, *other_cores = self._cores
+        *other_cores, mock_core, leader_core = self._cores
         os.sched_setaffinity(0, [mock_core])
         for name in COORDINATORS:
             for process in self._cluster.list_processes(name):
