@@ -34,6 +34,7 @@ MIN_PROMPT_HINT_BYTES = 10**6
 MAX_PROMPT_HINT_SUM_COUNT = 64
 # Real seconds.
 HINT_INTERVAL_SECONDS = 2.0
+HINT_SECONDS_PER_SMALL_SUM = 0.015  # Such sums are quick to add at the seal, and many to list.
 RETRY_DELAY_SECONDS = 0.2
 ORDER_TIMEOUT_SECONDS = 60.0
 
@@ -183,7 +184,9 @@ class MergeDispatcher:
         ):
             return None
         assignment.hinted = position
-        assignment.next_hint_time = state.time + HINT_INTERVAL_SECONDS * state.time_scale
+        small_count = len(current.sums) if job.download_bytes < MIN_PROMPT_HINT_BYTES else 0
+        interval = max(HINT_INTERVAL_SECONDS, HINT_SECONDS_PER_SMALL_SUM * small_count)
+        assignment.next_hint_time = state.time + interval * state.time_scale
         inputs = self._create_inputs(job, current)
         if len(inputs.sums) >= threshold:
             workers = [worker.info for worker in state.workers.values()]
