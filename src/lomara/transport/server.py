@@ -30,22 +30,30 @@ _request_decoder: msgspec.json.Decoder[AnyRequest] = msgspec.json.Decoder(AnyReq
 RequestHandler = Callable[[AnyRequest], Awaitable[None]]
 
 
+class _PendingSender:
+    """A closure that schedules itself would keep its connection until a garbage collection."""
+
+    def __init__(self, connection: Connection) -> None:
+        self._connection = connection
+        self._schedule_frame()
+
+    def _schedule_frame(self) -> None:
+        loop = asyncio.get_running_loop()
+        self.timer = loop.call_later(PENDING_INTERVAL_SECONDS, self._send_frame)
+
+    def _send_frame(self) -> None:
+        self._connection.send_header(Pending())
+        self._schedule_frame()
+
+
 @contextmanager
 def send_pending_frames(connection: Connection) -> Iterator[None]:
     """Show the client that the server is alive while the block waits. The block sends nothing."""
-    loop = asyncio.get_running_loop()
-    timer: asyncio.TimerHandle
-
-    def send_pending() -> None:
-        nonlocal timer
-        connection.send_header(Pending())
-        timer = loop.call_later(PENDING_INTERVAL_SECONDS, send_pending)
-
-    timer = loop.call_later(PENDING_INTERVAL_SECONDS, send_pending)
+    sender = _PendingSender(connection)
     try:
         yield
     finally:
-        timer.cancel()
+        sender.timer.cancel()
 
 
 class BulkServer:
