@@ -11,7 +11,7 @@ from lomara.transport.stream import READ_BYTES, SocketStream
 # More than one record, the most that OpenSSL holds without decrypting it.
 _RECORD_MARGIN_BYTES = 17 * 1024
 # Ciphertext passes through the buffers in pieces that stay in the CPU cache.
-_PIECE_BYTES = 128 * 1024
+_PIECE_BYTES = 256 * 1024
 
 
 class _SharedBuffers(threading.local):
@@ -115,7 +115,8 @@ class TlsStream(SocketStream):
 
     def _decrypt_into(self, destination: memoryview, offset: int) -> int:
         """Decrypt the buffered records to destination[offset:], and return the new offset."""
-        read_record, end = self._tls.read, len(destination)
+        # SSLObject.read only forwards to _sslobj, which adds a Python call to each 16 KiB record.
+        read_record, end = getattr(self._tls, "_sslobj", self._tls).read, len(destination)
         try:
             while offset < end:
                 byte_count: Any = read_record(end - offset, destination[offset:])
