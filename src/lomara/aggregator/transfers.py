@@ -23,6 +23,7 @@ from lomara.transport.messages import (
     Upload,
 )
 from lomara.transport.server import RequestHandler, send_pending_frames
+from lomara.transport.stream import NODE_STREAM_WEIGHT
 
 # A lease may start this many transfers a second on one worker.
 MAX_REQUESTS_PER_SECOND = 50
@@ -62,13 +63,13 @@ class TransferService:
         self, connection: Connection, peer: Peer, request: AnyRequest
     ) -> None:
         context = self._context
-        if isinstance(request, BlobRequest):
+        if isinstance(request, BlobRequest | AddSums | GetRange):
             context.access.check_role(peer, "node")
-            await self._blob_service.handle_request(connection, request)
-            return
-        if isinstance(request, AddSums | GetRange):
-            context.access.check_role(peer, "node")
-            await self._subtotals.handle_request(connection, request)
+            connection.stream.weight = NODE_STREAM_WEIGHT
+            if isinstance(request, BlobRequest):
+                await self._blob_service.handle_request(connection, request)
+            else:
+                await self._subtotals.handle_request(connection, request)
             return
         ticket = context.tickets.decode_ticket(request.ticket)
         self._check_access(peer, ticket)

@@ -13,8 +13,8 @@ from lomara.transport.messages import MAX_HEADER_BYTES
 from lomara.transport.stream import READ_BYTES, SocketStream
 
 _LENGTH = struct.Struct("!I")
-# A transfer that never has to wait yields to the event loop after this many reads or writes,
-# and after each read of READ_BYTES.
+# A transfer of weight 1 that never has to wait yields to the event loop after this many reads or
+# writes. A read of READ_BYTES counts as that many.
 _OPERATIONS_PER_TURN = 4
 
 _Header = TypeVar("_Header")
@@ -107,9 +107,13 @@ class Connection:
             is_drained = byte_count < len(target)
             if is_drained:
                 await stream.wait_until_readable(remaining)
-            if self._is_turn_over(has_waited=is_drained) or byte_count == READ_BYTES:
+            operation_count = _OPERATIONS_PER_TURN if byte_count == READ_BYTES else 1
+            if self._is_turn_over(is_drained, operation_count):
                 await asyncio.sleep(0)
 
-    def _is_turn_over(self, has_waited: bool) -> bool:
-        self._operation_count = 0 if has_waited else self._operation_count + 1
-        return not has_waited and self._operation_count % _OPERATIONS_PER_TURN == 0
+    def _is_turn_over(self, has_waited: bool, operation_count: int = 1) -> bool:
+        self._operation_count = 0 if has_waited else self._operation_count + operation_count
+        if self._operation_count < self.stream.weight * _OPERATIONS_PER_TURN:
+            return False
+        self._operation_count = 0
+        return True

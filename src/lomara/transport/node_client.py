@@ -25,6 +25,7 @@ from lomara.transport.messages import (
 )
 from lomara.transport.pool import ConnectionPool, expect_reply, receive_reply
 from lomara.transport.server import send_pending_frames
+from lomara.transport.stream import NODE_STREAM_WEIGHT
 
 # A working server sends Pending several times within this many real seconds.
 PEER_TIMEOUT_SECONDS = 2.0
@@ -35,7 +36,10 @@ class NodeTransferClient:
 
     def __init__(self, ssl_context: ssl.SSLContext | None) -> None:
         self._pool = ConnectionPool(
-            ssl_context, timeout_seconds=PEER_TIMEOUT_SECONDS, max_idle_count=256
+            ssl_context,
+            timeout_seconds=PEER_TIMEOUT_SECONDS,
+            max_idle_count=256,
+            stream_weight=NODE_STREAM_WEIGHT,
         )
 
     def close(self) -> None:

@@ -51,6 +51,7 @@ class ConnectionPool:
         proxy: str | None = None,
         local_host: str | None = None,
         connect_limiter: ConnectLimiter = nullcontext,
+        stream_weight: int = 1,
     ) -> None:
         self.ssl_context = ssl_context
         self._timeout_seconds = timeout_seconds
@@ -58,6 +59,7 @@ class ConnectionPool:
         self._proxy = URL(proxy) if proxy else None
         self._local_host = local_host
         self._connect_limiter = connect_limiter
+        self._stream_weight = stream_weight
         self._idle: dict[Connection, str] = {}  # Addresses, least recently used first.
         self._active: dict[Connection, str] = {}
 
@@ -120,4 +122,5 @@ class ConnectionPool:
             stream = await open_stream(
                 address, self.ssl_context, self._timeout_seconds, self._proxy, self._local_host
             )
+        stream.weight = self._stream_weight
         return Connection(stream)

@@ -7,6 +7,7 @@ releases the GIL in every system call. See journal/bulk-transport.md.
 import asyncio
 import contextlib
 import fcntl
+import select
 import socket
 import termios
 from collections import deque
@@ -22,6 +23,9 @@ _TOTAL_LOW_WATER_BYTES = 512 * 1024 * 1024
 READ_BYTES = _MAX_LOW_WATER_BYTES + _MIN_LOW_WATER_BYTES
 # Unsent bytes that the kernel may hold. Without a limit, each slow download pins megabytes.
 _MAX_UNSENT_BYTES = 512 * 1024
+_TURN_BYTES = 1024 * 1024  # Sent in one iteration of the event loop.
+# The weight of a stream between nodes. Many boxes wait for the model or the sum that it carries.
+NODE_STREAM_WEIGHT = 8
 _CHECKS_PER_TIMEOUT = 4
 # Python builds for old C libraries lack the name; 25 is its value on Linux.
 _TCP_NOTSENT_LOWAT: int = getattr(socket, "TCP_NOTSENT_LOWAT", 25)
@@ -30,8 +34,8 @@ _TCP_NOTSENT_LOWAT: int = getattr(socket, "TCP_NOTSENT_LOWAT", 25)
 class SocketStream(asyncio.Transport):
     """One task at a time waits on it. Reads and waits raise OSError once it has failed."""
 
-    # The most that is sent in one iteration of the event loop.
-    write_size = 1024 * 1024
+    write_size = _TURN_BYTES  # The most that is encoded at once.
+    weight = 1  # Multiplies the bytes that a transfer moves in one iteration of the event loop.
     _waiting_bytes = 0  # The total of the low-water marks of the process's waiting readers.
 
     def __init__(self, connected: socket.socket, timeout_seconds: float) -> None:
@@ -133,20 +137,13 @@ class SocketStream(asyncio.Transport):
         return data
 
     def _send_output(self) -> None:
-        """Send up to write_size bytes, and continue whenever the socket is writable."""
+        """Send one turn's bytes, and continue whenever the socket is writable."""
         self._wait_count += 1
+        piece_count = self.weight * _TURN_BYTES // self.write_size
         try:
-            if self._queued and not self._output:
-                data = self._queued.popleft()
-                if len(data) > self.write_size:
-                    self._queued.appendleft(data[self.write_size :])
-                self._output.append(self._encode(data[: self.write_size]))
-            while self._output:
-                byte_count = self._socket.send(self._output[0])
-                if byte_count < len(self._output[0]):
-                    self._output[0] = self._output[0][byte_count:]
-                    break
-                self._output.popleft()
+            # Bytes that are encoded too early would hold memory for each slow connection.
+            while self._send_piece() and self._queued and piece_count > 1 and self._is_writable():
+                piece_count -= 1
         except BlockingIOError:
             pass
         except OSError as error:
@@ -158,6 +155,26 @@ class SocketStream(asyncio.Transport):
             self._loop.remove_writer(self._descriptor)
             _wake_waiter(self._write_waiter)
         self._is_polling_writes = has_output
+
+    def _send_piece(self) -> bool:
+        """Send the encoded output, or else the next write_size bytes. Return whether all went."""
+        if self._queued and not self._output:
+            data = self._queued.popleft()
+            if len(data) > self.write_size:
+                self._queued.appendleft(data[self.write_size :])
+            self._output.append(self._encode(data[: self.write_size]))
+        while self._output:
+            byte_count = self._socket.send(self._output[0])
+            if byte_count < len(self._output[0]):
+                self._output[0] = self._output[0][byte_count:]
+                return False
+            self._output.popleft()
+        return True
+
+    def _is_writable(self) -> bool:
+        poller = select.poll()
+        poller.register(self._descriptor, select.POLLOUT)
+        return bool(poller.poll(0))
 
     def _on_readable(self) -> None:
         # Polling continues between consecutive waits, which saves two system calls for each.
