@@ -177,14 +177,94 @@ figures. Storing a model took at most 3.9 s in the ten slowest merges, so adding
 
 347 ranges failed in the run, all on the 2 s timeout for connecting or for progress, although their
 workers were alive: a reduction uses a connection for each pair of its workers at once. Each failure repeats a
-whole range after all the others have ended. Not tried: retrying only the failed source at once, a longer
-timeout for ranges, and telling a new leader who is merging.
+whole range after all the others have ended. The next two sections treat both, on one machine.
 
 Why throughput was 5.8% under the simulation is not isolated. The tasks arrived over 26 s, and the first
 downloads were limited to about 11 GB/s by the fleet's machines.
 
 The reservation peaked at 1.96 TB, and spool files and blobs took about 1.1 TB. The reservation at the
 grant was left as it is: overcommitting needs a way to fail an upload midway, and 140 disks had room.
+
+### Ranges on slow links
+
+`benchmarks/reduction.py` runs the real reducer and TLS transport in network namespaces, behind token
+buckets with short queues, and checks the total. `--busy-ms` lengthens each iteration of every event loop.
+Five cores of a shared machine carried all workers. Two settings reproduced the failures. Without a
+fault, every failure in these settings was a connect timeout, and none a stalled transfer:
+
+- **Lossy:** `--model-mb 64 --mbps 200`, with 24 holders. All 600 connections open at once and overflow the
+  queues, so some handshakes lose several packets in a row.
+- **Busy:** `--queue-ms 200 --busy-ms 100`. uvloop's `sock_accept` always waits, so a worker accepted one
+  connection per iteration: 64 waiting clients took 67 iterations, and now take 30.
+
+Seconds for the total, and failed ranges, in single runs:
+
+| Option | Lossy | Busy |
+| --- | --- | --- |
+| `8d62c57` | 13.8, 22 | 17.6, 4 |
+| Only accepting every client that has a handshake slot | | 10.2, 0 |
+| Only a queue of ranges: a failed one is repeated at once, after a check of the worker that failed | 11.6, 63 | 14.6, 8 |
+| The queue, and a worker reads 16 sources at a time, starting after itself | 9.1, 15 | 12.7, 1 |
+| The same with 8: kept | 6.1, 0 | 12.4, 0 |
+| The same with 4 | 7.9, 0 | 16.7, 0 |
+| With 8, and the accepts | | 12.0, 0 |
+
+The queue alone made more ranges fail, and two checks under load then replaced live workers. The limit
+costs time where a busy loop, not the link, is the bottleneck, because each connection moves 256 KiB per
+iteration. The value 8 was not tried on separate machines.
+
+| Alternately, three runs each | `8d62c57` | All changes |
+| --- | --- | --- |
+| Lossy | 18.6, 13.0, 23.2 s; 22 to 33 failures | 6.5, 7.0, 13.6 s; none |
+| `--holders 12 --model-mb 200 --mbps 1000 --busy-ms 20` | 8.2, 7.7, 7.8 s; 27 to 30 failures | 5.7, 6.1, 5.6 s; none |
+
+The timeouts are unchanged. With `--holders 12 --mbps 200 --queue-ms 100`, a paused holder was replaced
+2.0 s after the first failed range instead of 2.7 s, and the total took 7.5 s instead of 8.2. With two
+holders cut off from each other it took 4.7 s instead of 9.4. These are single runs.
+
+A longer timeout, and a reducer that retries a source by itself, were not built: each adds 2 s to the
+detection of a dead worker. A reducer that fails must add an empty range before it gets another, which
+takes one that cannot reach a source out of the rotation. A dead source can hold all eight of a
+reducer's slots for 2 s, which also delays other jobs' ranges.
+
+### Two mergers
+
+The log cannot say who is merging, because a follower of the last release could not replay a new command.
+So a worker's hello lists its merges, in a trailing field that the last release ignores. That alone leaves
+a race, since the preferred worker may connect first. A new leader therefore holds each round that it
+inherited until a worker claims it, or all are connected or unresponsive (1.5 s).
+
+In a real cluster of six aggregators through 14 leader faults, with each merge delayed by 3 s and each
+leader made to prefer other workers, 22 of 89 rounds had two mergers before, and 0 of 82 after. These
+models are small, so the lag was the same.
+
+The second merger cost more than its traffic. Each merger took the sums with a copy on its own node, so the two
+kept replacing each other's subtotals. Above three nodes, a node's sums no longer depend on the merger.
+With `--holders 12 --mbps 200 --model-mb 64 --fault merger`, in single runs, the first merger took 23.5 s at
+`8d62c57`, 12.5 s with the queue and the limit, and 5.0 and 5.3 s with this change too, against 5.2 s alone.
+
+A merger that is silent for 1.5 s still gets a rival, and is not cancelled: it may be nearly done.
+
+At `950fe1c`, the independent check's `merge` scenario (seed 21) found no violation in 30 faults and 435
+versions, with a longest lag of 7.7 s. `bench faults --seconds 190 --seed 5 --aggregators 6 --size-scale 10
+--fleet-scale 0.4` kept every safety promise through 28 faults, with three of its nodes on `8d62c57` until their
+first restart after 110 s.
+
+## The slowest receipts
+
+About 0.07% of receipts took 8 to 30 s under faults. We suspected a lost verdict or a long backoff. The
+`faults` workload takes boxes offline for 2 to 30 s, and a box that goes down just after its last byte gets
+its receipt when it returns. At `8d62c57`:
+
+| `lomara bench faults` | Receipts | Max, s | Max of boxes that stayed online, s |
+| --- | --- | --- | --- |
+| `--seconds 170 --seed 1`, with 43 kills, pauses and partitions of the leader, each up to 4 s | 12,430 | 28.2 | 4.4 |
+| `--seconds 240 --seed 131`, all kinds | 15,533 | 30.6 | 11.8 |
+| The same workload, with four pauses or partitions of the leader for 25 s | 12,720 | 19.2 | 1.7 |
+
+In the second run 12 receipts (0.077%) took over 8 s across an outage of their box, and 12 more across a kill
+of every node. The report now has `online_ack_latency_seconds`. By the code, a box whose home worker falls
+silent between the commit and the receipt waits 12 to 16 s for its heartbeats; no run hit that interval.
 
 ## The lease gap
 
@@ -196,6 +276,19 @@ that it now uses gives 0.67 s. The earlier histories were not kept, so their fig
 
 Through two kills, a partition and a pause of the leader of 12,000 boxes, on one machine at a load
 average of up to 67, grants stopped for 1.23, 1.68, 1.00 and 1.40 s.
+
+`consortium --fleet-scale 0.1 --size-scale 0.01 --time-scale 4` at `8d62c57` still gave gaps of 10.2, 0.7 and
+8.2 s without a fault. We suspected a takeover or a blocked leader, but each run had one epoch, and in the
+first no append or iteration of the leader took 0.35 s. The long gaps lie between the first fill and the first lease's
+end, when no other grant is due. A lookahead makes some boxes wait for up to 15 s (`MAX_WAIT_SECONDS`), and
+the metric counts their slots as free: the third run logged 56 such waits there. The simulator gives 14.0 s,
+from 7 boxes, once the tasks arrive 0.05 s apart. So it is the scheduler's choice, and it was not changed.
+
+The publish lag of those runs follows the CPU that the workers get, and a workload second is a quarter of
+a real one. Its maximum was 16.5 s with a second cluster on the same five cores, and 6.8 and 4.5 s alone on four.
+The slow merges were those of several rounds that were due together. The trace also showed workers pausing for garbage
+collections, because each bulk request left a reference cycle that held its TLS state. Without the cycle, the
+longest collection took 0.06 and 0.05 s of CPU instead of 0.22 and 0.16. The lag did not improve: 7.6 s in one run.
 
 ## Many machines
 
