@@ -1,12 +1,13 @@
 import pytest
+from msgspec.structs import replace
 from support.scheduling import create_boxes, create_task, create_workload, start_simulation
 
-from lomara.scheduling import entitlement
+from lomara.scheduling import entitlement, planner
 from lomara.simulation.workload import Scale, load_workload
 
 
-def get_entitlements(workload):
-    scheduler = start_simulation(workload).controller.scheduler
+def get_entitlements(workload, seconds=1.0):
+    scheduler = start_simulation(workload, seconds).controller.scheduler
     return [scheduler.explain(task.name).entitled_slot_count for task in workload.tasks]
 
 
@@ -79,3 +80,13 @@ def test_sampled_classes_approximate_the_exact_entitlement(monkeypatch):
     exact = get_entitlements(workload)
     monkeypatch.setattr(entitlement, "MAX_VARIABLE_COUNT", 400)
     assert get_entitlements(workload) == pytest.approx(exact, rel=0.1)
+
+
+@pytest.mark.parametrize("name", CASES)
+def test_entitlement_after_a_burst_of_submissions(name, monkeypatch):
+    # With steps this short, the exact solution waits for the burst's end, as in a large fleet.
+    monkeypatch.setattr(planner, "MAX_STEP_SECONDS", 1e-5)
+    boxes, tasks, expected = CASES[name]
+    tasks = [replace(task, start_seconds=1 + index / 4) for index, task in enumerate(tasks)]
+    entitlements = get_entitlements(create_workload([boxes], tasks), 4)
+    assert entitlements == pytest.approx(expected, abs=0.01)

@@ -9,6 +9,7 @@ from lomara.protocol.link import BoxSent
 from lomara.simulation.virtual import simulator
 from lomara.simulation.virtual.boxes import VirtualFleet
 from lomara.simulation.workload import create_task_spec
+from lomara.verification.history import LeaseEnd, LeaseStart
 
 
 def count_versions(workload, task):
@@ -76,8 +77,11 @@ def test_box_takes_short_leases_while_it_waits_for_a_long_one(monkeypatch):
         create_task("short", "shared", train_seconds=1.5, round_seconds=1, max_staleness=10),
     ]
     workload = create_workload([create_boxes(2, slot_count=1, uplink_mbps=100)], tasks, 1200)
-    simulation = start_simulation(workload, 1100)
-    boxes = simulation.controller.state.boxes.values()
-    sequences = {box.name: box.next_sequence for box in boxes}
-    simulation.run_until(1190)
-    assert min(box.next_sequence - sequences[box.name] for box in boxes) >= 20
+    end_times, idle_seconds = {}, []
+    for event in simulator.Simulator(workload).run():
+        if isinstance(event, LeaseEnd):
+            end_times[event.lease.rpartition(":")[0]] = event.time
+        elif isinstance(event, LeaseStart):
+            idle_seconds.append(event.time - end_times.get(event.box, 0.0))
+    assert max(idle_seconds) <= 5
+    assert min(end_times.values()) >= 1195

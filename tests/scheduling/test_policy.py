@@ -133,6 +133,33 @@ def test_task_that_is_owed_less_than_one_lease_gets_leases_in_turn():
     assert 0.5 < window.device_seconds / window.entitled_seconds < 1.5
 
 
+def test_task_that_cannot_publish_takes_only_spare_slots():
+    tasks = [create_task("unpublishable", min_updates=30), create_task("a"), create_task("b")]
+    for slot_count, expected_count in ((1, 0), (3, 20)):
+        events, _ = simulate(create_workload([create_boxes(20, slot_count)], tasks, 100))
+        assert count_outcomes(events)["unpublishable", "uploaded"] == expected_count
+
+
+@pytest.mark.parametrize("seed", [22, 110])
+def test_task_that_is_hard_to_place_keeps_its_share_from_the_first_window(seed):
+    _, report = simulate(replace(generate_workload(seed), duration_seconds=750))
+    assert report.worst_share >= 0.9
+
+
+def test_preemption_for_a_task_at_risk_strikes_a_box_once_in_a_window():
+    workload = generate_workload(113)
+    tasks = tuple(replace(task, start_seconds=0.0, stop_seconds=None) for task in workload.tasks)
+    fleet = replace(workload.fleet, speed_sigma=0.0)
+    workload = replace(workload, fleet=fleet, tasks=tasks, events=(), duration_seconds=600)
+    events, _ = simulate(workload)
+    revocations = {
+        (event.lease.rpartition(":")[0], event.time)
+        for event in events
+        if isinstance(event, LeaseEnd) and event.outcome == "revoked" and event.time < 600
+    }
+    assert set(Counter(box for box, _ in revocations).values()) == {1}
+
+
 def test_late_task_preempts_once_and_only_leases_that_predate_it():
     keys = {"train_seconds": 500, "round_seconds": 500}
     tasks = [create_task("early", **keys), create_task("late", start_seconds=30, **keys)]
@@ -195,6 +222,7 @@ def test_drf_gives_the_surplus_to_the_task_with_the_least_dominant_share():
     statuses = [simulator.controller.scheduler.explain(name) for name in ("heavy", "light-0")]
     heavy, light = statuses
     assert heavy.dominant_resource == "compute"
+    assert heavy.dominant_share > light.dominant_share
     assert heavy.entitled_slot_count == pytest.approx(light.entitled_slot_count)
     assert 0.93 <= heavy.window_share < 1.05
     assert light.window_share > 1.4

@@ -17,7 +17,7 @@ from lomara.scheduling.slicing import MEASURED_SPEED_MARGIN, UPLINK_RESERVE, com
 # A job whose leases outlast its rounds loses time whenever it waits longer than this.
 CONTINUOUS_SLACK_SECONDS = 3.0
 # Leases end later than estimated, so a start is planned this fraction of a round early.
-START_MARGIN_FRACTION = 0.05
+START_MARGIN_FRACTION = 0.07
 
 # A lease's end time, start time, slots, compute units and uplink.
 Slice = tuple[float, float, int, float, float]

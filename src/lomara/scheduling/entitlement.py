@@ -12,8 +12,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from lomara.core.state import CAPACITY_TOLERANCE
+from lomara.scheduling.census import Census, estimate_pass_seconds
 from lomara.scheduling.drf import Claim, FloatArray
-from lomara.scheduling.fleet import FleetSnapshot
 from lomara.scheduling.max_min import Polytope, solve_max_min
 from lomara.scheduling.requirements import Requirements
 
@@ -21,38 +21,14 @@ from lomara.scheduling.requirements import Requirements
 MAX_VARIABLE_COUNT = 12_000
 # Above this many configurations, a class is bounded by its total compute and uplink only.
 MAX_CONFIGURATION_COUNT = 300
-_UPLINK_CLASSES_PER_OCTAVE = 4
 # Uplink slices are rounded to this fraction of the box, so that similar ones form one shape.
 _UPLINK_STEP = 1 / 48
 _FITTING_ITERATION_COUNT = 30
 
 # A model of CPU time, as in max_min.
-_SECONDS_PER_JOB = 1e-4
-_SECONDS_PER_BOX = 4e-8
 _SECONDS_PER_VARIABLE = 3e-6
 
 Shape = tuple[int, float, float]  # Slots, compute units, and the fraction of the box's uplink.
-
-
-@dataclass(frozen=True, slots=True)
-class Supply:
-    """What the online fleet could give one job if no other job ran."""
-
-    box_count: int = 0
-    slow_fraction: float = 0.0  # Of those boxes.
-    slot_count: float = 0.0  # One lease per round on each box, within max_leases.
-    slots_per_lease: float = 1.0
-    lease_seconds: float = 0.0  # The mean, at median speed and the largest slice.
-    downlink_mbps: float = 1.0  # The harmonic mean.
-
-
-@dataclass(frozen=True, slots=True)
-class Census:
-    supplies: list[Supply]
-    slow_uplink_mbps: float
-    class_keys: NDArray[np.uint64]  # Per box. Equal keys mean one class.
-    importances: FloatArray  # Per box: the largest fraction of any job's supply that it is.
-    job_counts: FloatArray  # Per box.
 
 
 @dataclass(frozen=True, slots=True)
@@ -65,91 +41,33 @@ class Entitlements:
     densities: FloatArray
 
 
-def _compute_lease_rates(job: Requirements, fleet: FleetSnapshot) -> tuple[FloatArray, FloatArray]:
-    """Return the fraction of time for which each box can hold a lease, and the lease's seconds."""
-    durations = job.compute_durations(fleet)
-    eligible = job.find_offering_boxes(fleet) & job.find_large_enough_boxes(fleet)
-    eligible &= durations <= job.time_limit
-    return np.clip(durations / job.spec.round_seconds, 1e-6, 1.0) * eligible, durations
-
-
-def take_census(
-    jobs: Sequence[Requirements], fleet: FleetSnapshot
-) -> Generator[float, None, Census]:
-    """Yields the estimated CPU seconds of each step."""
-    box_count = len(fleet.uplinks)
-    generator = np.random.default_rng(0)
-    keys = np.zeros(box_count, dtype=np.uint64)
-    importances, job_counts, largest_slices = np.zeros((3, box_count))
-
-    def add_to_keys(values: NDArray[np.generic]) -> None:
-        keys[:] += values.astype(np.uint64) * generator.integers(2**64, dtype=np.uint64)
-
-    slow_uplink_mbps = fleet.compute_slow_uplink()
-    is_slow = fleet.uplinks < slow_uplink_mbps
-    supplies = []
-    for job in jobs:
-        rates, durations = _compute_lease_rates(job, fleet)
-        eligible = rates > 0
-        count = int(eligible.sum())
-        if count == 0:
-            supplies.append(Supply())
-            continue
-        slot_counts = job.compute_slot_counts(fleet) * eligible
-        add_to_keys(slot_counts)
-        job_counts += eligible
-        np.maximum(importances, eligible / count, out=importances)
-        np.maximum(largest_slices, job.compute_least_uplinks(fleet) * eligible, out=largest_slices)
-        lease_count, usable_slot_count = float(rates.sum()), float(rates @ slot_counts)
-        slots_per_lease = usable_slot_count / lease_count
-        supplies.append(
-            Supply(
-                box_count=count,
-                slow_fraction=int((eligible & is_slow).sum()) / count,
-                slot_count=min(
-                    usable_slot_count, (job.spec.max_leases or np.inf) * float(slot_counts.max())
-                ),
-                slots_per_lease=slots_per_lease,
-                lease_seconds=float(durations @ eligible) / count,
-                downlink_mbps=count / float((eligible / fleet.downlinks).sum()),
-            )
-        )
-        yield _SECONDS_PER_JOB + box_count * _SECONDS_PER_BOX
-    add_to_keys(fleet.slot_counts)
-    add_to_keys(np.unique(fleet.compute_units, return_inverse=True)[1])
-    is_uplink_scarce = largest_slices * np.minimum(fleet.slot_counts, job_counts) > fleet.uplinks
-    uplink_bins = np.floor(np.log2(fleet.uplinks) * _UPLINK_CLASSES_PER_OCTAVE) % 4096
-    add_to_keys((uplink_bins + 1) * is_uplink_scarce)
-    return Census(supplies, slow_uplink_mbps, keys, importances, job_counts)
-
-
 def compute_entitlements(
     jobs: Sequence[Requirements],
     claims: Sequence[Claim],
     maximums: FloatArray,
-    fleet: FleetSnapshot,
     census: Census,
 ) -> Generator[float, None, Entitlements]:
     """`maximums` bounds each job's slots. Yields the estimated CPU seconds of each step."""
+    fleet = census.fleet
     box_count = len(fleet.uplinks)
     _, first_boxes, class_indices, sizes = np.unique(
-        census.class_keys, return_index=True, return_inverse=True, return_counts=True
+        census.compute_class_keys(), return_index=True, return_inverse=True, return_counts=True
     )
     importances = np.bincount(class_indices, census.importances).astype(float)
     scales = _sample_classes(importances, census.job_counts[first_boxes])
     sampled = np.flatnonzero(scales)
-    yield 4 * box_count * _SECONDS_PER_BOX
+    yield estimate_pass_seconds(4 * box_count)
 
     # Each is [sampled class, job].
     lease_counts, slot_counts, uplink_fractions = np.zeros((3, len(sampled), len(jobs)))
     for index, job in enumerate(jobs):
-        rates, _ = _compute_lease_rates(job, fleet)
+        rates, _ = job.compute_lease_rates(fleet)
         counts = (np.bincount(class_indices, rates) * scales)[sampled]
         lease_counts[:, index] = counts * (rates.sum() / max(counts.sum(), 1e-12))
         slot_counts[:, index] = job.compute_slot_counts(fleet)[first_boxes[sampled]]
         fractions = job.compute_least_uplinks(fleet) / fleet.uplinks
         uplink_fractions[:, index] = (np.bincount(class_indices, fractions) / sizes)[sampled]
-        yield _SECONDS_PER_JOB + box_count * _SECONDS_PER_BOX
+        yield estimate_pass_seconds(box_count)
 
     polytope = Polytope(len(jobs))
     limit_rows = {
@@ -208,7 +126,7 @@ def _compute_densities(
         factors = np.minimum(factors, 1 / availabilities)
         availabilities *= factors
         amounts *= factors[:, None]
-        yield _SECONDS_PER_JOB + amounts.size * _SECONDS_PER_BOX
+        yield estimate_pass_seconds(amounts.size)
     logarithms = np.log(availabilities)
     means = logarithms @ amounts / np.maximum(amounts.sum(axis=0), 1e-12)
     return np.asarray((logarithms[:, None] - means) * (limits > 0), dtype=float)

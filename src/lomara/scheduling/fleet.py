@@ -35,7 +35,7 @@ class RunningLease(Struct, gc=False):
     lease: Lease
     end_time: float  # Expected.
     # Each job that is charged, with its slots. There are several after a split.
-    charges: "list[tuple[JobState, float]]"
+    charges: "Sequence[tuple[JobState, float]]"
 
 
 class Reservation(Struct, gc=False):
@@ -84,6 +84,7 @@ class BoxState:
         "is_online",
         "is_speed_measured",
         "leases",
+        "preemption_time",
         "reservations",
         "slowdown",
         "uplink_bin",
@@ -107,6 +108,7 @@ class BoxState:
         self.is_speed_measured = False
         self.uplink_limit = math.inf  # The measured uplink, while it is below the declared one.
         self.uplink_limit_expiry = 0.0
+        self.preemption_time = -math.inf
         self.wake_time = 0.0  # When a box that waits for a job is examined again.
 
     def expire_uplink_limit(self, now: float) -> None:
@@ -118,6 +120,7 @@ class BoxState:
 class FleetSnapshot:
     """Declared capacities of a set of boxes, as parallel arrays."""
 
+    change_count: int
     groups: list[Capacity]
     box_indices: NDArray[np.intp]
     group_indices: NDArray[np.intp]
@@ -173,6 +176,7 @@ class Fleet:
         groups = [group.capacity for group in self.groups]
         group_indices = np.array(self._group_indices, dtype=np.intp)[indices]
         return FleetSnapshot(
+            self.change_count,
             groups,
             indices,
             group_indices,

@@ -2,10 +2,11 @@
 
 import math
 from collections import Counter
+from collections.abc import Sequence
 
 from lomara.core.state import Job
 from lomara.protocol.box import Capacity
-from lomara.scheduling.entitlement import Supply
+from lomara.scheduling.census import Supply
 from lomara.scheduling.fleet import RunningLease
 from lomara.scheduling.ledger import WINDOW_SECONDS, Ledger
 from lomara.scheduling.quotas import RoundQuota
@@ -31,6 +32,7 @@ class JobState:
         self.pending_since = now
         self.ledger = Ledger(now)
         self.leases: dict[str, RunningLease] = {}  # By lease ID, oldest first.
+        self._charges: dict[int, Sequence[tuple[JobState, float]]] = {}
 
         # From the spec.
         spec = job.spec
@@ -63,6 +65,7 @@ class JobState:
         # From the entitlement, the ledger and DRF. A fill is slots over entitled slots.
         self.supply = Supply()
         self.obstacles: list[str] = []  # Why too few online boxes can run it.
+        self.is_unpublishable = False  # Even the offline boxes would not suffice.
         self.entitled_slot_count = 0.0  # At the last solution, before scaling to the fleet now.
         self.least_slot_count = 1  # Per lease, for max_leases to permit the entitlement.
         self.drf_slot_count = 0.0
@@ -78,6 +81,8 @@ class JobState:
 
         # Prices.
         self.price = 1.0
+        self.urgency_factor = 1.0
+        self.difficulty_correction = 0.0
         self.priced_slot_count = 0.0  # Its slots when `price` was computed.
         self.mean_price = 0.0
         self.surplus_seconds = 0.0  # How long it keeps the slots that it has beyond `level`.
@@ -149,6 +154,12 @@ class JobState:
             return capacity.slot_count
         return 1
 
+    def get_charges(self, slot_count: int) -> "Sequence[tuple[JobState, float]]":
+        """Leases share the result, since a list for each would lengthen garbage collections."""
+        if slot_count not in self._charges:
+            self._charges[slot_count] = [(self, float(slot_count))]
+        return self._charges[slot_count]
+
     def get_fill(self) -> float:
         """Return the job's fill halfway through taking another lease.
 
@@ -162,9 +173,11 @@ class JobState:
                 weight = entitled / (SMALL_LEASE_COUNT * slots_per_lease)
                 fill = weight * fill + (1 - weight) * self.recent_fill
             return fill + self.undecided_fill
-        due_count = self.quota.due_seconds / max(self.lease_seconds, 1e-3)
+        # While the fleet fills, it is due only the decided part of its quota.
+        due_seconds = self.quota.due_seconds * (1 - self.undecided_fill)
+        due_count = due_seconds / max(self.lease_seconds, 1e-3)
         lead = self._count_started_slots() + slots_per_lease / 2 - due_count
-        return self.level + LAG_WEIGHT * lead / entitled + self.undecided_fill
+        return self.level + LAG_WEIGHT * lead / entitled
 
     def sum_scarcities(self, first_index: int, count: int) -> float:
         listed = self.scarcities[first_index : first_index + count]

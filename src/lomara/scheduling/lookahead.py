@@ -13,23 +13,25 @@ from lomara.scheduling.jobs import JobState
 from lomara.scheduling.markets import Market
 
 # A later lease is worth this fraction of one that starts now.
-DISCOUNT = 0.9
+DISCOUNT = 0.8
 # A job's price returns to its mean with this time constant.
-PRICE_MEMORY_SECONDS = 30.0
+PRICE_MEMORY_SECONDS = 20.0
 # A job's future rounds are worth this much more than its mean price, before their scarcity.
-BASE_PREMIUM = 0.3
+BASE_PREMIUM = 0.35
 # When other leases can fill a gap, this fraction of a short lease still stays idle: more if the
 # gap must end at an exact time.
-EXACT_GAP_RESIDUE = 0.3
+EXACT_GAP_RESIDUE = 0.55
 LOOSE_GAP_RESIDUE = 0.1
 # If no job that can start is worth the market's rate, a better one can start after this long with
 # this probability.
 RECOVERY_SECONDS = 30.0
 RECOVERY_PROBABILITY = 0.9
 # The box then waits for one if the best job lacks this fraction of the rate.
-WAITING_DEFICIT = 0.4
+WAITING_DEFICIT = 0.8
 # A wait reserves the demands that start within this time of its end. A shorter one has no quota.
 WAIT_TOLERANCE_SECONDS = 2.0
+# A wait counts as this much longer: idle time is lost, whereas a small price difference passes.
+WAIT_PENALTY_SECONDS = 12.0
 
 
 class Plan(Struct, gc=False):
@@ -124,9 +126,8 @@ class Lookahead:
         elif best.end_time <= end_time:
             return best  # The box can still wait after that lease.
         own = (end_time, now, free.free_slot_count, free.free_compute_units, 0.0)
-        plan = self._add_valued_demands(
-            Plan(rate * (now - end_time), None, end_time, [], []), own, None
-        )
+        value = -rate * (end_time - now + WAIT_PENALTY_SECONDS)
+        plan = self._add_valued_demands(Plan(value, None, end_time, [], []), own, None)
         return plan if plan.value > best.value else best
 
     def _value_demand(self, demand: Demand, displaced: float) -> ValuedDemand:

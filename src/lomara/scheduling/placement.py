@@ -54,7 +54,12 @@ def has_free_capacity(box: BoxState) -> bool:
 class Placer:
     """Valid for one list of jobs. A box takes the job that most exceeds what it displaces."""
 
-    def __init__(self, jobs: Sequence[JobState], timers: BoxTimers) -> None:
+    def __init__(
+        self,
+        jobs: Sequence[JobState],
+        timers: BoxTimers,
+        lookahead_budget: float = MAX_LOOKAHEAD_BURST,
+    ) -> None:
         self.jobs = jobs
         self.suitability = Suitability(jobs)
         self._timers = timers
@@ -63,7 +68,7 @@ class Placer:
         self._market_seconds = MARKET_SECONDS
         self._market_prices = np.zeros(len(jobs))
         self._prices = np.full(len(jobs), -math.inf)
-        self._lookahead_budget = float(MAX_LOOKAHEAD_BURST)
+        self.lookahead_budget = lookahead_budget
         for index, job in enumerate(jobs):
             job.index, job.is_open = index, False
 
@@ -97,8 +102,8 @@ class Placer:
             self._update_price(job)
         self._ranked_jobs.sort(key=lambda job: -job.mean_price)
         self._market_seconds = MARKET_SECONDS * refresh_factor
-        budget = self._lookahead_budget + LOOKAHEADS_PER_SECOND * real_seconds
-        self._lookahead_budget = min(budget, MAX_LOOKAHEAD_BURST)
+        budget = self.lookahead_budget + LOOKAHEADS_PER_SECOND * real_seconds
+        self.lookahead_budget = min(budget, MAX_LOOKAHEAD_BURST)
         mean_prices = np.array([job.mean_price for job in self.jobs])
         if is_filling or not np.allclose(mean_prices, self._market_prices, MAX_MARKET_DRIFT):
             self._market_prices = mean_prices
@@ -130,14 +135,14 @@ class Placer:
         if (first := next(candidates, None)) is None:
             return None
         job, grant = first
-        contenders, deficit = _find_contenders(market, skipped_jobs, job), deficits[job.index]
-        is_contested = contenders or deficit > prices[job.index]
-        if not (is_contested and job.is_pending and self._lookahead_budget >= 1):
+        can_look_ahead, deficit = job.is_pending and self.lookahead_budget >= 1, deficits[job.index]
+        contenders = _find_contenders(market, skipped_jobs, job) if can_look_ahead else {}
+        if not (contenders or (can_look_ahead and deficit > prices[job.index])):
             if box.exclusions:
                 set_exclusions(box, ())
             return grant
 
-        self._lookahead_budget -= 1
+        self.lookahead_budget -= 1
         demands = (
             create_demand(
                 box, contender, fractions[contender.index], contender in skipped_jobs, now
@@ -172,18 +177,17 @@ class Placer:
         now: float,
     ) -> Iterator[tuple[JobState, GrantLease]]:
         """Yield the leases that can start, by rising deficit. Add other jobs to `skipped_jobs`."""
-        name, index, order = box.box.name, int(deficits.argmin()), None
-        while (job := self.jobs[index]).is_open and profile.offered[index]:
+        name, remaining = box.box.name, deficits
+        while remaining[index := int(remaining.argmin())] < math.inf:
+            job = self.jobs[index]
             is_unused = name not in job.job.contributors and name not in job.job.leases
             if is_unused and (grant := size_lease(box, job, profile, fractions[index], now)):
                 yield job, grant
             else:
                 skipped_jobs.append(job)
-            if order is None:  # Most decisions need only the first job.
-                order = deficits.argsort(kind="stable").tolist()[:0:-1]
-            if not order:
-                return
-            index = order.pop()
+            if remaining is deficits:  # Most decisions need only the first job.
+                remaining = deficits.copy()
+            remaining[index] = math.inf
 
     def _adopt_plan(self, box: BoxState, plan: Plan, now: float) -> GrantLease | None:
         if plan.grant is None:

@@ -2,12 +2,15 @@
 
 import math
 from collections.abc import Generator, Sequence
+from functools import cache, partial
 
 import numpy as np
+from numpy.typing import NDArray
 
 from lomara.core.state import ClusterState
+from lomara.scheduling.census import Census, estimate_pass_seconds
 from lomara.scheduling.drf import Claim, FloatArray, compute_drf_allocation
-from lomara.scheduling.entitlement import compute_entitlements, take_census
+from lomara.scheduling.entitlement import compute_entitlements
 from lomara.scheduling.explanations import find_obstacles
 from lomara.scheduling.fleet import Fleet
 from lomara.scheduling.placement import Placer
@@ -23,6 +26,11 @@ MAX_SOLUTION_AGE_SECONDS = 120.0
 # Small changes use at most this fraction of the time on new solutions.
 MAX_SOLVER_DUTY = 0.01
 LARGE_FLEET_DRIFT = 0.2
+# A new job extends the last census, unless this fraction of the boxes has changed.
+MAX_CENSUS_DRIFT = 0.01
+# Submissions come in bursts, and each discards the solution in progress. One that needs several
+# steps therefore starts only after this many real seconds without a change of the jobs.
+SETTLING_SECONDS = 0.5
 # A job may preempt the leases that were granted before its entitlement rose by this factor.
 RISE_FACTOR = 1.1
 # Real seconds for which an idle fleet waits for a merged model.
@@ -62,12 +70,17 @@ class Planner:
         self.last_refresh_time = state.time
         self._next_drf_time = 0.0
         self._unknown_since_time: float | None = None
-        self._refreshed_change_count = self._solved_box_count = 0
+        self._refreshed_change_count = 0
+        self._census = Census(fleet.take_snapshot())
         self.restart(placer)
 
     @property
     def is_solving(self) -> bool:
         return self._solver is not None
+
+    @property
+    def has_pending_step(self) -> bool:
+        return self.is_solving and self._state.time >= self._resume_time
 
     def restart(self, placer: Placer) -> None:
         """Discard the solution in progress, because the jobs or their weights changed."""
@@ -77,9 +90,8 @@ class Planner:
         self._merged_jobs = [job for job in placer.jobs if job.job.model_id is None]
         self._claims = list_claims(self._state, [job.job.tasks for job in placer.jobs])
         self._solver: Generator[float, None, None] | None = self._solve(is_urgent=True)
-        self._solution_time = self._state.time
+        self._solution_time = self._resume_time = self._state.time
         self._solver_seconds = 0.0
-        self._solved_change_count = -1
         self._offers = np.zeros((len(placer.jobs), 0))  # [job, group]
         self._solved_box_counts = np.zeros(len(placer.jobs))
         self.has_targets = False
@@ -87,7 +99,7 @@ class Planner:
     def is_fleet_growing(self) -> bool:
         """Return whether so many boxes have joined or left that the targets are misleading."""
         change_count = self._fleet.change_count - self._refreshed_change_count
-        return change_count > LARGE_FLEET_DRIFT * self._solved_box_count
+        return change_count > LARGE_FLEET_DRIFT * len(self._census.fleet.uplinks)
 
     def is_awaiting_composition(self) -> bool:
         """Return whether a new merged job would find the fleet given away if granting began now."""
@@ -103,7 +115,7 @@ class Planner:
 
     def advance_solver(self) -> None:
         budget = self._solver_seconds + MAX_STEP_SECONDS
-        while self._solver is not None and self._solver_seconds < budget:
+        while self._solver and self.has_pending_step and self._solver_seconds < budget:
             seconds = next(self._solver, None)
             if seconds is None:
                 self._solver = self._unknown_since_time = None
@@ -115,7 +127,8 @@ class Planner:
         now, placer = self._state.time, self._placer
         jobs = placer.jobs
         self._refreshed_change_count = self._fleet.change_count
-        box_counts = self._count_offering_boxes()
+        group_sizes = np.array([group.online_count for group in self._fleet.groups], dtype=np.intp)
+        box_counts = self._count_offering_boxes(group_sizes)
         scales = box_counts / np.maximum(self._solved_box_counts, 1)
         elapsed, self.last_refresh_time = now - self.last_refresh_time, now
         decay = math.exp(-elapsed / HAZARD_SECONDS)
@@ -153,7 +166,7 @@ class Planner:
         return undecided_fill
 
     def _check_drift(self, box_counts: FloatArray) -> None:
-        if self._solver is not None or self._fleet.change_count == self._solved_change_count:
+        if self.is_solving or self._fleet.change_count == self._census.fleet.change_count:
             return
         solved_counts = self._solved_box_counts
         drift = (np.abs(box_counts - solved_counts) / np.maximum(solved_counts, 1)).max(initial=0)
@@ -166,36 +179,37 @@ class Planner:
         ):
             self._solver, self._solver_seconds = self._solve(is_urgent=False), 0.0
 
-    def _count_offering_boxes(self) -> FloatArray:
+    def _count_offering_boxes(self, group_sizes: NDArray[np.intp]) -> FloatArray:
         groups, known_count = self._fleet.groups, self._offers.shape[1]
         if len(groups) > known_count:
             get_profile = self._placer.suitability.get_profile
             added = np.array([get_profile(group).offered for group in groups[known_count:]])
             self._offers = np.hstack([self._offers, added.T])
-        return np.asarray(self._offers @ [group.online_count for group in groups], dtype=float)
+        return np.asarray(self._offers @ group_sizes, dtype=float)
+
+    def _can_extend_census(self) -> bool:
+        """A census cannot forget a job, so it is replaced when it has more than remain."""
+        census = self._census
+        change_count = self._fleet.change_count - census.fleet.change_count
+        is_recent = change_count <= MAX_CENSUS_DRIFT * len(census.fleet.uplinks)
+        return is_recent and len(census.supplies) <= len(self._placer.jobs)
 
     def _solve(self, *, is_urgent: bool) -> Generator[float, None, None]:
         """If `is_urgent`, a pooled estimate serves until the exact solution is ready."""
-        jobs, fleet = self._placer.jobs, self._fleet.take_snapshot()
+        if not (is_urgent and self._can_extend_census()):
+            self._census = Census(self._fleet.take_snapshot())
+        jobs, census, fleet = self._placer.jobs, self._census, self._census.fleet
         requirements = [job.requirements for job in jobs]
-        box_counts = self._count_offering_boxes()
-        self._solved_change_count = self._fleet.change_count
-        self._solved_box_count = len(fleet.uplinks)
+        group_sizes = np.bincount(fleet.group_indices, minlength=len(self._fleet.groups))
+        box_counts = self._count_offering_boxes(group_sizes)
         self._solution_time = self._state.time
-        census = yield from take_census(requirements, fleet)
+        pass_seconds = estimate_pass_seconds(len(fleet.uplinks))
+        for item in requirements:
+            if item not in census.supplies:
+                census.add_job(item)
+                yield pass_seconds
 
-        self.capacity = np.array(
-            [fleet.slot_counts.sum(), fleet.compute_units.sum(), fleet.uplinks.sum()]
-        )
-        self._placer.suitability.slow_uplink_mbps = census.slow_uplink_mbps
-        maximums = np.zeros(len(jobs))
-        for job, supply in zip(jobs, census.supplies, strict=True):
-            job.supply, job.needs_scan = supply, True
-            if job.grant_count == 0:
-                job.lease_seconds = supply.lease_seconds
-            is_short = supply.box_count < job.job.spec.min_updates
-            job.obstacles = find_obstacles(job.requirements, fleet) if is_short else []
-            maximums[job.index] = supply.slot_count if job.is_pending else 0.0
+        maximums = self._adopt_census()
         if not maximums.any():
             self._adopt(maximums, box_counts)
             return
@@ -207,13 +221,36 @@ class Planner:
                 ),
                 box_counts,
             )
-        result = yield from compute_entitlements(
-            requirements, self._claims, maximums, fleet, census
-        )
+            if len(jobs) * pass_seconds > 2 * MAX_STEP_SECONDS:
+                self._resume_time = self._state.time + SETTLING_SECONDS * self._state.time_scale
+                yield 0.0
+        result = yield from compute_entitlements(requirements, self._claims, maximums, census)
         class_indices = np.full(len(self._fleet.boxes), -1)
         class_indices[fleet.box_indices] = result.class_indices
         self._adopt(result.slot_counts, box_counts)
         self._placer.suitability.set_preferences(class_indices.tolist(), result)
+
+    def _adopt_census(self) -> FloatArray:
+        """Return the most slots that each job could use."""
+        jobs, census, fleet = self._placer.jobs, self._census, self._census.fleet
+        self.capacity = np.array(
+            [fleet.slot_counts.sum(), fleet.compute_units.sum(), fleet.uplinks.sum()]
+        )
+        self._placer.suitability.slow_uplink_mbps = census.slow_uplink_mbps
+        maximums = np.zeros(len(jobs))
+        take_known_snapshot = cache(partial(self._fleet.take_snapshot, include_offline=True))
+        for job in jobs:
+            supply = census.supplies[job.requirements]
+            job.supply, job.needs_scan = supply, True
+            if job.grant_count == 0:
+                job.lease_seconds = supply.lease_seconds
+            is_short = supply.box_count < job.job.spec.min_updates
+            job.obstacles = find_obstacles(job.requirements, fleet) if is_short else []
+            job.is_unpublishable = bool(
+                job.obstacles and find_obstacles(job.requirements, take_known_snapshot())
+            )
+            maximums[job.index] = supply.slot_count if job.is_pending else 0.0
+        return maximums
 
     def _adopt(self, slot_counts: FloatArray, box_counts: FloatArray) -> None:
         now = self._state.time

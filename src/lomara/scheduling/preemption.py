@@ -1,7 +1,8 @@
 """Preemption: the last resort for a job that will miss its share while it waits for leases to end.
 
-A job preempts only leases that were granted before its entitlement rose, and a victim keeps its
-own share. Losing a lease raises no entitlement, so there are no loops.
+A job preempts leases that were granted before its entitlement rose, and losing a lease raises no
+entitlement. A job at risk also preempts much cheaper leases, but only on a box that has had no
+preemption for a whole window. So there are no loops. A victim always keeps its own share.
 """
 
 from collections import defaultdict
@@ -25,6 +26,10 @@ MAX_BENEFICIARY_FILL = 0.9  # Of its entitlement.
 MIN_WAIT_SECONDS = 4.0
 # It waits at most this multiple of the age of the leases that it would preempt.
 WAIT_PER_AGE = 2.0
+# A job is at risk below this forecast share. Its price must be this multiple of its victims'.
+RISK_SHARE = 0.92
+RISK_PRICE_FACTOR = 8.0
+RISK_REMAINING_SECONDS = 60.0  # It waits for a lease that ends sooner.
 # A victim's windows stay above this share after they lose the preempted device time.
 VICTIM_SHARE = 0.915
 VICTIM_FILL = 0.95  # Of the slots of its floor.
@@ -33,6 +38,7 @@ HANDOVER_PERIOD = -1
 # One pass examines about this many boxes.
 SAMPLE_SIZE = 1000
 MIN_RETRY_SECONDS = 0.5
+MAX_RETRY_SECONDS = 5.0
 RETRY_FRACTION = 0.15
 
 
@@ -49,7 +55,9 @@ class Preemptor:
             if job.is_starving
             and not job.obstacles
             and job.get_fill() < MAX_BENEFICIARY_FILL
-            and now < job.entitlement_rise_time + WINDOW_SECONDS
+            and (
+                now < job.entitlement_rise_time + WINDOW_SECONDS or job.forecast_share < RISK_SHARE
+            )
         ]
         if not jobs or not any(_can_spare_slots(job, 1.0) for job in placer.jobs):
             return
@@ -62,8 +70,8 @@ class Preemptor:
             if missing < 0.5 or job.job.demand != "train" or job.is_at_lease_limit():
                 continue
             # The older the leases that it may preempt, the less a few seconds matter.
-            elapsed = now - job.entitlement_rise_time
-            job.next_preemption_time = now + MIN_RETRY_SECONDS + RETRY_FRACTION * elapsed
+            delay = MIN_RETRY_SECONDS + RETRY_FRACTION * (now - job.entitlement_rise_time)
+            job.next_preemption_time = now + min(delay, MAX_RETRY_SECONDS)
             groups = placer.suitability.list_groups(job, self._fleet)
             indices = self._fleet.list_online_indices(groups)
             sample = self._generator.choice(indices, min(len(indices), SAMPLE_SIZE), replace=False)
@@ -130,6 +138,7 @@ def _plan_for_job(
                 box, [Reservation(job, HANDOVER_PERIOD, job.count_slots(box.capacity))]
             )
             missing -= job.count_slots(box.capacity)
+            box.preemption_time = now
             for victim in victims:
                 yield PreemptLease(victim.lease.id)
 
@@ -145,7 +154,7 @@ def _select_victims(box: BoxState, demand: Demand, now: float) -> list[RunningLe
     slices = list_slices(box, now)
     victims = []
     for index, running in reversed(list(enumerate(box.leases.values()))):
-        if running.lease.start_time < demand.job.entitlement_rise_time and all(
+        if _is_preemptible(box, running, demand.job, now) and all(
             _can_spare_slots(owner, slot_count) for owner, slot_count in running.charges
         ):
             victims.append(running)
@@ -153,6 +162,15 @@ def _select_victims(box: BoxState, demand: Demand, now: float) -> list[RunningLe
             if find_start_time(box, slices, demand, now) <= now:
                 return victims
     return []
+
+
+def _is_preemptible(box: BoxState, running: RunningLease, job: JobState, now: float) -> bool:
+    return running.lease.start_time < job.entitlement_rise_time or (
+        job.forecast_share < RISK_SHARE
+        and running.end_time > now + RISK_REMAINING_SECONDS
+        and now >= box.preemption_time + WINDOW_SECONDS
+        and all(RISK_PRICE_FACTOR * owner.price < job.price for owner, _ in running.charges)
+    )
 
 
 def _can_spare_slots(job: JobState, lost_slot_count: float) -> bool:

@@ -2,6 +2,7 @@
 
 import math
 
+from lomara.scheduling.difficulty import update_difficulty
 from lomara.scheduling.jobs import JobState
 from lomara.scheduling.ledger import WINDOW_SECONDS
 
@@ -11,10 +12,10 @@ BELOW_TARGET_SLOPE = 0.3
 ABOVE_TARGET_SLOPE = 1.5
 MIN_LOGARITHM = -10.0
 MAX_LOGARITHM = 5.0
-# The price doubles at this forecast share. The excess grows e times for each SHARE_SCALE below
-# it, and linearly after MAX_EXPONENT of those, so that one job's loss does not idle the fleet.
+# Before its factor, the urgency is 1 at this forecast share. It grows e times for each SHARE_SCALE
+# below, and linearly after MAX_EXPONENT of those, so that one job's loss does not idle the fleet.
 CRITICAL_SHARE = 0.96
-SHARE_SCALE = 0.02
+SHARE_SCALE = 0.024
 MAX_EXPONENT = 2.5
 # Over this range above the safe share, the price passes from all device time to the useful part.
 SAFE_SHARE = 0.935
@@ -22,27 +23,26 @@ USEFUL_SHARE_RANGE = 0.06
 # The forecast assumes that a surplus of slots lasts for one lease, within these limits, and a
 # deficit only until other leases end. That of a synchronous or scarce job lasts as a surplus does.
 MIN_SURPLUS_SECONDS = 60.0
-MAX_SURPLUS_SECONDS = 200.0
+MAX_SURPLUS_SECONDS = 280.0
 DEFICIT_SECONDS = 30.0
 # Evaluations are few and short, so they go first.
 EVALUATION_PRICE = 1e15
-# A job with no entitlement takes only what no other job can.
+# A job that has no entitlement, or cannot publish, takes only what no other job can.
 MIN_PRICE = 1e-6
 
 # The mean price follows the price with this time constant, or by this fraction at each refresh
 # while the fleet fills.
-MEAN_PRICE_SECONDS = 80.0
+MEAN_PRICE_SECONDS = 110.0
 FILLING_MEAN_WEIGHT = 0.3
 
 # The scarcity of a round scales the job's price in it. It is about 1 when the job can still reach
 # this multiple of the boxes that it needs.
-SCARCE_REACH = 1.1
+SCARCE_REACH = 1.2
 SCARCITY_EXPONENT = 3.0
 MIN_SCARCITY = 0.1
 MAX_SCARCITY = 2.0
-# A job that needs most of its boxes can hardly make up for a loss. Its forecast is lowered by this
-# much, and by the boxes that it cannot reach.
-SCARCE_MARGIN = 0.02
+# A job that needs most of its boxes can hardly make up for a loss, so its forecast is lowered by
+# the boxes that it cannot reach in this many rounds at most.
 PRICED_ROUND_COUNT = 12
 
 
@@ -50,7 +50,7 @@ def compute_price(job: JobState, fill: float | None = None) -> float:
     """Return the job's price at `fill`, which defaults to the one that it has now."""
     if not job.is_pending:
         return EVALUATION_PRICE
-    if job.ledger.entitled_slot_count <= 0:
+    if job.ledger.entitled_slot_count <= 0 or job.is_unpublishable:
         return MIN_PRICE
     if fill is None:
         fill = job.get_fill()
@@ -65,7 +65,8 @@ def compute_price(job: JobState, fill: float | None = None) -> float:
     share = job.forecast_share + (fill - job.level) * seconds / job.window_seconds
     if share > SAFE_SHARE:
         share -= job.lost_fraction * min(1.0, (share - SAFE_SHARE) / USEFUL_SHARE_RANGE)
-    return math.exp(logarithm) * (1 + _compute_urgency(CRITICAL_SHARE - share))
+    urgency = job.urgency_factor * _compute_urgency(CRITICAL_SHARE - share)
+    return math.exp(logarithm) * (1 + urgency)
 
 
 def _compute_urgency(shortfall: float) -> float:
@@ -82,6 +83,7 @@ def update_prices(job: JobState, elapsed: float) -> None:
         return
     job.surplus_seconds = min(max(job.lease_seconds, MIN_SURPLUS_SECONDS), MAX_SURPLUS_SECONDS)
     _update_scarcities(job)
+    update_difficulty(job, elapsed)
     # The slots of a synchronous or scarce job vary in a round, which says nothing about the next.
     if job.quota is not None:
         job.mean_price = compute_price(job, job.level)
@@ -113,4 +115,4 @@ def _update_scarcities(job: JobState) -> None:
         round_count = math.ceil(WINDOW_SECONDS / job.job.spec.round_seconds)
         round_count = min(round_count, PRICED_ROUND_COUNT - 1)
         shortages = [max(0.0, job.level - reach) for reach in reaches[1 : 1 + round_count]]
-        job.forecast_share -= SCARCE_MARGIN + sum(shortages) / round_count
+        job.forecast_share -= sum(shortages) / round_count

@@ -75,6 +75,10 @@ class BoxQueue:
     def add(self, box: BoxState) -> None:
         self._changed[box] = None
 
+    def discard(self, box: BoxState) -> None:
+        """A follower visits no box, so it would take over with every full box in its queue."""
+        self._changed.pop(box, None)
+
     def add_idle_boxes(self) -> None:
         """One visit offers a box to all jobs, whereas each new job would search every idle box."""
         for group in self._fleet.groups:

@@ -10,7 +10,7 @@ from lomara.scheduling.drf import FloatArray
 from lomara.scheduling.ledger import WINDOW_SECONDS, Ledger
 
 # A round's leases should have started after this part of the time in which they can.
-START_WINDOW_FRACTION = 0.75
+START_WINDOW_FRACTION = 0.9
 SHAPE_LEARNING_RATE = 0.5
 MAX_BURST_FACTOR = 1.5
 # Rounds differ, so the forecast share is lowered by this much.

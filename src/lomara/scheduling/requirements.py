@@ -14,7 +14,7 @@ from lomara.scheduling.fleet import FleetSnapshot
 MEGABITS_PER_BYTE = 1 / BYTES_PER_MEGABIT
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(frozen=True, slots=True, eq=False)
 class Requirements:
     spec: TaskSpec
     tenants: tuple[str, ...]
@@ -49,6 +49,13 @@ class Requirements:
         uplinks = self.spec.uplink_mbps or fleet.uplinks
         upload_seconds = self.upload_bytes * MEGABITS_PER_BYTE / uplinks
         return self._compute_preparation_seconds(fleet, work_fraction) + upload_seconds
+
+    def compute_lease_rates(self, fleet: FleetSnapshot) -> tuple[FloatArray, FloatArray]:
+        """Return the fraction of time for which each box can hold a lease, and its seconds."""
+        durations = self.compute_durations(fleet)
+        eligible = self.find_offering_boxes(fleet) & self.find_large_enough_boxes(fleet)
+        eligible &= durations <= self.time_limit
+        return np.clip(durations / self.spec.round_seconds, 1e-6, 1.0) * eligible, durations
 
     def compute_least_uplinks(self, fleet: FleetSnapshot) -> FloatArray:
         """Return the smallest slice with which a lease on each box ends within time_limit."""

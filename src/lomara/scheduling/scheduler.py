@@ -50,6 +50,7 @@ class SavedJob(msgspec.Struct, array_like=True):
     ledger: SavedLedger
     train_seconds: float
     slow_box_credit: float
+    difficulty_correction: float = 0.0
 
 
 class SavedScheduler(msgspec.Struct):
@@ -90,7 +91,12 @@ class Scheduler(StateObserver):
     def save(self) -> bytes:
         now = self._state.time
         jobs = {
-            name: SavedJob(job.ledger.save(now), float(job.train_seconds), job.slow_box_credit)
+            name: SavedJob(
+                job.ledger.save(now),
+                float(job.train_seconds),
+                job.slow_box_credit,
+                float(job.difficulty_correction),
+            )
             for name, job in self._jobs.items()
         }
         return msgspec.msgpack.encode(
@@ -108,13 +114,14 @@ class Scheduler(StateObserver):
             job.pending_since = saved_job.ledger.samples[0][0]
             job.train_seconds = saved_job.train_seconds
             job.slow_box_credit = saved_job.slow_box_credit
+            job.difficulty_correction = saved_job.difficulty_correction
 
     def plan(self) -> Iterator[GrantLease | PreemptLease]:
         """Yield the decisions that are due. The caller applies each one before it resumes."""
         now, planner, queue = self._state.time, self._planner, self._queue
         self._count_backlog()
         self._prepare(now)
-        self.has_pending_work = planner.is_solving
+        self.has_pending_work = planner.has_pending_step
         if not planner.has_targets or planner.is_awaiting_composition():
             return
         self.has_pending_work = True
@@ -146,7 +153,7 @@ class Scheduler(StateObserver):
         if now >= self._next_preemption_time and not planner.is_solving:
             self._next_preemption_time = now + PREEMPTION_INTERVAL_SECONDS
             yield from self._preemptor.plan(placer, now)
-        self.has_pending_work = planner.is_solving
+        self.has_pending_work = planner.has_pending_step
 
     def follow(self) -> None:
         """Keep the entitlements and prices current on a follower, for when it takes over."""
@@ -183,7 +190,7 @@ class Scheduler(StateObserver):
             jobs = [
                 job for job in self._jobs.values() if job.is_pending or job.job.demand != "none"
             ]
-            self._placer = Placer(jobs, self._timers)
+            self._placer = Placer(jobs, self._timers, self._placer.lookahead_budget)
             planner.restart(self._placer)
             self._queue.add_idle_boxes()
         while self._deferred_jobs:
@@ -260,7 +267,7 @@ class Scheduler(StateObserver):
             self._record_samples(now)
         box = self._fleet.boxes[lease.box]
         job = self._jobs.get(lease.job)
-        charges = [(job, float(lease.slot_count))] if job else self._find_charges(lease)
+        charges = job.get_charges(lease.slot_count) if job else self._find_charges(lease)
         seconds = lease.deadline - lease.start_time
         if job is not None and lease.train:
             seconds = estimate_lease_seconds(box, job, lease.uplink_mbps, lease.work_fraction)
@@ -269,6 +276,8 @@ class Scheduler(StateObserver):
             is_slow = box.capacity.uplink_mbps < self._placer.suitability.slow_uplink_mbps
             job.slow_box_credit = max(credit - is_slow, -1.0)
         running = box.leases[lease.id] = RunningLease(lease, lease.start_time + seconds, charges)
+        if box.box.free_slot_count == 0:
+            self._queue.discard(box)
         for job, slot_count in charges:
             job.leases[lease.id] = running
             job.ledger.add_slots(slot_count, now)
@@ -363,6 +372,6 @@ class Scheduler(StateObserver):
                     parts = self._divide_among_tasks(tasks)
                     fractions[tasks] = sum(parts[name] for name in job.job.tasks)
                 slot_count = fractions[tasks] * running.lease.slot_count
-                running.charges.append((job, slot_count))
+                running.charges = [*running.charges, (job, slot_count)]
                 job.leases[lease_id] = running
                 job.ledger.add_slots(slot_count, self._state.time)

@@ -89,6 +89,12 @@ def size_lease(
     )
 
 
+def _compute_uplink_reserve(box: BoxState, profile: GroupProfile) -> float:
+    """Return the uplink that a new lease leaves for the leases that may join it."""
+    other_lease_count = max(0, profile.max_lease_count - len(box.leases) - 1)
+    return other_lease_count * UPLINK_RESERVE * box.capacity.uplink_mbps / profile.max_lease_count
+
+
 def _choose_uplink(
     box: BoxState, job: JobState, profile: GroupProfile, fraction: float, now: float
 ) -> float:
@@ -99,7 +105,7 @@ def _choose_uplink(
     if other_lease_count > 0 and (
         (free.free_compute_units - job.compute_units) * _SLACK >= profile.least_compute_units
     ):
-        reserve = other_lease_count * UPLINK_RESERVE * total / profile.max_lease_count
+        reserve = _compute_uplink_reserve(box, profile)
         uplink = min(suitable, max(free_uplink - reserve, free_uplink / (other_lease_count + 1)))
     elif free_uplink <= suitable * LAST_LEASE_FACTOR:
         uplink = free_uplink
@@ -122,10 +128,7 @@ def _widen_uplink(
     box: BoxState, job: JobState, profile: GroupProfile, uplink: float, safe_uplink: float
 ) -> float:
     """Return a slice for a lease that is short of time, which leaves the other slots usable."""
-    other_lease_count = max(0, profile.max_lease_count - len(box.leases) - 1)
-    reserve = (
-        other_lease_count * UPLINK_RESERVE * box.capacity.uplink_mbps / profile.max_lease_count
-    )
+    reserve = _compute_uplink_reserve(box, profile)
     # Beyond this slice, the upload is too small a part of the lease to matter.
     useful_uplink = job.upload_megabits / (NEGLIGIBLE_UPLOAD_FRACTION * job.train_seconds + 1e-9)
     return max(uplink, min(safe_uplink, useful_uplink, box.box.free_uplink_mbps - reserve))

@@ -12,8 +12,8 @@ from lomara.scheduling.fleet import BoxGroup, BoxState, Fleet, get_bin_uplink, g
 from lomara.scheduling.jobs import JobState
 
 # A preference is a factor on a job's price. These weights apply to its logarithm.
-PINNED_WEIGHT = 0.375  # For a placement that the entitlement's solution needs or excludes.
-DENSITY_WEIGHT = 0.375  # For leaving boxes to the jobs that depend on them.
+PINNED_WEIGHT = 0.5  # For a placement that the entitlement's solution needs or excludes.
+DENSITY_WEIGHT = 0.2  # For leaving boxes to the jobs that depend on them.
 THROUGHPUT_WEIGHT = 0.25  # For a lease that is short for its job.
 MAX_DENSITY = 3.0
 # Slices are sized again when the jobs that a lease may meet have changed by this much.

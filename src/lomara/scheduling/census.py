@@ -1,0 +1,91 @@
+"""What one snapshot of the fleet can give each job, and which boxes are alike for all of them."""
+
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from lomara.scheduling.fleet import FleetSnapshot
+from lomara.scheduling.requirements import Requirements
+
+_UPLINK_CLASSES_PER_OCTAVE = 4
+# A model of CPU time, as in max_min.
+_SECONDS_PER_PASS = 1e-4
+_SECONDS_PER_ELEMENT = 4e-8
+
+
+def estimate_pass_seconds(element_count: int) -> float:
+    """Return the CPU time of a few array operations on `element_count` elements."""
+    return _SECONDS_PER_PASS + element_count * _SECONDS_PER_ELEMENT
+
+
+@dataclass(frozen=True, slots=True)
+class Supply:
+    """What the online fleet could give one job if no other job ran."""
+
+    box_count: int = 0
+    slow_fraction: float = 0.0  # Of those boxes.
+    slot_count: float = 0.0  # One lease per round on each box, within max_leases.
+    slots_per_lease: float = 1.0
+    lease_seconds: float = 0.0  # The mean, at median speed and the largest slice.
+    downlink_mbps: float = 1.0  # The harmonic mean.
+    fleet_fraction: float = 1.0  # Its boxes over all boxes.
+    # The mean fraction of a box's compute that a lease takes beyond its fraction of the slots.
+    compute_excess: float = 0.0
+
+
+class Census:
+    """Jobs are added one at a time, so a submission costs one pass over the boxes."""
+
+    def __init__(self, fleet: FleetSnapshot) -> None:
+        self.fleet = fleet
+        self.slow_uplink_mbps = fleet.compute_slow_uplink()
+        self.supplies: dict[Requirements, Supply] = {}
+        # Per box. Its importance is the largest fraction of any job's supply that it is.
+        self.importances, self.job_counts, self._largest_slices = np.zeros((3, len(fleet.uplinks)))
+        self._keys = np.zeros(len(fleet.uplinks), dtype=np.uint64)
+        self._generator = np.random.default_rng(0)
+
+    def add_job(self, job: Requirements) -> None:
+        fleet = self.fleet
+        rates, durations = job.compute_lease_rates(fleet)
+        eligible = rates > 0
+        count = int(eligible.sum())
+        if count == 0:
+            self.supplies[job] = Supply()
+            return
+        slot_counts = job.compute_slot_counts(fleet) * eligible
+        self._keys += self._hash_values(slot_counts)
+        self.job_counts += eligible
+        np.maximum(self.importances, eligible / count, out=self.importances)
+        slices = job.compute_least_uplinks(fleet) * eligible
+        np.maximum(self._largest_slices, slices, out=self._largest_slices)
+        usable_slot_count = float(rates @ slot_counts)
+        excesses = job.spec.compute_units / fleet.compute_units - slot_counts / fleet.slot_counts
+        self.supplies[job] = Supply(
+            box_count=count,
+            slow_fraction=int((eligible & (fleet.uplinks < self.slow_uplink_mbps)).sum()) / count,
+            slot_count=min(
+                usable_slot_count, (job.spec.max_leases or np.inf) * float(slot_counts.max())
+            ),
+            slots_per_lease=usable_slot_count / float(rates.sum()),
+            lease_seconds=float(durations @ eligible) / count,
+            downlink_mbps=count / float((eligible / fleet.downlinks).sum()),
+            fleet_fraction=count / len(eligible),
+            compute_excess=float(excesses.clip(0) @ eligible) / count,
+        )
+
+    def compute_class_keys(self) -> NDArray[np.uint64]:
+        """Boxes with equal keys can run the same jobs in the same combinations."""
+        fleet = self.fleet
+        uplink_demands = self._largest_slices * np.minimum(fleet.slot_counts, self.job_counts)
+        uplink_bins = np.floor(np.log2(fleet.uplinks) * _UPLINK_CLASSES_PER_OCTAVE) % 4096
+        return (
+            self._keys
+            + self._hash_values(fleet.slot_counts)
+            + self._hash_values(np.unique(fleet.compute_units, return_inverse=True)[1])
+            + self._hash_values((uplink_bins + 1) * (uplink_demands > fleet.uplinks))
+        )
+
+    def _hash_values(self, values: NDArray[np.generic]) -> NDArray[np.uint64]:
+        return values.astype(np.uint64) * self._generator.integers(2**64, dtype=np.uint64)
