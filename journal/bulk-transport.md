@@ -70,3 +70,29 @@ callback, without waking its task.
 
 The low-water mark is 1 MiB after all, and 256 KiB once a process's marks total 512 MiB, which bounds the
 kernel memory. One worker with 333 slow TLS connections cost 2.07 against 2.28, in one run each.
+
+## On Zen 3
+
+One thread in isolation, CPU-s/GB with OpenSSL 3.6: encrypting takes 0.41 and decrypting 0.44, each `MemoryBIO`
+call 0.04, and TCP 0.13 to send and 0.11 to receive. That is 1.2 down and up, against about 2.0 in a worker at
+20 MB x 256.
+
+To see through the noise, the six workers of one cluster ran different variants, rotated over six runs. Medians of
+the workers' CPU-s/GB, whose runs spread by 0.2 either way:
+
+| Variant | 20 MB x 256 | 4 MB x 2,000 | Outcome |
+| --- | --- | --- | --- |
+| None | 2.27 | 2.97 | |
+| No `rep movsb` in glibc's `memcpy`, as in all rows below | 2.22 | 2.92 | Not kept |
+| `SSLSocket` with `TCP_CORK` | 2.43 | 3.05 | Not kept: system time rose by 0.3 |
+| 1 MiB for each write | 2.07 | 2.85 | Kept as four pieces in a turn |
+| `_sslobj.read`, and pieces of 256 KiB | 2.08 | 2.84 | Kept |
+| A heap that is never trimmed, in huge pages | 1.99 | 2.90 | Not kept: a second series gained 0.04 to 0.09, and huge pages took 25 MB a worker |
+
+- Receiving cost 1.1 in isolation, and 0.7 without `rep movsb`. That looked like the answer, but the workers did not
+  confirm it. The isolated test's page-aligned buffer was the likely cause.
+- AES-128, selected through `OPENSSL_CONF`, saved at most 0.03 each way in isolation.
+- The first loop over pieces ran until the socket was full, which leaves ciphertext behind for each slow download.
+  With the heap settings, it added 1 GB of RSS over 2,000 connections. The loop now polls the socket before each piece.
+- Without a chain in its certificate file, a server builds and verifies its own in every handshake. An explicit one
+  took the handshake from 0.79 to 0.67 ms on Zen 5.

@@ -189,3 +189,51 @@ CPU-s/GB on Zen 3, from single profiled runs shortly before the last two changes
 
 Over slow connections, 2.5 with TLS needs a record layer without Python and its copies: kernel TLS or a
 compiled transport.
+
+## The third pass
+
+On idle Zen 3 machines with OpenSSL 3.6.5; medians (ranges) of three runs. One commit's cost differed by
+10% between machines and hours, so only figures that ran alternately compare. CPU-s/GB:
+
+| Load | Plain, `8d62c57` | `ae7c909` | TLS, `8d62c57` | `ae7c909` |
+| --- | --- | --- | --- | --- |
+| 20 MB x 256 | 1.29 (1.25-1.32) | 1.30 (1.28-1.31) | 2.41 (2.26-2.66) | 2.39 (2.28-2.75) |
+| 200 MB x 64 | 1.91 (1.62-1.98) | 1.79 (1.70-1.89) | 2.96 (2.82-3.31) | 3.07 (2.75-3.14) |
+| 4 MB x 2,000 at 9.6 Mbps | 1.75 (1.64-2.03) | 1.57 (1.49-1.60) | 3.58 (3.52-3.94) | 3.60 (3.45-3.97) |
+
+Only the plain cost over slow connections moved by more than this series' noise. The steps, each in its own series:
+
+| Change | Load, with TLS | Before | After |
+| --- | --- | --- | --- |
+| Small uploads stay in memory (`838fd01`), with [an explicit chain](bulk-transport.md#on-zen-3) | 4 MB x 2,000 | 3.64 (3.47-3.73) | 3.23 (3.22-3.32) |
+| Larger turns between nodes (`ae7c909`), with glibc settings that were later dropped | 200 MB x 64 | 2.95 (2.80-2.99) | 2.73 (2.67-2.78) |
+| The same, updates a second | | 7.5 (7.1-7.7) | 9.1 (8.9-9.2) |
+| `8d3361c` and `ae7c909`, four runs | 4 MB x 2,000 | 3.41 (3.30-3.63) | 3.38 (3.15-3.57) |
+
+- **A write buffer held the whole upload.** Past the spool's memory, a 4 MB update got a 4 MiB buffer and was
+  written to a file all the same. The spool ratio fell from 0.33 to 0.04 at the same peak RSS.
+- **The third node started late.** Its fetch of a new model was one of 13 equal streams on the holder, so it
+  ended with the downloads, 1.6 s into a round of 6 s.
+- **Durable bytes at 200 MB x 64** are 14 blobs for 64 updates, or 0.219, when each of six workers makes one sum
+  a round. The excess came from the first round: uploads to new files ended over 4 s after those in memory, and
+  five workers made two sums. A longer wait for all would raise the latency of steady traffic, so it is 7 s only
+  when it takes in every upload in progress (`a2a3863`). On the busy machine, two runs before gave 0.253 and 0.258,
+  and one after 0.225. Idle machines give 0.225 to 0.230 either way. Less needs fewer workers for the job.
+
+### Measured and not kept
+
+| Option | Result |
+| --- | --- |
+| Follower reads from the local etcd member, confirmed by a quorum only without progress | 0.02 of an idle cluster's 0.33 core, in clusters that ran side by side. Too little for a weaker read. |
+| etcd with a Raft heartbeat of 80 ms, a backend batch of 1 s and `GOMAXPROCS=1` | 0.31 to 0.23 over slow connections. Most of it is `GOMAXPROCS`, which risks heartbeats in a large cluster. |
+| `saxpy` instead of a multiply and an add | 0.03 less in isolation, for SciPy in every worker. |
+| Python 3.14, with AES-128 | The workers' user time over slow connections rose from 2.33 to 2.58. |
+
+### Two findings that remain
+
+- **Handshakes cost more than was thought.** A trial sent each lease of a busy job to the worker that holds its
+  box's control connection, so that the bulk connection is reused. Over slow connections with TLS that gave 2.87
+  (2.82-3.14) against 3.60, and in another series 2.77 (2.63-2.80) against 3.18 (3.02-3.46).
+- **The forecast was biased by the low-water mark.** It divided the bytes read by the time until now, while up to
+  1 MiB waited in the kernel, so a slow upload never seemed less than a second from its end. With OpenSSL 3.0 sums
+  had 7 updates and the durable ratio was 0.32. Measured from the last read, they have 44, and the ratio is 0.046.
