@@ -133,11 +133,10 @@ def test_task_that_is_owed_less_than_one_lease_gets_leases_in_turn():
     assert 0.5 < window.device_seconds / window.entitled_seconds < 1.5
 
 
-def test_task_that_cannot_publish_takes_only_spare_slots():
-    tasks = [create_task("unpublishable", min_updates=30), create_task("a"), create_task("b")]
-    for slot_count, expected_count in ((1, 0), (3, 20)):
-        events, _ = simulate(create_workload([create_boxes(20, slot_count)], tasks, 100))
-        assert count_outcomes(events)["unpublishable", "uploaded"] == expected_count
+def test_task_collects_updates_from_a_busy_fleet_that_is_still_under_its_minimum():
+    tasks = [create_task("early", min_updates=30), create_task("a"), create_task("b")]
+    events, _ = simulate(create_workload([create_boxes(20, slot_count=1)], tasks, 300))
+    assert count_outcomes(events)["early", "uploaded"] == 20
 
 
 @pytest.mark.parametrize("seed", [22, 110])

@@ -24,7 +24,7 @@ GAIN_PER_WINDOW = 55.0
 DECAY_PER_WINDOW = 0.6
 # The correction leaves this fraction of the estimate, and is bounded for a job that no price helps.
 RETAINED_FRACTION = 0.3
-MAX_CORRECTION = 5.0
+MAX_CORRECTION = 3.0
 
 
 def update_difficulty(job: JobState, elapsed: float) -> None:

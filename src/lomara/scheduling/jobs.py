@@ -65,7 +65,6 @@ class JobState:
         # From the entitlement, the ledger and DRF. A fill is slots over entitled slots.
         self.supply = Supply()
         self.obstacles: list[str] = []  # Why too few online boxes can run it.
-        self.is_unpublishable = False  # Even the offline boxes would not suffice.
         self.entitled_slot_count = 0.0  # At the last solution, before scaling to the fleet now.
         self.least_slot_count = 1  # Per lease, for max_leases to permit the entitlement.
         self.drf_slot_count = 0.0
@@ -157,7 +156,7 @@ class JobState:
     def get_charges(self, slot_count: int) -> "Sequence[tuple[JobState, float]]":
         """Leases share the result, since a list for each would lengthen garbage collections."""
         if slot_count not in self._charges:
-            self._charges[slot_count] = [(self, float(slot_count))]
+            self._charges[slot_count] = ((self, float(slot_count)),)
         return self._charges[slot_count]
 
     def get_fill(self) -> float:

@@ -2,7 +2,6 @@
 
 import math
 from collections.abc import Generator, Sequence
-from functools import cache, partial
 
 import numpy as np
 from numpy.typing import NDArray
@@ -30,7 +29,7 @@ LARGE_FLEET_DRIFT = 0.2
 MAX_CENSUS_DRIFT = 0.01
 # Submissions come in bursts, and each discards the solution in progress. One that needs several
 # steps therefore starts only after this many real seconds without a change of the jobs.
-SETTLING_SECONDS = 0.5
+DEBOUNCE_SECONDS = 0.5
 # A job may preempt the leases that were granted before its entitlement rose by this factor.
 RISE_FACTOR = 1.1
 # Real seconds for which an idle fleet waits for a merged model.
@@ -188,11 +187,13 @@ class Planner:
         return np.asarray(self._offers @ group_sizes, dtype=float)
 
     def _can_extend_census(self) -> bool:
-        """A census cannot forget a job, so it is replaced when it has more than remain."""
+        """A census cannot forget a job, so it is replaced when one leaves."""
         census = self._census
         change_count = self._fleet.change_count - census.fleet.change_count
         is_recent = change_count <= MAX_CENSUS_DRIFT * len(census.fleet.uplinks)
-        return is_recent and len(census.supplies) <= len(self._placer.jobs)
+        return is_recent and census.supplies.keys() <= {
+            job.requirements for job in self._placer.jobs
+        }
 
     def _solve(self, *, is_urgent: bool) -> Generator[float, None, None]:
         """If `is_urgent`, a pooled estimate serves until the exact solution is ready."""
@@ -222,7 +223,7 @@ class Planner:
                 box_counts,
             )
             if len(jobs) * pass_seconds > 2 * MAX_STEP_SECONDS:
-                self._resume_time = self._state.time + SETTLING_SECONDS * self._state.time_scale
+                self._resume_time = self._state.time + DEBOUNCE_SECONDS * self._state.time_scale
                 yield 0.0
         result = yield from compute_entitlements(requirements, self._claims, maximums, census)
         class_indices = np.full(len(self._fleet.boxes), -1)
@@ -238,7 +239,6 @@ class Planner:
         )
         self._placer.suitability.slow_uplink_mbps = census.slow_uplink_mbps
         maximums = np.zeros(len(jobs))
-        take_known_snapshot = cache(partial(self._fleet.take_snapshot, include_offline=True))
         for job in jobs:
             supply = census.supplies[job.requirements]
             job.supply, job.needs_scan = supply, True
@@ -246,9 +246,6 @@ class Planner:
                 job.lease_seconds = supply.lease_seconds
             is_short = supply.box_count < job.job.spec.min_updates
             job.obstacles = find_obstacles(job.requirements, fleet) if is_short else []
-            job.is_unpublishable = bool(
-                job.obstacles and find_obstacles(job.requirements, take_known_snapshot())
-            )
             maximums[job.index] = supply.slot_count if job.is_pending else 0.0
         return maximums
 

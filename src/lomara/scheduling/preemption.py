@@ -2,7 +2,7 @@
 
 A job preempts leases that were granted before its entitlement rose, and losing a lease raises no
 entitlement. A job at risk also preempts much cheaper leases, but only on a box that has had no
-preemption for a whole window. So there are no loops. A victim always keeps its own share.
+preemption for a whole window. So there are no loops. A victim's forecast keeps its share.
 """
 
 from collections import defaultdict
@@ -55,9 +55,7 @@ class Preemptor:
             if job.is_starving
             and not job.obstacles
             and job.get_fill() < MAX_BENEFICIARY_FILL
-            and (
-                now < job.entitlement_rise_time + WINDOW_SECONDS or job.forecast_share < RISK_SHARE
-            )
+            and (now < job.entitlement_rise_time + WINDOW_SECONDS or _is_at_risk(job))
         ]
         if not jobs or not any(_can_spare_slots(job, 1.0) for job in placer.jobs):
             return
@@ -164,9 +162,13 @@ def _select_victims(box: BoxState, demand: Demand, now: float) -> list[RunningLe
     return []
 
 
+def _is_at_risk(job: JobState) -> bool:
+    return job.forecast_share < RISK_SHARE
+
+
 def _is_preemptible(box: BoxState, running: RunningLease, job: JobState, now: float) -> bool:
     return running.lease.start_time < job.entitlement_rise_time or (
-        job.forecast_share < RISK_SHARE
+        _is_at_risk(job)
         and running.end_time > now + RISK_REMAINING_SECONDS
         and now >= box.preemption_time + WINDOW_SECONDS
         and all(RISK_PRICE_FACTOR * owner.price < job.price for owner, _ in running.charges)

@@ -27,7 +27,7 @@ MAX_SURPLUS_SECONDS = 280.0
 DEFICIT_SECONDS = 30.0
 # Evaluations are few and short, so they go first.
 EVALUATION_PRICE = 1e15
-# A job that has no entitlement, or cannot publish, takes only what no other job can.
+# A job with no entitlement takes only what no other job can.
 MIN_PRICE = 1e-6
 
 # The mean price follows the price with this time constant, or by this fraction at each refresh
@@ -50,7 +50,7 @@ def compute_price(job: JobState, fill: float | None = None) -> float:
     """Return the job's price at `fill`, which defaults to the one that it has now."""
     if not job.is_pending:
         return EVALUATION_PRICE
-    if job.ledger.entitled_slot_count <= 0 or job.is_unpublishable:
+    if job.ledger.entitled_slot_count <= 0:
         return MIN_PRICE
     if fill is None:
         fill = job.get_fill()
