@@ -9,7 +9,7 @@ from lomara.scheduling.ledger import WINDOW_SECONDS
 # Slopes of the price's logarithm, against the job's slots over its floor or its target.
 BELOW_FLOOR_SLOPE = 2.0
 BELOW_TARGET_SLOPE = 0.3
-ABOVE_TARGET_SLOPE = 1.5
+ABOVE_TARGET_SLOPE = 2.5
 MIN_LOGARITHM = -10.0
 MAX_LOGARITHM = 5.0
 # Before its factor, the urgency is 1 at this forecast share. It grows e times for each SHARE_SCALE
