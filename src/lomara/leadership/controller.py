@@ -75,6 +75,7 @@ class Controller:
         self._commands: list[Command] = []
         self._granted: list[Lease] = []
         self._directory: Directory | None = None
+        self._new_links: set[str] = set()  # The workers that connected during the open batch.
         self._evaluated_splits: dict[str, int] = {}  # The round ID last judged, by job.
         self._expiry = ExpiryQueue(state)
         self._grants = GrantWriter(state)
@@ -149,7 +150,7 @@ class Controller:
             orders.pop(name, None)
         else:
             orders[name] += self._grants.create_repeated_orders(worker, hello.last_time)
-        orders[name].insert(0, create_directory(state))
+        self._new_links.add(name)
         self.sessions.record_frame(name)
         self._merger.record_connection(name, hello.merging_round_ids)
         self._repairer.record_connection(hello.info.node)
@@ -238,10 +239,10 @@ class Controller:
             context.orders[worker_name].append(order)
         self._granted.clear()
         directory = create_directory(self.state)
-        if directory != self._directory:
-            self._directory = directory
-            for worker_name in self.state.workers:
-                context.orders[worker_name].insert(0, directory)
+        recipients = self._new_links if directory == self._directory else self.state.workers
+        for worker_name in recipients:
+            context.orders[worker_name].insert(0, directory)
+        self._directory, self._new_links = directory, set()
         if context.deleted_blob_ids and self.state.time >= self._deletion_time:
             deletion, context.deleted_blob_ids = DeleteBlobs(context.deleted_blob_ids), []
             for worker_name in self.state.workers:
