@@ -31,8 +31,11 @@ class _Arrival:
         slot = self.slot
         if slot is None or slot.received_bytes == self.start_bytes:
             return self.earliest_time
-        seconds_per_byte = (now - self.start_time) / (slot.received_bytes - self.start_bytes)
-        return now + (slot.size - slot.received_bytes) * seconds_per_byte
+        # The kernel holds up to 1 MiB that arrived after the last read, so `now` would be biased.
+        elapsed_seconds = slot.progress_time - self.start_time
+        seconds_per_byte = elapsed_seconds / (slot.received_bytes - self.start_bytes)
+        end_time = slot.progress_time + (slot.size - slot.received_bytes) * seconds_per_byte
+        return now + abs(end_time - now)  # An overdue upload is expected to take as long again.
 
 
 class ArrivalForecast:
