@@ -213,7 +213,8 @@ class Controller:
                 self.apply(decision)
                 continue
             job = state.jobs[decision.job]
-            upload_worker = self._router.choose_worker(job, decision.uplink_mbps)
+            home_worker = state.boxes[decision.box].worker
+            upload_worker = self._router.choose_worker(job, decision.uplink_mbps, home_worker)
             if upload_worker is None:
                 scheduler.defer_job(job)
                 continue

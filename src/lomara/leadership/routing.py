@@ -19,6 +19,9 @@ LEASE_OVERHEAD_BYTES = 4e6
 MIN_LEASE_SECONDS = 0.1
 # Consecutive leases of a job tend to finish together, so this many share a worker and a sum.
 MIN_RUN_LENGTH = 4
+# With this many leases for each of its workers, a job's sums are large wherever a lease goes. A box
+# then uses its home worker, if that is one of them, and so reuses its bulk connection.
+MIN_HOME_LEASE_COUNT = 32
 # A new leader estimates the loads from a sample of the leases, because each delays its first grant.
 MAX_RESTORED_LEASE_COUNT = 25_000
 # A worker whose jobs' models total less than this, or than the mean, merges another job.
@@ -89,12 +92,25 @@ class UploadRouter:
         self._usable_loads = loads
         self._total_bytes_per_second = math.fsum(load.bytes_per_second for load in loads.values())
 
-    def choose_worker(self, job: Job, uplink_mbps: float) -> str | None:
-        """Return None if no worker has spool space for another upload of the job."""
+    def choose_worker(
+        self, job: Job, uplink_mbps: float, home_worker: str | None = None
+    ) -> str | None:
+        """Return None if no worker has spool space for another upload of the job.
+
+        home_worker is the one that holds the box's control connection.
+        """
         route = self._routes.get(job.name)
         if route is None:
             route = self._routes[job.name] = _Route([])
         size = job.upload_bytes if job.demand == "train" else 0
+        if (
+            home_worker is not None
+            and len(job.leases) >= MIN_HOME_LEASE_COUNT * len(route.workers)
+            and home_worker in route.workers
+            and self._can_accept(home_worker, size)
+        ):
+            self._add_load(home_worker, job, size, uplink_mbps)
+            return home_worker
         if (
             job.leases
             and 0 < route.run_length < MIN_RUN_LENGTH
@@ -138,12 +154,10 @@ class UploadRouter:
 
     def _find_worker(self, job_name: str, route: _Route, size: int) -> str | None:
         loads = self._usable_loads
-        mean_load = self._total_bytes_per_second / max(1, len(loads))
-        max_load = max(LIGHT_LOAD_BYTES_PER_SECOND, MAX_LOAD_RATIO * mean_load)
         if not route.workers:
             route.workers = rank_workers(job_name, loads)[:1]
         for name in route.workers:
-            if self._has_space(name, size) and loads[name].bytes_per_second < max_load:
+            if self._can_accept(name, size):
                 return name
         candidates = [name for name in rank_workers(job_name, loads) if self._has_space(name, size)]
         if not candidates:
@@ -152,6 +166,13 @@ class UploadRouter:
         if name not in route.workers:
             route.workers.append(name)
         return name
+
+    def _can_accept(self, worker_name: str, size: int) -> bool:
+        """Return whether the worker has spool space and is under the load bound."""
+        loads = self._usable_loads
+        mean_load = self._total_bytes_per_second / max(1, len(loads))
+        max_load = max(LIGHT_LOAD_BYTES_PER_SECOND, MAX_LOAD_RATIO * mean_load)
+        return self._has_space(worker_name, size) and loads[worker_name].bytes_per_second < max_load
 
     def _has_space(self, worker_name: str, size: int) -> bool:
         if worker_name not in self._usable_loads:
