@@ -98,10 +98,12 @@ class RangeCollector:
             logger.warning("job %s: %s", self._inputs.job, error.message)
             self._failure_counts[byte_range] += 1
             # On a loaded link any request can time out, so only a second failure of the same
-            # worker replaces it. An error that names none puts all in doubt.
-            suspects = {error.worker_name} if isinstance(error, RangeError) else keys.keys()
+            # worker replaces it. An error that names none excludes all.
+            unverified_workers = (
+                {error.worker_name} if isinstance(error, RangeError) else keys.keys()
+            )
             self._keys = await self._prepare_subtotals(
-                {name: key for name, key in keys.items() if name not in suspects}
+                {name: key for name, key in keys.items() if name not in unverified_workers}
             )
             if self._keys != keys or self._failure_counts[byte_range] >= MAX_ATTEMPT_COUNT:
                 raise _ConsumersEndedError
