@@ -95,3 +95,23 @@ def test_large_jobs_get_separate_mergers_whatever_their_order() -> None:
 
     assert len(set(mergers.values())) == 7
     assert assign_mergers(dict(reversed(model_sizes.items())), worker_names[::-1]) == mergers
+
+
+def test_only_a_busy_job_sends_a_lease_to_its_home_worker_and_within_the_load_bound() -> None:
+    state = create_state(4)
+    spec = SimpleNamespace(train_seconds=0.0)
+    job = SimpleNamespace(name="job", spec=spec, upload_bytes=200 * 10**6, demand="train")
+    state.jobs["job"], job.leases = job, {}
+    router, names = UploadRouter(state), list(state.workers)
+
+    def route_to_homes(homes: list[str]) -> list[str]:
+        for home in homes:
+            router.plan(state.workers)
+            name = job.leases[len(job.leases)] = router.choose_worker(job, 100.0, home)
+            state.workers[name].reserved_bytes += job.upload_bytes
+        return list(job.leases.values())[-len(homes) :]
+
+    assert len(set(route_to_homes(names))) == 1
+    route_to_homes(names * 100)
+    assert route_to_homes(names * 5) == names * 5
+    assert route_to_homes(names[:1] * 400).count(names[0]) < 200
