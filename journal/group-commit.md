@@ -229,11 +229,11 @@ Only the plain cost over slow connections moved by more than this series' noise.
 | `saxpy` instead of a multiply and an add | 0.03 less in isolation, for SciPy in every worker. |
 | Python 3.14, with AES-128 | The workers' user time over slow connections rose from 2.33 to 2.58. |
 
-### Two findings that remain
+### Two late findings
 
-- **Handshakes cost more than was thought.** A trial sent each lease of a busy job to the worker that holds its
+- **Handshakes cost more than was thought.** `cffd818` sends each lease of a busy job to the worker that holds its
   box's control connection, so that the bulk connection is reused. Over slow connections with TLS that gave 2.87
   (2.82-3.14) against 3.60, and in another series 2.77 (2.63-2.80) against 3.18 (3.02-3.46).
 - **The forecast was biased by the low-water mark.** It divided the bytes read by the time until now, while up to
   1 MiB waited in the kernel, so a slow upload never seemed less than a second from its end. With OpenSSL 3.0 sums
-  had 7 updates and the durable ratio was 0.32. Measured from the last read, they have 44, and the ratio is 0.046.
+  had 7 updates and the durable ratio was 0.32. Measured from the last read (`3a3c687`), they have 44, and the ratio is 0.046.

@@ -67,8 +67,8 @@ halved the leader's speed and blamed system calls. A sampler on `SIGALRM` inside
 
 ## What remains
 
-- The scheduler is 53% of a fill, and no function outside it is over 3%. Hardly a lease is granted in the
-  first 5 to 10 s, while each submission restarts the entitlement's census.
+- The scheduler was 53% of a fill, and no function outside it is over 3%. Each submission restarted the
+  entitlement's census; since `b729467` it extends it, and a follower drops full boxes from its queue.
 - Young collections pause a coordinator for 130 to 340 ms, and once took 849 ms at a takeover. Their trigger
   counts allocations less frees, so under churn they find the objects of every running lease. Collecting
   on a timer would promote the cycles of open connections to a generation that is never collected. Not tried.

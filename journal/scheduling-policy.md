@@ -40,6 +40,7 @@ the updates an hour. The consortium is at `--fleet-scale 0.1`, with its throughp
 | Plain DRF | 0.74, 46,553 | 0.59, 2,970 | 0.77, 2,299 | 0.31, 1,842 |
 | The first policy | 0.96, 49,665 | 0.96, 2,947 | 0.92, 2,313 | 0.77, 1,887 |
 | Prices | 0.96, 49,040 | 0.93, 3,001 | 0.92, 2,298 | 0.88, 1,958 |
+| Prices with [difficulty](#difficulty), at `39aa5b9` | 0.97, 48,985 | 0.94, 2,992 | 0.92, 2,320 | 0.92, 1,911 |
 
 Prices are not better everywhere. Seven hard workloads that passed before lose 0.01 to 0.03 of margin,
 and the consortium loses about 1% of throughput. On the idle machine, alternating three times
@@ -91,6 +92,60 @@ The real cluster showed one fault that the simulator cannot. A follower computed
 new leader assumed the present one for the last 600 s. After a split, that invented a deficit for one
 task and hid another's: the split test's share was 0.87 to 0.88 in four runs. With followers that
 compute it, and windows that continue through a split, it was 0.935 to 0.946 in three.
+
+## Difficulty
+
+Prices kept the share on 156 of 200 workloads, and half of the failures began in the first 100 s. To
+learn whether the placement or its prices were at fault, we reran 25 failing workloads seven times, each
+time multiplying every job's price by a constant that followed its last share. 18 then passed. So the
+placement could do it, and the feedback was too slow and too weak: a job that needs five times the
+price got it only by falling 0.04 short.
+
+A regression of those constants on declared values explained 45% of their variance: compute beyond the
+slot's part of the box, few boxes, and short leases. Being synchronous or filling a box added nothing.
+`difficulty.py` starts from that estimate and corrects it with an integral term, which had gained nothing
+in its earlier form.
+
+Seeds 0 to 519 and the hard workloads were the tuning set. The table is for 69 of them that were under
+0.912 in tuning, at `b729467`. A change is the mean difference of the worst share, in thousandths, with
+each difference limited to 25. Its standard error is about 1.4.
+
+| Variant | Pass | Change |
+| --- | --- | --- |
+| All | 38 | |
+| Without the estimate | 34 | -5.8 |
+| Without the correction | 27 | -4.7 |
+| Without preemption for a job at risk | 35 | -4.6 |
+| Without demoting a job that cannot publish, and with a lower limit on the risk | 32 | -4.4 |
+| `8d62c57` | 8 | -18.1 |
+
+The demotion was removed all the same, which with two later changes took the untuned workloads from 182 to
+176. It helped because the generator makes tasks that can never publish. A review showed what the
+simulator cannot, since all its boxes join at once: a task whose boxes enrol later lost its share
+(0.85 to 0.66) and published its first version up to 100 s later.
+
+| Tried | Result |
+| --- | --- |
+| Thin slices for jobs that need over 45% of their boxes, only to lengthen their leases | +0.3, for 4.6% less throughput. `slow-hospitals` rose to 0.845 and `synchronous-saturated` to 0.892, with 10% and 21% fewer updates. Not kept: it raises the metric and trains less. |
+| A job that is worse off than the dearest is never much cheaper | -0.4 |
+| A forecast of the dip when leases that started together end | +0.9, then -0.7 |
+| A forecast from the job's own recent fill; the whole quota early in a first round | Both lowered the mean. |
+| Lookaheads of 7 jobs and 12 leases; an exponential price down to 0.86 | No gain. |
+| Preempting the first fill's leases freely | +2.8 alone, and nothing beside preemption at risk. |
+| Preempting from a forecast of 0.94 | -2.0 |
+| No correction while the forecast is under 0.8 | The worst workload fell from 0.64 to 0.37. |
+| A cap of 2 on the correction, for 5 | `synchronous-saturated` fell from 0.85 to 0.80. At 5, a hopeless job took another's share on 20 boxes (0.93 to 0.79), and at 3 still does (0.88). |
+| Charging every wait 12 s | +1.1, and 0.008 more useful share. Kept. |
+| An evolution strategy over 63 constants, 940 pairs of runs | The mean rose by 0.004. A second one over 27, which skipped the leader kills through a bug of ours, gained nothing measurable. |
+
+The short-lease term at first took `slow-hospitals` from 0.76 to 0.58: the 2 MB job kept a slot of every
+box. It now fades as a job needs more of its boxes.
+
+The costs: on 1,124 workloads of up to 30 boxes, at `b729467`, the mean worst share rose by only 0.005 and
+a third more leases were revoked. Some preemptions serve a job that needs every box for `min_updates`,
+and gain it nothing. Two of those workloads lost 0.2 and 0.3 of share for a cause that we did not find.
+Between the floor and the whole entitlement, the forecast decides and DRF hardly does: with three equal
+tasks on a fleet that is fully owed, a light one gets 0.99, not the 1.01 of the first policy.
 
 ## Why the rest fail
 
