@@ -154,3 +154,62 @@ To `f9dc729`. The rolling restart and the command line were repeated to `514012d
   old merger could hold the total of a wiped node's sums, and now their only holder adds them.
   `test_a_subtotal_is_freed_with_its_sums` passed 324 of 324, since it waits for the thread that holds
   the buffer.
+
+## The check of link pacing and task difficulty
+
+A fourth model, which wrote none of the product, repeated the check on new seeds. No run reported a
+violation, and none was retried.
+
+Links are paced only above 16 workers, which no scenario has. Three runs therefore passed
+`worker_count` to `run_cluster`; the command line has no option for it.
+
+| Commit | Scenario, seed | Faults | Receipts | Versions recomputed | Longest lag, s | Note |
+| --- | --- | --- | --- | --- | --- | --- |
+| `b729467` | `share`, 21 | 5 | 2,576 | 206 | 1.0 | Worst shares 0.943, 0.949, 1.046 and 1.053 |
+| `b729467` | `merge`, 22 | 30 | 1,958 | 408 | 8.8 | |
+| `b729467` | `three`, 23 | 19 | 2,469 | 758 | 4.4 | |
+| `b729467` | `five`, 24 | 19 | 2,546 | 838 | 8.0 | On 3 cores |
+| `b729467` | `three`, 25 | 19 | 2,919 | 820 | 2.6 | 24 workers |
+| `b729467` | `merge`, 26 | 30 | 2,009 | 429 | 9.0 | 21 workers |
+| `eaf710d` | `share`, 31 | 5 | 2,550 | 203 | 2.0 | Worst shares 0.937, 0.945, 1.049 and 1.050 |
+| `eaf710d` | `merge`, 32 | 30 | 2,333 | 452 | 7.9 | |
+| `eaf710d` | `three`, 33 | 19 | 2,784 | 764 | 3.9 | 24 workers |
+| `eaf710d` | `five`, 34 | 19 | 2,958 | 799 | 3.7 | |
+
+| Commit | Other runs | Faults | Extent |
+| --- | --- | --- | --- |
+| `b729467` | Deterministic, seeds 41000-41399 | 2,056 | 34,028 receipts |
+| `b729467` | The same, seeds 42000-42199, with a large cluster's batching | 1,036 | 15,668 receipts |
+| `eaf710d` | Deterministic, seeds 43000-43399 | 2,047 | 33,180 receipts |
+| `b729467` | `lomara bench faults`, 3 coordinators, seed 231 | 34 | 18,271 leases, 362 versions |
+| `b729467` | The same, 5 coordinators, seed 232 | 44 | 15,215 leases, 327 versions |
+| `eaf710d` | The same, 3 coordinators, seed 233, `--fleet-scale 3` | 33 | 29,795 leases, 343 versions |
+
+Not covered: a rolling upgrade to these commits, and a fleet large enough for huge pages or a slow failover.
+
+### Power loss
+
+`consortium --fleet-scale 0.05 --size-scale 0.005 --time-scale 5` at `b729467`, on three separate servers
+of 2 cores with OpenSSL 3.0, and a fourth machine for the boxes. The leader, a follower and then all
+nodes lost power. The leader was then partitioned, its successor was partitioned inbound only, and the
+next was destroyed and replaced. Every promise was kept, without an allowance for clock skew, over 25,591
+receipts and 201 recomputed versions.
+
+- The worst share was 0.949, against 0.877 at `e3acf82`. All 657 revocations fell in the first 50 s.
+- The worst useful share was 0.752, against 0.948 in a simulation without faults. Of 400 uploads
+  without a receipt, 302 ended during or just after the two partitions, in which the boxes could still
+  reach the cut-off node.
+
+### The changed tests
+
+| Test | Verdict |
+| --- | --- |
+| The ingest test's `upload` phase | Stricter: the two earlier cases keep their parameters and assertions. About 74% of its bytes still pass through spool files. It does not assert that the kill met an update. |
+| `test_box_takes_short_leases_while_it_waits_for_a_long_one` | As strict for its defect: both forms fail before `9c2afde` and pass with it, and the new one bounds every idle gap. It would not notice a box that never gets a lease. |
+| The spool test's size, from 2 to 5 MiB | Needed, as uploads of up to 4 MiB may now stay in memory. Its assertions are unchanged. |
+| `test_task_that_cannot_publish_takes_only_spare_slots` | Added in `b729467`, and replaced when `e0f74e9` removed that behaviour. |
+
+- Disabling the branch that `9c2afde` added to `plan_wait` changes neither form's result, at `8d62c57` or
+  at `b729467`, so this test had already stopped covering that branch.
+- The old form fails now because the long task starts later: its two leases begin at 438 and 942 s at
+  `eaf710d`, and began at 312 and 744 s at `8d62c57`.
