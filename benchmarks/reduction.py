@@ -50,7 +50,7 @@ FAULTS = {
 
 
 def get_host(index: int) -> str:
-    return f"10.77.0.{index + 1}"
+    return f"198.18.0.{index + 1}"
 
 
 async def run_worker(directory: Path, index: int, options: argparse.Namespace) -> None:

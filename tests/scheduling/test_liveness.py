@@ -83,5 +83,6 @@ def test_box_takes_short_leases_while_it_waits_for_a_long_one(monkeypatch):
             end_times[event.lease.rpartition(":")[0]] = event.time
         elif isinstance(event, LeaseStart):
             idle_seconds.append(event.time - end_times.get(event.box, 0.0))
+    assert len(end_times) == 2
     assert max(idle_seconds) <= 5
     assert min(end_times.values()) >= 1195
