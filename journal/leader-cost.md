@@ -69,6 +69,7 @@ halved the leader's speed and blamed system calls. A sampler on `SIGALRM` inside
 
 - The scheduler was 53% of a fill, and no function outside it is over 3%. Each submission restarted the
   entitlement's census; since `b729467` it extends it, and a follower drops full boxes from its queue.
+  While 140 tasks arrive, the scheduler went from 6,523 (6,412-6,622) to 14,089 (13,681-15,015) decisions a second.
 - Young collections pause a coordinator for 130 to 340 ms, and once took 849 ms at a takeover. Their trigger
   counts allocations less frees, so under churn they find the objects of every running lease. Collecting
   on a timer would promote the cycles of open connections to a generation that is never collected. Not tried.
