@@ -59,7 +59,7 @@ fills of 39.4, 33.5 and 33.8 against 24.1, 31.9 and 30.2 s; reconnections of 26.
 | Hints for a round of many small sums are rarer | Making and encoding hints was up to about 10% of the leader. The gain was not isolated, and the publish lag was not measured. | Yes |
 | Huge pages for a heap over 256 MiB | Two followers replayed one log in 24.3 s with and 27.1 s without. Collapsing cost 2.5 s more in another thread, mostly while the heap grew. Two simulations at once: 21.3 s against 25.0 and 26.3. | Yes |
 | `PYTHONMALLOC=malloc` with glibc's huge pages | 30.2 s in that simulation. | No |
-| Leases share their tuple of base versions | 607,000 instead of 847,000 objects for the collection after a fill, but 0.32 against 0.33 s. | Yes |
+| Leases share their tuple of base versions | 607,000 instead of 847,000 objects for the collection after a fill, but 0.32 against 0.33 s. | No: `950fe1c` was reverted |
 | Look up a job's terms once for each batch | 3.9 against 2.3 µs a grant: worse. | No |
 
 py-spy misled twice. Without pausing the process it lost a third of the stacks' roots, and with pausing it

@@ -5,7 +5,6 @@ the decision on its update, which only the state machine makes. The lease is rem
 """
 
 from collections.abc import Iterator
-from functools import lru_cache
 
 from lomara.core.blobs import release_blob, retain_blob
 from lomara.core.commands import GrantLease
@@ -66,19 +65,13 @@ def get_answer(state: ClusterState, lease_id: str) -> Receipt | Rejection | None
     return Rejection(lease_id, code, f"lease {lease_id} ended without an accepted update")
 
 
-@lru_cache(maxsize=1024)
-def _get_base_versions(version: int, task_count: int) -> tuple[int, ...]:
-    """Leases share the tuple, because a garbage collection would visit each lease's own."""
-    return (version,) * task_count
-
-
 def grant_lease(context: Context, grant: GrantLease) -> Lease:
     state = context.state
     box, job = state.boxes[grant.box], state.jobs[grant.job]
     _validate_grant(box, job, grant)
     assert job.model_id is not None
     train = job.demand == "train"
-    base_versions = _get_base_versions(get_latest_version(state, job), len(job.tasks))
+    base_versions = (get_latest_version(state, job),) * len(job.tasks)
     # With more keyword arguments, CPython would pass them all through a temporary dictionary.
     lease = Lease(
         create_lease_id(box.name, box.next_sequence),

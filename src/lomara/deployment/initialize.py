@@ -87,10 +87,8 @@ class ClusterDirectory:
         )
         key = create_private_key()
         certificate = authority.issue_certificate(identity, key.public_key(), lifetime, hosts)
-        authority_pem, chain_pem = (
-            self.node_authority_path.read_text(),
-            encode_certificate(certificate),
-        )
+        authority_pem = self.node_authority_path.read_text()
+        chain_pem = encode_certificate(certificate)
         if is_node:
             # Without an explicit chain, OpenSSL builds and verifies one in every handshake.
             chain_pem += authority_pem

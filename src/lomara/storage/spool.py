@@ -100,8 +100,9 @@ class Spool:
     def allocate(self, size: int) -> Slot | None:
         capacity = round_to_size_class(size)
         # Beyond the spool's memory, a file is pointless if its write buffer would hold the upload.
-        fits_buffer = size <= _LARGE_CHUNK_BYTES and self._choose_chunk_size() == _LARGE_CHUNK_BYTES
-        if fits_buffer or self._memory_bytes + capacity <= self._memory_budget_bytes:
+        if self._memory_bytes + capacity <= self._memory_budget_bytes or (
+            size <= _LARGE_CHUNK_BYTES and self._choose_chunk_size() == _LARGE_CHUNK_BYTES
+        ):
             self._memory_bytes += capacity
             return _MemorySlot(self, self._buffers.allocate(size))
         if self._used_file_bytes + capacity > self._file_limit_bytes:
