@@ -115,8 +115,7 @@ class TlsStream(SocketStream):
 
     def _decrypt_into(self, destination: memoryview, offset: int) -> int:
         """Decrypt the buffered records to destination[offset:], and return the new offset."""
-        # SSLObject.read only forwards to _sslobj, which adds a Python call to each 16 KiB record.
-        read_record, end = getattr(self._tls, "_sslobj", self._tls).read, len(destination)
+        read_record, end = self._tls.read, len(destination)
         try:
             while offset < end:
                 byte_count: Any = read_record(end - offset, destination[offset:])
