@@ -70,7 +70,9 @@ async def run_worker(directory: Path, index: int, options: argparse.Namespace) -
                 for index, name in enumerate(names)
             ]
         ),
-        blobs=SimpleNamespace(load=load_blob, memory_cache=MemoryCache(0), peers=BlobPeers(config)),
+        blobs=SimpleNamespace(
+            load=load_blob, memory_cache=MemoryCache(0, BufferPool(0)), peers=BlobPeers(config)
+        ),
         buffers=BufferPool(10**10),
         compute_threads=ThreadPool("compute", 3),
         statistics=WorkerStatistics(),

@@ -55,7 +55,7 @@ class Cluster:
                 directory=SimpleNamespace(workers=self.workers),
                 blobs=SimpleNamespace(
                     load=partial(self._load, node),
-                    memory_cache=MemoryCache(0),
+                    memory_cache=MemoryCache(0, BufferPool(0)),
                     peers=SimpleNamespace(
                         client=self.client, get_address=lambda worker: worker.peer_address
                     ),

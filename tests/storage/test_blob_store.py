@@ -109,7 +109,7 @@ def test_buffer_is_reused_only_after_its_last_view() -> None:
 
 
 def test_memory_cache_is_bounded_and_shares_blobs_in_use() -> None:
-    cache = MemoryCache(limit_bytes=250)
+    cache = MemoryCache(250, BufferPool(1000))
     in_use = memoryview(bytes(100))
     cache.add("in-use", in_use)
     for name in ("first", "second", "third"):

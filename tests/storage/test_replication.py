@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 
+from lomara.aggregator.context import CACHE_MEMORY_SHARE, SUM_MEMORY_SHARE, UPLOAD_MEMORY_SHARE
 from lomara.config import NodeConfig, get_bulk_offset, load_node_config
 from lomara.deployment.local import LocalCluster
 from lomara.protocol.errors import LomaraError
@@ -17,9 +18,10 @@ from lomara.protocol.values import Blob
 from lomara.storage.blob_service import BlobService
 from lomara.storage.blob_store import BLOB_DIRECTORY_NAME, BlobStore
 from lomara.storage.buffers import BufferPool
+from lomara.storage.memory_cache import MemoryCache
 from lomara.storage.node_blobs import MAX_CONCURRENT_REPAIR_COUNT, NodeBlobs
 from lomara.storage.peers import BlobPeers, create_blob
-from lomara.storage.spool import Spool
+from lomara.storage.spool import MIN_CHUNK_BYTES, Spool
 from lomara.transport.connection import Connection
 from lomara.transport.messages import GetBlob, PutBlob
 from lomara.transport.server import BulkServer, send_pending_frames
@@ -298,11 +300,53 @@ async def test_spool_uses_memory_then_reused_files_then_refuses(tmp_path: Path) 
     await spool.close()
 
 
-async def test_small_uploads_stay_in_memory_while_a_quarter_of_it_is_free(tmp_path: Path) -> None:
+async def test_small_uploads_exceed_the_spools_share_while_memory_is_spare(tmp_path: Path) -> None:
     size = 4 * 2**20
-    spool = Spool(tmp_path, BufferPool(8 * size), memory_bytes=4 * size, file_bytes=size)
-    slots = [spool.allocate(size) for _ in range(7)]
+    spool = Spool(tmp_path, BufferPool(200 * size), memory_bytes=100 * size, file_bytes=size)
+    slots = [spool.allocate(size) for _ in range(130)]
 
-    assert [slot.is_file for slot in slots] == [False] * 6 + [True]
+    assert [slot.is_file for slot in slots] == [False] * 129 + [True]
     assert spool.allocate(size) is None
+    for slot in slots:
+        slot.release()
+    assert not any(spool.allocate(size).is_file for _ in range(129))
+    await spool.close()
+
+
+class StalledConnection:
+    async def receive_into(self, destination: memoryview, consume=len) -> None:
+        await asyncio.Event().wait()
+
+
+@pytest.mark.parametrize("is_cache_filled_first", [False, True])
+@pytest.mark.parametrize(("upload_mib", "upload_count"), [(4, 450), (16, 250)])
+async def test_uploads_and_cache_leave_the_shares_of_sums_within_the_budget(
+    tmp_path: Path, upload_mib: int, upload_count: int, is_cache_filled_first: bool
+) -> None:
+    budget_bytes = 2000 * 2**20  # No page of it is touched.
+    pool = BufferPool(budget_bytes)
+    spool = Spool(tmp_path, pool, int(budget_bytes * UPLOAD_MEMORY_SHARE), file_bytes=10**10)
+    cache = MemoryCache(int(budget_bytes * CACHE_MEMORY_SHARE), pool)
+
+    def fill_cache() -> None:
+        for index in range(60):
+            cache.add(f"blob-{index}", pool.allocate(8 * 2**20))
+
+    if is_cache_filled_first:
+        fill_cache()
+    uploads = []
+    for _ in range(upload_count):
+        slot = spool.allocate(upload_mib * 2**20)
+        uploads.append(asyncio.create_task(slot.receive(StalledConnection(), len)))
+        await asyncio.sleep(0)
+    fill_cache()
+
+    # Beyond the budget, each upload to a file keeps a buffer of the minimum size.
+    min_buffer_bytes = upload_count * MIN_CHUNK_BYTES
+    sum_bytes = 2 * SUM_MEMORY_SHARE * budget_bytes
+    assert pool.used_bytes + sum_bytes <= budget_bytes + min_buffer_bytes
+    assert pool.used_bytes > 0.7 * budget_bytes
+    for upload in uploads:
+        upload.cancel()
+    await asyncio.gather(*uploads, return_exceptions=True)
     await spool.close()

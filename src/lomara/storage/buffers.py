@@ -12,6 +12,8 @@ import numpy as np
 _SIZE_CLASSES_PER_DOUBLING = 16
 # Real seconds after which an unused buffer is returned to the operating system.
 _IDLE_SECONDS = 30.0
+# Of the budget, for the spool and the cache together. The rest is for sums and received copies.
+_RETAINED_SHARE = 0.8
 
 
 def round_to_size_class(size: int) -> int:
@@ -29,6 +31,7 @@ class BufferPool:
 
     def __init__(self, budget_bytes: int) -> None:
         self.budget_bytes = budget_bytes
+        self.retained_bytes = 0  # Counted by the spool and the cache, on the event loop.
         self._lock = threading.Lock()
         self._used_bytes = 0
         self._free_bytes = 0
@@ -42,6 +45,11 @@ class BufferPool:
         with self._lock:
             self._collect_finalized()
             return self._used_bytes
+
+    @property
+    def retainable_bytes(self) -> int:
+        """How much more the spool or the cache may hold. It can be negative."""
+        return int(self.budget_bytes * _RETAINED_SHARE) - self.retained_bytes
 
     def has_space(self, size: int) -> bool:
         return self.used_bytes + round_to_size_class(size) <= self.budget_bytes

@@ -4,15 +4,21 @@ import time
 from collections import OrderedDict
 from weakref import WeakValueDictionary
 
+from lomara.storage.buffers import BufferPool
+
 # Real seconds.
 _IDLE_SECONDS = 20.0
 
 
 class MemoryCache:
-    """Keeps the most recently used blobs up to limit_bytes, and shares any that is still in use."""
+    """Keeps the most recently used blobs up to limit_bytes, and shares any that is still in use.
 
-    def __init__(self, limit_bytes: int) -> None:
+    It keeps fewer while the spool holds more than its own share of `buffers`.
+    """
+
+    def __init__(self, limit_bytes: int, buffers: BufferPool) -> None:
         self._limit_bytes = limit_bytes
+        self._buffers = buffers
         self._size = 0
         self._recent: OrderedDict[str, tuple[memoryview, float]] = OrderedDict()
         self._in_use: WeakValueDictionary[str, memoryview] = WeakValueDictionary()
@@ -25,11 +31,13 @@ class MemoryCache:
 
     def add(self, blob_id: str, data: memoryview) -> None:
         self._evict(blob_id)
-        while self._recent and self._size + len(data) > self._limit_bytes:
+        limit_bytes = min(self._limit_bytes, self._size + self._buffers.retainable_bytes)
+        while self._recent and self._size + len(data) > limit_bytes:
             self._evict(next(iter(self._recent)))
         self._in_use[blob_id] = data
         self._recent[blob_id] = (data, time.monotonic())
         self._size += len(data)
+        self._buffers.retained_bytes += len(data)
 
     def remove(self, blob_id: str) -> None:
         self._evict(blob_id)
@@ -43,3 +51,4 @@ class MemoryCache:
     def _evict(self, blob_id: str) -> None:
         if entry := self._recent.pop(blob_id, None):
             self._size -= len(entry[0])
+            self._buffers.retained_bytes -= len(entry[0])

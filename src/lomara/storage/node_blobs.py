@@ -55,7 +55,7 @@ class NodeBlobs:
         if config.spec.worker_count > 1:
             directory = config.spool_directory / "cache"
             self._shared_cache = SharedCache(directory, buffers, self._threads)
-        self.memory_cache = MemoryCache(cache_bytes)
+        self.memory_cache = MemoryCache(cache_bytes, buffers)
         self.peers = BlobPeers(config)
         self._reads: SingleFlight[memoryview] = SingleFlight()
         self._loads: SingleFlight[memoryview] = SingleFlight()

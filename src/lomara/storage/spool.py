@@ -1,5 +1,6 @@
 """Bounded space for unacknowledged uploads: memory first, then reused files."""
 
+import contextlib
 import errno
 import logging
 import mmap
@@ -8,6 +9,7 @@ import shutil
 import time
 from abc import ABC, abstractmethod
 from collections import defaultdict
+from collections.abc import Iterator
 from itertools import count
 from pathlib import Path
 
@@ -19,11 +21,11 @@ from lomara.transport.connection import Connection, Consumer
 logger = logging.getLogger(__name__)
 
 _THREAD_COUNT = 8
-# An upload to a file holds one buffer: of the first size whose share of the memory budget is free.
-# Each write hands the GIL to a thread, so large ones cost less.
-_LARGE_CHUNK_BYTES = 4 * 1024 * 1024
-_CHUNK_BYTES_BY_FREE_SHARE = {0.25: _LARGE_CHUNK_BYTES, 0.0: 1024 * 1024}
-_SMALL_CHUNK_BYTES = 128 * 1024
+# An upload to a file holds one write buffer. Each write hands the GIL to a thread, so large ones
+# cost less. A buffer takes at most 1/32 of the spare memory, so they shrink as uploads multiply.
+_MAX_CHUNK_BYTES = 4 * 1024 * 1024
+MIN_CHUNK_BYTES = 128 * 1024
+_SPARE_MEMORY_DIVISOR = 32
 # Real seconds.
 _FAILURE_PAUSE_SECONDS = 5.0
 _IDLE_FILE_SECONDS = 60.0
@@ -99,13 +101,18 @@ class Spool:
 
     def allocate(self, size: int) -> Slot | None:
         capacity = round_to_size_class(size)
-        # Beyond the spool's memory, a file is pointless if its write buffer would hold the upload.
-        if self._memory_bytes + capacity <= self._memory_budget_bytes or (
-            size <= _LARGE_CHUNK_BYTES and self._choose_chunk_size() == _LARGE_CHUNK_BYTES
-        ):
+        has_file_space = self._used_file_bytes + capacity <= self._file_limit_bytes
+        if self._memory_bytes + capacity <= self._memory_budget_bytes:
+            # Without file space, `capacity_bytes` has promised this memory to the leader.
+            is_in_memory = capacity <= self._buffers.retainable_bytes or not has_file_space
+        else:
+            # A file is pointless if its write buffer would hold the upload.
+            is_in_memory = size <= self._get_max_chunk_size()
+        if is_in_memory:
             self._memory_bytes += capacity
+            self._buffers.retained_bytes += capacity
             return _MemorySlot(self, self._buffers.allocate(size))
-        if self._used_file_bytes + capacity > self._file_limit_bytes:
+        if not has_file_space:
             return None
         self._used_file_bytes += capacity
         if self._free_files[capacity]:
@@ -131,11 +138,21 @@ class Spool:
         self._threads.close()
         shutil.rmtree(self._directory, ignore_errors=True)
 
-    def _choose_chunk_size(self) -> int:
-        for share, chunk_bytes in _CHUNK_BYTES_BY_FREE_SHARE.items():
-            if self._buffers.has_space(chunk_bytes + int(share * self._buffers.budget_bytes)):
-                return chunk_bytes
-        return _SMALL_CHUNK_BYTES
+    def _get_max_chunk_size(self) -> int:
+        buffers = self._buffers
+        spare_bytes = min(buffers.retainable_bytes, buffers.budget_bytes - buffers.used_bytes)
+        return min(spare_bytes // _SPARE_MEMORY_DIVISOR, _MAX_CHUNK_BYTES)
+
+    @contextlib.contextmanager
+    def _hold_write_buffer(self, upload_size: int) -> Iterator[memoryview]:
+        # Powers of two let uploads reuse each other's buffers.
+        chunk_size = 1 << (max(self._get_max_chunk_size(), MIN_CHUNK_BYTES).bit_length() - 1)
+        buffer = self._buffers.allocate(min(upload_size, chunk_size))
+        self._buffers.retained_bytes += len(buffer)
+        try:
+            yield buffer
+        finally:
+            self._buffers.retained_bytes -= len(buffer)
 
     def _record_failure(self, error: OSError) -> None:
         logger.warning("the spool directory %s failed: %s", self._directory, error)
@@ -167,7 +184,9 @@ class _MemorySlot(Slot):
         return self._data
 
     def release(self) -> None:
-        self._spool._memory_bytes -= round_to_size_class(self.size)
+        capacity = round_to_size_class(self.size)
+        self._spool._memory_bytes -= capacity
+        self._spool._buffers.retained_bytes -= capacity
         del self._data
 
 
@@ -182,14 +201,14 @@ class _FileSlot(Slot):
         self._path = path
 
     async def receive(self, connection: Connection, consume: Consumer) -> None:
-        buffer = self._spool._buffers.allocate(min(self.size, self._spool._choose_chunk_size()))
-        while (offset := self.received_bytes) < self.size:
-            try:
-                await self._fill_buffer(connection, buffer[: self.size - offset], consume)
-            except OSError:
+        with self._spool._hold_write_buffer(self.size) as buffer:
+            while (offset := self.received_bytes) < self.size:
+                try:
+                    await self._fill_buffer(connection, buffer[: self.size - offset], consume)
+                except OSError:
+                    await self._store_chunk(buffer[: self.received_bytes - offset], offset)
+                    raise
                 await self._store_chunk(buffer[: self.received_bytes - offset], offset)
-                raise
-            await self._store_chunk(buffer[: self.received_bytes - offset], offset)
 
     def map_data(self) -> memoryview:
         with self._path.open("rb") as file:
