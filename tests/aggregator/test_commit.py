@@ -31,19 +31,6 @@ def test_batch_waits_only_for_an_expected_update_and_only_until_its_flush_time()
     assert list_leases(take_batches(committer, 10.0, is_expected=True)) == ["cd"]
 
 
-def test_batch_waits_past_its_flush_time_only_for_the_end_of_a_burst() -> None:
-    committer: SumCommitter[str] = SumCommitter()
-    for lease, key in (("a", "steady"), ("b", "burst")):
-        committer.add_update(key, Update(lease, 1, 1.0, 1.0, {}), 4.0, burst_flush_time=7.0)
-
-    def take_leases(now: float) -> list[str]:
-        return list_leases(
-            committer.take_batches(now, lambda key, _: True, lambda key, _: key == "burst")
-        )
-
-    assert [take_leases(now) for now in (3.9, 4.0, 6.9, 7.0)] == [[], ["a"], [], ["b"]]
-
-
 def test_updates_of_different_keys_never_share_a_sum() -> None:
     committer: SumCommitter[str] = SumCommitter()
     add_updates(committer, "a", "first")

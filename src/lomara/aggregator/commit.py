@@ -31,7 +31,6 @@ class Batch(Generic[Key]):
 class _Queue:
     updates: dict[str, Update]  # By lease ID, oldest first.
     flush_time: float  # The earliest of its updates' flush times.
-    burst_flush_time: float = 0.0  # Likewise.
     retry_time: float = 0.0
 
 
@@ -48,17 +47,14 @@ class SumCommitter(Generic[Key]):
     def has_waiting_updates(self) -> bool:
         return bool(self._queues)
 
-    def add_update(
-        self, key: Key, update: Update, flush_time: float, burst_flush_time: float = 0.0
-    ) -> None:
-        """Add a validated update, which waits for others until the later of the two times at most.
+    def add_update(self, key: Key, update: Update, flush_time: float) -> None:
+        """Add a validated update, which waits for others until flush_time at most.
 
         The caller adds a lease again only after its answer or withdrawal.
         """
-        queue = self._queues.setdefault(key, _Queue({}, flush_time, burst_flush_time))
+        queue = self._queues.setdefault(key, _Queue({}, flush_time))
         queue.updates[update.lease] = update
         queue.flush_time = min(queue.flush_time, flush_time)
-        queue.burst_flush_time = min(queue.burst_flush_time, burst_flush_time)
 
     def withdraw_update(self, key: Key, lease_id: str) -> bool:
         """Remove the update if it is waiting, and return whether it was."""
@@ -70,16 +66,12 @@ class SumCommitter(Generic[Key]):
         return True
 
     def take_batches(
-        self,
-        now: float,
-        is_update_expected: Callable[[Key, float], bool],
-        is_burst_ending: Callable[[Key, float], bool] = lambda key, end_time: False,
+        self, now: float, should_wait: Callable[[Key, float], bool]
     ) -> list[Batch[Key]]:
         """Return the batches to store now. Each ends with record_stored or record_failure.
 
-        A partial batch waits while a sum of its key is being stored, while
-        is_update_expected(key, flush_time) says that another update will join it in time, and
-        while is_burst_ending(key, burst_flush_time) says that all remaining updates will.
+        A partial batch waits while a sum of its key is being stored, and until its flush time
+        while should_wait(key, flush_time) says that other updates will join it.
         """
         batches = []
         for key, queue in list(self._queues.items()):
@@ -90,10 +82,7 @@ class SumCommitter(Generic[Key]):
             if (
                 queue.updates
                 and key not in self._storing_counts
-                and not (now < queue.flush_time and is_update_expected(key, queue.flush_time))
-                and not (
-                    now < queue.burst_flush_time and is_burst_ending(key, queue.burst_flush_time)
-                )
+                and not (now < queue.flush_time and should_wait(key, queue.flush_time))
             ):
                 batches.append(self._take_batch(key, queue))
             if not queue.updates:
@@ -142,4 +131,4 @@ class SumCommitter(Generic[Key]):
         returned = {update.lease: update for update in updates}
         if queue := self._queues.get(key):
             returned |= queue.updates
-        self._queues[key] = _Queue(returned, retry_time, retry_time=retry_time)
+        self._queues[key] = _Queue(returned, retry_time, retry_time)

@@ -1,7 +1,6 @@
 """Predicting whether another update will arrive in time to share a sum."""
 
 import math
-from collections.abc import Iterator
 from dataclasses import dataclass
 
 from lomara.aggregator.tickets import SumKey, Ticket
@@ -15,12 +14,13 @@ _WAIT_BYTES_PER_SECOND = 20e6
 _MIN_WAIT_SECONDS = 0.4
 _MAX_WAIT_SECONDS = 4.0
 # While every expected update will arrive within the wait, which steady traffic rules out.
-MAX_BURST_WAIT_SECONDS = 7.0
+_MAX_BURST_WAIT_SECONDS = 7.0
 _TURNAROUND_SECONDS = 0.05  # From the end of a box's training to its upload request.
 
 
 @dataclass(slots=True)
 class _Arrival:
+    burst_seconds: float  # The last part of the wait, which serves only the end of a burst.
     earliest_time: float  # Given the lease's training time and uplink slice.
     expiry_time: float = math.inf
     slot: Slot | None = None
@@ -45,44 +45,41 @@ class ArrivalForecast:
         self._time_scale = time_scale
         self._arrivals: dict[SumKey, dict[str, _Arrival]] = {}
 
-    def get_wait_seconds(
-        self,
-        ticket: Ticket,
-        cluster_time: float | None = None,
-        max_seconds: float = _MAX_WAIT_SECONDS,
-    ) -> float:
-        """Return how long the lease's update may wait for others, if it is complete now."""
-        seconds = min(
-            _MIN_WAIT_SECONDS + ticket.model.size / _WAIT_BYTES_PER_SECOND,
-            max_seconds,
-            max_seconds / self._time_scale,
-        )
-        if cluster_time is None:
-            return seconds
+    def get_max_wait_seconds(self, ticket: Ticket, cluster_time: float) -> float:
+        """Return how long the lease's update may wait for others. It can be negative."""
         # The deadline can be the instant at which the update becomes stale.
-        return max(0.0, min(seconds, (ticket.deadline - cluster_time) / self._time_scale - seconds))
+        margin_seconds = self._get_wait_seconds(ticket, _MAX_WAIT_SECONDS)
+        spare_seconds = (ticket.deadline - cluster_time) / self._time_scale - margin_seconds
+        return min(spare_seconds, self._get_wait_seconds(ticket, _MAX_BURST_WAIT_SECONDS))
 
     def record_download(self, ticket: Ticket, now: float, *, is_finished: bool) -> None:
         """Expect the update of a lease whose training and upload are shorter than the wait."""
         train_seconds = ticket.train_seconds / self._time_scale
         seconds = train_seconds + self._get_upload_seconds(ticket, ticket.model.size)
-        if ticket.train and seconds < self.get_wait_seconds(ticket):
+        if ticket.train and seconds < self._get_wait_seconds(ticket, _MAX_WAIT_SECONDS):
             expiry_time = now + train_seconds + _TURNAROUND_SECONDS if is_finished else math.inf
-            self._add(ticket, _Arrival(now + seconds, expiry_time))
+            self._add(ticket, _Arrival(self._get_burst_seconds(ticket), now + seconds, expiry_time))
 
     def record_upload(self, ticket: Ticket, now: float, slot: Slot) -> None:
         earliest_time = now + self._get_upload_seconds(ticket, slot.size - slot.received_bytes)
-        self._add(ticket, _Arrival(earliest_time, math.inf, slot, now, slot.received_bytes))
+        burst_seconds = self._get_burst_seconds(ticket)
+        self._add(
+            ticket, _Arrival(burst_seconds, earliest_time, math.inf, slot, now, slot.received_bytes)
+        )
 
     def remove(self, ticket: Ticket) -> None:
         self._arrivals.get(ticket.sum_key, {}).pop(ticket.lease, None)
 
-    def is_update_expected(self, key: SumKey, now: float, end_time: float) -> bool:
-        return any(time < end_time for time in self._estimate_times(key, now))
-
-    def is_burst_ending(self, key: SumKey, now: float, end_time: float) -> bool:
-        """Return whether updates are expected, and all of them before end_time."""
-        return max(self._estimate_times(key, now), default=math.inf) < end_time
+    def should_wait(self, key: SumKey, now: float, flush_time: float) -> bool:
+        """Return whether one update is expected well before flush_time, or all before it."""
+        last_time = -math.inf
+        for arrival in self._arrivals.get(key, {}).values():
+            if now < arrival.expiry_time:
+                arrival_time = max(now, arrival.estimate_time(now))
+                if arrival_time < flush_time - arrival.burst_seconds:
+                    return True
+                last_time = max(last_time, arrival_time)
+        return now <= last_time < flush_time
 
     def remove_expired(self, now: float) -> None:
         self._arrivals = {
@@ -91,9 +88,13 @@ class ArrivalForecast:
             if arrivals
         }
 
-    def _estimate_times(self, key: SumKey, now: float) -> Iterator[float]:
-        arrivals = self._arrivals.get(key, {}).values()
-        return (arrival.estimate_time(now) for arrival in arrivals if now < arrival.expiry_time)
+    def _get_wait_seconds(self, ticket: Ticket, max_seconds: float) -> float:
+        seconds = _MIN_WAIT_SECONDS + ticket.model.size / _WAIT_BYTES_PER_SECOND
+        return min(seconds, max_seconds, max_seconds / self._time_scale)
+
+    def _get_burst_seconds(self, ticket: Ticket) -> float:
+        max_seconds = self._get_wait_seconds(ticket, _MAX_BURST_WAIT_SECONDS)
+        return max_seconds - self._get_wait_seconds(ticket, _MAX_WAIT_SECONDS)
 
     def _add(self, ticket: Ticket, arrival: _Arrival) -> None:
         self._arrivals.setdefault(ticket.sum_key, {})[ticket.lease] = arrival

@@ -13,7 +13,7 @@ from lomara.aggregation import (
 )
 from lomara.aggregator.commit import MAX_BATCH_SIZE, Batch, SumCommitter
 from lomara.aggregator.context import SUM_MEMORY_SHARE, WorkerContext
-from lomara.aggregator.forecast import MAX_BURST_WAIT_SECONDS, ArrivalForecast
+from lomara.aggregator.forecast import ArrivalForecast
 from lomara.aggregator.tickets import SumKey, Ticket
 from lomara.protocol.box import Receipt, Rejection
 from lomara.protocol.errors import LomaraError
@@ -66,13 +66,8 @@ class SumWriter:
         answer = asyncio.get_running_loop().create_future()
         self._members[ticket.lease] = _Member(ticket, layout, slot, digest, answer)
         cluster_time = self._context.link.get_cluster_time()
-        now, forecast = time.monotonic(), self._forecast
-        self._committer.add_update(
-            ticket.sum_key,
-            update,
-            now + forecast.get_wait_seconds(ticket, cluster_time),
-            now + forecast.get_wait_seconds(ticket, cluster_time, MAX_BURST_WAIT_SECONDS),
-        )
+        wait_seconds = self._forecast.get_max_wait_seconds(ticket, cluster_time)
+        self._committer.add_update(ticket.sum_key, update, time.monotonic() + wait_seconds)
         self._start_batches()
         return await self._members[ticket.lease].answer
 
@@ -103,9 +98,7 @@ class SumWriter:
     def _start_batches(self) -> None:
         now = time.monotonic()
         for batch in self._committer.take_batches(
-            now,
-            lambda key, end_time: self._forecast.is_update_expected(key, now, end_time),
-            lambda key, end_time: self._forecast.is_burst_ending(key, now, end_time),
+            now, lambda key, flush_time: self._forecast.should_wait(key, now, flush_time)
         ):
             self._context.tasks.start(self._commit_batch(batch))
         if self._committer.has_waiting_updates and self._timer is None:
