@@ -125,11 +125,11 @@ class Box:
 
     def reconnect(self) -> None:
         if self._connection is not None:
-            self._connection.abort()
+            self._connection.socket.abort()
 
     def list_transports(self) -> list[asyncio.Transport]:
-        control = self._connection.socket.transport if self._connection else None
-        return [*self.transfers.list_transports(), *([control] if control else [])]
+        control = [self._connection.socket.stream] if self._connection else []
+        return [*self.transfers.list_transports(), *control]
 
     # The control connection.
 
@@ -179,8 +179,8 @@ class Box:
         )
 
     async def _serve_connection(self, address: str, timeout_seconds: float) -> None:
-        socket = await self._connector.open_control_socket(address, timeout_seconds)
-        self._connection = connection = ControlConnection(socket)
+        connection = await self._connector.open_control_connection(address, timeout_seconds)
+        self._connection = connection
         uploaded = list(self._unanswered)[:MAX_UNANSWERED_COUNT]
         hello = Hello(
             PROTOCOL_VERSION, self.name, self.site, self.capacity, list(self._leases), uploaded
@@ -223,7 +223,7 @@ class Box:
     def _write_message(self, connection: ControlConnection, message: BoxMessage) -> None:
         encoded_message = encode_message(message)
         self._host.record_message(encoded_message)
-        connection.send_message(encoded_message)
+        connection.socket.send_text(encoded_message)
 
     async def _send_evaluation(self, evaluation: Evaluation) -> None:
         await self.connected.wait()

@@ -10,14 +10,17 @@ from typing import Self, TypeVar
 
 import aiohttp
 import msgspec
+from yarl import URL
 
-from lomara.agent.control import ControlSocket
+from lomara.agent.control import ControlConnection, HeartbeatTimers
 from lomara.protocol.api import ErrorResponse
 from lomara.protocol.box import CONTROL_PATH
 from lomara.protocol.errors import RETRYABLE_CODES, LomaraError
 from lomara.protocol.routes import GET_ENDPOINTS, Route
 from lomara.security.credentials import describe_tls_error
 from lomara.transport.box_client import BoxTransferClient
+from lomara.transport.dialer import open_stream
+from lomara.transport.upgrade import request_upgrade
 
 # Real seconds.
 _REQUEST_TIMEOUT_SECONDS = 5.0
@@ -90,6 +93,7 @@ class Connector:
         # Separate queues keep a reconnection from waiting behind transfers.
         self._control_limiter = HandshakeLimiter()
         self._bulk_limiter = HandshakeLimiter()
+        self._heartbeat_timers = HeartbeatTimers()
         self._refresh_lock = asyncio.Lock()
         self._next_refresh_time = 0.0
         self._session = aiohttp.ClientSession(
@@ -99,7 +103,6 @@ class Connector:
             timeout=aiohttp.ClientTimeout(),
             cookie_jar=aiohttp.DummyCookieJar(),
             proxy=proxy,
-            ws_response_class=ControlSocket,  # type: ignore[arg-type]
         )
 
     async def __aenter__(self) -> Self:
@@ -118,14 +121,21 @@ class Connector:
             connect_limiter=self._bulk_limiter.hold_permit,
         )
 
-    async def open_control_socket(self, address: str, timeout_seconds: float) -> ControlSocket:
-        scheme = "http" if self._insecure else "https"
+    async def open_control_connection(
+        self, address: str, timeout_seconds: float
+    ) -> ControlConnection:
+        ssl_context = None if self._insecure else self.ssl_context
+        proxy = URL(self._proxy) if self._proxy else None
         async with self._control_limiter.hold_permit(), asyncio.timeout(timeout_seconds):
-            socket = await self._session.ws_connect(
-                f"{scheme}://{address}{CONTROL_PATH}", ssl=self.ssl_context, decode_text=False
+            stream = await open_stream(
+                address, ssl_context, timeout_seconds, proxy, self._local_host
             )
-        assert isinstance(socket, ControlSocket)
-        return socket
+            try:
+                response = await request_upgrade(stream, address, CONTROL_PATH)
+            except BaseException:
+                stream.abort()
+                raise
+        return ControlConnection(address, stream, response.following_bytes, self._heartbeat_timers)
 
     async def refresh_control_addresses(self) -> None:
         """Ask a coordinator for the live workers. Concurrent callers share one request."""

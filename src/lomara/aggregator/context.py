@@ -1,6 +1,7 @@
 """What the parts of one worker process share."""
 
 from dataclasses import dataclass
+from functools import cached_property
 
 from lomara.aggregator.access import AccessPolicy
 from lomara.aggregator.clock import ResponsiveClock
@@ -37,7 +38,7 @@ class WorkerContext:
     tasks: BackgroundTasks
     statistics: WorkerStatistics
 
-    @property
+    @cached_property
     def time_scale(self) -> float:
         return self.config.cluster.time_scale
 

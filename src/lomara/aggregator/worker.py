@@ -7,12 +7,10 @@ import math
 import resource
 import time
 from contextlib import AsyncExitStack
-from functools import partial
 from pathlib import Path
 from typing import assert_never
 
 import msgspec
-from aiohttp import web
 
 from lomara.aggregator.access import AccessPolicy
 from lomara.aggregator.clock import ResponsiveClock
@@ -21,12 +19,13 @@ from lomara.aggregator.context import (
     UPLOAD_MEMORY_SHARE,
     WorkerContext,
 )
-from lomara.aggregator.control import ControlService, create_error_response
+from lomara.aggregator.control import ControlService
+from lomara.aggregator.control_port import ControlPort
 from lomara.aggregator.forecast import ArrivalForecast
 from lomara.aggregator.link import LeaderLink
 from lomara.aggregator.merging import Merger
 from lomara.aggregator.resolver import Resolver
-from lomara.aggregator.statistics import STATISTICS_PATH, WorkerStatistics
+from lomara.aggregator.statistics import WorkerStatistics
 from lomara.aggregator.subtotals import SubtotalStore
 from lomara.aggregator.sums import SumWriter
 from lomara.aggregator.tickets import TicketSigner
@@ -39,10 +38,7 @@ from lomara.config import (
     load_node_config,
 )
 from lomara.protocol import link
-from lomara.protocol.box import CONTROL_PATH
-from lomara.protocol.errors import LomaraError
 from lomara.runtime.concurrency import BackgroundTasks, ThreadPool
-from lomara.runtime.http import create_json_response
 from lomara.runtime.process import run_process
 from lomara.storage.buffers import BufferPool
 from lomara.storage.node_blobs import NodeBlobs
@@ -125,7 +121,6 @@ class Worker:
             async with asyncio.TaskGroup() as group:
                 group.create_task(context.clock.run())
                 group.create_task(context.link.run())
-                group.create_task(self._control.run_outbox())
                 group.create_task(self._run_sweeps())
                 group.create_task(self._run_maintenance())
                 group.create_task(self._run_certificate_checks())
@@ -162,6 +157,7 @@ class Worker:
                 self._sums.withdraw_update(answer.lease)
             case link.Directory():
                 context.directory = order
+                self._control.update_addresses(order)
                 if context.access.update_revocations(order):
                     self._close_revoked_connections()
             case link.CopyBlob(blob):
@@ -197,35 +193,21 @@ class Worker:
         bulk_port = config.get_listen_port(get_bulk_offset(self._index))
         await self._bulk_server.listen(config.listen_host, bulk_port, ssl_context)
 
-        application = web.Application()
-        application.router.add_get(CONTROL_PATH, self._control.handle_request)
-        application.router.add_get(STATISTICS_PATH, self._handle_statistics)
-        runner = web.AppRunner(application, access_log=None, shutdown_timeout=0.1)
-        await runner.setup()
-        stack.push_async_callback(runner.cleanup)
         stack.callback(self._control.abort_connections)
+        port = ControlPort(ssl_context, self._context.access, self._control, self._get_statistics)
         control_port = config.get_listen_port(get_control_offset(self._index))
-        assert runner.server is not None
-        open_connection = partial(
-            asyncio.get_running_loop().connect_accepted_socket, runner.server, ssl=ssl_context
-        )
-        listener = Listener(config.listen_host, control_port, open_connection)
+        listener = Listener(config.listen_host, control_port, port.open_connection)
         stack.push_async_callback(listener.close)
 
-    async def _handle_statistics(self, request: web.Request) -> web.Response:
+    def _get_statistics(self) -> WorkerStatistics:
         context = self._context
-        try:
-            context.access.check_role(context.access.identify_peer(request), "node", "operator")
-        except LomaraError as error:
-            return create_error_response(error)
-        statistics = msgspec.structs.replace(
+        return msgspec.structs.replace(
             context.statistics,
             box_count=self._control.box_count,
             durable_bytes=context.blobs.durable_bytes,
             spool_written_bytes=self._spool.written_bytes,
             buffer_bytes=context.buffers.used_bytes,
         )
-        return create_json_response(statistics)
 
     def _close_revoked_connections(self) -> None:
         self._control.close_revoked_connections()
