@@ -22,7 +22,7 @@ from lomara.verification import history
 # A transfer ends on time with bursts of any length, so bursts are long to save wake-ups. Their
 # length bounds how late a box notices a failed worker or a changed rate.
 _CHUNK_REAL_SECONDS = 2.0
-_MIN_CHUNK_BYTES = 16 * 1024  # One TLS record.
+_MIN_CHUNK_BYTES = 256 * 1024
 _MAX_CHUNK_WORKLOAD_SECONDS = 20.0
 _MAX_VARIABLE_RATE_CHUNK_WORKLOAD_SECONDS = 5.0
 

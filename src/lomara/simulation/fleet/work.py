@@ -9,6 +9,8 @@ from lomara.protocol.box import Grant
 from lomara.simulation.models import ModelCatalog
 from lomara.simulation.population import SimulatedBox
 
+# Real seconds. A process's boxes train one after another, while NumPy is in the CPU cache.
+_TRAINING_INTERVAL_SECONDS = 0.5
 
 @dataclass(slots=True)
 class SketchedUpdate(Update):
@@ -34,6 +36,8 @@ class SimulatedWork:
     async def compute_result(self) -> WorkResult:
         grant, box, model = self._grant, self._box, self._model_prefix
         end_time = time.monotonic() + self._duration_seconds
+        if self._duration_seconds > 2 * _TRAINING_INTERVAL_SECONDS:
+            await asyncio.sleep(-time.monotonic() % _TRAINING_INTERVAL_SECONDS)
         result = WorkResult()
         if grant.evaluate:
             scalars = self._job.evaluate_on_box(model, box.index, box.sample_count)
