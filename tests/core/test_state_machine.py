@@ -301,12 +301,12 @@ def test_composition_and_first_merge_are_distinct_orders(scenario):
         scenario.submit(name, **FAMILY)
     orders = defaultdict(list)
     dispatcher = MergeDispatcher(scenario.state, orders)
-    dispatcher.plan(scenario.state.workers)
+    dispatcher.plan(scenario.state.workers, {WORKER})
     scenario.compose("x")
     scenario.upload(scenario.grant("a", "x"))
     scenario.advance(60)
     scenario.state.time_scale = 100  # No order has timed out in real time.
-    dispatcher.plan(scenario.state.workers)
+    dispatcher.plan(scenario.state.workers, {WORKER})
     assert [type(order) for order in orders[WORKER]] == [link.ComposeJob, link.MergeRound]
 
 

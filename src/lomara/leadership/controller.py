@@ -183,7 +183,7 @@ class Controller:
             self.apply(ExpireLeases(lease_ids))
         self._plan_splits()
         responsive_workers = self.sessions.get_responsive_workers()
-        self._merger.plan(responsive_workers)
+        self._merger.plan(responsive_workers, self.sessions.linked_workers)
         self._repairer.plan(responsive_workers)
         self._router.plan(responsive_workers)
         self._plan_leases(should_stop)

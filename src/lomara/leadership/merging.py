@@ -2,7 +2,7 @@
 
 import logging
 from collections import defaultdict
-from collections.abc import Collection
+from collections.abc import Collection, Set
 from dataclasses import dataclass, field
 
 import msgspec
@@ -67,7 +67,6 @@ class MergeDispatcher:
         self._preference_worker_names: set[str] = set()
         # A worker that has not connected in this term may be merging one of these rounds.
         self._inherited_job_names: dict[int, str] = {}  # By round ID.
-        self._connected_workers: set[str] = set()
 
     def start_term(self) -> None:
         self._inherited_job_names = {
@@ -79,7 +78,6 @@ class MergeDispatcher:
     def record_connection(self, worker_name: str, merging_round_ids: Collection[int]) -> None:
         """Orders that were sent to the worker may be lost. It keeps an earlier leader's merges."""
         now = self._state.time
-        self._connected_workers.add(worker_name)
         for job_name, assignment in self._assignments.items():
             if assignment.worker == worker_name:
                 self._assignments[job_name] = Assignment(worker_name, now)
@@ -94,14 +92,15 @@ class MergeDispatcher:
                 logger.warning("job %s failed on %s: %s", job_name, worker_name, report.message)
                 assignment.failed_workers.add(worker_name)
 
-    def plan(self, workers: dict[str, Worker]) -> None:
+    def plan(self, workers: dict[str, Worker], linked_workers: Set[str]) -> None:
+        """`workers` are responsive, and linked_workers have connected in this term."""
         state = self._state
         if not workers:
             return
         for job_name in self._assignments.keys() - state.jobs.keys():
             del self._assignments[job_name]
         self._refresh_preferences(workers)
-        if self._inherited_job_names and self._connected_workers >= workers.keys():
+        if self._inherited_job_names and linked_workers >= workers.keys():
             self._inherited_job_names.clear()
         for job in state.jobs.values():
             if (job.sealed_round or job.open_round).id in self._inherited_job_names:

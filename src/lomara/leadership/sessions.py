@@ -17,13 +17,13 @@ class SessionMonitor:
     def __init__(self, state: ClusterState) -> None:
         self._state = state
         self._last_frame_times: dict[str, float] = {}
-        self._linked_workers: set[str] = set()  # Those that this leader has heard.
+        self.linked_workers: set[str] = set()  # Those that this leader has heard.
         # Workers with a frame that waits for the leader. Their silence is the leader's backlog.
         self.queued_workers: set[str] = set()
 
     def record_frame(self, worker_name: str) -> None:
         self._last_frame_times[worker_name] = self._state.time
-        self._linked_workers.add(worker_name)
+        self.linked_workers.add(worker_name)
 
     def discount_stall(self, step_seconds: float) -> None:
         if step_seconds > STALL_SECONDS * self._state.time_scale:
@@ -43,7 +43,7 @@ class SessionMonitor:
             name
             for name in self._state.workers
             if self._get_silent_seconds(name)
-            > SESSION_TIMEOUT_SECONDS + (0 if name in self._linked_workers else first_link_seconds)
+            > SESSION_TIMEOUT_SECONDS + (0 if name in self.linked_workers else first_link_seconds)
         ]
 
     def get_responsive_workers(self) -> dict[str, Worker]:
