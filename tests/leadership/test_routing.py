@@ -1,6 +1,8 @@
 from collections import Counter
 from types import SimpleNamespace
 
+import pytest
+
 from lomara.core.state import ClusterState, Worker
 from lomara.leadership.routing import UploadRouter, assign_mergers
 from lomara.protocol.link import WorkerInfo
@@ -115,3 +117,27 @@ def test_only_a_busy_job_sends_a_lease_to_its_home_worker_and_within_the_load_bo
     route_to_homes(names * 100)
     assert route_to_homes(names * 5) == names * 5
     assert route_to_homes(names[:1] * 400).count(names[0]) < 200
+
+
+@pytest.mark.parametrize(
+    ("worker_count", "upload_bytes", "train_seconds", "is_home_used"),
+    [
+        (8, 10**5, 60.0, True),
+        (3, 10**5, 60.0, False),
+        (8, 10**7, 60.0, False),
+        (8, 10**5, 0, False),
+    ],
+)
+def test_light_lease_of_a_large_cluster_goes_to_its_home_worker(
+    worker_count: int, upload_bytes: int, train_seconds: float, is_home_used: bool
+) -> None:
+    state = create_state(worker_count)
+    spec = SimpleNamespace(train_seconds=train_seconds)
+    job = SimpleNamespace(name="job", spec=spec, upload_bytes=upload_bytes, demand="train")
+    state.jobs["job"], job.leases = job, {}
+    router, homes = UploadRouter(state), list(state.workers)
+    router.plan(state.workers)
+
+    chosen = [router.choose_worker(job, 100.0, home) for home in homes]
+
+    assert chosen == (homes if is_home_used else chosen[:1] * worker_count)

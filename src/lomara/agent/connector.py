@@ -26,8 +26,8 @@ from lomara.transport.upgrade import request_upgrade
 _REQUEST_TIMEOUT_SECONDS = 5.0
 _MIN_REFRESH_INTERVAL_SECONDS = 1.0
 _TRANSFER_TIMEOUT_SECONDS = 5.0
-_MAX_PERMIT_SECONDS = 0.25
-_HANDSHAKE_PERMIT_COUNT = 8
+_MAX_PERMIT_SECONDS = 1.0
+_HANDSHAKE_PERMIT_COUNT = 32
 
 _Response = TypeVar("_Response")
 
@@ -115,7 +115,8 @@ class Connector:
         return BoxTransferClient(
             None if self._insecure else self.ssl_context,
             timeout_seconds=_TRANSFER_TIMEOUT_SECONDS,
-            max_idle_count=slot_count,
+            # A lease starts while its predecessor's connection still waits for the answer.
+            max_idle_count=slot_count + 1,
             proxy=self._proxy,
             local_host=self._local_host,
             connect_limiter=self._bulk_limiter.hold_permit,

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from itertools import islice
 
 from lomara.core.state import ClusterState, Job, Worker
+from lomara.protocol.light_leases import is_light_lease
 from lomara.protocol.placement import rank_workers
 from lomara.protocol.values import BYTES_PER_MEGABIT
 
@@ -22,6 +23,9 @@ MIN_RUN_LENGTH = 4
 # With this many leases for each of its workers, a job's sums are large wherever a lease goes. A box
 # then uses its home worker, if that is one of them, and so reuses its bulk connection.
 MIN_HOME_LEASE_COUNT = 32
+# A connection to another worker costs a light lease more than a smaller sum does. From this many
+# workers on, when few leases would find their box's last connection, it goes to the home worker.
+MIN_HOME_WORKER_COUNT = 6
 # A new leader estimates the loads from a sample of the leases, because each delays its first grant.
 MAX_RESTORED_LEASE_COUNT = 25_000
 # A worker whose jobs' models total less than this, or than the mean, merges another job.
@@ -103,12 +107,7 @@ class UploadRouter:
         if route is None:
             route = self._routes[job.name] = _Route([])
         size = job.upload_bytes if job.demand == "train" else 0
-        if (
-            home_worker is not None
-            and len(job.leases) >= MIN_HOME_LEASE_COUNT * len(route.workers)
-            and home_worker in route.workers
-            and self._can_accept(home_worker, size)
-        ):
+        if home_worker is not None and self._is_home_preferred(job, route, home_worker, size):
             self._add_load(home_worker, job, size, uplink_mbps)
             return home_worker
         if (
@@ -123,6 +122,17 @@ class UploadRouter:
             return None
         self._add_load(route.current, job, size, uplink_mbps)
         return route.current
+
+    def _is_home_preferred(self, job: Job, route: _Route, home_worker: str, size: int) -> bool:
+        if len(self._usable_loads) >= MIN_HOME_WORKER_COUNT and is_light_lease(
+            job.upload_bytes, job.spec.train_seconds / self._state.time_scale
+        ):
+            return self._has_space(home_worker, size)
+        return (
+            len(job.leases) >= MIN_HOME_LEASE_COUNT * len(route.workers)
+            and home_worker in route.workers
+            and self._can_accept(home_worker, size, self._get_max_load())
+        )
 
     def _restore_routes(self) -> None:
         """Without this, a new leader would take every worker for idle and overload the first."""
@@ -156,8 +166,9 @@ class UploadRouter:
         loads = self._usable_loads
         if not route.workers:
             route.workers = rank_workers(job_name, loads)[:1]
+        max_load = self._get_max_load()
         for name in route.workers:
-            if self._can_accept(name, size):
+            if self._can_accept(name, size, max_load):
                 return name
         candidates = [name for name in rank_workers(job_name, loads) if self._has_space(name, size)]
         if not candidates:
@@ -167,12 +178,17 @@ class UploadRouter:
             route.workers.append(name)
         return name
 
-    def _can_accept(self, worker_name: str, size: int) -> bool:
-        """Return whether the worker has spool space and is under the load bound."""
-        loads = self._usable_loads
-        mean_load = self._total_bytes_per_second / max(1, len(loads))
-        max_load = max(LIGHT_LOAD_BYTES_PER_SECOND, MAX_LOAD_RATIO * mean_load)
-        return self._has_space(worker_name, size) and loads[worker_name].bytes_per_second < max_load
+    def _get_max_load(self) -> float:
+        mean_load = self._total_bytes_per_second / max(1, len(self._usable_loads))
+        return max(LIGHT_LOAD_BYTES_PER_SECOND, MAX_LOAD_RATIO * mean_load)
+
+    def _can_accept(self, worker_name: str, size: int, max_load: float) -> bool:
+        load = self._usable_loads.get(worker_name)
+        return (
+            load is not None
+            and load.bytes_per_second < max_load
+            and self._has_space(worker_name, size)
+        )
 
     def _has_space(self, worker_name: str, size: int) -> bool:
         if worker_name not in self._usable_loads:
