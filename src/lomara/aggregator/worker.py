@@ -6,6 +6,7 @@ import gc
 import math
 import resource
 import time
+import zlib
 from contextlib import AsyncExitStack
 from pathlib import Path
 from typing import assert_never
@@ -38,7 +39,7 @@ from lomara.config import (
     load_node_config,
 )
 from lomara.protocol import link
-from lomara.runtime.concurrency import BackgroundTasks, ThreadPool
+from lomara.runtime.concurrency import BackgroundTasks, ThreadPool, run_paced_polling
 from lomara.runtime.process import run_process
 from lomara.storage.buffers import BufferPool
 from lomara.storage.node_blobs import NodeBlobs
@@ -50,7 +51,11 @@ COMPUTE_THREAD_COUNT = 3
 # Shares of the descriptor limit.
 _CONTROL_DESCRIPTOR_SHARE = 0.35
 _BULK_DESCRIPTOR_SHARE = 0.55
+# A worker can serve this many boxes only if their updates are small, so that its cost is mostly
+# wake-ups. It then handles its events once per _POLL_INTERVAL_SECONDS.
+_MIN_PACED_BOX_COUNT = 1500
 # Real seconds.
+_POLL_INTERVAL_SECONDS = 0.03
 _SWEEP_SECONDS = 0.25
 _MAINTENANCE_SECONDS = 1.0
 _CERTIFICATE_CHECK_SECONDS = 60.0
@@ -124,6 +129,7 @@ class Worker:
                 group.create_task(self._run_sweeps())
                 group.create_task(self._run_maintenance())
                 group.create_task(self._run_certificate_checks())
+                group.create_task(run_paced_polling(_POLL_INTERVAL_SECONDS, self._has_many_boxes))
                 if self._index == 0:
                     group.create_task(context.blobs.run_scrub())
 
@@ -163,12 +169,25 @@ class Worker:
             case link.CopyBlob(blob):
                 context.tasks.start(context.blobs.repair_copy(blob))
             case link.DeleteBlobs(blob_ids):
-                self._subtotals.drop_subtotals(blob_ids)
-                context.tasks.start(context.blobs.delete(blob_ids))
+                self._delete_blobs(blob_ids)
             case link.ListBlobs(requested_time):
                 context.tasks.start(context.blobs.report_inventory(requested_time))
             case _:
                 assert_never(order)
+
+    def _delete_blobs(self, blob_ids: list[str]) -> None:
+        """A node's workers divide its files. The next inventory finds those of a dead worker."""
+        context = self._context
+        self._subtotals.drop_subtotals(blob_ids)
+        worker_count, own_ids = context.config.spec.worker_count, []
+        for blob_id in blob_ids:
+            context.blobs.memory_cache.remove(blob_id)
+            if zlib.crc32(blob_id.encode()) % worker_count == self._index:
+                own_ids.append(blob_id)
+        context.tasks.start(context.blobs.delete(own_ids))
+
+    def _has_many_boxes(self) -> bool:
+        return self._control.box_count >= _MIN_PACED_BOX_COUNT
 
     def _get_directory(self) -> link.Directory:
         return self._context.directory

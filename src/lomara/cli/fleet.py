@@ -1,5 +1,6 @@
 """`lomara fleet`."""
 
+import math
 import os
 import re
 from pathlib import Path
@@ -10,6 +11,11 @@ import typer
 from lomara.cli.options import DEFAULT_CLUSTER_DIRECTORY
 from lomara.cli.reporting import FleetScaleOption, SizeScaleOption, WorkloadArgument
 from lomara.protocol.errors import LomaraError
+
+DrainOption = Annotated[
+    float,
+    typer.Option(min=0, help="Stop the leases that run this long after the workload's end."),
+]
 
 
 def run_fleet(
@@ -31,6 +37,7 @@ def run_fleet(
     source_address: Annotated[
         str | None, typer.Option(help="The local IP address of every connection.")
     ] = None,
+    drain_seconds: DrainOption = math.inf,
     fleet_scale: FleetScaleOption = 1.0,
     size_scale: SizeScaleOption = 1.0,
     time_scale: Annotated[float, typer.Option(help="The cluster's time scale.")] = 1.0,
@@ -52,6 +59,7 @@ def run_fleet(
         history_path=history or Path(os.devnull),
         start_time=start_time,
         source_host=source_address,
+        drain_seconds=drain_seconds,
     )
     scaled_workload = load_workload(workload, Scale(fleet_scale, size_scale, time_scale))
     fleet_profile = load_profile(profile)

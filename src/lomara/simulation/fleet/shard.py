@@ -7,11 +7,13 @@ import math
 import re
 import sys
 import time
+from collections.abc import Awaitable, Iterable
 from dataclasses import dataclass
 from pathlib import Path
 
 from lomara.agent.connector import Connector
 from lomara.protocol.errors import LomaraError
+from lomara.runtime.concurrency import run_paced_polling, run_with_background
 from lomara.security.profile import Profile
 from lomara.simulation.clock import WorkloadClock
 from lomara.simulation.fleet.box import FleetBox, ShardContext
@@ -25,6 +27,9 @@ READY_LINE = "ready"
 # Real seconds.
 _ANSWER_TIMEOUT_SECONDS = 15.0
 _CONNECT_TIMEOUT_SECONDS = 60.0
+# A large shard handles its sockets and timers this often, which adds to every reported latency.
+_POLL_INTERVAL_SECONDS = 0.08
+_MIN_PACED_BOX_COUNT = 1000
 _MAX_CONNECTING_COUNT = 64  # During start-up only: a later reconnection is not coordinated.
 
 
@@ -36,6 +41,7 @@ class ShardOptions:
     history_path: Path
     start_time: str = "now"  # Unix seconds of workload time 0, "now", or "-" for a line of stdin.
     source_host: str | None = None
+    drain_seconds: float = math.inf  # Workload seconds.
 
 
 async def run_shard(workload: Workload, profile: Profile, options: ShardOptions) -> None:
@@ -67,17 +73,31 @@ async def run_shard(workload: Workload, profile: Profile, options: ShardOptions)
         print(READY_LINE, flush=True)
         start_time = await _get_start_time(options.start_time)
         context.clock = WorkloadClock(start_time, options.time_scale)
-        async with asyncio.TaskGroup() as group:
-            tasks = [group.create_task(box.run_outages()) for box in boxes]
-            tasks += [group.create_task(box.run_throttles()) for box in boxes]
-            await context.clock.sleep_until(workload.duration_seconds)
-            for task in tasks:
-                task.cancel()
-        # The last window's device time is useful only if its leases finish.
-        await asyncio.gather(*(box.box.drain() for box in boxes))
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(_ANSWER_TIMEOUT_SECONDS):
-                await asyncio.gather(*(box.box.wait_for_answers() for box in boxes))
+        run = _run_boxes(boxes, context.clock, workload.duration_seconds, options.drain_seconds)
+        interval_seconds = _POLL_INTERVAL_SECONDS / max(1.0, options.time_scale)
+        await run_with_background(
+            run, run_paced_polling(interval_seconds, lambda: len(boxes) >= _MIN_PACED_BOX_COUNT)
+        )
+
+
+async def _run_boxes(
+    boxes: list[FleetBox], clock: WorkloadClock, duration_seconds: float, drain_seconds: float
+) -> None:
+    async with asyncio.TaskGroup() as group:
+        tasks = [group.create_task(box.run_outages()) for box in boxes]
+        tasks += [group.create_task(box.run_throttles()) for box in boxes]
+        await clock.sleep_until(duration_seconds)
+        for task in tasks:
+            task.cancel()
+    # The last window's device time is useful only if its leases finish.
+    await _wait_for_all((box.box.drain() for box in boxes), drain_seconds / clock.time_scale)
+    await _wait_for_all((box.box.wait_for_answers() for box in boxes), _ANSWER_TIMEOUT_SECONDS)
+
+
+async def _wait_for_all(waits: Iterable[Awaitable[None]], timeout_seconds: float) -> None:
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(None if timeout_seconds == math.inf else timeout_seconds):
+            await asyncio.gather(*waits)
 
 
 async def _connect_boxes(boxes: list[FleetBox], time_scale: float) -> None:

@@ -12,6 +12,7 @@ from lomara.simulation.population import SimulatedBox
 # Real seconds. A process's boxes train one after another, while NumPy is in the CPU cache.
 _TRAINING_INTERVAL_SECONDS = 0.5
 
+
 @dataclass(slots=True)
 class SketchedUpdate(Update):
     sketches: dict[str, list[float]] = field(default_factory=dict)  # By task.
