@@ -1,11 +1,13 @@
 """`lomara bench workload`, `lomara bench drive` and `lomara demo`."""
 
+import math
 from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from lomara.cli.fleet import DrainOption
 from lomara.cli.options import ProfileOption
 from lomara.cli.reporting import (
     FleetScaleOption,
@@ -43,6 +45,15 @@ def run_bench_workload(
     shards: Annotated[
         int | None, typer.Option(min=1, help="Fleet processes. Default: by fleet size.")
     ] = None,
+    reserved_cores: Annotated[
+        int,
+        typer.Option(
+            min=0,
+            help="Make the coordinators separate nodes, and keep the aggregators and the fleet "
+            "off this many cores.",
+        ),
+    ] = 0,
+    drain_seconds: DrainOption = math.inf,
     group_commit: Annotated[
         bool, typer.Option(help="Replicate partial sums instead of each raw update.")
     ] = True,
@@ -63,6 +74,8 @@ def run_bench_workload(
         aggregator_count=aggregators,
         worker_count=workers,
         shard_count=shards,
+        reserved_core_count=reserved_cores,
+        drain_seconds=drain_seconds,
         directory=directory,
         group_commit=group_commit,
         show_progress=show_progress,

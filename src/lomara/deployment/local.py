@@ -6,7 +6,8 @@ import signal
 import subprocess
 import sys
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
+from functools import partial
 from pathlib import Path
 from typing import Any, Self
 
@@ -36,9 +37,15 @@ class LocalCluster:
     The nodes also end when this process ends, however it does, unless they are detached.
     """
 
-    def __init__(self, directory: ClusterDirectory, ports: PortAllocator | None = None) -> None:
+    def __init__(
+        self,
+        directory: ClusterDirectory,
+        ports: PortAllocator | None = None,
+        aggregator_cores: Collection[int] = (),
+    ) -> None:
         self.directory = directory
         self.ports = ports or PortAllocator()
+        self._aggregator_cores = aggregator_cores
         self._children: dict[str, ChildProcess] = {}
 
     @classmethod
@@ -50,24 +57,32 @@ class LocalCluster:
         worker_count: int = 1,
         *,
         separate_peer_ports: bool = False,
+        aggregator_cores: Collection[int] = (),
         **options: Any,
     ) -> Self:
         """Create a cluster on free ports. `options` go to create_cluster.
 
-        With separate_peer_ports, nodes reach each other only through a PartitionProxy.
+        With separate_peer_ports, nodes reach each other only through a PartitionProxy. With
+        aggregator_cores, the aggregators are nodes of their own, which run only on those cores.
         """
         ports = PortAllocator()
+        separate_count = coordinator_count if aggregator_cores else 0
+        if separate_count:
+            aggregator_count = separate_count + (aggregator_count or coordinator_count)
         nodes = [
             msgspec.structs.replace(
                 node,
+                roles=("coordinator",) if index < separate_count else node.roles,
                 base_port=ports.allocate_range(node.port_count),
                 peer_base_port=ports.allocate_range(node.port_count)
                 if separate_peer_ports
                 else None,
             )
-            for node in plan_nodes(coordinator_count, aggregator_count, worker_count)
+            for index, node in enumerate(
+                plan_nodes(coordinator_count, aggregator_count, worker_count)
+            )
         ]
-        return cls(create_cluster(path, nodes, **options), ports)
+        return cls(create_cluster(path, nodes, **options), ports, aggregator_cores)
 
     def __enter__(self) -> Self:
         try:
@@ -132,6 +147,8 @@ class LocalCluster:
         """`module` may name one of the node's servers, to run only that."""
         command = [sys.executable, "-m", module, str(self.directory.get_node_directory(name))]
         start: Callable[..., ChildProcess] = subprocess.Popen if detach else start_child
+        if self._aggregator_cores and self.config.get_node(name).is_aggregator:
+            start = partial(start, cores=self._aggregator_cores)
         with self.get_log_path(name).open("ab") as log:
             self._children[name] = start(
                 command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True

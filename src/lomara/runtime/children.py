@@ -6,7 +6,7 @@ import os
 import signal
 import subprocess
 import time
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
@@ -18,8 +18,13 @@ _PR_SET_PDEATHSIG = 1
 _spawning_thread = ThreadPoolExecutor(max_workers=1, thread_name_prefix="spawn")
 
 
-def start_child(arguments: Sequence[str], **options: Any) -> ChildProcess:
-    """Start a process that the kernel kills when this one ends. `options` go to Popen."""
+def start_child(
+    arguments: Sequence[str], *, cores: Collection[int] = (), **options: Any
+) -> ChildProcess:
+    """Start a process that the kernel kills when this one ends.
+
+    It and its descendants run only on `cores`, if any are given. `options` go to Popen.
+    """
     prctl = ctypes.CDLL(None).prctl
     parent_pid = os.getpid()
 
@@ -27,6 +32,8 @@ def start_child(arguments: Sequence[str], **options: Any) -> ChildProcess:
         prctl(_PR_SET_PDEATHSIG, int(signal.SIGKILL))
         if os.getppid() != parent_pid:
             os._exit(1)
+        if cores:
+            os.sched_setaffinity(0, cores)
 
     options.setdefault("stdin", subprocess.DEVNULL)
     return _spawning_thread.submit(

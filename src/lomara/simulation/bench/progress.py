@@ -44,20 +44,24 @@ async def show_progress(driver: WorkloadDriver, clock: WorkloadClock, events: li
                         event.time, f"{event.action} of {', '.join(event.nodes)} {state}"
                     )
             shown_count = len(events)
+            is_shown = console.is_terminal or refresh_count % _LINE_INTERVAL_SECONDS == 0
             try:
-                status = await call_in_thread(client.get_status)
                 tasks = await call_in_thread(client.list_tasks)
+                # The leader visits every blob for a status.
+                status = await call_in_thread(client.get_status) if is_shown else None
             except LomaraError:
                 continue
+            refresh_count += 1
             time, duration = clock.get_time(), driver.workload.duration_seconds
             _announce_splits(time, groups, tasks)
+            if status is None:
+                continue
             summary = "draining; " * (time > duration) + _summarize_status(status, tasks)
             if console.is_terminal:
                 heading = Text(f"\n{min(time, duration):.0f} of {duration:g} s: {summary}")
                 live.update(Group(heading, _create_table(driver, tasks)), refresh=True)
-            elif refresh_count % _LINE_INTERVAL_SECONDS == 0:
+            else:
                 announce_event(time, summary)
-            refresh_count += 1
 
 
 def _announce_splits(time: float, groups: dict[str, list[str]], tasks: list[TaskSummary]) -> None:

@@ -4,6 +4,7 @@ import asyncio
 import math
 import subprocess
 import sys
+from collections.abc import Collection
 from pathlib import Path
 from typing import Self
 
@@ -31,8 +32,12 @@ def choose_shard_count(box_count: int, time_scale: float) -> int:
 class LocalFleet:
     """As a context manager, kills the shards that are still running."""
 
-    def __init__(self, directory: Path, shard_count: int) -> None:
+    def __init__(
+        self, directory: Path, shard_count: int, cores: Collection[int], drain_seconds: float
+    ) -> None:
         self.history_paths = [directory / f"shard-{index}.jsonl" for index in range(shard_count)]
+        self._cores = cores
+        self._drain_seconds = drain_seconds
         self._shards: list[subprocess.Popen[bytes]] = []
 
     def __enter__(self) -> Self:
@@ -51,6 +56,7 @@ class LocalFleet:
                 "profile": profile,
                 "history": history_path,
                 "start_time": "-",
+                "drain_seconds": self._drain_seconds,
                 **asdict(scale),
             }
             if box_count > _MAX_BOXES_PER_ADDRESS:
@@ -61,7 +67,12 @@ class LocalFleet:
                 pipe = subprocess.PIPE
                 self._shards.append(
                     start_child(
-                        command, stdin=pipe, stdout=pipe, stderr=log, start_new_session=True
+                        command,
+                        cores=self._cores,
+                        stdin=pipe,
+                        stdout=pipe,
+                        stderr=log,
+                        start_new_session=True,
                     )
                 )
 

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import math
+import os
 import tempfile
 import time
 from collections.abc import Callable, Coroutine, Iterator
@@ -10,6 +11,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+from lomara.protocol.errors import LomaraError
 from lomara.runtime.concurrency import run_with_background
 from lomara.runtime.process import count_usable_cores
 from lomara.simulation.bench.driver import WorkloadDriver
@@ -34,6 +36,9 @@ class BenchOptions:
     aggregator_count: int | None = None  # None: one per coordinator.
     worker_count: int | None = None  # Per aggregator. None: by the size of the fleet.
     shard_count: int | None = None  # None: by the size of the fleet.
+    # Cores that aggregators and boxes leave to the coordinators, which are then separate nodes.
+    reserved_core_count: int = 0
+    drain_seconds: float = math.inf
     directory: Path | None = None  # Keeps disks and logs. None: a temporary directory.
     group_commit: bool = True
     drive_faults: FaultSchedule | None = None  # None: the workload's node faults.
@@ -49,6 +54,7 @@ def run_workload(
     box_count = workload.fleet.box_count
     aggregator_count = options.aggregator_count or options.coordinator_count
     shard_count = options.shard_count or choose_shard_count(box_count, scale.time_scale)
+    cores = _list_unreserved_cores(options.reserved_core_count)
     events: list[Event] = []
     with _open_directory(options.directory) as directory:
         with (
@@ -59,10 +65,11 @@ def run_workload(
                 aggregator_count=aggregator_count,
                 worker_count=options.worker_count
                 or _choose_worker_count(box_count, aggregator_count, scale.time_scale),
+                aggregator_cores=cores,
                 time_scale=scale.time_scale,
                 group_commit=options.group_commit,
             ) as injector,
-            LocalFleet(directory, shard_count) as fleet,
+            LocalFleet(directory, shard_count, cores, options.drain_seconds) as fleet,
         ):
             profiles = injector.cluster.directory
             fleet.launch(find_workload(path_or_name), box_count, scale, profiles.fleet_directory)
@@ -95,6 +102,16 @@ async def _drive_run(
     if options.show_progress is not None:
         background.append(options.show_progress(driver, clock, events))
     await run_with_background(driver.run(clock, fleet.wait_for_exit), *background)
+
+
+def _list_unreserved_cores(reserved_count: int) -> list[int]:
+    """Return an empty list, which restricts nothing, if no core is reserved."""
+    cores = sorted(os.sched_getaffinity(0))
+    if reserved_count >= len(cores):
+        raise LomaraError(
+            "invalid", f"--reserved-cores is {reserved_count}; expected fewer than {len(cores)}"
+        )
+    return cores[reserved_count:] if reserved_count else []
 
 
 def _choose_worker_count(box_count: int, aggregator_count: int, time_scale: float) -> int:

@@ -1,9 +1,10 @@
-"""A process that forwards every node's peer ports and can hold back traffic between nodes.
+"""Processes that forward every node's peer ports and can hold back traffic between nodes.
 
 Like a real partition it reports no error: bytes wait, and arrive when the partition heals.
 """
 
 import contextlib
+import math
 import select
 import socket
 import subprocess
@@ -27,6 +28,7 @@ Direction = Literal["both", "outbound", "inbound"]  # What the isolated nodes lo
 
 BUFFER_BYTES = 262_144
 POLL_SECONDS = 0.02
+NODES_PER_PROCESS = 3
 
 
 class Partition(msgspec.Struct, frozen=True):
@@ -36,16 +38,20 @@ class Partition(msgspec.Struct, frozen=True):
 
 
 class PartitionProxy:
-    """Starts and controls the proxy process. Its copying must not share a GIL with the caller."""
+    """Starts and controls the proxy processes. Copying must not share a GIL with the caller."""
 
     def __init__(self, nodes: Sequence[NodeSpec]) -> None:
-        self._process = start_child(
-            [sys.executable, "-m", __name__],
-            stdin=subprocess.PIPE,
-            stdout=subprocess.PIPE,
-            start_new_session=True,
-        )
-        self._send_message(nodes)
+        process_count = math.ceil(len(nodes) / NODES_PER_PROCESS)
+        self._processes = [
+            start_child(
+                [sys.executable, "-m", __name__],
+                stdin=subprocess.PIPE,
+                stdout=subprocess.PIPE,
+                start_new_session=True,
+            )
+            for _ in range(process_count)
+        ]
+        self._send_messages([nodes[index::process_count] for index in range(process_count)])
 
     def __enter__(self) -> Self:
         return self
@@ -55,18 +61,22 @@ class PartitionProxy:
 
     def set_partitions(self, partitions: Sequence[Partition]) -> None:
         """Replace the partitions. They are in effect on return."""
-        self._send_message(partitions)
+        self._send_messages([partitions] * len(self._processes))
 
     def close(self) -> None:
-        self._process.kill()
-        self._process.communicate()
+        for process in self._processes:
+            process.kill()
+            process.communicate()
 
-    def _send_message(self, message: object) -> None:
-        assert self._process.stdin and self._process.stdout
-        self._process.stdin.write(msgspec.json.encode(message) + b"\n")
-        self._process.stdin.flush()
-        if not self._process.stdout.readline():
-            raise LomaraError("unavailable", "the partition proxy exited")
+    def _send_messages(self, messages: Sequence[object]) -> None:
+        for process, message in zip(self._processes, messages, strict=True):
+            assert process.stdin
+            process.stdin.write(msgspec.json.encode(message) + b"\n")
+            process.stdin.flush()
+        for process in self._processes:
+            assert process.stdout
+            if not process.stdout.readline():
+                raise LomaraError("unavailable", "the partition proxy exited")
 
 
 class _Filter:
