@@ -66,34 +66,24 @@ def solve_max_min(
     solver = _create_solver(polytope)
     level_column = len(polytope.starts)
     entry_count = len(polytope.rows) + 1
-    iteration_seconds = entry_count * _ITERATION_SECONDS_PER_ENTRY
-    solver.setOptionValue(
-        "simplex_iteration_limit", max(50, int(_STEP_SECONDS / iteration_seconds))
-    )
     solution = MaxMinSolution(np.zeros(polytope.consumer_count), np.zeros(level_column))
     amounts = solution.amounts
     active = maximums > 0
     while active.any():
         rates = compute_effective_weights(claims, active)
         rates /= rates.max()
+        amounts *= _RETAINED_FRACTION
         for consumer, rate in enumerate(rates.tolist()):
             solver.changeCoeff(consumer, level_column, -rate)
-            solver.changeRowBounds(consumer, amounts[consumer] * _RETAINED_FRACTION, np.inf)
+            solver.changeRowBounds(consumer, amounts[consumer], np.inf)
         solver.changeColBounds(
             level_column, 0, ((maximums - amounts)[active] / rates[active]).min()
         )
-        status = highspy.HighsModelStatus.kIterationLimit
-        while status == highspy.HighsModelStatus.kIterationLimit:
-            solver.run()
-            status = solver.getModelStatus()
-            iteration_count = solver.getInfo().simplex_iteration_count
-            yield (
-                _CALL_SECONDS
-                + entry_count * _CALL_SECONDS_PER_ENTRY
-                + iteration_count * iteration_seconds
-            )
-        if status != highspy.HighsModelStatus.kOptimal:
-            break  # Numerically degenerate weights: the levels so far are feasible.
+        if not (yield from _run_solver(solver, entry_count)):
+            # HiGHS ends about one warm start in 1,000 with the status kUnknown.
+            solver.clearSolver()
+            if not (yield from _run_solver(solver, entry_count)):
+                break  # Numerically degenerate weights: the levels so far are feasible.
         result = solver.getSolution()
         amounts += rates * result.col_value[level_column]
         reduced_costs = np.array(result.col_dual[:level_column])
@@ -105,6 +95,21 @@ def solve_max_min(
             break
         active &= ~frozen
     return solution
+
+
+def _run_solver(solver: highspy.Highs, entry_count: int) -> Generator[float, None, bool]:
+    """Return whether it found the optimum. Yields the estimated CPU seconds of each step."""
+    iteration_seconds = entry_count * _ITERATION_SECONDS_PER_ENTRY
+    call_seconds = _CALL_SECONDS + entry_count * _CALL_SECONDS_PER_ENTRY
+    solver.setOptionValue(
+        "simplex_iteration_limit", max(50, int(_STEP_SECONDS / iteration_seconds))
+    )
+    status = highspy.HighsModelStatus.kIterationLimit
+    while status == highspy.HighsModelStatus.kIterationLimit:
+        solver.run()
+        status = solver.getModelStatus()
+        yield call_seconds + solver.getInfo().simplex_iteration_count * iteration_seconds
+    return status == highspy.HighsModelStatus.kOptimal
 
 
 def _create_solver(polytope: Polytope) -> highspy.Highs:

@@ -91,6 +91,7 @@ class EntitlementOracle:
         levels = np.zeros(task_count)
         is_rising = (task_weights > 0) & (own_limits > 0)
         while is_rising.any():
+            levels = levels * (1 - _RELATIVE_SLACK)  # So that the path starts strictly feasible.
             path = self._trace_path(levels, is_rising, own_limits, task_weights, tenant_weights)
             levels, is_rising = self._follow_path(path, limits, upper_bounds)
         return levels
@@ -128,6 +129,8 @@ class EntitlementOracle:
             fraction, is_blocked = self._solve_step(step, limits, upper_bounds)
             if fraction >= 1:
                 low = index + 1
+            elif fraction == -np.inf and index == 0:
+                raise RuntimeError("the entitlement's linear program failed at feasible levels")
             elif fraction >= 0 or index == low:
                 return step.levels + max(
                     0, fraction
@@ -159,7 +162,7 @@ class EntitlementOracle:
             costs, hstack([self._matrix, csr_array(direction)]), limits, bounds
         )
         if solution is None:
-            return -1.0, step.is_rising
+            return -np.inf, np.zeros_like(step.is_rising)
         duals = solution.duals[self._level_rows] * step.is_rising
         # The solver can return the upper bound a rounding error short, with no binding row.
         fraction = float(-solution.cost / length) if duals.max() > 0 else 1.0
