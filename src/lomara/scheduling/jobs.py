@@ -3,6 +3,7 @@
 import math
 from collections import Counter
 from collections.abc import Sequence
+from itertools import islice
 
 from lomara.core.state import Job
 from lomara.protocol.box import Capacity
@@ -111,7 +112,16 @@ class JobState:
         due_time = max(now, job.open_round.open_time + spec.round_seconds)
         later_round_count = spec.max_staleness - (job.sealed_round is not None)
         self.finish_time = due_time + later_round_count * spec.round_seconds - self.commit_margin
-        self.next_version_time = now if job.sealed_round else due_time
+        self.next_version_time = now if job.sealed_round else self._estimate_seal_time(due_time)
+
+    def _estimate_seal_time(self, due_time: float) -> float:
+        """A round that lacks updates at `due_time` is sealed when enough leases have ended."""
+        missing_count = self.job.spec.min_updates - len(self.job.open_round.boxes)
+        missing_count -= len(self.job.leases) - len(self.leases)  # These await their receipts.
+        if not 0 < missing_count <= len(self.leases):
+            return due_time
+        oldest = islice(self.leases.values(), 2 * missing_count)
+        return max(due_time, sorted(lease.end_time for lease in oldest)[missing_count - 1])
 
     def is_round_late(self, now: float) -> bool:
         """Return whether the open round will wait for a lease that is granted now."""

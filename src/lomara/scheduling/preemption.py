@@ -98,6 +98,8 @@ def _plan_for_job(
 
     Each slot in the sample that becomes free by itself stands for `supply_weight` slots of the job.
     """
+    if not any(_is_victim(box, item, job, now) for box in boxes for item in box.leases.values()):
+        return
     entitled = job.ledger.entitled_slot_count
     missing = _count_missing_slots(job)
     affordable = max(0.0, job.forecast_share - WAITING_SHARE) * job.window_seconds * entitled
@@ -152,9 +154,7 @@ def _select_victims(box: BoxState, demand: Demand, now: float) -> list[RunningLe
     slices = list_slices(box, now)
     victims = []
     for index, running in reversed(list(enumerate(box.leases.values()))):
-        if _is_preemptible(box, running, demand.job, now) and all(
-            _can_spare_slots(owner, slot_count) for owner, slot_count in running.charges
-        ):
+        if _is_victim(box, running, demand.job, now):
             victims.append(running)
             del slices[index]
             if find_start_time(box, slices, demand, now) <= now:
@@ -164,6 +164,12 @@ def _select_victims(box: BoxState, demand: Demand, now: float) -> list[RunningLe
 
 def _is_at_risk(job: JobState) -> bool:
     return job.forecast_share < RISK_SHARE
+
+
+def _is_victim(box: BoxState, running: RunningLease, job: JobState, now: float) -> bool:
+    return _is_preemptible(box, running, job, now) and all(
+        _can_spare_slots(owner, slot_count) for owner, slot_count in running.charges
+    )
 
 
 def _is_preemptible(box: BoxState, running: RunningLease, job: JobState, now: float) -> bool:

@@ -59,6 +59,8 @@ class RoundQuota:
         quota = level * self.burst_factor * self._ledger.entitled_slot_count * round_seconds
         first = min(quota, max(first_fraction * quota, self._waiting_seconds))
         self.due_seconds = first + (quota - first) * min(1.0, (now - open_time) / start_seconds)
+        # An overdue round takes leases at any time, and the job's entitlement continues meanwhile.
+        self.due_seconds += quota * max(0.0, (now - open_time) / round_seconds - 1)
         self.is_start_window_open = now - open_time < round_seconds - seconds
         return -FORECAST_MARGIN + self._ledger.forecast_varying_share(
             now,
