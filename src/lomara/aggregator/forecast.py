@@ -10,6 +10,9 @@ from lomara.storage.spool import Slot
 # An update waits for others for the minimum, plus the time that its size takes at this rate.
 # A worker that receives ten times this rate for a job then makes sums of ten updates.
 _WAIT_BYTES_PER_SECOND = 20e6
+# A sum of small updates costs the same at any size, so they wait for this part of their training.
+_SMALL_WAIT_FRACTION = 0.1
+_MAX_SMALL_BYTES = 500_000
 # Real seconds. The two maximums also hold in cluster seconds.
 _MIN_WAIT_SECONDS = 0.4
 _MAX_WAIT_SECONDS = 4.0
@@ -44,6 +47,8 @@ class ArrivalForecast:
     def __init__(self, time_scale: float) -> None:
         self._time_scale = time_scale
         self._arrivals: dict[SumKey, dict[str, _Arrival]] = {}
+        # When the update is due for which a key waits. Until then, its arrivals are not scanned.
+        self._awaited_times: dict[SumKey, float] = {}
 
     def get_max_wait_seconds(self, ticket: Ticket, cluster_time: float) -> float:
         """Return how long the lease's update may wait for others. It can be negative."""
@@ -69,19 +74,25 @@ class ArrivalForecast:
 
     def remove(self, ticket: Ticket) -> None:
         self._arrivals.get(ticket.sum_key, {}).pop(ticket.lease, None)
+        self._awaited_times.pop(ticket.sum_key, None)
 
     def should_wait(self, key: SumKey, now: float, flush_time: float) -> bool:
         """Return whether one update is expected well before flush_time, or all before it."""
+        if now < self._awaited_times.get(key, now) < flush_time:
+            return True
         last_time = -math.inf
         for arrival in self._arrivals.get(key, {}).values():
             if now < arrival.expiry_time:
                 arrival_time = max(now, arrival.estimate_time(now))
                 if arrival_time < flush_time - arrival.burst_seconds:
+                    if arrival.slot is not None and not arrival.burst_seconds:
+                        self._awaited_times[key] = arrival_time
                     return True
                 last_time = max(last_time, arrival_time)
         return now <= last_time < flush_time
 
     def remove_expired(self, now: float) -> None:
+        self._awaited_times.clear()
         self._arrivals = {
             key: {lease: item for lease, item in arrivals.items() if now < item.expiry_time}
             for key, arrivals in self._arrivals.items()
@@ -90,6 +101,8 @@ class ArrivalForecast:
 
     def _get_wait_seconds(self, ticket: Ticket, max_seconds: float) -> float:
         seconds = _MIN_WAIT_SECONDS + ticket.model.size / _WAIT_BYTES_PER_SECOND
+        if ticket.model.size <= _MAX_SMALL_BYTES:
+            seconds = max(seconds, _SMALL_WAIT_FRACTION * ticket.train_seconds / self._time_scale)
         return min(seconds, max_seconds, max_seconds / self._time_scale)
 
     def _get_burst_seconds(self, ticket: Ticket) -> float:

@@ -18,20 +18,15 @@ from lomara.protocol.link import Update, UpdateRejected
 from lomara.protocol.tensors import Layout, parse_layout
 from lomara.storage.spool import Slot, Spool, SpoolError
 from lomara.transport.connection import Connection
-from lomara.transport.messages import (
-    PENDING_INTERVAL_SECONDS,
-    Continue,
-    Failure,
-    Pending,
-    Received,
-    Upload,
-)
+from lomara.transport.messages import Continue, Failure, Pending, Received, Upload
 from lomara.transport.server import send_pending_frames
 
 # Real seconds past a lease's deadline for which its ticket starts transfers.
 TICKET_GRACE_SECONDS = 5.0
 # Real seconds for which an interrupted upload can be resumed.
 RESUME_SECONDS = 120.0
+# Real seconds between the Pending frames before an answer, for which most updates wait some seconds.
+_ANSWER_PENDING_SECONDS = 1.5
 _RECENT_ANSWER_COUNT = 50_000
 _LAYOUT_COUNT = 1024
 
@@ -262,7 +257,7 @@ class UploadReceiver:
     ) -> None:
         """The outcome proceeds whether or not the box stays to read it."""
         while connection.is_open:
-            await asyncio.wait([outcome], timeout=PENDING_INTERVAL_SECONDS)
+            await asyncio.wait([outcome], timeout=_ANSWER_PENDING_SECONDS)
             if outcome.done():
                 connection.send_header(outcome.result())
                 return

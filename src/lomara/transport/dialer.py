@@ -12,6 +12,7 @@ from lomara.transport.stream import SocketStream
 from lomara.transport.tls import TlsStream
 
 _MAX_PROXY_REPLY_BYTES = 16 * 1024
+_IP_BIND_ADDRESS_NO_PORT = 24  # Linux. Python 3.11 lacks the name.
 
 
 async def open_stream(
@@ -53,6 +54,8 @@ async def _connect_socket(
         try:
             connecting.setblocking(False)
             if local_host is not None:
+                # bind alone takes a port for every destination, and searches long for a free one.
+                connecting.setsockopt(socket.IPPROTO_IP, _IP_BIND_ADDRESS_NO_PORT, 1)
                 connecting.bind((local_host, 0))
             await loop.sock_connect(connecting, socket_address)
         except BaseException as error:

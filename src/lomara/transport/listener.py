@@ -10,9 +10,9 @@ from lomara.runtime.concurrency import BackgroundTasks
 logger = logging.getLogger(__name__)
 
 LISTEN_BACKLOG = 16_384  # The kernel caps it at net.core.somaxconn.
-MAX_HANDSHAKE_COUNT = 8
+MAX_HANDSHAKE_COUNT = 24
 # Real seconds. A slow or idle client stops counting against MAX_HANDSHAKE_COUNT after the first.
-HANDSHAKE_SLOT_SECONDS = 0.05
+HANDSHAKE_SLOT_SECONDS = 0.1
 HANDSHAKE_TIMEOUT_SECONDS = 20.0
 _ACCEPT_RETRY_SECONDS = 0.5
 
