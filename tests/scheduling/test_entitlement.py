@@ -3,7 +3,11 @@ from msgspec.structs import replace
 from support.scheduling import create_boxes, create_task, create_workload, start_simulation
 
 from lomara.scheduling import entitlement, planner
+from lomara.simulation.virtual.generator import generate_workload
 from lomara.simulation.workload import Scale, load_workload
+from lomara.verification.eligibility import compute_eligibility
+from lomara.verification.entitlement import EntitlementOracle
+from lomara.verification.run import index_history
 
 
 def get_entitlements(workload, seconds=1.0):
@@ -73,6 +77,18 @@ CASES = {
 def test_entitlement(name):
     boxes, tasks, expected = CASES[name]
     assert get_entitlements(create_workload([boxes], tasks)) == pytest.approx(expected, abs=0.01)
+
+
+# With seed 48, HiGHS fails to solve a stage from the last one's basis.
+@pytest.mark.parametrize("seed", [48, 1, 2, 3])
+def test_entitlement_agrees_with_the_oracle(seed):
+    workload = generate_workload(seed, is_extreme=True)
+    tasks = tuple(task for task in workload.tasks if not task.start_seconds)
+    fleet = replace(workload.fleet, dropout_probability=0)
+    workload = replace(workload, duration_seconds=2, fleet=fleet, tasks=tasks, events=())
+    run = index_history(start_simulation(workload).run())
+    expected = EntitlementOracle(run, compute_eligibility(run)).divide_slots(run.phases[-1], 1, 2)
+    assert get_entitlements(workload) == pytest.approx(expected, rel=0.02)
 
 
 def test_sampled_classes_approximate_the_exact_entitlement(monkeypatch):

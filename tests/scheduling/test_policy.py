@@ -114,6 +114,17 @@ def test_synchronous_task_keeps_its_share_in_windows_that_end_in_mid_round():
     assert simulate(workload)[1].worst_share >= 0.9
 
 
+def test_synchronous_task_keeps_its_share_while_its_rounds_lack_their_minimum():
+    # It is owed 4 leases in each round_seconds, so every round is long overdue.
+    tasks = [
+        create_task("sync", train_seconds=90, round_seconds=180, max_staleness=0, min_updates=12),
+        create_task("other", train_seconds=100),
+    ]
+    boxes = [create_boxes(200, slot_count=1)]
+    _, report = simulate(create_workload(boxes, tasks, 1800, {"other": 99}, speed_sigma=0.1))
+    assert not report.is_broken
+
+
 def test_limited_task_that_fills_a_box_is_given_the_boxes_with_more_slots():
     small = [create_task(f"small-{n}", train_seconds=70 + 11 * n) for n in range(4)]
     limited = create_task("limited", compute_units=4, max_leases=10, train_seconds=100)

@@ -120,8 +120,8 @@ class JobState:
         missing_count -= len(self.job.leases) - len(self.leases)  # These await their receipts.
         if not 0 < missing_count <= len(self.leases):
             return due_time
-        oldest = islice(self.leases.values(), 2 * missing_count)
-        return max(due_time, sorted(lease.end_time for lease in oldest)[missing_count - 1])
+        # Leases end about in the order of their starts.
+        return max(due_time, next(islice(self.leases.values(), missing_count - 1, None)).end_time)
 
     def is_round_late(self, now: float) -> bool:
         """Return whether the open round will wait for a lease that is granted now."""

@@ -130,10 +130,16 @@ def _plan_for_job(
             lost = sum((now - item.lease.start_time) * item.lease.slot_count for item in victims)
             candidates.append((lost, box.index, box, victims))
 
+    # A job that cannot afford to lose a lease keeps its older ones too.
+    exhausted_jobs: set[JobState] = set()
     for _, _, box, victims in sorted(candidates):
         if missing < 0.5:
             return
-        if _can_afford(victims, now):
+        if any(owner in exhausted_jobs for item in victims for owner, _ in item.charges):
+            continue
+        if owner := _find_exhausted_job(victims, now):
+            exhausted_jobs.add(owner)
+        else:
             set_reservations(
                 box, [Reservation(job, HANDOVER_PERIOD, job.count_slots(box.capacity))]
             )
@@ -190,14 +196,16 @@ def _can_spare_slots(job: JobState, lost_slot_count: float) -> bool:
     return slot_count >= max(VICTIM_SHARE * entitled, VICTIM_FILL * job.floor_slot_count)
 
 
-def _can_afford(victims: list[RunningLease], now: float) -> bool:
+def _find_exhausted_job(victims: list[RunningLease], now: float) -> JobState | None:
+    """Return a job that would lose its own share with these leases, if there is one."""
     losses: defaultdict[JobState, float] = defaultdict(float)
     for victim in victims:
         age = max(now - victim.lease.start_time, 1e-3)
         for owner, slot_count in victim.charges:
             losses[owner] += slot_count * age
-            if not _can_spare_slots(owner, slot_count):
-                return False
-            if owner.ledger.compute_surplus(now, VICTIM_SHARE, age) < losses[owner]:
-                return False
-    return True
+            if (
+                not _can_spare_slots(owner, slot_count)
+                or owner.ledger.compute_surplus(now, VICTIM_SHARE, age) < losses[owner]
+            ):
+                return owner
+    return None
