@@ -239,6 +239,21 @@ async def test_update_without_samples_is_not_uploaded(worker, host):
     assert not worker.uploads
 
 
+async def test_worker_that_is_silent_after_an_upload_is_abandoned_early(worker, host, monkeypatch):
+    monkeypatch.setattr(control, "_MIN_SILENCE_SECONDS", 0)
+    monkeypatch.setattr(control, "_PROBE_INTERVAL_SECONDS", 0.01)
+    worker.heartbeat_seconds, worker.echoes_heartbeats = 3600.0, False
+    worker.upload_reply = "disconnect"
+    worker.drop_control_connection()
+    await worker.welcome_box()
+    await worker.send_grant("box:1")
+    (await host.wait_for_work()).may_finish.set()
+    await expect_release(worker, "box:1", "uploaded")
+    await worker.receive_message(Resolve)
+
+    assert (await worker.receive_message(Hello)).uploaded == ["box:1"]
+
+
 async def test_silent_worker_is_abandoned(worker, host, monkeypatch):
     monkeypatch.setattr(control, "_MIN_SILENCE_SECONDS", 0)
     worker.heartbeat_seconds, worker.echoes_heartbeats = 0.01, False

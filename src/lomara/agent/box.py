@@ -317,6 +317,8 @@ class Box:
         while True:
             await self.connected.wait()
             self._send_message(Resolve(lease_id))
+            if self._connection is not None and self.connected.is_set():
+                self._connection.probe_worker()
             await asyncio.sleep(_RESOLVE_INTERVAL_SECONDS)
 
     def _handle_answer(self, answer: Receipt | Rejection) -> None:

@@ -14,6 +14,7 @@ from lomara.transport.websocket import WebSocket
 
 _MIN_SILENT_INTERVAL_COUNT = 3
 _MIN_SILENCE_SECONDS = 3.0  # Real seconds, so that accelerated runs tolerate a busy worker.
+_PROBE_INTERVAL_SECONDS = 1.0  # Real seconds.
 _MAX_MESSAGE_BYTES = 4 * 1024 * 1024
 
 encode_message = msgspec.json.Encoder().encode
@@ -61,6 +62,7 @@ class ControlConnection:
         "_address",
         "_close_reason",
         "_inbox",
+        "_regular_interval_seconds",
         "_schedule",
         "_silent_interval_count",
         "_timers",
@@ -74,6 +76,7 @@ class ControlConnection:
         self._address = address
         self._timers = timers
         self._schedule: _Schedule | None = None
+        self._regular_interval_seconds: float | None = None  # Set during a probe.
         self._inbox: deque[bytes] = deque()
         self._waiter: asyncio.Future[None] | None = None
         self._silent_interval_count = 0
@@ -100,6 +103,13 @@ class ControlConnection:
             self._schedule = _Schedule(self._address, interval_seconds)
             self._timers.add(self._schedule, self)
 
+    def probe_worker(self) -> None:
+        """Send heartbeats more often until the worker is heard, because an answer is overdue."""
+        schedule = self._schedule
+        if schedule is not None and schedule.interval_seconds > _PROBE_INTERVAL_SECONDS:
+            self.start_heartbeats(_PROBE_INTERVAL_SECONDS)
+            self._regular_interval_seconds = schedule.interval_seconds
+
     def send_heartbeat(self, max_unanswered_count: int) -> None:
         # Counting intervals instead of reading a clock keeps a pause of this process from being
         # mistaken for the worker's.
@@ -110,6 +120,7 @@ class ControlConnection:
             self.socket.send_text(_HEARTBEAT)
 
     def _stop_heartbeats(self) -> None:
+        self._regular_interval_seconds = None
         if self._schedule is not None:
             self._timers.remove(self._schedule, self)
             self._schedule = None
@@ -122,6 +133,8 @@ class ControlConnection:
 
     def on_message(self, payload: bytes) -> None:
         self._silent_interval_count = 0
+        if self._regular_interval_seconds is not None:
+            self.start_heartbeats(self._regular_interval_seconds)
         if payload != _HEARTBEAT:
             self._inbox.append(payload)
             self._wake_receiver()
