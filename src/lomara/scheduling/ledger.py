@@ -1,5 +1,6 @@
 """Device time and entitlement of one job over sliding windows."""
 
+import math
 from collections.abc import Callable
 
 import numpy as np
@@ -41,10 +42,14 @@ class Ledger:
         # Rows: time, cumulative received, cumulative entitled. Oldest sample first.
         self._samples = np.array([[now], [0.0], [0.0]])
 
-    def clear(self, now: float) -> None:
-        """Start a new pending period: no window begins before `now`."""
+    def close(self, now: float) -> None:
+        """End a pending period. Its windows stay, since a revocation would still lower them."""
         self.set_entitlement(0.0, now)
         self.record_sample(now)
+
+    def clear(self, now: float) -> None:
+        """Start a new pending period: no window begins before `now`."""
+        self.close(now)
         self._samples = self._samples[:, -1:]
 
     def add_slots(self, slot_count: float, time: float) -> None:
@@ -110,19 +115,22 @@ class Ledger:
         totals = np.append(received, self._get_totals(now)[0])
         return np.asarray(np.interp(times, np.append(sample_times, now), totals))
 
-    def compute_surplus(self, now: float, floor: float, age: float) -> float:
+    def compute_surplus(self, now: float, floor: float, age: float, *, is_closed: bool) -> float:
         """Return the slot-seconds that leases started `age` ago can lose while `floor` holds."""
         times, received, entitled = self._samples
         total_received, total_entitled = self._get_totals(now)
-        times = np.append(times, now)
+        last_start_time = times[-1] - WINDOW_SECONDS if is_closed else now
+        if last_start_time < times[0]:
+            return math.inf
         margins = np.append(received - floor * entitled, total_received - floor * total_entitled)
-        starts = times >= now - age - WINDOW_SECONDS
-        end_times = times[starts] + WINDOW_SECONDS
+        is_affected = (now - age - WINDOW_SECONDS <= times) & (times < last_start_time)
+        start_times = np.append(times[is_affected], last_start_time)
+        end_times, times = start_times + WINDOW_SECONDS, np.append(times, now)
         future = (1 - floor) * self.entitled_slot_count * np.maximum(end_times - now, 0.0)
         # A window that closed during the leases, or opened after their start, loses only a part.
-        overlaps = np.minimum(end_times, now) - np.maximum(times[starts], now - age)
-        surpluses = np.interp(end_times, times, margins) + future - margins[starts]
-        return float((surpluses * age / np.maximum(overlaps, 1e-9)).min())
+        overlaps = np.minimum(end_times, now) - np.maximum(start_times, now - age)
+        surpluses = np.interp(end_times, times, margins) - np.interp(start_times, times, margins)
+        return float(((surpluses + future) * age / np.maximum(overlaps, 1e-9)).min())
 
     def get_window_totals(self, now: float, seconds: float = WINDOW_SECONDS) -> tuple[float, float]:
         """Return the slot-seconds received and owed in the last `seconds`."""

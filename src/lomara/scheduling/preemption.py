@@ -2,11 +2,12 @@
 
 A job preempts leases that were granted before its entitlement rose, and losing a lease raises no
 entitlement. A job at risk also preempts much cheaper leases, but only on a box that has had no
-preemption for a whole window. So there are no loops. A victim's forecast keeps its share.
+preemption for a whole window. A job that has stopped loses leases to either, and gets no more. So
+there are no loops. A victim's windows keep their share.
 """
 
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from statistics import median
 
 import numpy as np
@@ -47,7 +48,7 @@ class Preemptor:
         self._fleet = fleet
         self._generator = np.random.default_rng(0)
 
-    def plan(self, placer: Placer, now: float) -> Iterator[PreemptLease]:
+    def plan(self, placer: Placer, owners: Iterable[JobState], now: float) -> Iterator[PreemptLease]:
         """Serve the starving jobs that have waited longest, within SAMPLE_SIZE boxes."""
         jobs = [
             job
@@ -57,7 +58,7 @@ class Preemptor:
             and job.get_fill() < MAX_BENEFICIARY_FILL
             and (now < job.entitlement_rise_time + WINDOW_SECONDS or _is_at_risk(job))
         ]
-        if not jobs or not any(_can_spare_slots(job, 1.0) for job in placer.jobs):
+        if not jobs or not any(job.leases and _can_spare_slots(job, 1.0) for job in owners):
             return
         total_missing = sum(map(_count_missing_slots, jobs))
         budget = SAMPLE_SIZE
@@ -179,6 +180,8 @@ def _is_victim(box: BoxState, running: RunningLease, job: JobState, now: float) 
 
 
 def _is_preemptible(box: BoxState, running: RunningLease, job: JobState, now: float) -> bool:
+    if not any(owner.is_pending for owner, _ in running.charges):
+        return running.lease.train
     return running.lease.start_time < job.entitlement_rise_time or (
         _is_at_risk(job)
         and running.end_time > now + RISK_REMAINING_SECONDS
@@ -189,8 +192,8 @@ def _is_preemptible(box: BoxState, running: RunningLease, job: JobState, now: fl
 
 def _can_spare_slots(job: JobState, lost_slot_count: float) -> bool:
     entitled = job.ledger.entitled_slot_count
-    if not job.is_pending or entitled <= 0:
-        return job.is_pending
+    if entitled <= 0:
+        return True
     # A synchronous job holds more than its share at the start of a round.
     slot_count = min(job.ledger.slot_count, job.get_fill() * entitled) - lost_slot_count
     return slot_count >= max(VICTIM_SHARE * entitled, VICTIM_FILL * job.floor_slot_count)
@@ -203,9 +206,9 @@ def _find_exhausted_job(victims: list[RunningLease], now: float) -> JobState | N
         age = max(now - victim.lease.start_time, 1e-3)
         for owner, slot_count in victim.charges:
             losses[owner] += slot_count * age
-            if (
-                not _can_spare_slots(owner, slot_count)
-                or owner.ledger.compute_surplus(now, VICTIM_SHARE, age) < losses[owner]
-            ):
+            surplus = owner.ledger.compute_surplus(
+                now, VICTIM_SHARE, age, is_closed=not owner.is_pending
+            )
+            if surplus < losses[owner] or not _can_spare_slots(owner, slot_count):
                 return owner
     return None

@@ -152,7 +152,7 @@ class Scheduler(StateObserver):
                 self._refresh()
         if now >= self._next_preemption_time and not planner.is_solving:
             self._next_preemption_time = now + PREEMPTION_INTERVAL_SECONDS
-            yield from self._preemptor.plan(placer, now)
+            yield from self._preemptor.plan(placer, self._jobs.values(), now)
         self.has_pending_work = planner.has_pending_step
 
     def follow(self) -> None:
@@ -328,7 +328,7 @@ class Scheduler(StateObserver):
         is_pending = all(tasks[name].status == "running" for name in job.tasks)
         if is_pending != state.is_pending:
             state.is_pending, state.pending_since = is_pending, now
-            state.ledger.clear(now)
+            (state.ledger.clear if is_pending else state.ledger.close)(now)
             self._are_jobs_changed = True
         if (is_pending or job.demand != "none") != (state.index >= 0):
             self._are_jobs_changed = True
