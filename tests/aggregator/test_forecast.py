@@ -14,6 +14,7 @@ def create_ticket(lease: str, size: int, upload_seconds: float) -> SimpleNamespa
         model=SimpleNamespace(size=size),
         uplink_mbps=8e-6 * size / upload_seconds,
         deadline=100.0,
+        train_seconds=30.0,
     )
 
 
@@ -65,3 +66,14 @@ def test_wait_ends_well_before_the_deadline() -> None:
     waits = [forecast.get_max_wait_seconds(ticket, now) for now in (0.0, 94.0, 96.0)]
 
     assert waits == [7.0, 2.0, 0.0]
+
+
+def test_light_update_waits_a_tenth_of_its_training_while_any_other_is_in_progress() -> None:
+    forecast = ArrivalForecast(time_scale=1.0)
+    flush_time = forecast.get_max_wait_seconds(create_ticket("complete:1", 10_000, 1.0), 0.0)
+    assert flush_time == pytest.approx(3.0)
+    assert not forecast.should_wait(KEY, 0.0, flush_time)
+
+    start_upload(forecast, "box:1", 10_000, seconds=60.0)
+
+    assert forecast.should_wait(KEY, 2.9, flush_time)

@@ -4,15 +4,16 @@ import math
 from dataclasses import dataclass
 
 from lomara.aggregator.tickets import SumKey, Ticket
+from lomara.protocol.light_leases import is_light_lease
 from lomara.protocol.values import BYTES_PER_MEGABIT
 from lomara.storage.spool import Slot
 
 # An update waits for others for the minimum, plus the time that its size takes at this rate.
 # A worker that receives ten times this rate for a job then makes sums of ten updates.
 _WAIT_BYTES_PER_SECOND = 20e6
-# A sum of small updates costs the same at any size, so they wait for this part of their training.
-_SMALL_WAIT_FRACTION = 0.1
-_MAX_SMALL_BYTES = 500_000
+# A sum of small updates costs the same at any size, so a light lease waits for this
+# part of its training time.
+_LIGHT_WAIT_FRACTION = 0.1
 # Real seconds. The two maximums also hold in cluster seconds.
 _MIN_WAIT_SECONDS = 0.4
 _MAX_WAIT_SECONDS = 4.0
@@ -47,8 +48,6 @@ class ArrivalForecast:
     def __init__(self, time_scale: float) -> None:
         self._time_scale = time_scale
         self._arrivals: dict[SumKey, dict[str, _Arrival]] = {}
-        # When the update is due for which a key waits. Until then, its arrivals are not scanned.
-        self._awaited_times: dict[SumKey, float] = {}
 
     def get_max_wait_seconds(self, ticket: Ticket, cluster_time: float) -> float:
         """Return how long the lease's update may wait for others. It can be negative."""
@@ -66,6 +65,10 @@ class ArrivalForecast:
             self._add(ticket, _Arrival(self._get_burst_seconds(ticket), now + seconds, expiry_time))
 
     def record_upload(self, ticket: Ticket, now: float, slot: Slot) -> None:
+        if self._is_light(ticket):
+            # A worker has thousands of these, whose estimates would cost more than they gain.
+            self._add(ticket, _Arrival(0.0, now))
+            return
         earliest_time = now + self._get_upload_seconds(ticket, slot.size - slot.received_bytes)
         burst_seconds = self._get_burst_seconds(ticket)
         self._add(
@@ -74,25 +77,19 @@ class ArrivalForecast:
 
     def remove(self, ticket: Ticket) -> None:
         self._arrivals.get(ticket.sum_key, {}).pop(ticket.lease, None)
-        self._awaited_times.pop(ticket.sum_key, None)
 
     def should_wait(self, key: SumKey, now: float, flush_time: float) -> bool:
         """Return whether one update is expected well before flush_time, or all before it."""
-        if now < self._awaited_times.get(key, now) < flush_time:
-            return True
         last_time = -math.inf
         for arrival in self._arrivals.get(key, {}).values():
             if now < arrival.expiry_time:
                 arrival_time = max(now, arrival.estimate_time(now))
                 if arrival_time < flush_time - arrival.burst_seconds:
-                    if arrival.slot is not None and not arrival.burst_seconds:
-                        self._awaited_times[key] = arrival_time
                     return True
                 last_time = max(last_time, arrival_time)
         return now <= last_time < flush_time
 
     def remove_expired(self, now: float) -> None:
-        self._awaited_times.clear()
         self._arrivals = {
             key: {lease: item for lease, item in arrivals.items() if now < item.expiry_time}
             for key, arrivals in self._arrivals.items()
@@ -101,9 +98,13 @@ class ArrivalForecast:
 
     def _get_wait_seconds(self, ticket: Ticket, max_seconds: float) -> float:
         seconds = _MIN_WAIT_SECONDS + ticket.model.size / _WAIT_BYTES_PER_SECOND
-        if ticket.model.size <= _MAX_SMALL_BYTES:
-            seconds = max(seconds, _SMALL_WAIT_FRACTION * ticket.train_seconds / self._time_scale)
+        if self._is_light(ticket):
+            seconds = _LIGHT_WAIT_FRACTION * ticket.train_seconds / self._time_scale
+            max_seconds = _MAX_WAIT_SECONDS
         return min(seconds, max_seconds, max_seconds / self._time_scale)
+
+    def _is_light(self, ticket: Ticket) -> bool:
+        return is_light_lease(ticket.model.size, ticket.train_seconds / self._time_scale)
 
     def _get_burst_seconds(self, ticket: Ticket) -> float:
         max_seconds = self._get_wait_seconds(ticket, _MAX_BURST_WAIT_SECONDS)

@@ -25,7 +25,7 @@ from lomara.transport.server import send_pending_frames
 TICKET_GRACE_SECONDS = 5.0
 # Real seconds for which an interrupted upload can be resumed.
 RESUME_SECONDS = 120.0
-# Real seconds between the Pending frames before an answer, for which most updates wait some seconds.
+# Real seconds between the Pending frames before an answer, which often takes seconds.
 _ANSWER_PENDING_SECONDS = 1.5
 _RECENT_ANSWER_COUNT = 50_000
 _LAYOUT_COUNT = 1024
