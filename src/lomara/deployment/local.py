@@ -7,7 +7,6 @@ import subprocess
 import sys
 import time
 from collections.abc import Callable, Collection, Sequence
-from functools import partial
 from pathlib import Path
 from typing import Any, Self
 
@@ -22,7 +21,7 @@ from lomara.deployment.node import find_node_pid
 from lomara.deployment.ports import PortAllocator
 from lomara.protocol.api import ClusterStatus
 from lomara.protocol.errors import LomaraError
-from lomara.runtime.children import ChildProcess, start_child
+from lomara.runtime.children import ChildProcess, get_group_options, start_child
 from lomara.runtime.files import read_last_line
 
 NODE_MODULE = "lomara.deployment.node"
@@ -64,6 +63,7 @@ class LocalCluster:
 
         With separate_peer_ports, nodes reach each other only through a PartitionProxy. With
         aggregator_cores, the aggregators are nodes of their own, which run only on those cores.
+        They are reached directly, because a proxy cannot carry the connections of many workers.
         """
         ports = PortAllocator()
         separate_count = coordinator_count if aggregator_cores else 0
@@ -75,7 +75,7 @@ class LocalCluster:
                 roles=("coordinator",) if index < separate_count else node.roles,
                 base_port=ports.allocate_range(node.port_count),
                 peer_base_port=ports.allocate_range(node.port_count)
-                if separate_peer_ports
+                if separate_peer_ports and (index < separate_count or not separate_count)
                 else None,
             )
             for index, node in enumerate(
@@ -147,11 +147,11 @@ class LocalCluster:
         """`module` may name one of the node's servers, to run only that."""
         command = [sys.executable, "-m", module, str(self.directory.get_node_directory(name))]
         start: Callable[..., ChildProcess] = subprocess.Popen if detach else start_child
-        if self._aggregator_cores and self.config.get_node(name).is_aggregator:
-            start = partial(start, cores=self._aggregator_cores)
+        is_aggregator = self._aggregator_cores and self.config.get_node(name).is_aggregator
+        options = get_group_options(self._aggregator_cores if is_aggregator else ())
         with self.get_log_path(name).open("ab") as log:
             self._children[name] = start(
-                command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True
+                command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, **options
             )
 
     def wait_until_ready(self, timeout: float = READY_TIMEOUT_SECONDS) -> ClusterStatus:

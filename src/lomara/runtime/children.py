@@ -41,6 +41,14 @@ def start_child(
     ).result()
 
 
+def get_group_options(cores: Collection[int]) -> dict[str, Any]:
+    """Return the options of start_child for a new process group that runs on `cores`, or on any.
+
+    Linux can divide the CPU equally among sessions, so groups that share cores stay in this one.
+    """
+    return {"cores": cores, "process_group": 0} if cores else {"start_new_session": True}
+
+
 async def stop_children(children: Sequence[ChildProcess], timeout: float) -> None:
     """Send SIGTERM, and SIGKILL after timeout seconds. Returns when all have exited."""
     for child in children:

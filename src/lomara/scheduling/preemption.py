@@ -48,7 +48,9 @@ class Preemptor:
         self._fleet = fleet
         self._generator = np.random.default_rng(0)
 
-    def plan(self, placer: Placer, owners: Iterable[JobState], now: float) -> Iterator[PreemptLease]:
+    def plan(
+        self, placer: Placer, owners: Iterable[JobState], now: float
+    ) -> Iterator[PreemptLease]:
         """Serve the starving jobs that have waited longest, within SAMPLE_SIZE boxes."""
         jobs = [
             job

@@ -11,7 +11,7 @@ from typing import Self
 from msgspec.structs import asdict
 
 from lomara.protocol.errors import LomaraError
-from lomara.runtime.children import start_child
+from lomara.runtime.children import get_group_options, start_child
 from lomara.runtime.files import read_last_line
 from lomara.runtime.process import count_usable_cores
 from lomara.simulation.fleet.shard import READY_LINE
@@ -65,15 +65,9 @@ class LocalFleet:
             command += [f"--{key.replace('_', '-')}={value}" for key, value in options.items()]
             with history_path.with_suffix(".log").open("wb") as log:
                 pipe = subprocess.PIPE
+                group = get_group_options(self._cores)
                 self._shards.append(
-                    start_child(
-                        command,
-                        cores=self._cores,
-                        stdin=pipe,
-                        stdout=pipe,
-                        stderr=log,
-                        start_new_session=True,
-                    )
+                    start_child(command, stdin=pipe, stdout=pipe, stderr=log, **group)
                 )
 
     def wait_until_connected(self) -> None:

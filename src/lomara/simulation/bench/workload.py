@@ -55,6 +55,8 @@ def run_workload(
     aggregator_count = options.aggregator_count or options.coordinator_count
     shard_count = options.shard_count or choose_shard_count(box_count, scale.time_scale)
     cores = _list_unreserved_cores(options.reserved_core_count)
+    if cores and has_partitions(e for e in workload.events if e.target == "aggregator"):
+        raise LomaraError("invalid", "with --reserved-cores, only a coordinator can be partitioned")
     events: list[Event] = []
     with _open_directory(options.directory) as directory:
         with (

@@ -4,7 +4,6 @@ Like a real partition it reports no error: bytes wait, and arrive when the parti
 """
 
 import contextlib
-import math
 import select
 import socket
 import subprocess
@@ -28,7 +27,6 @@ Direction = Literal["both", "outbound", "inbound"]  # What the isolated nodes lo
 
 BUFFER_BYTES = 262_144
 POLL_SECONDS = 0.02
-NODES_PER_PROCESS = 3
 
 
 class Partition(msgspec.Struct, frozen=True):
@@ -38,10 +36,10 @@ class Partition(msgspec.Struct, frozen=True):
 
 
 class PartitionProxy:
-    """Starts and controls the proxy processes. Copying must not share a GIL with the caller."""
+    """Starts and controls a process for each node that has peer ports, each with its own GIL."""
 
     def __init__(self, nodes: Sequence[NodeSpec]) -> None:
-        process_count = math.ceil(len(nodes) / NODES_PER_PROCESS)
+        nodes = [node for node in nodes if node.peer_base_port is not None]
         self._processes = [
             start_child(
                 [sys.executable, "-m", __name__],
@@ -49,9 +47,9 @@ class PartitionProxy:
                 stdout=subprocess.PIPE,
                 start_new_session=True,
             )
-            for _ in range(process_count)
+            for _ in nodes
         ]
-        self._send_messages([nodes[index::process_count] for index in range(process_count)])
+        self._send_messages(nodes)
 
     def __enter__(self) -> Self:
         return self
@@ -166,15 +164,14 @@ def _accept_connections(
 
 
 def main() -> None:
-    """Read the nodes, then lists of partitions, as JSON lines, and acknowledge each."""
+    """Read the node, then lists of partitions, as JSON lines, and acknowledge each."""
     tune_process()
     filters: list[_Filter] = []
-    for node in msgspec.json.decode(sys.stdin.readline(), type=list[NodeSpec]):
-        assert node.peer_base_port is not None
-        for offset in range(node.port_count):
-            listener = socket.create_server((LOOPBACK_HOST, node.peer_base_port + offset))
-            port = node.base_port + offset
-            _start_thread(_accept_connections, listener, node.name, port, filters)
+    node = msgspec.json.decode(sys.stdin.readline(), type=NodeSpec)
+    assert node.peer_base_port is not None
+    for offset in range(node.port_count):
+        listener = socket.create_server((LOOPBACK_HOST, node.peer_base_port + offset))
+        _start_thread(_accept_connections, listener, node.name, node.base_port + offset, filters)
     print("ready", flush=True)
     for line in sys.stdin:
         filters[:] = map(_Filter, msgspec.json.decode(line, type=list[Partition]))
