@@ -1,6 +1,10 @@
 """How streams share the event loop."""
 
+import asyncio
+import fcntl
 import socket
+import struct
+import termios
 
 import pytest
 
@@ -40,3 +44,32 @@ async def test_turn_sends_a_mebibyte_times_the_weight(stream: CountingStream, we
     assert stream.piece_count == 4 * weight
     await stream.drain()
     assert stream.piece_count == 100
+
+
+class RecordingStream(SocketStream):
+    write_size = PIECE_BYTES
+    turn_count = 0
+
+    def _send_turn(self) -> None:
+        self.turn_count += 1
+        super()._send_turn()
+
+
+async def test_slow_reader_wakes_the_sender_once_a_mebibyte_and_pins_little_memory() -> None:
+    size, loop = 16 * 2**20, asyncio.get_running_loop()
+    with socket.create_server(("127.0.0.1", 0)) as listener, socket.socket() as reader:
+        reader.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 64 * 1024)
+        reader.connect(listener.getsockname())
+        reader.setblocking(False)
+        sender = listener.accept()[0]
+        stream = RecordingStream(sender, timeout_seconds=60.0)
+        stream.write(bytes(size))
+        queued_sizes = []
+        while size:
+            size -= len(await loop.sock_recv(reader, 32 * 1024))
+            queued_sizes += struct.unpack("i", fcntl.ioctl(sender, termios.TIOCOUTQ, bytes(4)))
+            await asyncio.sleep(0)
+        stream.abort()
+
+    assert stream.turn_count <= 24
+    assert max(queued_sizes) < 1.6 * 2**20

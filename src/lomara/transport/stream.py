@@ -7,7 +7,6 @@ releases the GIL in every system call. See journal/bulk-transport.md.
 import asyncio
 import contextlib
 import fcntl
-import select
 import socket
 import termios
 from collections import deque
@@ -21,7 +20,8 @@ _MIN_LOW_WATER_BYTES = 256 * 1024
 _TOTAL_LOW_WATER_BYTES = 512 * 1024 * 1024
 # One read takes all that has arrived by then.
 READ_BYTES = _MAX_LOW_WATER_BYTES + _MIN_LOW_WATER_BYTES
-# Unsent bytes that the kernel may hold. Without a limit, each slow download pins megabytes.
+# The kernel takes output while it holds fewer unsent bytes, and wakes a writer at half as many.
+# Without a limit, each slow download pins megabytes. A turn exceeds it by its own size.
 _MAX_UNSENT_BYTES = 512 * 1024
 _TURN_BYTES = 1024 * 1024  # Sent in one iteration of the event loop.
 # The weight of a stream between nodes. Many boxes wait for the model or the sum that it carries.
@@ -42,8 +42,8 @@ class SocketStream(asyncio.Transport):
         super().__init__()
         connected.setblocking(False)
         connected.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        connected.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, _MAX_UNSENT_BYTES)
         self._socket = connected
+        self._set_unsent_limit(_MAX_UNSENT_BYTES)
         self._descriptor = connected.fileno()
         self._timeout_seconds = timeout_seconds
         self._loop = asyncio.get_running_loop()
@@ -139,11 +139,8 @@ class SocketStream(asyncio.Transport):
     def _send_output(self) -> None:
         """Send one turn's bytes, and continue whenever the socket is writable."""
         self._wait_count += 1
-        piece_count = self.weight * _TURN_BYTES // self.write_size
         try:
-            # Bytes that are encoded too early would hold memory for each slow connection.
-            while self._send_piece() and self._queued and piece_count > 1 and self._is_writable():
-                piece_count -= 1
+            self._send_turn()
         except BlockingIOError:
             pass
         except OSError as error:
@@ -155,6 +152,20 @@ class SocketStream(asyncio.Transport):
             self._loop.remove_writer(self._descriptor)
             _wake_waiter(self._write_waiter)
         self._is_polling_writes = has_output
+
+    def _send_turn(self) -> None:
+        """Raise the limit meanwhile, so that a slow download wakes the loop once for each turn."""
+        turn_bytes = self.weight * _TURN_BYTES
+        is_large = self._queued and len(self._queued[0]) > _MAX_UNSENT_BYTES // 2
+        if is_large:
+            self._set_unsent_limit(_MAX_UNSENT_BYTES + turn_bytes)
+        try:
+            for _ in range(turn_bytes // self.write_size):
+                if not self._send_piece() or not self._queued:
+                    break
+        finally:
+            if is_large:
+                self._set_unsent_limit(_MAX_UNSENT_BYTES)
 
     def _send_piece(self) -> bool:
         """Send the encoded output, or else the next write_size bytes. Return whether all went."""
@@ -171,10 +182,8 @@ class SocketStream(asyncio.Transport):
             self._output.popleft()
         return True
 
-    def _is_writable(self) -> bool:
-        poller = select.poll()
-        poller.register(self._descriptor, select.POLLOUT)
-        return bool(poller.poll(0))
+    def _set_unsent_limit(self, size: int) -> None:
+        self._socket.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, size)
 
     def _on_readable(self) -> None:
         # Polling continues between consecutive waits, which saves two system calls for each.
