@@ -1,6 +1,7 @@
 """Simulate many workloads, and print the worst shares of each.
 
 python benchmarks/share_sweep.py --seeds 1000-1199
+python benchmarks/share_sweep.py --seeds 100-104 --variants
 python benchmarks/share_sweep.py hard-late-arrivals hard-synchronous
 """
 
@@ -8,34 +9,46 @@ import argparse
 import os
 import statistics
 from concurrent.futures import ProcessPoolExecutor
-from itertools import product, repeat
+from itertools import product
 
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
+from consortium_variants import VARIANTS, create_variant
+
 from lomara.simulation.virtual.generator import generate_workload
 from lomara.simulation.virtual.simulator import Simulator
-from lomara.simulation.workload import load_workload
+from lomara.simulation.workload import Workload, load_workload
 from lomara.verification.report import Report, create_report
 from lomara.verification.share import PROMISED_SHARE
 
 
-def simulate_workload(name_or_seed: str | int, is_extreme: bool) -> Report:
-    if isinstance(name_or_seed, int):
-        workload = generate_workload(name_or_seed, is_extreme=is_extreme)
-    else:
-        workload = load_workload(name_or_seed)
+def create_workloads(arguments: argparse.Namespace) -> dict[str, Workload]:
+    workloads = {name: load_workload(name) for name in arguments.workloads}
+    if not arguments.seeds:
+        return workloads
+    first, last = map(int, arguments.seeds.split("-"))
+    seeds = range(first, last + 1)
+    if arguments.variants:
+        pairs = product(VARIANTS, seeds)
+        return workloads | {f"{name}:{seed}": create_variant(name, seed) for name, seed in pairs}
+    return workloads | {
+        str(seed): generate_workload(seed, is_extreme=arguments.extreme) for seed in seeds
+    }
+
+
+def simulate_workload(workload: Workload) -> Report:
     return create_report(Simulator(workload).run(), include_bound=False)
 
 
-def format_row(name: str | int, report: Report) -> str:
+def format_row(name: str, report: Report) -> str:
     judged = {name: task for name, task in report.tasks.items() if task.worst_share is not None}
     worst_task = min(judged, key=lambda name: judged[name].worst_share, default="-")
     versions = sorted(task.version_count for task in report.tasks.values())
     excluded_count = sum(bool(task.exclusion) for task in report.tasks.values())
     broken = [name for name, result in report.promises.items() if result.verdict == "broken"]
     return (
-        f"{name!s:<26}{report.box_count:>6}{report.worst_share or 0:>7.3f}"
-        f"{report.worst_useful_share or 0:>7.3f}  {worst_task:<14}"
+        f"{name:<28}{report.box_count:>6}{report.worst_share or 0:>7.3f}"
+        f"{report.worst_useful_share or 0:>7.3f}  {worst_task:<18}"
         f"{f'{versions[0]}-{versions[-1]}':>8}{excluded_count:>9}  " + ",".join(broken)
     )
 
@@ -44,19 +57,18 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("workloads", nargs="*", help="Files or built-in names.")
     parser.add_argument("--seeds", help="An inclusive range A-B of generated workloads.")
-    parser.add_argument("--extreme", action="store_true", help="Generate extreme workloads.")
+    kinds = parser.add_mutually_exclusive_group()
+    kinds.add_argument("--extreme", action="store_true", help="Generate extreme workloads.")
+    kinds.add_argument("--variants", action="store_true", help="Vary the consortium instead.")
     parser.add_argument("--processes", type=int, default=os.cpu_count())
     arguments = parser.parse_args()
-    names = list(arguments.workloads)
-    if arguments.seeds:
-        first, last = map(int, arguments.seeds.split("-"))
-        names += range(first, last + 1)
+    workloads = create_workloads(arguments)
 
-    print(f"{'workload':<26} boxes  share useful  worst task    versions excluded  broken")
+    print(f"{'workload':<28} boxes  share useful  worst task        versions excluded  broken")
     reports = []
     with ProcessPoolExecutor(arguments.processes) as executor:
-        results = executor.map(simulate_workload, names, repeat(arguments.extreme))
-        for name, report in zip(names, results, strict=True):
+        results = executor.map(simulate_workload, workloads.values())
+        for name, report in zip(workloads, results, strict=True):
             print(format_row(name, report), flush=True)
             reports.append(report)
     tasks = [task for report in reports for task in report.tasks.values()]

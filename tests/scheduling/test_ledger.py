@@ -1,3 +1,5 @@
+import math
+
 import pytest
 
 from lomara.scheduling.ledger import SAMPLE_SECONDS, Ledger
@@ -34,7 +36,16 @@ def test_revocation_erases_device_time_from_every_window():
 
 
 def test_surplus_is_the_margin_above_the_floor():
-    assert create_ledger(10, 700).compute_surplus(700, 0.9, 100) == pytest.approx(600)
+    surplus = create_ledger(10, 700).compute_surplus(700, 0.9, 100, is_closed=False)
+    assert surplus == pytest.approx(600)
+
+
+@pytest.mark.parametrize(("seconds", "expected"), [(700, 1200), (590, math.inf)])
+def test_closed_ledger_has_only_the_windows_before_its_end(seconds, expected):
+    ledger = create_ledger(10, seconds)
+    ledger.close(seconds)
+    # Half of each lease's 100 s lies in the last window, whose margin is 600.
+    assert ledger.compute_surplus(seconds + 50, 0.9, 100, is_closed=True) == pytest.approx(expected)
 
 
 def test_saved_ledger_has_the_same_windows():

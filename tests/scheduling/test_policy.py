@@ -179,6 +179,39 @@ def test_late_task_preempts_once_and_only_leases_that_predate_it():
     assert {outcome for _, outcome in count_outcomes(events, since=30)} == {"uploaded"}
 
 
+def test_cancelled_task_gives_up_its_youngest_leases_and_keeps_its_last_window():
+    keys = {"train_seconds": 150, "round_seconds": 150, "stop_seconds": 1500}
+    tasks = [create_task("cancelled", **keys), create_task("other")]
+    boxes = [create_boxes(200, slot_count=1)]
+    events, report = simulate(create_workload(boxes, tasks, 2000, speed_sigma=0.3))
+    assert report.worst_share >= 0.9
+    assert count_outcomes(events)["cancelled", "revoked"] > 0
+    assert count_outcomes(events, since=1350)["cancelled", "uploaded"] > 0
+
+
+def test_lease_that_took_the_whole_uplink_restarts_beside_a_new_task():
+    tasks = [
+        create_task("first", update_mb=400, round_seconds=300),
+        create_task("second", start_seconds=20),
+    ]
+    _, report = simulate(create_workload([create_boxes(60)], tasks, 900))
+    assert report.worst_share >= 0.9
+
+
+def test_late_task_preempts_for_leases_that_barely_finish_in_time():
+    keys = {"update_mb": 200, "round_seconds": 100}
+    tasks = [create_task("first", **keys), create_task("second", start_seconds=20, **keys)]
+    events, _ = simulate(create_workload([create_boxes(60)], tasks, 200))
+    assert count_outcomes(events)["second", "uploaded"] >= 25
+
+
+def test_synchronous_task_at_max_leases_does_not_idle_the_fleet():
+    keys = {"train_seconds": 30, "round_seconds": 120, "max_staleness": 0, "max_leases": 40}
+    tasks = [create_task("limited", **keys), *(create_task(name) for name in "ab")]
+    _, report = simulate(create_workload([create_boxes(200, 1)], tasks, 1500, speed_sigma=0.2))
+    assert min(report.tasks[name].worst_share for name in "ab") >= 0.9
+
+
 def test_nothing_is_preempted_when_leases_end_soon():
     tasks = [create_task("early"), create_task("late", start_seconds=300)]
     workload = create_workload([create_boxes(60, slot_count=1)], tasks, 1000, speed_sigma=0.2)

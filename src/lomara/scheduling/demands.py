@@ -18,6 +18,8 @@ from lomara.scheduling.slicing import MEASURED_SPEED_MARGIN, UPLINK_RESERVE, com
 CONTINUOUS_SLACK_SECONDS = 3.0
 # Leases end later than estimated, so a start is planned this fraction of a round early.
 START_MARGIN_FRACTION = 0.07
+# A slice is planned for this fraction of the time limit, which leaves time to start the lease.
+PLANNED_TIME_FRACTION = 0.85
 
 # A lease's end time, start time, slots, compute units and uplink.
 Slice = tuple[float, float, int, float, float]
@@ -112,7 +114,10 @@ def create_demand(
     least_uplink = compute_least_uplink(box, job, time_limit, 1.0)
     if slot_count == capacity.slot_count:
         uplink_fraction = 1.0
-    uplink = job.declared_uplink or max(least_uplink, uplink_fraction * capacity.uplink_mbps)
+    planned_uplink = compute_least_uplink(box, job, PLANNED_TIME_FRACTION * time_limit, 1.0)
+    uplink = job.declared_uplink or max(
+        min(planned_uplink, capacity.uplink_mbps), uplink_fraction * capacity.uplink_mbps
+    )
     if (
         least_uplink > min(uplink, box.uplink_limit)
         or uplink > capacity.uplink_mbps * (1 + CAPACITY_TOLERANCE)

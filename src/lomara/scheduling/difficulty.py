@@ -15,6 +15,8 @@ COMPUTE_EXCESS_WEIGHT = 2.3  # Its slice fits beside few others.
 FEW_BOXES_WEIGHT = 0.8
 SHORT_LEASE_WEIGHT = 0.6  # It must win a slot again each time, and longer leases keep theirs.
 LEASE_LIMIT_WEIGHT = 0.3  # At max_leases, it cannot make up for a gap.
+NEEDED_BOXES_WEIGHT = 2.0  # It needs nearly every box in every round, the first one too.
+NEEDED_BOXES_EXPONENT = 4
 TYPICAL_LEASE_SECONDS = 120.0
 MIN_LEASE_SECONDS = 10.0
 # The correction integrates the job's shortfall from halfway between this share and the level.
@@ -43,11 +45,12 @@ def _estimate_difficulty(job: JobState) -> float:
     supply = job.supply
     lease_seconds = max(supply.lease_seconds, MIN_LEASE_SECONDS)
     lease_count = job.ledger.entitled_slot_count / supply.slots_per_lease
-    # The scarcity of its rounds already prices a job that needs most of its boxes.
+    # A job that needs most of its boxes would otherwise keep a slot of each.
     length_weight = SHORT_LEASE_WEIGHT * (1 - job.needed_box_fraction**2)
     return (
         COMPUTE_EXCESS_WEIGHT * supply.compute_excess
         - FEW_BOXES_WEIGHT * math.log(supply.fleet_fraction)
         - length_weight * math.log(lease_seconds / TYPICAL_LEASE_SECONDS)
+        + NEEDED_BOXES_WEIGHT * job.needed_box_fraction**NEEDED_BOXES_EXPONENT
         + LEASE_LIMIT_WEIGHT * (lease_count + 1 > (job.job.spec.max_leases or math.inf))
     )

@@ -21,6 +21,8 @@ OVER_SELECTION = 1.1
 # A synchronous job can make up a lag while its round is young, so the lag counts this much.
 LAG_WEIGHT = 0.6
 MIN_PERIOD_SECONDS = 10.0
+# Boxes may wait to replace this fraction of the leases of a job at max_leases.
+REPLACED_FRACTION = 0.2
 # A job that is entitled to fewer leases than this is also measured by its recent fill.
 SMALL_LEASE_COUNT = 3.0
 
@@ -48,7 +50,7 @@ class JobState:
         )
 
         is_synchronous = spec.max_staleness == 0 and spec.target_updates is None
-        self.quota = RoundQuota(self.ledger, spec.round_seconds) if is_synchronous else None
+        self.quota = RoundQuota(self.ledger, spec) if is_synchronous else None
 
         # From the rounds.
         self.version = 0  # The latest.
@@ -202,7 +204,12 @@ class JobState:
         if self.quota is not None:
             index = int((start_time - self.next_version_time) // round_seconds)
             slot_count = rate * round_seconds * self.quota.burst_factor
-            return self.version + 1 + index, slot_count - self._count_started_slots() * (index < 0)
+            lease_limit = self.job.spec.max_leases or math.inf
+            if index < 0:
+                slot_count -= self._count_started_slots()
+                lease_limit -= len(self.leases) * (1 - REPLACED_FRACTION)
+            slot_count = min(slot_count, lease_limit * self.supply.slots_per_lease)
+            return self.version + 1 + index, slot_count
         if self.is_scarce:
             return self.version, math.inf
         count = max(1, int(round_seconds / max(self.supply.lease_seconds, MIN_PERIOD_SECONDS)))

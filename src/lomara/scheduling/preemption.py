@@ -2,12 +2,12 @@
 
 A job preempts leases that were granted before its entitlement rose, and losing a lease raises no
 entitlement. A job at risk also preempts much cheaper leases, but only on a box that has had no
-preemption for a whole window. A job that has stopped loses leases to either, and gets no more. So
-there are no loops. A victim's windows keep their share.
+preemption for a whole window. Both preempt the leases of a stopped job, which gets no new ones.
+So there are no loops. A victim's windows keep their share.
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from statistics import median
 
 import numpy as np
@@ -48,9 +48,7 @@ class Preemptor:
         self._fleet = fleet
         self._generator = np.random.default_rng(0)
 
-    def plan(
-        self, placer: Placer, owners: Iterable[JobState], now: float
-    ) -> Iterator[PreemptLease]:
+    def plan(self, placer: Placer, now: float) -> Iterator[PreemptLease]:
         """Serve the starving jobs that have waited longest, within SAMPLE_SIZE boxes."""
         jobs = [
             job
@@ -60,8 +58,6 @@ class Preemptor:
             and job.get_fill() < MAX_BENEFICIARY_FILL
             and (now < job.entitlement_rise_time + WINDOW_SECONDS or _is_at_risk(job))
         ]
-        if not jobs or not any(job.leases and _can_spare_slots(job, 1.0) for job in owners):
-            return
         total_missing = sum(map(_count_missing_slots, jobs))
         budget = SAMPLE_SIZE
         for job in sorted(jobs, key=lambda job: job.next_preemption_time):
@@ -138,7 +134,8 @@ def _plan_for_job(
     for _, _, box, victims in sorted(candidates):
         if missing < 0.5:
             return
-        if any(owner in exhausted_jobs for item in victims for owner, _ in item.charges):
+        is_exhausted = any(owner in exhausted_jobs for item in victims for owner, _ in item.charges)
+        if is_exhausted or not all(_is_victim(box, item, job, now) for item in victims):
             continue
         if owner := _find_exhausted_job(victims, now):
             exhausted_jobs.add(owner)
@@ -176,8 +173,16 @@ def _is_at_risk(job: JobState) -> bool:
 
 
 def _is_victim(box: BoxState, running: RunningLease, job: JobState, now: float) -> bool:
-    return _is_preemptible(box, running, job, now) and all(
-        _can_spare_slots(owner, slot_count) for owner, slot_count in running.charges
+    """A lease that only holds the uplink of a free slot can start again on a smaller slice."""
+    if not _is_preemptible(box, running, job, now):
+        return False
+    lacks_only_uplink = (
+        job.count_slots(box.capacity) <= box.box.free_slot_count
+        and job.compute_units <= box.box.free_compute_units
+    )
+    return all(
+        (lacks_only_uplink and not owner.declared_uplink) or _can_spare_slots(owner, slot_count)
+        for owner, slot_count in running.charges
     )
 
 
@@ -211,6 +216,6 @@ def _find_exhausted_job(victims: list[RunningLease], now: float) -> JobState | N
             surplus = owner.ledger.compute_surplus(
                 now, VICTIM_SHARE, age, is_closed=not owner.is_pending
             )
-            if surplus < losses[owner] or not _can_spare_slots(owner, slot_count):
+            if surplus < losses[owner]:
                 return owner
     return None

@@ -6,6 +6,7 @@ mean. The quota is raised until the worst such window has the job's share.
 
 import numpy as np
 
+from lomara.protocol.tasks import TaskSpec
 from lomara.scheduling.drf import FloatArray
 from lomara.scheduling.ledger import WINDOW_SECONDS, Ledger
 
@@ -20,9 +21,10 @@ _PHASES = np.linspace(0.0, 1.0, 17)
 
 
 class RoundQuota:
-    def __init__(self, ledger: Ledger, round_seconds: float) -> None:
+    def __init__(self, ledger: Ledger, spec: TaskSpec) -> None:
         self._ledger = ledger
-        self._round_seconds = round_seconds
+        self._spec = spec
+        self._round_seconds = spec.round_seconds
         self._open_time: float | None = None
         self._waiting_seconds = 0.0
         # The fraction of a round's device time that is received by each of _PHASES.
@@ -30,6 +32,11 @@ class RoundQuota:
         self.burst_factor = 1.0  # The job's mean share over that of its worst window.
         self.due_seconds = 0.0  # The device time of the leases that should have started by now.
         self.is_start_window_open = True
+
+    def fit_minimum(self, lease_slot_seconds: float) -> None:
+        """A round lasts until the job's entitlement has paid for min_updates leases."""
+        seconds = self._spec.min_updates * lease_slot_seconds / self._ledger.entitled_slot_count
+        self._round_seconds = max(self._spec.round_seconds, min(seconds, WINDOW_SECONDS))
 
     def update(
         self, open_time: float, lease_seconds: float, waiting_count: int, level: float, now: float

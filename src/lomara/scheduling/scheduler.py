@@ -152,7 +152,7 @@ class Scheduler(StateObserver):
                 self._refresh()
         if now >= self._next_preemption_time and not planner.is_solving:
             self._next_preemption_time = now + PREEMPTION_INTERVAL_SECONDS
-            yield from self._preemptor.plan(placer, self._jobs.values(), now)
+            yield from self._preemptor.plan(placer, now)
         self.has_pending_work = planner.has_pending_step
 
     def follow(self) -> None:

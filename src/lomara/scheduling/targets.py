@@ -80,6 +80,7 @@ def update_targets(job: JobState, hazard: float, now: float) -> None:
         # While a round is sealed, its successor is open but has no version to start from.
         version = job.version + (core.sealed_round is not None)
         waiting_count = job.reserved_slot_counts[version]
+        job.quota.fit_minimum(job.lease_seconds * job.supply.slots_per_lease)
         job.forecast_share = job.quota.update(
             core.open_round.open_time, job.lease_seconds, waiting_count, job.level, now
         )
