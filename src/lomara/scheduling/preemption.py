@@ -19,6 +19,7 @@ from lomara.scheduling.jobs import JobState
 from lomara.scheduling.ledger import WINDOW_SECONDS
 from lomara.scheduling.placement import Placer
 from lomara.scheduling.reservations import set_reservations
+from lomara.scheduling.slicing import compute_least_uplink
 from lomara.scheduling.suitability import Suitability
 
 # A job waits for leases to end as long as its forecast share stays above this.
@@ -36,6 +37,7 @@ VICTIM_SHARE = 0.915
 VICTIM_FILL = 0.95  # Of the slots of its floor.
 # The period of a reservation for which leases were preempted.
 HANDOVER_PERIOD = -1
+HANDOVER_SECONDS = 2.0  # From a revocation until the next lease starts.
 # One pass examines about this many boxes.
 SAMPLE_SIZE = 1000
 MIN_RETRY_SECONDS = 0.5
@@ -116,12 +118,14 @@ def _plan_for_job(
         profile = suitability.get_profile(box.group)
         fraction = suitability.get_uplink_fractions(box, profile)[job.index]
         demand = create_demand(box, job, fraction, False, now)
-        if (
-            demand is None
-            or demand.release_time > now
-            or demand.seconds + now + 1 > job.finish_time
-        ):
+        if demand is None or demand.release_time > now:
             continue
+        needed_uplink = compute_least_uplink(
+            box, job, job.finish_time - now - HANDOVER_SECONDS, 1.0
+        )
+        if needed_uplink > min(job.declared_uplink or box.capacity.uplink_mbps, box.uplink_limit):
+            continue
+        demand.uplink_mbps = max(demand.uplink_mbps, needed_uplink)
         start_time = find_start_time(box, list_slices(box, now), demand, now)
         if start_time <= min(now + wait_seconds, job.finish_time - demand.seconds):
             missing -= job.count_slots(box.capacity) * supply_weight
