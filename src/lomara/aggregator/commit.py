@@ -32,6 +32,7 @@ class _Queue:
     updates: dict[str, Update]  # By lease ID, oldest first.
     flush_time: float  # The earliest of its updates' flush times.
     retry_time: float = 0.0
+    hold_time: float = 0.0
 
 
 class SumCommitter(Generic[Key]):
@@ -47,14 +48,18 @@ class SumCommitter(Generic[Key]):
     def has_waiting_updates(self) -> bool:
         return bool(self._queues)
 
-    def add_update(self, key: Key, update: Update, flush_time: float) -> None:
+    def add_update(
+        self, key: Key, update: Update, flush_time: float, *, is_held: bool = False
+    ) -> None:
         """Add a validated update, which waits for others until flush_time at most.
 
+        While all of a key's updates are held, they wait until then without should_wait being asked.
         The caller adds a lease again only after its answer or withdrawal.
         """
-        queue = self._queues.setdefault(key, _Queue({}, flush_time))
+        queue = self._queues.setdefault(key, _Queue({}, flush_time, hold_time=flush_time))
         queue.updates[update.lease] = update
         queue.flush_time = min(queue.flush_time, flush_time)
+        queue.hold_time = min(queue.hold_time, flush_time if is_held else 0.0)
 
     def withdraw_update(self, key: Key, lease_id: str) -> bool:
         """Remove the update if it is waiting, and return whether it was."""
@@ -75,7 +80,7 @@ class SumCommitter(Generic[Key]):
         """
         batches = []
         for key, queue in list(self._queues.items()):
-            if now < queue.retry_time:
+            if now < queue.hold_time or now < queue.retry_time:
                 continue
             while len(queue.updates) >= self._max_batch_size:
                 batches.append(self._take_batch(key, queue))

@@ -78,6 +78,10 @@ class ArrivalForecast:
     def remove(self, ticket: Ticket) -> None:
         self._arrivals.get(ticket.sum_key, {}).pop(ticket.lease, None)
 
+    def should_hold(self, ticket: Ticket) -> bool:
+        """Return whether should_wait would be true for the lease's whole wait."""
+        return self._is_light(ticket) and bool(self._arrivals.get(ticket.sum_key))
+
     def should_wait(self, key: SumKey, now: float, flush_time: float) -> bool:
         """Return whether one update is expected well before flush_time, or all before it."""
         last_time = -math.inf

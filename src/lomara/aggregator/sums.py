@@ -67,7 +67,12 @@ class SumWriter:
         self._members[ticket.lease] = _Member(ticket, layout, slot, digest, answer)
         cluster_time = self._context.link.get_cluster_time()
         wait_seconds = self._forecast.get_max_wait_seconds(ticket, cluster_time)
-        self._committer.add_update(ticket.sum_key, update, time.monotonic() + wait_seconds)
+        self._committer.add_update(
+            ticket.sum_key,
+            update,
+            time.monotonic() + wait_seconds,
+            is_held=self._forecast.should_hold(ticket),
+        )
         self._start_batches()
         return await self._members[ticket.lease].answer
 
