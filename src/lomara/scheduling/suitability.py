@@ -116,7 +116,10 @@ class Suitability:
             even_uplink = get_bin_uplink(box.uplink_bin) / profile.max_lease_count
             upload_seconds = self._upload_megabits / even_uplink
             roots = np.sqrt(upload_seconds / (upload_seconds + self._preparation_seconds))
-            mean = np.average(roots, weights=self._partner_weights * profile.offered)
+            weights = self._partner_weights * profile.offered
+            if profile.max_lease_count > 1:  # A job is never its own partner, whatever its price.
+                weights = np.minimum(weights, weights.sum() - weights + 1e-12)
+            mean = np.average(roots, weights=weights)
             offered = roots[profile.offered]
             partners = np.clip(2 * mean - roots, offered.min(), offered.max())
             others = (
