@@ -1,6 +1,7 @@
 """Node processes: restarts, exclusive directories and ports, and no process left behind."""
 
 import contextlib
+import os
 import socket
 import subprocess
 import sys
@@ -86,3 +87,16 @@ def test_allocators_never_share_a_port() -> None:
         base_ports = [allocator.allocate_range(40) for allocator in (first, second) * 40]
     ports = [port for base_port in base_ports for port in range(base_port, base_port + 40)]
     assert len(set(ports)) == len(ports)
+
+
+def test_separate_aggregators_run_on_their_cores_and_have_no_peer_ports(tmp_path: Path) -> None:
+    cores = os.sched_getaffinity(0)
+    options = {"aggregator_cores": [max(cores)], "separate_peer_ports": True}
+    with contextlib.closing(LocalCluster.create(tmp_path, 1, 1, **options)) as cluster:
+        cluster.start()
+
+        coordinator, aggregator = cluster.config.nodes
+        assert (coordinator.roles, aggregator.roles) == (("coordinator",), ("aggregator",))
+        assert coordinator.peer_base_port and not aggregator.peer_base_port
+        assert os.sched_getaffinity(cluster.get_node_pid(coordinator.name)) == cores
+        assert os.sched_getaffinity(cluster.get_node_pid(aggregator.name)) == {max(cores)}

@@ -35,6 +35,9 @@ MESSAGE_BURST_COUNT = 2048
 MESSAGES_PER_SECOND = 1000
 
 HEARTBEAT_CLUSTER_SECONDS = 4.0
+# In a larger fleet with small updates, heartbeats at that rate take a sixth of the workers' CPU.
+LARGE_FLEET_BOX_COUNT = 30_000
+LARGE_FLEET_HEARTBEAT_CLUSTER_SECONDS = 8.0
 MISSED_HEARTBEAT_COUNT = 3
 # Real seconds. In an accelerated cluster, heartbeats are limited in rate instead.
 MIN_HEARTBEAT_SECONDS = 0.5
@@ -107,6 +110,14 @@ class _Connection:
         self._service.remove_connection(self)
 
 
+def get_heartbeat_seconds(box_count: int, worker_count: int, time_scale: float) -> float:
+    """Return the real interval for a worker with box_count boxes, about as many as the others."""
+    is_large = box_count * worker_count >= LARGE_FLEET_BOX_COUNT
+    seconds = LARGE_FLEET_HEARTBEAT_CLUSTER_SECONDS if is_large else HEARTBEAT_CLUSTER_SECONDS
+    affordable_seconds = max(MIN_HEARTBEAT_SECONDS, box_count / MAX_HEARTBEATS_PER_SECOND)
+    return max(seconds / time_scale, min(affordable_seconds, HEARTBEAT_CLUSTER_SECONDS))
+
+
 def _get_timeout_seconds(heartbeat_seconds: float) -> float:
     return MISSED_HEARTBEAT_COUNT * heartbeat_seconds + SILENCE_MARGIN_SECONDS
 
@@ -161,7 +172,9 @@ class ControlService:
         context = self._context
         self._joining.remove(connection)
         self._by_box[connection.box] = connection
-        heartbeat_seconds = self._get_heartbeat_seconds()
+        heartbeat_seconds = get_heartbeat_seconds(
+            len(self._connections), len(self._control_addresses), context.time_scale
+        )
         connection.timeout_seconds = _get_timeout_seconds(heartbeat_seconds)
         connection.last_message_time = context.clock.get_time()
         addresses = self._control_addresses
@@ -283,14 +296,6 @@ class ControlService:
             raise LomaraError("overloaded", f"the worker has {self._max_box_count} boxes")
         if len(self._joining) >= MAX_JOINING_COUNT or self._context.link.is_congested:
             raise LomaraError("overloaded", "too many boxes are joining")
-
-    def _get_heartbeat_seconds(self) -> float:
-        """Return the interval in real seconds."""
-        affordable_seconds = len(self._connections) / MAX_HEARTBEATS_PER_SECOND
-        return max(
-            HEARTBEAT_CLUSTER_SECONDS / self._context.time_scale,
-            min(max(MIN_HEARTBEAT_SECONDS, affordable_seconds), HEARTBEAT_CLUSTER_SECONDS),
-        )
 
     def receive_message(self, connection: _Connection, payload: bytes | None) -> None:
         """`payload` is None for a ping, which only counts as a sign of life."""

@@ -20,7 +20,13 @@ from lomara.simulation.bench.usage import UsageMonitor
 from lomara.simulation.clock import WorkloadClock
 from lomara.simulation.faults.injector import FaultInjector, has_partitions, run_cluster
 from lomara.simulation.workload import Scale, find_workload, load_workload
-from lomara.verification.history import Event, Recorder, merge_histories, read_history
+from lomara.verification.history import (
+    Event,
+    Recorder,
+    merge_histories,
+    read_history,
+    write_history,
+)
 from lomara.verification.report import Report, create_report
 
 BOXES_PER_WORKER = 2000  # At a time scale of 1. A box has up to 3 connections.
@@ -81,6 +87,7 @@ def run_workload(
                 clock = WorkloadClock(time.time() + _START_DELAY_SECONDS, scale.time_scale)
                 fleet.send_start_time(clock.start_time)
                 asyncio.run(_drive_run(driver, fleet, injector, clock, events, options))
+        write_history(directory / "driver.jsonl", merge_histories([events]))
         events = merge_histories([events, *map(read_history, fleet.history_paths)])
     return create_report(events, usage=monitor.get_usage()), events
 
