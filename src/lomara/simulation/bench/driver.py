@@ -35,12 +35,19 @@ class WorkloadDriver:
     """Construct it before the run starts: it builds the models and prepares the cluster."""
 
     def __init__(
-        self, workload: Workload, scale: Scale, profile: Path, record: history.Recorder
+        self,
+        workload: Workload,
+        scale: Scale,
+        profile: Path,
+        record: history.Recorder,
+        *,
+        is_drain_limited: bool = False,
     ) -> None:
         self.workload = workload
         self._scale = scale
         self._profile = profile
         self._record = record
+        self._is_drain_limited = is_drain_limited
         self._weights = {task.name: task.weight for task in workload.tasks}
         self._tenant_weights = workload.tenant_weights
         self._submitted_tasks: list[str] = []
@@ -176,6 +183,10 @@ class WorkloadDriver:
             await call_in_thread(self.client.cancel_task, name)
         get_time = asyncio.get_running_loop().time
         deadline = get_time() + FINAL_ROUND_TIMEOUT_SECONDS
+        if self._is_drain_limited:
+            # An uploaded lease of a stopped box can stay open, and keep its round open until due.
+            task = next(task for task in self.workload.tasks if task.name == name)
+            deadline += task.round_seconds / clock.time_scale
         while get_time() < deadline:
             detail = await call_in_thread(self.client.get_task, name)
             open_round = detail.open_round

@@ -81,7 +81,13 @@ def run_workload(
         ):
             profiles = injector.cluster.directory
             fleet.launch(find_workload(path_or_name), box_count, scale, profiles.fleet_directory)
-            driver = WorkloadDriver(workload, scale, profiles.operator_directory, events.append)
+            driver = WorkloadDriver(
+                workload,
+                scale,
+                profiles.operator_directory,
+                events.append,
+                is_drain_limited=options.drain_seconds < math.inf,
+            )
             fleet.wait_until_connected()
             with UsageMonitor(injector.cluster.list_processes) as monitor:
                 clock = WorkloadClock(time.time() + _START_DELAY_SECONDS, scale.time_scale)
