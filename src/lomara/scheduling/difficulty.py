@@ -15,8 +15,6 @@ COMPUTE_EXCESS_WEIGHT = 2.3  # Its slice fits beside few others.
 FEW_BOXES_WEIGHT = 0.8
 SHORT_LEASE_WEIGHT = 0.6  # It must win a slot again each time, and longer leases keep theirs.
 LEASE_LIMIT_WEIGHT = 0.3  # At max_leases, it cannot make up for a gap.
-NEEDED_BOXES_WEIGHT = 2.0  # It needs nearly every box in every round, the first one too.
-NEEDED_BOXES_EXPONENT = 4
 TYPICAL_LEASE_SECONDS = 120.0
 MIN_LEASE_SECONDS = 10.0
 # The correction integrates the job's shortfall from halfway between this share and the level.
@@ -27,6 +25,9 @@ DECAY_PER_WINDOW = 0.6
 # The correction leaves this fraction of the estimate, and is bounded for a job that no price helps.
 RETAINED_FRACTION = 0.3
 MAX_CORRECTION = 3.0
+# A job that needs nearly every box in every round, the first too, has some correction in advance.
+NEEDED_BOXES_WEIGHT = 2.0
+NEEDED_BOXES_EXPONENT = 4
 
 
 def update_difficulty(job: JobState, elapsed: float) -> None:
@@ -38,7 +39,8 @@ def update_difficulty(job: JobState, elapsed: float) -> None:
     correction += slope * min(elapsed / WINDOW_SECONDS, 1.0)
     correction = min(max(correction, (RETAINED_FRACTION - 1) * estimate), MAX_CORRECTION)
     job.difficulty_correction = correction
-    job.urgency_factor = math.exp(estimate + correction)
+    advance = NEEDED_BOXES_WEIGHT * job.needed_box_fraction**NEEDED_BOXES_EXPONENT
+    job.urgency_factor = math.exp(estimate + min(correction + advance, MAX_CORRECTION))
 
 
 def _estimate_difficulty(job: JobState) -> float:
@@ -51,6 +53,5 @@ def _estimate_difficulty(job: JobState) -> float:
         COMPUTE_EXCESS_WEIGHT * supply.compute_excess
         - FEW_BOXES_WEIGHT * math.log(supply.fleet_fraction)
         - length_weight * math.log(lease_seconds / TYPICAL_LEASE_SECONDS)
-        + NEEDED_BOXES_WEIGHT * job.needed_box_fraction**NEEDED_BOXES_EXPONENT
         + LEASE_LIMIT_WEIGHT * (lease_count + 1 > (job.job.spec.max_leases or math.inf))
     )
