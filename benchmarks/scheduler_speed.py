@@ -17,6 +17,7 @@ os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 from msgspec.structs import replace
 
 from lomara.core.observer import StateObserver
+from lomara.runtime.huge_pages import use_huge_pages
 from lomara.scheduling.scheduler import Scheduler
 from lomara.simulation.virtual.simulator import Simulator
 from lomara.simulation.workload import load_workload
@@ -81,9 +82,9 @@ def main() -> None:
         ("filling the fleet", fill_seconds),
         ("steady state", arguments.seconds),
     ):
-        wall_start, cpu_start = time.perf_counter(), time.process_time()
+        wall_start, cpu_start = time.perf_counter(), time.thread_time()
         simulator.run_until(end_time)
-        cpu_fraction = (time.process_time() - cpu_start) / (time.perf_counter() - wall_start)
+        cpu_fraction = (time.thread_time() - cpu_start) / (time.perf_counter() - wall_start)
         pauses = sorted(meter.pauses, reverse=True)
         print(
             f"{label}: {meter.decision_count:,} decisions, "
@@ -94,4 +95,5 @@ def main() -> None:
 
 
 if __name__ == "__main__":
-    main()
+    with use_huge_pages():  # As a coordinator does.
+        main()

@@ -175,3 +175,45 @@ A box also idled for minutes before a long lease, while 2 s leases were availabl
 pays for the gap after it at the market's rate, and a wait at the lower price of the best job. A
 lease that ends before the wait does is now always preferred. On 17 workloads of up to 800 boxes this
 changes the worst useful share in two, by -0.004 and -0.005.
+
+## Variants of the consortium
+
+The generator mixes many hard cases, so its failures are mostly conflicts with no single cause. We wrote
+76 variants of the consortium on 480 boxes, each with one change that a user could make, and 400
+workloads of one to four tasks. Their failures were faults that could be read from a plot. Thirty of the
+variants are in `benchmarks/consortium_variants.py`; we tuned on seeds 0 to 11.
+
+| Fault | Worst share before | After |
+| --- | --- | --- |
+| HiGHS ended a warm start with an unknown status in 12 of 300 workloads, and the jobs that were still rising kept their level. One was owed 48 slots and planned for 13. | 0.54 | No such stop in those 12 |
+| The oracle stopped in the same way in 2 of 300, which understated an entitlement. | | None in those 2; it now raises an error |
+| The leases of cancelled tasks could not be preempted. | 0.81 to 0.85, 8 runs | 0.91 to 0.93 |
+| A synchronous job's quota ended at the due time, although its round lacked `min_updates`. | 0.86; 0.81 | 0.93; 0.96 |
+| The first task to be submitted took each box's whole uplink, and kept it beside an idle slot. | 0.905 to 0.917, 4 runs | 0.922 to 0.926 |
+| A fifth of the fleet waited for two synchronous jobs at `max_leases`. | 0.88 for the other tasks | 0.956; the two stay at 0.87 |
+| A demand was sized to end exactly at its time limit, so it could never start. | 0.31 | 0.85 |
+| A job that needs nearly all of its boxes got its price only after its first round. | 23 of 32 pass | 23; the mean rose by 0.004 |
+| Preemption freed too little uplink for the new lease's deadline. | 241 of 5,634 preemptions | 73 of 5,554 |
+
+Adding the eighth to the estimate of the difficulty also raised its limit, and a hopeless job then took
+seed 190 from 0.75 to 0.58. It is now an advance on the correction.
+
+On the 240 generated workloads of the tuning set, all of these together changed little: 216 pass, against 214. The
+changes below are in thousandths, as above, on 48 to 64 workloads unless stated. None was kept.
+
+| Tried | Result |
+| --- | --- |
+| A deficit of slots is assumed to last longer the deeper it is | -3.5 and -2.7 |
+| Prices to the power 0.6; three times the preference for the entitlement's placement | -0.2; -1.5 |
+| A job's fill leaves out the leases that will soon end together | -0.4. The slots went to jobs that had used up their other boxes. |
+| A higher gain during the first fill, whose fills range from 0.73 to 1.9 | The least fill fell from 0.88 to 0.86. |
+| Fewer boxes may wait for a synchronous round | -0.4 |
+| Preempting only if the work lost is under 1.2 times the time gained | -3.4 |
+| A preempted slot always goes to the job that asked, instead of 66% of the time | The mean fell by 0.002. Only 6.5% go back to the victim. |
+| One limit on the urgency for all jobs | 213 of 240 pass, against 216 |
+| Slices leave the uplink that a job with a tight deadline needs | +0.9 on 245 small workloads |
+| Max-min fairness of useful time, with shares down to 0.95 to pay for it | The useful share rose by 0.013 and the share fell by 0.010. The consortium's useful share fell from 0.937 to 0.921. |
+
+Only 202 of the 400 small workloads kept the share, before the last fix above. In those that we read, a lease nearly
+fills its time limit, or a short job is owed every box beside leases of several minutes. With every task of
+the consortium synchronous, the share is 0.66 to 0.71.

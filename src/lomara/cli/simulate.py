@@ -26,6 +26,7 @@ def simulate_workload(
 
     Exits with status 1 if a promise is broken.
     """
+    from lomara.runtime.huge_pages import use_huge_pages
     from lomara.simulation.virtual.simulator import Simulator
     from lomara.simulation.workload import Scale, load_workload
     from lomara.verification.history import write_history
@@ -35,7 +36,8 @@ def simulate_workload(
     workload = load_workload(workload_name, scale)
     require_writable(report_path, history_path)
     gc.disable()  # The history is millions of objects without cycles.
-    events = Simulator(workload, scale).run()
+    with use_huge_pages():
+        events = Simulator(workload, scale).run()
     gc.freeze()  # Otherwise the interpreter's last collection frees them one by one.
     if history_path is not None:
         write_history(history_path, events)

@@ -11,11 +11,10 @@ from lomara.config import COORDINATOR_PORT, load_node_config
 from lomara.consensus.log import ReplicatedLog
 from lomara.coordinator.api.routes import add_routes
 from lomara.coordinator.driver import Driver
-from lomara.coordinator.huge_pages import run_heap_collapses
 from lomara.coordinator.link_handler import handle_link
 from lomara.protocol.link import LINK_PATH
-from lomara.runtime.concurrency import run_with_background
 from lomara.runtime.http import serve_application
+from lomara.runtime.huge_pages import use_huge_pages
 from lomara.runtime.process import run_process
 
 LISTEN_BACKLOG = 4096
@@ -38,7 +37,8 @@ async def serve_coordinator(node_directory: Path) -> None:
             ssl_context=config.credentials.create_server_context(require_certificate=False),
             backlog=LISTEN_BACKLOG,
         ):
-            await run_with_background(driver.run(), run_heap_collapses())
+            with use_huge_pages():
+                await driver.run()
     finally:
         await log.close()
 

@@ -1,11 +1,11 @@
-"""The coordinator's advice to the kernel about its heap."""
+"""A process's advice to the kernel about its heap."""
 
 import asyncio
 from unittest import mock
 
 from api.cluster import wait_until
-from lomara.coordinator import huge_pages
-from lomara.runtime.concurrency import run_with_background
+
+from lomara.runtime import huge_pages
 
 
 async def test_collapse_repeats_only_after_growth_and_keeps_the_contents(monkeypatch):
@@ -15,11 +15,9 @@ async def test_collapse_repeats_only_after_growth_and_keeps_the_contents(monkeyp
     monkeypatch.setattr(huge_pages, "CHECK_INTERVAL_SECONDS", 0.01)
     monkeypatch.setattr(huge_pages, "MIN_RESIDENT_BYTES", 0)
 
-    async def wait_for_more_checks():
+    with huge_pages.use_huge_pages():
         await wait_until(lambda: collapse_heap.call_count)
         await asyncio.sleep(0.3)
-
-    await run_with_background(wait_for_more_checks(), huge_pages.run_heap_collapses())
 
     assert collapse_heap.call_count == 1
     assert heap == [str(number) for number in range(200_000)]

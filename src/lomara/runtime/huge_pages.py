@@ -4,9 +4,10 @@ Each lease touches a few objects among millions, so much of its cost is misses i
 maps its heap in arenas that are smaller than a huge page, so the kernel does not do this by itself.
 """
 
-import asyncio
 import contextlib
 import ctypes
+import threading
+from collections.abc import Iterator
 from pathlib import Path
 
 import psutil
@@ -19,13 +20,23 @@ _SETTING_PATH = Path("/sys/kernel/mm/transparent_hugepage/enabled")
 _MADV_COLLAPSE = 25  # Linux 6.1. An older kernel refuses it, which costs only the gain.
 
 
-async def run_heap_collapses() -> None:
+@contextlib.contextmanager
+def use_huge_pages() -> Iterator[None]:
+    """Collapse the heap in another thread whenever it has grown."""
+    stopped = threading.Event()
+    threading.Thread(target=_watch_heap, args=(stopped,), daemon=True).start()
+    try:
+        yield
+    finally:
+        stopped.set()
+
+
+def _watch_heap(stopped: threading.Event) -> None:
     process, next_bytes = psutil.Process(), MIN_RESIDENT_BYTES
-    while True:
-        await asyncio.sleep(CHECK_INTERVAL_SECONDS)
+    while not stopped.wait(CHECK_INTERVAL_SECONDS):
         with contextlib.suppress(OSError):
             if process.memory_info().rss >= next_bytes:
-                await asyncio.to_thread(collapse_heap)
+                collapse_heap()
                 next_bytes = process.memory_info().rss + MIN_GROWTH_BYTES
 
 
