@@ -81,3 +81,18 @@ boxes stayed online.
 0.3 cores at about 30 leases a second, 640 MB and 7,000 descriptors. Descriptors, up to five a box,
 limit a shard before CPU does. A headroom shard first took 1.5 GB; the guess was TLS buffers, but
 770 MB of it was one synthetic dataset for each of the 140 tasks, which now share their inputs.
+
+## The control connection without aiohttp
+
+With 14,400 `headroom` boxes, heartbeats and their echoes were about a third of both the workers' and the
+fleet's samples. Each passed through asyncio's TLS protocol, aiohttp's parser, a queue and two tasks, all
+cold in the CPU cache. Frames are now parsed in the read callback of the bulk transport's stream
+(`ac4ad6c`), and the boxes of a process share a timer for each worker. The same path was then 12% of each
+side's samples, on 18,000 `consortium` boxes. The two profiles are from different workloads, and no run isolates
+the change in CPU time.
+
+The price is 340 lines of RFC 6455 of our own. The tests use aiohttp as the peer of each side.
+
+A box whose worker went silent after the upload waited for three regular heartbeats, 12 to 16 s. After a
+`Resolve` it now sends one each second until it hears the worker. By arithmetic that is 6 to 8 s with the
+transfer's timeout; the test checks the behaviour, not the time.

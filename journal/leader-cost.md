@@ -89,3 +89,14 @@ would have closed their boxes' connections. In 9 runs after it none was, althoug
 The first version went on reporting for 1 s after the follower had lost its own quorum, which the test of
 the cut-off worker found. The benchmark pauses the leader instead of partitioning it, and its workers share
 one core, so the real run's 7 s were not reproduced. A worker now holds for about 10 s at that size, by arithmetic.
+
+## With 120,000 real boxes
+
+In the one-machine run of `scale.md`, the leader filled 95% of the slots in 22 s and used 0.5 to 1.0 of its
+core. It was not the limit. One run of the benchmark at `c5df087`, on four cores of the shared machine, gave a
+fill of 14.4 s, a reconnection of 8.5 s, a failover of 9.4 s and 142 µs a lease. That failover is twice as long as
+the 4.2 s of `eaf710d` on a quieter machine, and was not repeated.
+
+The router now computes its load bound once for each search; its own gain was not measured. Young
+collections still paused a coordinator for up to 0.40 s, seven times over 0.08 s in a rehearsal of seven minutes.
+A status request visits every blob, so the benchmark's progress lines ask for one only when they print it.

@@ -73,6 +73,73 @@ fleet, but in its one trial the failover took under 4 s, so the trial showed not
 Attempts 3 and 4 failed in the same way: a timeout treated a slow leader as a lost peer, and the
 recovery cost the leader more than the original work.
 
+## Headroom on one machine
+
+The aim was the same run on one 32-core machine, which allows about 10 ms of CPU for a lease on both sides. It was
+missed. All figures are single runs with Python 3.13 and OpenSSL 3.6.5. The small ones had 8 cores of a machine
+whose other load changed their cost by about 20%, so few changes have a gain of their own.
+
+`headroom --fleet-scale 0.12 --size-scale 0.002 --time-scale 1.25`, workers and fleet together:
+
+| | Cores | Leases a second | ms a lease |
+| --- | --- | --- | --- |
+| `f4177bf` | 6.6, saturated | 290 | 23 |
+| `c5df087` | 3.7 | 349 | 10.7 |
+
+We had expected 0.8 ms for a handshake and 0.4 for training, as measured in a loop. Here everything is cold: following
+one pointer in a large Python list took 0.5 to 1 µs, and a new connection cost 4 to 5 ms in all. So the changes remove
+wake-ups and connections.
+
+| Change | Evidence | Kept |
+| --- | --- | --- |
+| `IP_BIND_ADDRESS_NO_PORT` for a source address | At 18,000 boxes the fleet's system time fell from 1.7-2.1 cores to 0.5. `bind` had searched a nearly full range of ports. | Yes |
+| Control connections without aiohttp | See `box-agent.md`. | Yes |
+| Events in batches, by pausing the loop | In one run, switched live: fleet 2.7 cores without, 2.0 at 0.05 s and 1.8 at 0.1 s; workers 3.4 without, 2.8 at 0.02 s and at 0.05 s. | Yes: 0.08 and 0.05 s |
+| Bursts of 256 KiB, and training in batches | With both, the fleet went from 3.0 cores to 2.6. | Yes |
+| Light leases on the home worker, with a third idle connection and a longer wait for a sum | Handshakes fell from 15-17% of the samples to 4% in workers and 8% in the fleet, but sums had 2.7 updates instead of about 7. The first totals were equal within the noise, and the two routings never ran on the same workload. | Yes, see below |
+| Caching the time that a sum waits for | 6.8 and then 8.8% of a worker: nothing. | No |
+| Skipping a light sum's queue until its flush time | Polling the queues had been 10% of a worker. Not measured afterward. | Yes |
+| Heartbeats every 8 s in a large fleet | 12.4 to 10.6 ms a lease at 18,000 boxes, with the threshold lowered for the test. A vanished box is noticed after 24.5 s. | Yes |
+| Huge pages for workers and shards | No change, and twice the resident memory. | No |
+
+At `--size-scale 0.002`, uploads that wait under their low-water mark held 2.6 GB of socket memory for 18,000
+boxes. The whole fleet would pass the kernel's 12 GB, so the full runs used 0.0005.
+
+| Attempt, 120,000 boxes | Result | Cause | Change |
+| --- | --- | --- | --- |
+| 1, 24 cores, time scale 0.85 | The leader fell at about 145 s, and every box was shed. The machine then ran out of thread IDs. | The partition proxy has two threads a connection, and carried etcd's traffic beside that of 45 workers. | Separate aggregators bypass it (`42139bf`). |
+| 2, time scale 1.25, 32 shards (`c6f7747`) | Saturated at about 1,900 receipts a second. A shard failed at the disconnection. | A silent dropout duplicates its descriptors, and 3,750 boxes then need over 20,000. | 42 shards. |
+| 3, time scale 1, 640 s (`c6f7747`) | Below. | | |
+
+Attempt 3 is the command in `docs/workloads.md`. The machine was saturated from about 120 s on.
+
+| | Result |
+| --- | --- |
+| Receipts a second | 1,430 over the 640 s, and 2,100 from 160 to 180 s |
+| `worst_share` | 0.916, kept for all 140 tasks; `worst_useful_share` 0.564 |
+| After the disconnection | 95% of the slots in use after 61 s, and 99% after 72 s |
+| Leader kill, aggregator kill, partition | No unplanned leader change in the 640 s, and no mass rejoin. The longest lease gap was 2.9 s. |
+| Publish lag of the recorded versions; ack latency | p50 28 s, max 279 s; p50 13 s, p99 112 s |
+| Capacity, minimum, cut-off minority | Kept, over 1,380,802 leases |
+| Exactly once, gapless versions | **Not verified** |
+
+The run did not finish. After the 140 cancellations all three coordinators stayed at a whole core, and the driver's requests
+became slow. When the machine had to be freed, the driver had recorded 225 versions with 159 more in its queue, and
+14 of 140 pending lists. We stopped the cluster, and took the driver's history from its memory with a debugger. `lomara verify` takes
+83 s on it, and reports both promises as broken: 671,903 receipts are in no recorded version, and 311 reads are of versions after
+their task's last recorded one. The missing lines explain such reports, but cannot show that nothing was lost.
+
+What failed, and what to try next:
+
+- **Merges starve on saturated workers.** Requests between workers ran into their 2 s timeout, and a merger that
+  then fetches every sum adds to the load. Light routing makes this worse, because each of the nine nodes holds small sums of every job. From 120 s
+  on the workers took 15 to 16 cores, against 10 before the first round. Whether routing by job would have done better at this size is not known.
+- **A cancelled job scans its leases at every step of the clock,** until it finds one whose update may still come. The limited drain
+  left 226,000 vanished leases to scan. This is read from the code; the stalled coordinators were not profiled.
+- **The limited drain also leaves uploaded leases open.** In a saturated rehearsal with 28,800 boxes, one task had not published 30 s after its
+  cancellation, and the checker reported it. Its round was not due yet, which fits this cause. With `--drain-seconds` the driver now waits until the round is due.
+- **The largest time scale that fits was not found.** It is under 1. A time scale of 0.7 would need a run of about 20 minutes.
+
 ## Large updates
 
 | Run | Result | Cause | Change |
