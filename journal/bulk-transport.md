@@ -96,3 +96,38 @@ the workers' CPU-s/GB, whose runs spread by 0.2 either way:
   With the heap settings, it added 1 GB of RSS over 2,000 connections. The loop now polls the socket before each piece.
 - Without a chain in its certificate file, a server builds and verifies its own in every handshake. An explicit one
   took the handshake from 0.79 to 0.67 ms on Zen 5.
+
+## Wake-ups of slow downloads
+
+A count of calls showed 18 turns of sending for each 4 MB lease, where 4 for the body and 4 for headers were
+expected. The poll before each piece was the cause. The kernel accepts output below `TCP_NOTSENT_LOWAT` but reports
+a socket writable only below half of it, so every wake-up sent one piece of 256 KiB. A larger mark alone changes
+nothing, for the same reason. A turn now raises the mark by its own size, sends, and restores it (`3cf7857`).
+
+The six workers of one cluster ran different variants, rotated. Mean CPU-s/GB of a worker with TLS, over the
+number of samples given; 10 s runs, OpenSSL 3.6.5:
+
+| Series | Before | Variant | After | Outcome |
+| --- | --- | --- | --- | --- |
+| Busy Zen 5, 4 MB x 1,200; 4 | 2.56 (2.46-2.68) | The raised mark: 8.5 turns a lease | 2.33 (2.29-2.40) | Kept |
+| The same | | A constant mark of 2.2 MiB, without the poll | 2.37 (2.31-2.44) | Twice the kernel memory |
+| Idle Zen 3, 4 MB x 2,000; 12 | 2.53 | The raised mark, lower in each of six runs | 2.44 | Kept |
+| Idle Zen 3, 200 MB x 64; 12 | 2.75 | The raised mark | 2.75 | Fast connections gain nothing |
+| Busy Zen 5, 4 MB x 1,200; 6 | 2.73 | A mark of 2 MiB, with the poll | 2.65 | Noise |
+| The same | | A sleep of 2 ms in each loop iteration, to batch events | 2.74 | Not kept |
+| Another such series, with the raised mark; 6 | 2.65 | Turns of 2 MiB | 2.74 | Not kept |
+| The same | | A low-water mark of 2 MiB | 2.62 | Noise |
+
+Whole clusters, run alternately on Zen 3, could not show the gain: 3.10 (2.90-3.48) before and 3.28 (2.99-3.44)
+after, while the machine's speed drifted by 20%. The price is kernel memory: a slow download holds up to 1.25 MiB
+instead of 0.5. On a real slow link the send buffer is smaller than a turn, so expect less of both.
+
+Also measured:
+
+- **`_sslobj.read` is gone.** Alone, on Zen 3, it gave 2.44 against 2.44 over slow connections and 2.78 against 2.75
+  at 200 MB. Its row in the table above owed its gain to the larger pieces.
+- **Piece sizes no longer matter.** In one thread on Zen 5 with 32 connections, every division from 64 KiB to 1 MiB
+  received a GB, with digest and norm, for 0.40 to 0.47 and sent one for 0.39 to 0.44 (best of 15).
+- **Not built: a record layer of our own** on `cryptography`'s AES-GCM, which would remove the copies around
+  `MemoryBIO` (16% of a worker is in libc). Python gives the traffic keys only to a key log file, and the project
+  would own nonces and key updates.

@@ -237,3 +237,81 @@ Only the plain cost over slow connections moved by more than this series' noise.
 - **The forecast was biased by the low-water mark.** It divided the bytes read by the time until now, while up to
   1 MiB waited in the kernel, so a slow upload never seemed less than a second from its end. With OpenSSL 3.0 sums
   had 7 updates and the durable ratio was 0.32. Measured from the last read (`3a3c687`), they have 44, and the ratio is 0.046.
+
+## The fourth pass
+
+The first measurement on an idle Zen 5, the roofline's processor: CPU-s/GB at `7131ab8` on 32 cores, with the default
+`--seconds 10` and OpenSSL 3.6.5; medians (ranges) of three. Four of six meet their target.
+
+| Load | Plain | TLS | OpenSSL 3.0, one run | On 8 cores of the busy machine, one run each: plain, TLS, 3.0 |
+| --- | --- | --- | --- | --- |
+| 20 MB x 256 | 1.32 (1.26-1.38) | 1.96 (1.95-2.09) | | 0.94, 1.58, 2.43 |
+| 200 MB x 64 | **1.73** (1.62-1.80) | 2.42 (2.31-2.45) | 3.63 | 1.33, 1.54, 2.38 |
+| 4 MB x 2,000 at 9.6 Mbps | 1.56 (1.48-1.59) | **2.60** (2.37-2.69) | 3.44 | 1.16, 1.85, 3.16 |
+
+The wrong guess was that an idle machine is the cheaper one. The last column, near `3cf7857`, met all six targets, so
+tuning stopped there. It is no result: runs on the same 8 cores earlier that day cost up to 2.03 at 200 MB without TLS,
+and up to 3.6 over slow connections with it. The cause was not measured. Candidates are the cost of waking an idle
+virtual CPU, caches that the boxes and workers share only when they are on few cores, and the host's other tenants.
+
+On idle Zen 3 machines, run alternately for 10 s. The later commit also has cheaper control connections, except in
+the two rows marked `*`, which have only the changes below:
+
+| Load | `f4177bf` | `3cf7857` |
+| --- | --- | --- |
+| 20 MB x 256, plain | 1.27 (1.23-1.29) | 1.31 (1.28-1.36) |
+| 200 MB x 64, plain | 1.89 (1.83-1.93) | 1.87 (1.68-1.88) |
+| 4 MB x 2,000, plain | 1.51 (1.47-1.55) | 1.28 (1.22-1.35) |
+| 20 MB x 256, TLS | 2.49 (2.30-2.50) | 2.55 (2.43-2.57) |
+| 200 MB x 64, TLS `*` | 3.09 (2.84-3.73) | 3.35 (3.26-3.41) |
+| 4 MB x 2,000, TLS `*` | 3.10 (2.90-3.48) | 3.28 (2.99-3.44) |
+
+Only the third row moved by more than the noise. At 200 MB without TLS, the largest cost left is the copy in `send`.
+
+### Where a worker's time goes
+
+Shares of the workers' samples in `perf` on the busy Zen 5 machine at `f4177bf`, one run each:
+
+| Part | 200 MB x 64, plain | With TLS | 4 MB x 2,000, TLS |
+| --- | --- | --- | --- |
+| Kernel | 64% | 40% | 28% |
+| Of all samples: `send`, `recv`, writes to the spool and blobs | 27%, 20%, 11% | | 8%, 8%, 0% |
+| OpenSSL | | 14% | 16% |
+| libc, mostly copies around `MemoryBIO` | 2% | 17% | 16% |
+| Python and uvloop | 13% | 14% | 30% |
+| Sum, digest and norm | 21% | 15% | 9% |
+| Beside the workers: etcd and coordinators, CPU-s/GB | 0.24 | 0.33 | 0.75 |
+
+Page faults were a wrong guess: they are under 1% once the warm-up has filled the pool. A third of etcd's samples
+are context switches and wake-ups. The one avoidable cost that stood out was
+[the wake-ups of slow downloads](bulk-transport.md#wake-ups-of-slow-downloads).
+
+| Not kept | Result |
+| --- | --- |
+| Spool writes of 16 MiB, at 200 MB x 64 without TLS | 1.60 against 1.61 CPU-s/GB in the workers; 12 samples each on the busy machine |
+| Reads and writes of 2 MiB, likewise | 1.65 against 1.61 |
+| Adding in blocks of 64 to 256 KiB | 0.12 to 0.13 against 0.12, in isolation |
+| Adding all spool files in one pass | 0.12 against 0.16 for each spooled GB in isolation, or 2% of that load. Bounding its mapped memory needs a window for each file. |
+
+Over slow connections about one lease in five paid a handshake, 3% of a worker. The likely cause: the first leases of
+each synchronous round do not go to their home worker.
+
+### The memory budget
+
+Small uploads and write buffers took whatever was free at the time, and the cache and the sums then claimed their
+shares on top. A test with the real shares reached 118% of the budget, both with 4 MiB uploads and with the write
+buffers of 16 MiB ones. The spool and the cache now draw on one allowance of 80% (`02962e0`). A write buffer takes
+1/32 of what is left, down to 128 KiB, which each upload keeps even beyond the budget. The first idea, evicting while
+the pool is full, fails: evicting a blob that is in use frees nothing, so it would empty the cache.
+
+At 2 MB x 2,560 with `--memory-mb 300` on Zen 3, peak RSS fell from 3,502 MB (3,484-3,504) to 3,177 (3,148-3,184).
+The spool ratio rose from 0.74 to 0.78, at 490 and 495 updates a second. That compares `f4177bf` with `3cf7857`, which
+also has a cheaper control connection.
+
+### One flush time
+
+The committer had an ordinary and a burst flush time, each with a callback. It now has the later time only, and the
+forecast decides how much of the wait serves only the end of a burst (`6f91eb7`). Either limit alone would be
+simpler, but 4 s missed the durable ratio on a busy machine, and 7 s delays steady traffic. One behaviour changed:
+within 11 s of its deadline, a large update in steady traffic waits up to 3 s less. The durable ratio stayed at
+0.225 for 200 MB x 64, and at 0.04 over slow connections.
