@@ -91,7 +91,7 @@ cold in the CPU cache. Frames are now parsed in the read callback of the bulk tr
 side's samples, on 18,000 `consortium` boxes. The two profiles are from different workloads, and no run isolates
 the change in CPU time.
 
-The price is 340 lines of RFC 6455 of our own. The tests use aiohttp as the peer of each side.
+The price is about 320 lines of RFC 6455 of our own. The tests use aiohttp as the peer of each side.
 
 A box whose worker went silent after the upload waited for three regular heartbeats, 12 to 16 s. After a
 `Resolve` it now sends one each second until it hears the worker. By arithmetic that is 6 to 8 s with the

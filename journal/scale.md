@@ -133,7 +133,7 @@ What failed, and what to try next:
 
 - **Merges starve on saturated workers.** Requests between workers ran into their 2 s timeout, and a merger that
   then fetches every sum adds to the load. Light routing makes this worse, because each of the nine nodes holds small sums of every job. From 120 s
-  on the workers took 15 to 16 cores, against 10 before the first round. Whether routing by job would have done better at this size is not known.
+  on the workers took 15 to 16 cores, against 10 to 13 before the first round. Whether routing by job would have done better at this size is not known.
 - **A cancelled job scans its leases at every step of the clock,** until it finds one whose update may still come. The limited drain
   left 226,000 vanished leases to scan. This is read from the code; the stalled coordinators were not profiled.
 - **The limited drain also leaves uploaded leases open.** In a saturated rehearsal with 28,800 boxes, one task had not published 30 s after its
