@@ -11,6 +11,7 @@ import psutil
 import pytest
 from support.waiting import wait_until
 
+from lomara.deployment import ports as port_allocation
 from lomara.deployment.initialize import ClusterDirectory
 from lomara.deployment.local import LocalCluster
 from lomara.deployment.ports import PortAllocator
@@ -87,6 +88,19 @@ def test_allocators_never_share_a_port() -> None:
         base_ports = [allocator.allocate_range(40) for allocator in (first, second) * 40]
     ports = [port for base_port in base_ports for port in range(base_port, base_port + 40)]
     assert len(set(ports)) == len(ports)
+
+
+@pytest.mark.parametrize(
+    ("ephemeral_range", "expected_end_port"), [("16384\t32767\n", 16_384), ("1024 65535", 32_768)]
+)
+def test_allocator_avoids_the_ephemeral_ports_if_others_exist(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, ephemeral_range: str, expected_end_port: int
+) -> None:
+    (tmp_path / "range").write_text(ephemeral_range)
+    monkeypatch.setattr(port_allocation, "_EPHEMERAL_RANGE_PATH", tmp_path / "range")
+    with contextlib.closing(PortAllocator()) as allocator:
+        base_ports = [allocator.allocate_range(40) for _ in range(20)]
+    assert max(base_ports) + 40 <= expected_end_port
 
 
 def test_separate_aggregators_run_on_their_cores_and_have_no_peer_ports(tmp_path: Path) -> None:

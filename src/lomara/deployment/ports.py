@@ -3,14 +3,15 @@
 import secrets
 import socket
 from collections.abc import Iterable
+from pathlib import Path
 
 from lomara.protocol.addresses import LOOPBACK_HOST
 from lomara.protocol.errors import LomaraError
 
-# Linux takes the ports of outgoing connections from 32768 upward.
 _FIRST_PORT = 10_240
 _END_PORT = 32_768
 _BLOCK_SIZE = 32
+_EPHEMERAL_RANGE_PATH = Path("/proc/sys/net/ipv4/ip_local_port_range")
 
 
 def find_used_port(host: str, ports: Iterable[int]) -> int | None:
@@ -24,6 +25,15 @@ def find_used_port(host: str, ports: Iterable[int]) -> int | None:
     return None
 
 
+def _read_ephemeral_ports() -> range:
+    """An outgoing connection on one of these ports keeps a server from listening on it."""
+    try:
+        first_port, last_port = map(int, _EPHEMERAL_RANGE_PATH.read_text().split())
+    except OSError:
+        return range(0)
+    return range(first_port, last_port + 1)
+
+
 class PortAllocator:
     """Keeps its ranges from every other allocator, also while no server listens on them."""
 
@@ -31,9 +41,11 @@ class PortAllocator:
         self._locks: list[socket.socket] = []
 
     def allocate_range(self, port_count: int) -> int:
-        """Return the first of port_count consecutive free ports."""
+        """Return the first of port_count consecutive free ports, not ephemeral if possible."""
         base_ports = list(range(_FIRST_PORT, _END_PORT - port_count, _BLOCK_SIZE))
         secrets.SystemRandom().shuffle(base_ports)
+        ephemeral = _read_ephemeral_ports()
+        base_ports.sort(key=lambda port: ephemeral.start - port_count < port < ephemeral.stop)
         for base_port in base_ports:
             ports = range(base_port, base_port + port_count)
             previous_count = len(self._locks)
