@@ -121,6 +121,20 @@ async def test_peer_that_does_not_read_loses_its_connection(streams):
     assert server.close_reasons == [""]
 
 
+async def test_peer_that_never_pauses_gets_a_bounded_part_of_each_iteration(streams):
+    server = Endpoint(streams[1], is_client=False)
+    frame = encode_frame(0x81, bytes(122))
+    streams[0].write(frame * 100_000)
+
+    message_counts = []
+    for _ in range(100):
+        await asyncio.sleep(0)
+        message_counts.append(len(server.messages))
+        server.messages.clear()
+
+    assert 0 < max(message_counts) * len(frame) <= 3 * websocket._READ_BYTES
+
+
 async def test_upgrade_is_accepted_with_the_key_of_the_standard(streams):
     streams[0].write(
         b"GET /chat HTTP/1.1\r\nUpgrade: WebSocket\r\nsec-websocket-version: 13\r\n"

@@ -62,6 +62,7 @@ class WebSocket:
         "_is_output_blocked",
         "_listener",
         "_max_message_bytes",
+        "_next_read",
         "_received",
         "_sent_bytes",
         "stream",
@@ -89,7 +90,7 @@ class WebSocket:
         loop = asyncio.get_running_loop()
         if not stream.is_closing():
             loop.add_reader(stream.get_extra_info("socket").fileno(), self._read_frames)
-        loop.call_soon(self._read_frames)
+        self._next_read: asyncio.Handle | None = loop.call_soon(self._read_frames)
 
     def send_text(self, payload: bytes) -> None:
         """Never blocks or raises. After a close, the payload is dropped."""
@@ -150,6 +151,9 @@ class WebSocket:
             self.abort()
 
     def _read_frames(self) -> None:
+        if self._next_read is not None:  # Otherwise each readable event would add a chain of reads.
+            self._next_read.cancel()
+            self._next_read = None
         view = _scratch.view
         try:
             byte_count = self.stream.read_into(view)
@@ -168,7 +172,7 @@ class WebSocket:
         if is_lost:
             self.abort()
         elif byte_count == _READ_BYTES:  # TLS may hold more, of which the socket shows nothing.
-            asyncio.get_running_loop().call_soon(self._read_frames)
+            self._next_read = asyncio.get_running_loop().call_soon(self._read_frames)
 
     def _parse_frame(self, received: bytes, offset: int) -> int:
         """Handle the frame at `offset` and return its end, or return 0 if it is incomplete."""
