@@ -213,3 +213,79 @@ receipts and 201 recomputed versions.
   at `b729467`, so this test had already stopped covering that branch.
 - The old form fails now because the long task starts later: its two leases begin at 438 and 942 s at
   `eaf710d`, and began at 312 and 744 s at `8d62c57`.
+
+## The check of the control port and light leases
+
+A fifth model, which wrote none of the product, repeated the check on new seeds, mostly on machines of
+4 cores. No run lost, repeated or miscomputed an update. One new workload broke the share.
+
+| Defect | Found by | Resolution |
+| --- | --- | --- |
+| The port allocator assumed that ephemeral ports start at 32768. On these machines they start at 16384, so outgoing connections took the ports of starting nodes. | The first runs of `share`, `merge`, `three`, `five` and `light` all failed, each with a port in use in a node's log | It reads the range. Each run was repeated once, with the same seed. |
+| Each readable event of a WebSocket whose peer never paused added a chain of reads. Its part of a loop iteration grew from 16 to 93 KiB in the test. | Review, then a test | One pending read for each connection. |
+| A synchronous task falls short on boxes that report no timings. | `light`, then the runs below | Not fixed by this check. |
+
+| Code | Scenario, seed | Faults | Receipts | Versions recomputed | Longest lag, s | Note |
+| --- | --- | --- | --- | --- | --- | --- |
+| `7131ab8` with the first fix | `merge`, 42 | 30 | 1,906 | 434 | 8.8 | |
+| The same | `three`, 43 | 19 | 2,872 | 904 | 4.6 | 24 workers |
+| The same | `five`, 44 | 19 | 2,456 | 759 | 6.8 | |
+| The same | `light`, 45 | 19 | 19,396 | 424 | 5.0 | Failed `check_share`; see below |
+| The same, from `9ae4dd6` | Rolling restart, 46 | 9 | 1,647 | 514 | 2.4 | Five nodes, each killed and upgraded; the leader killed four times in between |
+| With both fixes | `share`, 41 | 5 | 2,596 | 205 | 2.4 | Worst shares 0.940, 0.941, 1.054 and 1.078 |
+| The same | `three`, 47 | 19 | 2,160 | 686 | 7.4 | Polling paced at any number of boxes |
+| `39a47db` | `three`, 50 | 19 | 2,658 | 722 | 6.5 | On 7 cores of the shared machine |
+
+| Commit | Other runs | Faults | Extent |
+| --- | --- | --- | --- |
+| `7131ab8` | Deterministic, seeds 44000-44399 | 2,087 | 32,645 receipts |
+| `7131ab8` with the first fix | `lomara bench faults`, 3 coordinators, seed 241, `--fleet-scale 3` | 22 | 23,138 leases, 220 versions |
+
+`test_control_port.py` passes against the aiohttp server of `f4177bf` and against the new one.
+`tests/agent/test_cluster.py`, which includes the proxy, revocation and renewal, passes with the agent
+of 0.1.0.
+
+### Light leases, and boxes without timings
+
+No scenario had light leases on six workers. `light` is `three` with 9 workers, 300 boxes and leases of
+8 or 10 s. It lasted 666 s, so `check_share` judged it and reported five tasks. Four of those say
+nothing: the check counts no merged lease, and takes the task that cannot publish for one that can
+use its share. The synchronous task's 0.363 needed an explanation. One fault, a wiped follower, took
+150 s to pass while `bench faults` shared the 4 cores; the cause was not established, and the run's
+other wipe took 28 s.
+
+The next runs had 100 boxes, 9 workers and four unmerged tasks. The synchronous one trains for 8 s in
+rounds of 12 s and is owed a sixth of the slots. The other three got at least 0.92 in each.
+
+| Run | Window, s | The synchronous task's share |
+| --- | --- | --- |
+| The five leader faults of `share`; 12,483 receipts and 274 versions, with no other violation | 600 | 0.749 |
+| No faults | 600 | 0.739 |
+| No faults | 96 | 0.701 |
+| Rounds of 16 s | 96 | 0.873 |
+| Each `release` reports `train_seconds` | 96 | 1.061 |
+
+The check's boxes omit the optional timings, so their speed stays unmeasured and their leases are
+planned with `UNMEASURED_SPEED_MARGIN` for ever. The simulator gives the task 1.08. It is no
+regression: with the tasks of `light`, in 96 s without faults, `f4177bf` gave 0.688 and the new code 0.717.
+
+### Power loss
+
+The earlier workload at `7131ab8`, on three separate servers of 2 cores with two workers each, which
+makes the small tasks' leases light. A follower, the leader and then all nodes lost power. The leader was
+partitioned, its successor was partitioned inbound only, and the next was destroyed and started again
+on a new machine. Every promise was kept, without an allowance for clock skew, over 27,000 leases,
+25,115 receipts and 204 recomputed versions.
+
+The worst share was 0.942 and the worst useful share 0.664, against 0.949 and 0.752 before, with one
+worker a node. Each is one run. Of 498 uploads without a receipt, 331 ended during or just after the
+two partitions.
+
+### The changed tests
+
+`tests/faults`, `tests/deterministic` and `tests/independent` were unchanged since `f4177bf`. The test of
+a burst's end moved from the committer to the forecast with that logic, and the spool's test follows
+its new memory rule.
+
+Not covered: preemption of a stopped task on a real cluster, a worker with 1,500 boxes, and the
+heartbeats of 30,000.
