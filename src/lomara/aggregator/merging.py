@@ -83,6 +83,9 @@ class Merger:
             is_expected = isinstance(error, LomaraError)
             logger.warning("%s failed: %s", type(order).__name__, error, exc_info=not is_expected)
             self._context.link.send_report(OrderFailed(_get_round_id(order), str(error)))
+        running = self._running.get(job_name)
+        if running is None or running.task is not asyncio.current_task():
+            return  # It was replaced, and an error took the place of its cancellation.
         if next_order := self._running.pop(job_name).next_order:
             self.start_order(next_order)
 
