@@ -217,3 +217,7 @@ changes below are in thousandths, as above, on 48 to 64 workloads unless stated.
 Only 202 of the 400 small workloads kept the share, before the last fix above. In those that we read, a lease nearly
 fills its time limit, or a short job is owed every box beside leases of several minutes. With every task of
 the consortium synchronous, the share is 0.66 to 0.71.
+
+On seeds that no tuning used, `f4177bf` against `c6f7747`: 118 and 129 of 150 variants pass, 176 and 182 of 200 generated
+workloads, and 16 and 17 of 100 extreme ones, whose least share rose from 0.12 to 0.33. `hard-synchronous` fell from
+0.920 to 0.879. On eight other seeds its mean went from 0.907 to 0.905, and two of them now fail.

@@ -53,3 +53,9 @@ Each ran on the first 800 or 1,200 s of the workload.
 
 The garbage collector was already off. Reaching 60 s needs a scheduler that costs much less, or a
 state machine that is inlined beyond readability.
+
+## Huge pages
+
+The simulator now uses the coordinator's huge pages. On an idle Zen 3, alternately, `f4177bf` took 67.0 s (58.5-67.4)
+and `7131ab8` 62.6 s (60.1-65.6), which is within the noise. The scheduler's steady state made 22,884 and 22,754 decisions a
+second. With both variants at once on the busy machine, it had gained 9 to 20%.
