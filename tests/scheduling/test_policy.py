@@ -9,6 +9,7 @@ from support.scheduling import create_boxes, create_task, create_workload, start
 
 from lomara.protocol.box import Release
 from lomara.protocol.link import BoxSent
+from lomara.simulation.virtual import boxes as virtual_boxes
 from lomara.simulation.virtual.boxes import VirtualFleet
 from lomara.simulation.virtual.generator import generate_workload
 from lomara.simulation.virtual.simulator import Simulator
@@ -123,6 +124,15 @@ def test_synchronous_task_keeps_its_share_while_its_rounds_lack_their_minimum():
     boxes = [create_boxes(200, slot_count=1)]
     _, report = simulate(create_workload(boxes, tasks, 1800, {"other": 99}, speed_sigma=0.1))
     assert not report.is_broken
+
+
+def test_speed_of_a_box_that_withholds_its_timings_is_learned_from_its_leases(monkeypatch):
+    monkeypatch.setattr(virtual_boxes, "Release", lambda *fields: Release(*fields[:3]))
+    keys = {"train_seconds": 80, "round_seconds": 120, "max_staleness": 0}
+    tasks = [create_task("sync", **keys), *(create_task(name) for name in "abcde")]
+    workload = create_workload([create_boxes(100)], tasks, 1200)
+    _, report = simulate(workload)
+    assert report.worst_share >= 0.9
 
 
 def test_limited_task_that_fills_a_box_is_given_the_boxes_with_more_slots():

@@ -41,8 +41,13 @@ def record_grant(job: JobState, lease: Lease, lease_seconds: float) -> None:
 
 def record_upload(box: BoxState, job: JobState, lease: Lease, release: Release, now: float) -> None:
     """Learn from the timings of a lease that ended with a complete upload."""
-    if release.train_seconds >= MIN_MEASURED_SECONDS:
-        _record_training(box, job, release.train_seconds / lease.work_fraction)
+    train_seconds = release.train_seconds
+    if not (train_seconds or release.download_seconds or release.upload_seconds):
+        # The site's policy withholds timings, so training took what the transfers leave.
+        transfer_seconds = estimate_lease_seconds(box, job, lease.uplink_mbps, 0.0)
+        train_seconds = min(now, lease.deadline) - lease.start_time - transfer_seconds
+    if train_seconds >= MIN_MEASURED_SECONDS:
+        _record_training(box, job, train_seconds / lease.work_fraction)
     if release.upload_seconds >= MIN_MEASURED_SECONDS:
         uplink_mbps = job.upload_megabits / release.upload_seconds
         if uplink_mbps < UPLINK_SHORTFALL * lease.uplink_mbps:
