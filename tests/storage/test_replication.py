@@ -244,6 +244,20 @@ async def test_workers_of_a_node_fetch_a_model_once(nodes) -> None:
         await worker.close()
 
 
+async def test_fetch_that_ends_just_before_a_claim_is_not_repeated(nodes, monkeypatch) -> None:
+    blob = await nodes["node0"].blobs.store(DATA, 0.0, "job")
+    worker, touch = find_other_node(nodes, blob).create_worker(), Path.touch
+
+    def finish_fetch_and_touch(marker_path, **options):
+        BlobStore(marker_path.parent, durable=False).write(blob, memoryview(DATA))
+        touch(marker_path, **options)
+
+    monkeypatch.setattr(Path, "touch", finish_fetch_and_touch)
+
+    assert await worker.load(blob, "job", is_shared=True) == DATA
+    assert sum(node.get_count for node in nodes.values()) == 0
+
+
 async def test_deleted_blob_is_not_found_but_unreachable_one_is_unavailable(nodes) -> None:
     blob = await nodes["node0"].blobs.store(DATA, 0.0, "job")
     reader = find_other_node(nodes, blob).blobs

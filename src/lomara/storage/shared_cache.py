@@ -53,10 +53,13 @@ class SharedCache:
         return self.store.directory / f".fetching-{blob.id}"
 
     def _read_or_claim(self, blob: Blob) -> memoryview | None:
-        if self.store.get_path(blob.id).exists():
-            return self.store.read(blob.id, blob.digest, self._buffers.allocate)
-        self._get_marker_path(blob).touch(exist_ok=False)
-        return None
+        path, marker_path = self.store.get_path(blob.id), self._get_marker_path(blob)
+        if not path.exists():
+            marker_path.touch(exist_ok=False)
+            if not path.exists():  # Another worker's fetch may have ended since the first check.
+                return None
+            marker_path.unlink(missing_ok=True)
+        return self.store.read(blob.id, blob.digest, self._buffers.allocate)
 
     def _finish_fetch(self, blob: Blob, data: memoryview | None) -> None:
         try:
