@@ -221,3 +221,11 @@ the consortium synchronous, the share is 0.66 to 0.71.
 On seeds that no tuning used, `f4177bf` against `c6f7747`: 118 and 129 of 150 variants pass, 176 and 182 of 200 generated
 workloads, and 16 and 17 of 100 extreme ones, whose least share rose from 0.12 to 0.33. `hard-synchronous` fell from
 0.920 to 0.879. On eight other seeds its mean went from 0.907 to 0.905, and two of them now fail.
+
+## Boxes without timings
+
+The [independent check](independent-check.md#light-leases-and-boxes-without-timings) found that a box whose site
+withholds timings was planned for ever with 1.5 times its training time. The simulator's boxes always report them.
+Training is now taken to be a lease's duration less its estimated transfers. On a real cluster, in one run each, the
+synchronous task's share rose from 0.739 to 1.097 without faults, and from 0.749 to 1.065 through five leader faults.
+A slow link then looks like slow training, which was not tested.
