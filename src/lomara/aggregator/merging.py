@@ -86,8 +86,9 @@ class Merger:
         running = self._running.get(job_name)
         if running is None or running.task is not asyncio.current_task():
             return  # It was replaced, and an error took the place of its cancellation.
-        if next_order := self._running.pop(job_name).next_order:
-            self.start_order(next_order)
+        del self._running[job_name]
+        if running.next_order:
+            self.start_order(running.next_order)
 
     async def _run_order(self, order: MergeOrder) -> None:
         context = self._context

@@ -114,10 +114,10 @@ def create_demand(
     least_uplink = compute_least_uplink(box, job, time_limit, 1.0)
     if slot_count == capacity.slot_count:
         uplink_fraction = 1.0
-    planned_uplink = compute_least_uplink(box, job, PLANNED_TIME_FRACTION * time_limit, 1.0)
-    uplink = job.declared_uplink or max(
-        min(planned_uplink, capacity.uplink_mbps), uplink_fraction * capacity.uplink_mbps
-    )
+    uplink = job.declared_uplink
+    if not uplink:
+        planned = compute_least_uplink(box, job, PLANNED_TIME_FRACTION * time_limit, 1.0)
+        uplink = max(min(planned, capacity.uplink_mbps), uplink_fraction * capacity.uplink_mbps)
     if (
         least_uplink > min(uplink, box.uplink_limit)
         or uplink > capacity.uplink_mbps * (1 + CAPACITY_TOLERANCE)

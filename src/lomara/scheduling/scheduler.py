@@ -328,7 +328,10 @@ class Scheduler(StateObserver):
         is_pending = all(tasks[name].status == "running" for name in job.tasks)
         if is_pending != state.is_pending:
             state.is_pending, state.pending_since = is_pending, now
-            (state.ledger.clear if is_pending else state.ledger.close)(now)
+            if is_pending:
+                state.ledger.clear(now)
+            else:
+                state.ledger.close(now)
             self._are_jobs_changed = True
         if (is_pending or job.demand != "none") != (state.index >= 0):
             self._are_jobs_changed = True

@@ -93,7 +93,8 @@ def run_workload(
                 clock = WorkloadClock(time.time() + _START_DELAY_SECONDS, scale.time_scale)
                 fleet.send_start_time(clock.start_time)
                 asyncio.run(_drive_run(driver, fleet, injector, clock, events, options))
-        write_history(directory / "driver.jsonl", merge_histories([events]))
+        if options.directory is not None:
+            write_history(directory / "driver.jsonl", merge_histories([events]))
         events = merge_histories([events, *map(read_history, fleet.history_paths)])
     return create_report(events, usage=monitor.get_usage()), events
 
