@@ -13,8 +13,7 @@ from lomara.aggregator.statistics import STATISTICS_PATH, WorkerStatistics
 from lomara.protocol.api import HTTP_STATUS_BY_CODE, ErrorResponse
 from lomara.protocol.box import CONTROL_PATH
 from lomara.protocol.errors import RETRYABLE_CODES, LomaraError
-from lomara.transport.stream import SocketStream
-from lomara.transport.tls import TlsStream
+from lomara.transport.tls import accept_stream
 from lomara.transport.upgrade import receive_head, send_json_response
 
 
@@ -33,14 +32,9 @@ class ControlPort:
 
     async def open_connection(self, accepted: socket.socket) -> None:
         """Serve the connection's only request. The caller bounds the time."""
-        if self._ssl_context is None:
-            stream = SocketStream(accepted, HELLO_TIMEOUT_SECONDS)
-        else:
-            stream = TlsStream(accepted, HELLO_TIMEOUT_SECONDS, self._ssl_context)
+        stream = await accept_stream(accepted, HELLO_TIMEOUT_SECONDS, self._ssl_context)
         with contextlib.ExitStack() as stack:
             stack.callback(stream.abort)
-            if isinstance(stream, TlsStream):
-                await stream.complete_handshake()
             request = await receive_head(stream)
             method, _, target = request.start_line.rpartition(" ")[0].partition(" ")
             route = (method, target.partition("?")[0])

@@ -20,8 +20,7 @@ from lomara.transport.messages import (
     Failure,
     Pending,
 )
-from lomara.transport.stream import SocketStream
-from lomara.transport.tls import TlsStream
+from lomara.transport.tls import accept_stream
 
 logger = logging.getLogger(__name__)
 
@@ -84,15 +83,7 @@ class BulkServer:
     async def _open_connection(
         self, ssl_context: ssl.SSLContext | None, accepted: socket.socket
     ) -> None:
-        if ssl_context is None:
-            stream = SocketStream(accepted, SERVER_TIMEOUT_SECONDS)
-        else:
-            stream = TlsStream(accepted, SERVER_TIMEOUT_SECONDS, ssl_context)
-            try:
-                await stream.complete_handshake()
-            except BaseException:
-                stream.abort()
-                raise
+        stream = await accept_stream(accepted, SERVER_TIMEOUT_SECONDS, ssl_context)
         connection = Connection(stream)
         self._tasks[connection] = asyncio.create_task(self._serve(connection))
 

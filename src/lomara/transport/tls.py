@@ -126,3 +126,18 @@ class TlsStream(SocketStream):
         except ssl.SSLWantReadError:
             pass
         return offset
+
+
+async def accept_stream(
+    accepted: socket.socket, timeout_seconds: float, ssl_context: ssl.SSLContext | None
+) -> SocketStream:
+    """Return a server's stream, after its handshake if there is an ssl_context."""
+    if ssl_context is None:
+        return SocketStream(accepted, timeout_seconds)
+    stream = TlsStream(accepted, timeout_seconds, ssl_context)
+    try:
+        await stream.complete_handshake()
+    except BaseException:
+        stream.abort()
+        raise
+    return stream
