@@ -242,6 +242,50 @@ def test_cancelled_task_finishes_its_leases_and_deletion_revokes_them(scenario):
     assert scenario.apply(commands.ChangeTask("other", "delete")) == [link.RevokeLease(other_lease)]
 
 
+class CountingDict(dict):
+    read_count = 0
+
+    def __getitem__(self, key):
+        self.read_count += 1
+        return super().__getitem__(key)
+
+
+@pytest.mark.parametrize("action", ["cancel", "pause"])
+def test_clock_step_does_not_scan_the_leases_of_a_stopped_task(scenario, action):
+    box_count, step_count = 100, 50
+    scenario.submit()
+    for index in range(box_count):
+        scenario.join(f"box-{index}")
+    leases = [scenario.grant(f"box-{index}") for index in range(box_count)]
+    scenario.upload(scenario.grant("a"))
+    # Most boxes vanish, and the others' updates arrive one in each step.
+    for index in range(box_count - step_count - 1):
+        scenario.report(link.BoxLeft(f"box-{index}", 1, 0.0))
+    scenario.apply(commands.ChangeTask("task", action))
+    boxes = scenario.state.boxes = CountingDict(scenario.state.boxes)
+
+    for lease in leases[-step_count:]:
+        scenario.upload(lease)
+        boxes.read_count = 0
+        apply_command(scenario.context, commands.AdvanceTime(scenario.state.time + 0.01))
+        assert boxes.read_count <= 2
+    assert scenario.get_job().sealed_round is None
+
+
+def test_cancelled_task_waits_for_a_box_that_returned_after_the_cancellation(scenario):
+    scenario.submit()
+    first, second, returning = (scenario.grant(box) for box in "abc")
+    scenario.upload(first)
+    scenario.report(link.BoxLeft("c", 1, 0.0))
+    scenario.apply(commands.ChangeTask("task", "cancel"))
+    scenario.join("c", running=[returning], connection=2)
+
+    scenario.upload(second)
+    assert scenario.get_job().sealed_round is None
+    scenario.upload(returning)
+    assert len(scenario.get_job().sealed_round.entries) == 3
+
+
 def test_retention_and_deletion_free_every_blob(scenario):
     scenario.submit(retain_versions=2, max_versions=5)
     for _ in range(5):

@@ -13,6 +13,9 @@ class Context:
         self.observer = observer
         self.orders: defaultdict[str, list[Order]] = defaultdict(list)  # By worker name.
         self.deleted_blob_ids: list[str] = []
+        # By cancelled job: the boxes whose updates were expected at its last scan. This cache
+        # changes no result, so replicas need not agree on it.
+        self.expected_boxes: dict[str, list[str]] = {}
 
     def send_to_box(self, box: Box, order: Order) -> None:
         """Drop the order if the box is offline: its next Hello reconciles it."""

@@ -85,6 +85,7 @@ def create_job(state: ClusterState, task_names: Sequence[str]) -> Job:
 def remove_job(context: Context, job: Job) -> None:
     assert job.sealed_round is None
     del context.state.jobs[job.name]
+    context.expected_boxes.pop(job.name, None)
     sum_ids = [item.blob_id for item in job.open_round.sums]
     for blob_id in (job.model_id, job.optimizer_state_id, *sum_ids):
         release_blob(context, blob_id)

@@ -27,7 +27,7 @@ def advance_round(context: Context, job: Job) -> None:
         end_time = current.open_time + spec.round_seconds
         if state.time >= end_time:
             current.due_time = max(end_time, current.minimum_time)
-        elif (spec.target_updates and box_count >= spec.target_updates) or _is_drained(state, job):
+        elif 0 < (spec.target_updates or 0) <= box_count or _is_drained(context, job):
             current.due_time = state.time
         else:
             return
@@ -37,19 +37,30 @@ def advance_round(context: Context, job: Job) -> None:
         refresh_demand(context, job, changed=True)
 
 
-def _is_drained(state: ClusterState, job: Job) -> bool:
+def _is_drained(context: Context, job: Job) -> bool:
     """Whether the job is cancelled and expects no further update.
 
     Cancelling lets running leases finish: revoking them would erase device time from windows in
     which the task was still owed its share.
     """
+    state = context.state
     for task in job.tasks:
         if state.tasks[task].status != "cancelled":
             return False
-    leases = get_job_leases(state, job)
-    return not any(
-        lease.decision == "open" and (lease.running or not lease.holding) for lease in leases
-    )
+    # Every step of the clock calls this, so it scans again only when the last scan is used up.
+    boxes = context.expected_boxes.setdefault(job.name, [])
+    while boxes and not _is_update_expected(state, job, boxes[-1]):
+        boxes.pop()
+    if not boxes:
+        boxes += [box for box in job.leases if _is_update_expected(state, job, box)]
+    return not boxes
+
+
+def _is_update_expected(state: ClusterState, job: Job, box_name: str) -> bool:
+    if box_name not in job.leases:
+        return False
+    lease = state.boxes[box_name].leases[job.leases[box_name]]
+    return lease.decision == "open" and (lease.running or not lease.holding)
 
 
 def revoke_unusable_leases(context: Context, job: Job) -> None:
