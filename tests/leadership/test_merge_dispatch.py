@@ -4,7 +4,13 @@ import msgspec
 import pytest
 from support.leader import Leader
 
-from lomara.leadership.sessions import UNRESPONSIVE_SECONDS
+from lomara.leadership import sessions
+from lomara.leadership.merging import ORDER_TIMEOUT_SECONDS, OVERLOAD_ORDER_TIMEOUT_SECONDS
+from lomara.leadership.sessions import (
+    OVERLOAD_WINDOW_SECONDS,
+    SESSION_TIMEOUT_SECONDS,
+    UNRESPONSIVE_SECONDS,
+)
 from lomara.protocol import link
 from lomara.protocol.values import Blob
 
@@ -25,6 +31,20 @@ class Failover(Leader):
 
     def collect_mergers(self, seconds):
         return [node for node, _ in self.collect_deliveries(link.MergeRound, seconds)]
+
+    def collect_mergers_during_silence(self, nodes, seconds):
+        """The workers of `nodes` send nothing for `seconds`, and then continue."""
+        silent_sessions = {node: self.sessions.pop(node) for node in nodes}
+        mergers = self.collect_mergers(seconds)
+        self.sessions |= silent_sessions
+        return mergers + self.collect_mergers(0.25)
+
+    def start_merge(self, *, is_overloaded):
+        for node in "abc":
+            self.connect(node)
+        assert self.collect_mergers(0.25) == [self.preferred]
+        slow_nodes = "abc" if is_overloaded else [self.second, self.third]
+        assert self.collect_mergers_during_silence(slow_nodes, UNRESPONSIVE_SECONDS + 0.5) == []
 
 
 @pytest.fixture
@@ -65,6 +85,51 @@ def test_round_moves_when_its_inherited_merger_fails(leader):
     leader.report(leader.second, link.OrderFailed(leader.round_id, "a failure"))
 
     assert leader.collect_mergers(0.5) == [leader.preferred]
+
+
+def test_new_leader_of_a_large_fleet_waits_for_the_first_link_of_a_merger(leader, monkeypatch):
+    monkeypatch.setattr(sessions, "FIRST_LINK_SECONDS_PER_BOX", 3.0)
+    leader.connect(leader.preferred)
+    assert leader.collect_mergers(UNRESPONSIVE_SECONDS + 2) == []
+
+    leader.connect(leader.second, (leader.round_id,))
+
+    assert leader.collect_mergers(10) == [leader.second]
+
+
+@pytest.mark.parametrize(("is_overloaded", "expected_count"), [(False, 1), (True, 0)])
+def test_silent_merger_keeps_its_round_only_in_an_overload(leader, is_overloaded, expected_count):
+    leader.start_merge(is_overloaded=is_overloaded)
+
+    mergers = leader.collect_mergers_during_silence([leader.preferred], UNRESPONSIVE_SECONDS + 2)
+
+    assert len(mergers) == expected_count
+
+
+def test_dead_merger_loses_its_round_in_an_overload(leader):
+    leader.start_merge(is_overloaded=True)
+    del leader.sessions[leader.preferred]
+
+    assert len(leader.collect_mergers(SESSION_TIMEOUT_SECONDS + 1)) == 1
+
+
+def test_order_timeout_is_longer_in_an_overload(leader):
+    leader.start_merge(is_overloaded=True)
+    start_time = leader.controller.state.time
+
+    while leader.controller.state.time < start_time + OVERLOAD_ORDER_TIMEOUT_SECONDS - 10:
+        assert leader.collect_mergers_during_silence("abc", UNRESPONSIVE_SECONDS + 0.5) == []
+        assert leader.collect_mergers(1) == []
+
+    assert len(leader.collect_mergers(20)) == 1
+
+
+def test_order_times_out_when_the_overload_has_ended(leader):
+    leader.start_merge(is_overloaded=True)
+
+    mergers = leader.collect_mergers(max(OVERLOAD_WINDOW_SECONDS, ORDER_TIMEOUT_SECONDS) + 1)
+
+    assert len(mergers) == 1
 
 
 def test_hello_is_compatible_with_a_release_that_lists_no_merges():

@@ -182,8 +182,13 @@ class Controller:
         if lease_ids := self._expiry.take_expired():
             self.apply(ExpireLeases(lease_ids))
         self._plan_splits()
-        responsive_workers = self.sessions.get_responsive_workers()
-        self._merger.plan(responsive_workers, self.sessions.linked_workers)
+        sessions = self.sessions
+        self._merger.plan(
+            sessions.get_merge_workers(),
+            sessions.linked_workers,
+            is_overloaded=sessions.is_overloaded,
+        )
+        responsive_workers = sessions.get_responsive_workers()
         self._repairer.plan(responsive_workers)
         self._router.plan(responsive_workers)
         self._plan_leases(should_stop)

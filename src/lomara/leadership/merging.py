@@ -37,6 +37,7 @@ HINT_INTERVAL_SECONDS = 2.0
 HINT_SECONDS_PER_SMALL_SUM = 0.015  # Such sums are quick to add at the seal, and many to list.
 RETRY_DELAY_SECONDS = 0.2
 ORDER_TIMEOUT_SECONDS = 60.0
+OVERLOAD_ORDER_TIMEOUT_SECONDS = 300.0  # Repeating an order adds to an overload.
 
 logger = logging.getLogger(__name__)
 
@@ -63,6 +64,7 @@ class MergeDispatcher:
         self._state = state
         self._orders = orders
         self._assignments: dict[str, Assignment] = {}
+        self._order_timeout = ORDER_TIMEOUT_SECONDS * state.time_scale
         self._preferred_workers: dict[str, str] = {}  # By job name.
         self._preference_worker_names: set[str] = set()
         # A worker that has not connected in this term may be merging one of these rounds.
@@ -92,11 +94,15 @@ class MergeDispatcher:
                 logger.warning("job %s failed on %s: %s", job_name, worker_name, report.message)
                 assignment.failed_workers.add(worker_name)
 
-    def plan(self, workers: dict[str, Worker], linked_workers: Set[str]) -> None:
-        """`workers` are responsive, and linked_workers have connected in this term."""
+    def plan(
+        self, workers: dict[str, Worker], linked_workers: Set[str], *, is_overloaded: bool = False
+    ) -> None:
+        """`workers` may have merges, and linked_workers have connected in this term."""
         state = self._state
         if not workers:
             return
+        timeout_seconds = OVERLOAD_ORDER_TIMEOUT_SECONDS if is_overloaded else ORDER_TIMEOUT_SECONDS
+        self._order_timeout = timeout_seconds * state.time_scale
         for job_name in self._assignments.keys() - state.jobs.keys():
             del self._assignments[job_name]
         self._refresh_preferences(workers)
@@ -133,7 +139,7 @@ class MergeDispatcher:
         failed = current.failed_workers if current else set()
         round_id = (job.sealed_round or job.open_round).id
         if current and (job.sealed_round or job.model_id is None):
-            timeout_time = current.final_order_time + ORDER_TIMEOUT_SECONDS * state.time_scale
+            timeout_time = current.final_order_time + self._order_timeout
             if current.final_round_id == round_id and state.time > timeout_time:
                 failed.add(current.worker)
         is_usable = (
@@ -147,6 +153,9 @@ class MergeDispatcher:
         worker_name = self._preferred_workers[job.name]
         if worker_name in failed:
             worker_name = rank_workers(job.name, workers.keys() - failed)[0]
+        if current and current.final_round_id == round_id:
+            cause = "failed or timed out" if current.worker in workers else "is unresponsive"
+            logger.info("job %s moves to %s: %s %s", job.name, worker_name, current.worker, cause)
         delay_seconds = RETRY_DELAY_SECONDS * state.time_scale if current and not is_usable else 0.0
         assignment = Assignment(
             worker_name, state.time + delay_seconds, failed_workers=failed, round_id=round_id
@@ -170,7 +179,7 @@ class MergeDispatcher:
             max(MIN_COMPACTION_SUM_COUNT, COMPACTION_BYTES // job.download_bytes),
         )
         is_compacting = assignment.compacting > (current.id, current.sums[0].end_index) and (
-            state.time < assignment.compaction_order_time + ORDER_TIMEOUT_SECONDS * state.time_scale
+            state.time < assignment.compaction_order_time + self._order_timeout
         )
         is_prompt = (
             job.download_bytes >= MIN_PROMPT_HINT_BYTES
