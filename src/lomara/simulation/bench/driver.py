@@ -183,15 +183,17 @@ class WorkloadDriver:
             await call_in_thread(self.client.cancel_task, name)
         get_time = asyncio.get_running_loop().time
         deadline = get_time() + FINAL_ROUND_TIMEOUT_SECONDS
-        if self._is_drain_limited:
-            # An uploaded lease of a stopped box can stay open, and keep its round open until due.
-            task = next(task for task in self.workload.tasks if task.name == name)
-            deadline += task.round_seconds / clock.time_scale
+        open_time = None
         while get_time() < deadline:
             detail = await call_in_thread(self.client.get_task, name)
             open_round = detail.open_round
             if not open_round.merging and open_round.box_count < detail.spec.min_updates:
                 break
+            if self._is_drain_limited and open_round.open_time != open_time:
+                # An uploaded lease of a stopped box can stay open, and keep a round open until due.
+                open_time = open_round.open_time
+                round_seconds = detail.spec.round_seconds / clock.time_scale
+                deadline = get_time() + round_seconds + FINAL_ROUND_TIMEOUT_SECONDS
             await asyncio.sleep(2 * POLL_INTERVAL_SECONDS)
         while True:
             pending = await call_in_thread(self.client.list_pending_leases, name)

@@ -92,9 +92,11 @@ def run_workload(
             with UsageMonitor(injector.cluster.list_processes) as monitor:
                 clock = WorkloadClock(time.time() + _START_DELAY_SECONDS, scale.time_scale)
                 fleet.send_start_time(clock.start_time)
-                asyncio.run(_drive_run(driver, fleet, injector, clock, events, options))
-        if options.directory is not None:
-            write_history(directory / "driver.jsonl", merge_histories([events]))
+                try:
+                    asyncio.run(_drive_run(driver, fleet, injector, clock, events, options))
+                finally:  # The history of a failed or interrupted run is kept too.
+                    if options.directory is not None:
+                        write_history(directory / "driver.jsonl", merge_histories([events]))
         events = merge_histories([events, *map(read_history, fleet.history_paths)])
     return create_report(events, usage=monitor.get_usage()), events
 
