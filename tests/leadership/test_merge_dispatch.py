@@ -5,9 +5,12 @@ import pytest
 from support.leader import Leader
 
 from lomara.leadership import sessions
-from lomara.leadership.merging import ORDER_TIMEOUT_SECONDS, OVERLOAD_ORDER_TIMEOUT_SECONDS
+from lomara.leadership.merging import (
+    ORDER_TIMEOUT_SECONDS,
+    OVERLOAD_FACTOR,
+)
+from lomara.leadership.overload import OVERLOAD_WINDOW_SECONDS
 from lomara.leadership.sessions import (
-    OVERLOAD_WINDOW_SECONDS,
     SESSION_TIMEOUT_SECONDS,
     UNRESPONSIVE_SECONDS,
 )
@@ -33,11 +36,8 @@ class Failover(Leader):
         return [node for node, _ in self.collect_deliveries(link.MergeRound, seconds)]
 
     def collect_mergers_during_silence(self, nodes, seconds):
-        """The workers of `nodes` send nothing for `seconds`, and then continue."""
-        silent_sessions = {node: self.sessions.pop(node) for node in nodes}
-        mergers = self.collect_mergers(seconds)
-        self.sessions |= silent_sessions
-        return mergers + self.collect_mergers(0.25)
+        deliveries = self.collect_during_silence(link.MergeRound, nodes, seconds)
+        return [node for node, _ in deliveries]
 
     def start_merge(self, *, is_overloaded):
         for node in "abc":
@@ -117,7 +117,7 @@ def test_order_timeout_is_longer_in_an_overload(leader):
     leader.start_merge(is_overloaded=True)
     start_time = leader.controller.state.time
 
-    while leader.controller.state.time < start_time + OVERLOAD_ORDER_TIMEOUT_SECONDS - 10:
+    while leader.controller.state.time < start_time + ORDER_TIMEOUT_SECONDS * OVERLOAD_FACTOR - 10:
         assert leader.collect_mergers_during_silence("abc", UNRESPONSIVE_SECONDS + 0.5) == []
         assert leader.collect_mergers(1) == []
 

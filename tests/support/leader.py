@@ -59,3 +59,10 @@ class Leader:
             _, orders = self.controller.take_output()
             deliveries += [(node, x) for node in self.sessions for x in orders.get(f"{node}/0", [])]
         return [(node, order) for node, order in deliveries if isinstance(order, order_type)]
+
+    def collect_during_silence(self, order_type, nodes, seconds):
+        """The workers of `nodes` send nothing for `seconds`, and then continue."""
+        silent_sessions = {node: self.sessions.pop(node) for node in nodes}
+        deliveries = self.collect_deliveries(order_type, seconds)
+        self.sessions |= silent_sessions
+        return deliveries + self.collect_deliveries(order_type, 0.25)

@@ -1,6 +1,7 @@
 """One replica: the state machine, and the decisions that it makes while it leads."""
 
 import contextlib
+import logging
 from collections.abc import Callable, Iterable, Iterator
 from itertools import islice
 
@@ -24,6 +25,7 @@ from lomara.leadership.expiry import ExpiryQueue
 from lomara.leadership.formats import decode_snapshot, encode_snapshot
 from lomara.leadership.grants import GrantWriter
 from lomara.leadership.merging import MergeDispatcher
+from lomara.leadership.overload import OverloadDetector
 from lomara.leadership.repair import Repairer
 from lomara.leadership.routing import UploadRouter
 from lomara.leadership.scheduler_guard import SchedulerGuard
@@ -46,6 +48,8 @@ from lomara.scheduling.scheduler import Scheduler
 MAX_DECISIONS_PER_PLAN = 1000
 # The reports that change the leader's own, unreplicated state.
 _SOFT_REPORT_TYPES = frozenset({OrderFailed, Inventory, CopyLost})
+
+logger = logging.getLogger(__name__)
 
 
 @contextlib.contextmanager
@@ -80,10 +84,12 @@ class Controller:
         self._expiry = ExpiryQueue(state)
         self._grants = GrantWriter(state)
         self._router = UploadRouter(state)
-        self.sessions = SessionMonitor(state)
-        self._merger = MergeDispatcher(state, self._context.orders)
+        self._overload = OverloadDetector(state)
+        self.sessions = SessionMonitor(state, self._overload)
+        self._merger = MergeDispatcher(state, self._context.orders, self._overload)
         self._repairer = Repairer(self._context)
         self._deletion_time = 0.0
+        self._is_suspended = False
         self.has_more_decisions = False
         self.has_more_grants = False  # The last plan granted leases, and has more decisions.
 
@@ -182,16 +188,23 @@ class Controller:
         if lease_ids := self._expiry.take_expired():
             self.apply(ExpireLeases(lease_ids))
         self._plan_splits()
-        sessions = self.sessions
-        self._merger.plan(
-            sessions.get_merge_workers(),
-            sessions.linked_workers,
-            is_overloaded=sessions.is_overloaded,
-        )
-        responsive_workers = sessions.get_responsive_workers()
+        self._merger.plan(self.sessions.get_merge_workers(), self.sessions.linked_workers)
+        responsive_workers = self.sessions.get_responsive_workers()
         self._repairer.plan(responsive_workers)
         self._router.plan(responsive_workers)
-        self._plan_leases(should_stop)
+        if self._check_suspension():
+            self.scheduler_guard.follow()
+        else:
+            self._plan_leases(should_stop)
+
+    def _check_suspension(self) -> bool:
+        """Return whether grants are suspended, and log each change."""
+        is_suspended = self._overload.should_suspend_grants()
+        if is_suspended != self._is_suspended:
+            self._is_suspended = is_suspended
+            change = "suspended: the workers are overloaded" if is_suspended else "resumed"
+            logger.warning("grants are %s", change)
+        return is_suspended
 
     def _plan_splits(self) -> None:
         for job in [job for job in self.state.jobs.values() if job.summaries]:

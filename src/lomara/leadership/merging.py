@@ -1,7 +1,8 @@
 """Assigning each job's accumulation, compaction and merge to a worker."""
 
 import logging
-from collections import defaultdict
+import math
+from collections import Counter, defaultdict
 from collections.abc import Collection, Set
 from dataclasses import dataclass, field
 
@@ -10,6 +11,7 @@ import msgspec
 from lomara.core.blobs import get_blob
 from lomara.core.bounds import compute_divisor, compute_integer_limits
 from lomara.core.state import ClusterState, Job, Round, Worker
+from lomara.leadership.overload import OverloadDetector
 from lomara.leadership.routing import assign_mergers
 from lomara.protocol.link import (
     AccumulateSums,
@@ -37,7 +39,10 @@ HINT_INTERVAL_SECONDS = 2.0
 HINT_SECONDS_PER_SMALL_SUM = 0.015  # Such sums are quick to add at the seal, and many to list.
 RETRY_DELAY_SECONDS = 0.2
 ORDER_TIMEOUT_SECONDS = 60.0
-OVERLOAD_ORDER_TIMEOUT_SECONDS = 300.0  # Repeating an order adds to an overload.
+# Orders and their repetitions can sustain an overload by themselves. During one, a worker runs
+# few merges at once, and the factor applies to timeouts, hint intervals and compacted sum counts.
+MAX_OVERLOAD_MERGE_COUNT = 2
+OVERLOAD_FACTOR = 5
 
 logger = logging.getLogger(__name__)
 
@@ -60,11 +65,13 @@ class Assignment:
 
 
 class MergeDispatcher:
-    def __init__(self, state: ClusterState, orders: defaultdict[str, list[Order]]) -> None:
+    def __init__(
+        self, state: ClusterState, orders: defaultdict[str, list[Order]], overload: OverloadDetector
+    ) -> None:
         self._state = state
         self._orders = orders
+        self._overload = overload
         self._assignments: dict[str, Assignment] = {}
-        self._order_timeout = ORDER_TIMEOUT_SECONDS * state.time_scale
         self._preferred_workers: dict[str, str] = {}  # By job name.
         self._preference_worker_names: set[str] = set()
         # A worker that has not connected in this term may be merging one of these rounds.
@@ -93,30 +100,58 @@ class MergeDispatcher:
             if assignment.worker == worker_name and report.round_id in round_ids:
                 logger.warning("job %s failed on %s: %s", job_name, worker_name, report.message)
                 assignment.failed_workers.add(worker_name)
+                self._overload.failed_jobs.record_symptom(job_name)
 
-    def plan(
-        self, workers: dict[str, Worker], linked_workers: Set[str], *, is_overloaded: bool = False
-    ) -> None:
+    def plan(self, workers: dict[str, Worker], linked_workers: Set[str]) -> None:
         """`workers` may have merges, and linked_workers have connected in this term."""
         state = self._state
         if not workers:
             return
-        timeout_seconds = OVERLOAD_ORDER_TIMEOUT_SECONDS if is_overloaded else ORDER_TIMEOUT_SECONDS
-        self._order_timeout = timeout_seconds * state.time_scale
         for job_name in self._assignments.keys() - state.jobs.keys():
             del self._assignments[job_name]
         self._refresh_preferences(workers)
         if self._inherited_job_names and linked_workers >= workers.keys():
             self._inherited_job_names.clear()
+        merge_counts: Counter[str] = Counter()  # Of those in progress, by worker.
+        waiting: list[tuple[Job, Assignment]] = []
         for job in state.jobs.values():
-            if (job.sealed_round or job.open_round).id in self._inherited_job_names:
+            round_id = (job.sealed_round or job.open_round).id
+            is_final = job.model_id is None or job.sealed_round is not None
+            if round_id in self._inherited_job_names or not (is_final or job.open_round.sums):
                 continue
-            if job.model_id is None or job.sealed_round or job.open_round.sums:
-                assignment = self._get_assignment(job, workers)
-                if state.time >= assignment.start_time and (
-                    order := self._create_order(job, assignment)
-                ):
-                    self._orders[assignment.worker].append(order)
+            assignment = self._get_assignment(job, workers)
+            if state.time < assignment.start_time:
+                continue
+            if not is_final:
+                if hint := self._create_hint(job, assignment):
+                    self._orders[assignment.worker].append(hint)
+            elif assignment.final_round_id == round_id:
+                merge_counts[assignment.worker] += 1
+            else:
+                waiting.append((job, assignment))
+        self._start_merges(waiting, merge_counts)
+
+    def _start_merges(
+        self, waiting: list[tuple[Job, Assignment]], merge_counts: Counter[str]
+    ) -> None:
+        """A round that failed goes behind the others, so that it cannot keep them waiting."""
+        max_count = MAX_OVERLOAD_MERGE_COUNT if self._overload.is_overloaded else math.inf
+        waiting.sort(key=lambda item: max(item[0].open_round.open_time, item[1].start_time))
+        for job, assignment in waiting:
+            if merge_counts[assignment.worker] < max_count:
+                merge_counts[assignment.worker] += 1
+                assignment.final_round_id = (job.sealed_round or job.open_round).id
+                assignment.final_order_time = self._state.time
+                self._orders[assignment.worker].append(
+                    self._create_merge(job) if job.sealed_round else self._create_composition(job)
+                )
+
+    def _get_overload_factor(self) -> int:
+        return OVERLOAD_FACTOR if self._overload.is_overloaded else 1
+
+    def _has_timed_out(self, order_time: float) -> bool:
+        timeout_seconds = ORDER_TIMEOUT_SECONDS * self._get_overload_factor()
+        return self._state.time > order_time + timeout_seconds * self._state.time_scale
 
     def _refresh_preferences(self, workers: dict[str, Worker]) -> None:
         state = self._state
@@ -138,10 +173,9 @@ class MergeDispatcher:
         current = self._assignments.get(job.name)
         failed = current.failed_workers if current else set()
         round_id = (job.sealed_round or job.open_round).id
-        if current and (job.sealed_round or job.model_id is None):
-            timeout_time = current.final_order_time + self._order_timeout
-            if current.final_round_id == round_id and state.time > timeout_time:
-                failed.add(current.worker)
+        is_ordered = current is not None and current.final_round_id == round_id
+        if current and is_ordered and self._has_timed_out(current.final_order_time):
+            failed.add(current.worker)
         is_usable = (
             current is not None and current.worker in workers and current.worker not in failed
         )
@@ -153,7 +187,7 @@ class MergeDispatcher:
         worker_name = self._preferred_workers[job.name]
         if worker_name in failed:
             worker_name = rank_workers(job.name, workers.keys() - failed)[0]
-        if current and current.final_round_id == round_id:
+        if current and is_ordered:
             cause = "failed or timed out" if current.worker in workers else "is unresponsive"
             logger.info("job %s moves to %s: %s %s", job.name, worker_name, current.worker, cause)
         delay_seconds = RETRY_DELAY_SECONDS * state.time_scale if current and not is_usable else 0.0
@@ -163,23 +197,15 @@ class MergeDispatcher:
         self._assignments[job.name] = assignment
         return assignment
 
-    def _create_order(self, job: Job, assignment: Assignment) -> Order | None:
-        state = self._state
-        if job.model_id is None or job.sealed_round:
-            round_id = (job.sealed_round or job.open_round).id
-            if assignment.final_round_id == round_id:
-                return None
-            assignment.final_round_id, assignment.final_order_time = round_id, state.time
-            return self._create_merge(job) if job.sealed_round else self._create_composition(job)
-
-        current = job.open_round
+    def _create_hint(self, job: Job, assignment: Assignment) -> AccumulateSums | CompactSums | None:
+        state, current, factor = self._state, job.open_round, self._get_overload_factor()
         position = (current.id, current.sums[-1].end_index)
         threshold = min(
-            MAX_COMPACTION_SUM_COUNT,
+            MAX_COMPACTION_SUM_COUNT * factor,
             max(MIN_COMPACTION_SUM_COUNT, COMPACTION_BYTES // job.download_bytes),
         )
         is_compacting = assignment.compacting > (current.id, current.sums[0].end_index) and (
-            state.time < assignment.compaction_order_time + self._order_timeout
+            not self._has_timed_out(assignment.compaction_order_time)
         )
         is_prompt = (
             job.download_bytes >= MIN_PROMPT_HINT_BYTES
@@ -194,7 +220,7 @@ class MergeDispatcher:
         assignment.hinted = position
         small_count = len(current.sums) if job.download_bytes < MIN_PROMPT_HINT_BYTES else 0
         interval = max(HINT_INTERVAL_SECONDS, HINT_SECONDS_PER_SMALL_SUM * small_count)
-        assignment.next_hint_time = state.time + interval * state.time_scale
+        assignment.next_hint_time = state.time + interval * factor * state.time_scale
         inputs = self._create_inputs(job, current)
         if len(inputs.sums) >= threshold:
             workers = [worker.info for worker in state.workers.values()]

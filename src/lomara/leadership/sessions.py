@@ -1,8 +1,7 @@
 """Failure detection for aggregator workers."""
 
-import heapq
-
 from lomara.core.state import ClusterState, Worker
+from lomara.leadership.overload import OverloadDetector
 from lomara.protocol.link import Directory
 
 # Real seconds of silence. Uploads and merges leave a worker early. Ending a session makes all of
@@ -13,18 +12,13 @@ SESSION_TIMEOUT_SECONDS = 5.0
 FIRST_LINK_SECONDS_PER_BOX = 5e-5
 # A longer step of the leader's own clock is a stall of the leader, not silence of a worker.
 STALL_SECONDS = 0.5
-# The workers are overloaded when some on this many nodes have become responsive again within the
-# window of real seconds. A fault seldom has that effect.
-OVERLOAD_NODE_COUNT = 3
-OVERLOAD_WINDOW_SECONDS = 60.0
 
 
 class SessionMonitor:
-    def __init__(self, state: ClusterState) -> None:
+    def __init__(self, state: ClusterState, overload: OverloadDetector) -> None:
         self._state = state
+        self._overload = overload
         self._last_frame_times: dict[str, float] = {}
-        self._recovery_times: dict[str, float] = {}  # The last of an unresponsive worker, by node.
-        self._overload_end_time = 0.0
         self.linked_workers: set[str] = set()  # Those that this leader has heard.
         # Workers with a frame that waits for the leader. Their silence is the leader's backlog.
         self.queued_workers: set[str] = set()
@@ -36,20 +30,9 @@ class SessionMonitor:
             < self._get_silent_seconds(worker_name)
             <= SESSION_TIMEOUT_SECONDS
         ):
-            self._record_recovery(self._state.workers[worker_name].info.node)
+            self._overload.slow_nodes.record_symptom(self._state.workers[worker_name].info.node)
         self._last_frame_times[worker_name] = self._state.time
         self.linked_workers.add(worker_name)
-
-    def _record_recovery(self, node: str) -> None:
-        state = self._state
-        self._recovery_times[node] = state.time
-        times = heapq.nlargest(OVERLOAD_NODE_COUNT, self._recovery_times.values())
-        if len(times) == OVERLOAD_NODE_COUNT:
-            self._overload_end_time = times[-1] + OVERLOAD_WINDOW_SECONDS * state.time_scale
-
-    @property
-    def is_overloaded(self) -> bool:
-        return self._state.time < self._overload_end_time
 
     def discount_stall(self, step_seconds: float) -> None:
         if step_seconds > STALL_SECONDS * self._state.time_scale:
@@ -79,7 +62,8 @@ class SessionMonitor:
         A merger that is only slow continues after its round has moved. Two mergers replace each
         other's subtotals, so on overloaded workers neither finishes. See journal/scale.md.
         """
-        timeout_seconds = SESSION_TIMEOUT_SECONDS if self.is_overloaded else UNRESPONSIVE_SECONDS
+        is_overloaded = self._overload.is_overloaded
+        timeout_seconds = SESSION_TIMEOUT_SECONDS if is_overloaded else UNRESPONSIVE_SECONDS
         return {
             name: worker
             for name, worker in self._state.workers.items()
