@@ -105,8 +105,9 @@ def test_allocator_avoids_the_ephemeral_ports_if_others_exist(
 
 def test_separate_aggregators_run_on_their_cores_and_have_no_peer_ports(tmp_path: Path) -> None:
     cores = os.sched_getaffinity(0)
-    options = {"aggregator_cores": [max(cores)], "separate_peer_ports": True}
-    with contextlib.closing(LocalCluster.create(tmp_path, 1, 1, **options)) as cluster:
+    options = {"separate_aggregators": True, "separate_peer_ports": True}
+    cluster = LocalCluster.create(tmp_path, 1, 1, aggregator_cores=[max(cores)], **options)
+    with contextlib.closing(cluster):
         cluster.start()
 
         coordinator, aggregator = cluster.config.nodes
@@ -114,3 +115,15 @@ def test_separate_aggregators_run_on_their_cores_and_have_no_peer_ports(tmp_path
         assert coordinator.peer_base_port and not aggregator.peer_base_port
         assert os.sched_getaffinity(cluster.get_node_pid(coordinator.name)) == cores
         assert os.sched_getaffinity(cluster.get_node_pid(aggregator.name)) == {max(cores)}
+
+
+@pytest.mark.parametrize(
+    ("options", "expected_roles"),
+    [
+        ({"separate_aggregators": True}, [("coordinator",), ("aggregator",)]),
+        ({"aggregator_cores": [0]}, [("coordinator", "aggregator")]),
+    ],
+)
+def test_only_separate_aggregators_divides_the_roles(tmp_path: Path, options, expected_roles):
+    with contextlib.closing(LocalCluster.create(tmp_path, 1, 1, **options)) as cluster:
+        assert [node.roles for node in cluster.config.nodes] == expected_roles

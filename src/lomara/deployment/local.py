@@ -56,18 +56,20 @@ class LocalCluster:
         worker_count: int = 1,
         *,
         separate_peer_ports: bool = False,
+        separate_aggregators: bool = False,
         aggregator_cores: Collection[int] = (),
         **options: Any,
     ) -> Self:
         """Create a cluster on free ports. `options` go to create_cluster.
 
         With separate_peer_ports, nodes reach each other only through a PartitionProxy. With
-        aggregator_cores, the aggregators are nodes of their own, which run only on those cores.
-        They are reached directly, because a proxy cannot carry the connections of many workers.
+        separate_aggregators, no node has both roles, and the aggregators are reached directly,
+        because a proxy cannot carry the connections of many workers. Every node with the
+        aggregator role runs only on aggregator_cores, unless that is empty.
         """
         ports = PortAllocator()
-        separate_count = coordinator_count if aggregator_cores else 0
-        if separate_count:
+        separate_count = coordinator_count if separate_aggregators else 0
+        if separate_aggregators:
             aggregator_count = separate_count + (aggregator_count or coordinator_count)
         nodes = [
             msgspec.structs.replace(
@@ -75,7 +77,7 @@ class LocalCluster:
                 roles=("coordinator",) if index < separate_count else node.roles,
                 base_port=ports.allocate_range(node.port_count),
                 peer_base_port=ports.allocate_range(node.port_count)
-                if separate_peer_ports and (index < separate_count or not separate_count)
+                if separate_peer_ports and (index < separate_count or not separate_aggregators)
                 else None,
             )
             for index, node in enumerate(

@@ -73,6 +73,7 @@ def run_workload(
                 aggregator_count=aggregator_count,
                 worker_count=options.worker_count
                 or _choose_worker_count(box_count, aggregator_count, scale.time_scale),
+                separate_aggregators=options.reserved_core_count > 0,
                 aggregator_cores=cores,
                 time_scale=scale.time_scale,
                 group_commit=options.group_commit,
