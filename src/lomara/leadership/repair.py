@@ -115,18 +115,18 @@ class Repairer:
         for blob_id, (node, _) in self._copies.items():
             copy_counts[node] += 1
             copy_bytes[node] += state.blobs[blob_id].size
+
+        def has_capacity(node: str) -> bool:
+            return copy_counts[node] < MAX_COPY_COUNT and copy_bytes[node] < MAX_COPY_BYTES
+
+        nodes = [x for x in workers_by_node if x not in state.draining_nodes and has_capacity(x)]
         # Newest first: unpublished sums and latest models matter more than old versions.
         for blob in reversed(blobs):
+            if not nodes:
+                return
             if blob.id in self._copies or not blob.copies.keys() & workers_by_node.keys():
                 continue
-            targets = [
-                node
-                for node in workers_by_node
-                if node not in blob.copies
-                and node not in state.draining_nodes
-                and copy_counts[node] < MAX_COPY_COUNT
-                and copy_bytes[node] < MAX_COPY_BYTES
-            ]
+            targets = [node for node in nodes if node not in blob.copies]
             if not targets:
                 continue
             # Rotating spreads the copies, and moves a retry off a node whose disk is full.
@@ -138,3 +138,5 @@ class Repairer:
             self._copies[blob.id] = (node, state.time + COPY_TIMEOUT_SECONDS * state.time_scale)
             copy_counts[node] += 1
             copy_bytes[node] += blob.size
+            if not has_capacity(node):
+                nodes.remove(node)
