@@ -140,6 +140,92 @@ What failed, and what to try next:
   cancellation, and the checker reported it. Its round was not due yet, which fits this cause. With `--drain-seconds` the driver now waits until the round is due.
 - **The largest time scale that fits was not found.** It is under 1. A time scale of 0.7 would need a run of about 20 minutes.
 
+## The stall after the cancellations, and merges under overload
+
+Attempt 3's etcd directory still held its last snapshot and 1,047 later batches, which is a better reproduction than any benchmark.
+
+### The stall
+
+The guess above was right. In a profile of their replay, `_is_drained` took 87%. One step of the clock then outlasted the clock's resolution of 4 ms, so
+the leader made another step before each frame, and a batch's 80 ms of CPU admitted about one frame. The log has 260 frames a second in the
+drain, and about 1 after the cancellations, so finished merges waited in the links.
+
+Each cancelled job now keeps the boxes that its last scan expected an update from, and scans again only when none is left. The replay went from
+40.5 to 2.2 s of CPU, with the same final state. The first patch remembered one box, and would have scanned the offline boxes' leases again whenever that
+box finished. A count in the state was not built: it would change the snapshot.
+
+On the same state, with 115,000 blobs:
+
+| Step of the leader | ms | Change |
+| --- | --- | --- |
+| A clock step after the fix; a plan of the merges | 0.05; 0.11 | |
+| A repair scan with a node down, twice a second | 75 to 99 | 32 to 34: it stops when every node has its limit of copies. The rest is the search for missing copies. |
+| A status request; one node's inventory; a snapshot, on a follower | 104; 43; 501 | None |
+
+Pausing and finishing visit no lease at a clock step. A seal, a split and a deletion visit their own job's leases once.
+
+### The publish lag
+
+The 279 s were only those of the recorded versions. In the snapshot, rounds that were due at 268 s were unpublished at 800 s. We expected
+merges that wait behind uploads. The logs showed two feedback loops instead.
+
+- **Rival mergers.** A saturated worker is often silent for 1.5 s, so its merges moved, and it continued them too. Each merger excludes the nodes
+  that time out, so the two assign sums differently and replace each other's subtotals. One round had six mergers in eight minutes. The run
+  logged 1,289 missing subtotals.
+- **Repeated fetches.** A merger that has excluded nodes fetches their sums, 32 at once, each on a new connection with 1 s to answer. When that failed, the
+  leader ordered the merge elsewhere 0.2 s later, for all jobs at once.
+
+The small runs are the documented command with `--fleet-scale 0.08 --time-scale 2 --aggregators 6 --workers 1 --shards 6 --reserved-cores 1` on five
+cores of the shared machine. A worker has seven times as many merges as in the full run, and far too little CPU. They are single runs, and other work
+changed the speed of the cores, so only the large differences count. Runs 4 to 7 ran at the same time, and were stopped in the drain if it was not over.
+
+| Run | Change | Versions by about 635 s | Failed merges | After the boxes left |
+| --- | --- | --- | --- | --- |
+| 1 | Only the fix of the stall | 133 | 3,821 | **No version for about 80 real s.** 50 tasks missed the driver's timeout, which the checker reports as promise 1. |
+| 2 | In an overload: no move for silence, two merges a worker, a fifth of the hints | 47 | 456 | Most published within 25 s. Every safety promise kept. |
+| 3 | Grants are also suspended (`73b4408`) | 104 | 437 | Within 15 s. Every safety promise kept. |
+| 4 | `052d17b` | 124 | 404 | Within 15 s |
+| 5 | 4, with `PEER_TIMEOUT_SECONDS` and `MIN_RESPONSE_SECONDS` at 10 s | **266** | 144 | Within 15 s |
+| 6 | 4, with at most 8 fetches of sums at once | 130 | 133 | |
+| 7 | 4, with only `PEER_TIMEOUT_SECONDS` at 10 s | 121 | 280 | |
+
+So the leader's rules end the overload that sustained itself, but did not raise the versions under load in these runs. The three rules of run 2 were not measured apart.
+
+The suspension is deliberately late, because it costs share, and a lease's cost comes a minute or more after its grant. In run 3 it lasted 23 s in all. In run 4 it
+halved the running leases, and the versions then went from 124 to 362 in 32 real seconds, during which the drain also began. A limit for each late job was not built: its
+slots would go to the other jobs, and the scheduler would preempt for it.
+
+Run 5 names what is left: the workers' timeouts take a slow peer for a dead one. Raising them for good would slow every failover. The next step is to send the
+leader's overload state in the directory, and raise both only while it holds.
+
+### Attempt 4
+
+The documented command at `052d17b`, whose figures are in `docs/performance.md`. The four small runs above started on other cores when one task was
+still waiting for its last round.
+
+| | Attempt 3 | Attempt 4 |
+| --- | --- | --- |
+| Versions at about 400 s; at 630 s; in all | 175; 304; at least 384 | 267; 311; 589 |
+| Missing subtotals; failed merges | 1,289; 415 | 81; 189 |
+| Coordinators after the cancellations | 2.9 cores until they were stopped | 0.35 cores within a minute |
+| Receipts a second; refill to 95% | 1,430; 61 s | 1,525; 38 s |
+
+| Rounds due | Publish lag p50, max, s |
+| --- | --- |
+| Before the disconnection at 240 s | 3.3, 5.9 |
+| 240 to 420 s | 26, 124 |
+| 420 to 500 s, with an aggregator down | 28, 249 |
+| 500 to 720 s, after the partition | 123, 194 |
+
+The last period is the second loop again, and it is worse than in attempt 3, which published about 80 versions from 520 to 630 s, against one. Whether the limit of two merges
+contributes is not known. Grants were suspended only for 5 s, from 723 s on, when the rounds that were due at 600 s had become a whole round late. So that rule came too
+late to help this run. An earlier threshold was not tried.
+
+The checker reports promise 5 as broken, for 3 leases that arrived 2.06 to 2.09 s after the cut. The cut-off leader's last 22 grants arrived together, from 502.19 s on, in 19 shards, after
+a second without any. All 22 filled slots that became free from 498.0 to 498.5 s. The cut was at 500.50 s, and the leader stepped down at 502.03 s, when
+an append had timed out after 1.5 s. It sends orders only after a commit. This fits one worker that stalled for over 3 s, but the history names no worker, and etcd no longer had those batches.
+The checker's allowance of 2 s was left as it is. A grant that carried its commit time would let it judge this as it does a version.
+
 ## Large updates
 
 | Run | Result | Cause | Change |
