@@ -27,6 +27,9 @@ QUOTA_BYTES = 8 * 2**30
 PRIVATE_CLIENT_PORT = 4
 PRIVATE_PEER_PORT = 5
 _GENERATION_FILE_NAME = "generation"
+# After each message, the Go runtime's monitor thread polls every 20 microseconds, which takes a
+# quarter of a member's CPU time. The slack stretches those sleeps. It is 5% of a Raft heartbeat.
+TIMER_SLACK_SECONDS = 0.002
 
 _TUNING = {
     "heartbeat-interval": "40",
@@ -171,6 +174,7 @@ class LocalMember:
             [str(self._executable), *(f"--{name}={value}" for name, value in options.items())],
             # Nothing is inherited: an ETCD_* or proxy variable would change etcd's behavior.
             env={"GOMAXPROCS": "2"},  # More threads only spin between its few requests.
+            timer_slack_seconds=TIMER_SLACK_SECONDS,
             pass_fds=[self._lock_descriptor],
         )
 

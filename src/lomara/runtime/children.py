@@ -13,17 +13,23 @@ from typing import Any
 ChildProcess = subprocess.Popen[bytes]
 
 _PR_SET_PDEATHSIG = 1
+_PR_SET_TIMERSLACK = 29
 # Linux sends the parent-death signal when the thread that forked ends, so one long-lived thread
 # forks every child.
 _spawning_thread = ThreadPoolExecutor(max_workers=1, thread_name_prefix="spawn")
 
 
 def start_child(
-    arguments: Sequence[str], *, cores: Collection[int] = (), **options: Any
+    arguments: Sequence[str],
+    *,
+    cores: Collection[int] = (),
+    timer_slack_seconds: float = 0.0,
+    **options: Any,
 ) -> ChildProcess:
     """Start a process that the kernel kills when this one ends.
 
-    It and its descendants run only on `cores`, if any are given. `options` go to Popen.
+    It and its descendants run only on `cores`, if any are given. With timer_slack_seconds, the
+    kernel may end each of their sleeps that much later. `options` go to Popen.
     """
     prctl = ctypes.CDLL(None).prctl
     parent_pid = os.getpid()
@@ -34,6 +40,8 @@ def start_child(
             os._exit(1)
         if cores:
             os.sched_setaffinity(0, cores)
+        if timer_slack_seconds:
+            prctl(_PR_SET_TIMERSLACK, ctypes.c_ulong(round(timer_slack_seconds * 1e9)))
 
     options.setdefault("stdin", subprocess.DEVNULL)
     return _spawning_thread.submit(
