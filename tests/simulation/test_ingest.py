@@ -1,6 +1,7 @@
 import numpy as np
 import pytest
 
+from lomara.aggregator.transfers import MIN_FROZEN_MODEL_BYTES
 from lomara.protocol.tensors import compute_digest, serialize_tensors, view_tensors
 from lomara.simulation.ingest.model import IngestModel
 from lomara.simulation.ingest.run import IngestOptions, run_ingest
@@ -58,3 +59,18 @@ def test_every_version_is_right_through_spool_files_and_a_leader_kill(
     assert report.kill_lag_seconds > 0
     assert report.recomputed_version_count > report.version_count > 0
     assert (report.updates_per_sum > 1) == group_commit
+
+
+def test_every_version_is_right_when_models_are_sent_without_a_copy() -> None:
+    options = IngestOptions(
+        update_mb=1.5 * MIN_FROZEN_MODEL_BYTES / 1e6,
+        box_count=6,
+        seconds=1,
+        insecure=True,
+        worker_count=1,
+        shard_count=1,
+    )
+
+    report = run_ingest(options)
+
+    assert (report.violations, report.failed_lease_count) == ([], 0)

@@ -1,6 +1,7 @@
 """How streams share the event loop."""
 
 import asyncio
+import contextlib
 import fcntl
 import socket
 import struct
@@ -8,7 +9,9 @@ import termios
 
 import pytest
 
-from lomara.transport.stream import NODE_STREAM_WEIGHT, SocketStream
+from lomara.transport.connection import Connection
+from lomara.transport.stream import NODE_STREAM_WEIGHT, READ_BYTES, SocketStream
+from lomara.transport.turns import count_transfer
 
 PIECE_BYTES = 256 * 1024
 
@@ -44,6 +47,41 @@ async def test_turn_sends_a_mebibyte_times_the_weight(stream: CountingStream, we
     assert stream.piece_count == 4 * weight
     await stream.drain()
     assert stream.piece_count == 100
+
+
+@pytest.mark.parametrize(("transfer_count", "expected_mebibytes"), [(1, 4), (32, 2), (500, 1)])
+async def test_few_transfers_take_larger_turns(
+    stream: CountingStream, transfer_count: int, expected_mebibytes: int
+) -> None:
+    body = memoryview(bytes(100 * PIECE_BYTES))
+    with contextlib.ExitStack() as stack:
+        for _ in range(transfer_count - 1):
+            stack.enter_context(count_transfer(len(body)))
+        for _ in range(100):
+            stack.enter_context(count_transfer(1000))
+        sending = asyncio.create_task(Connection(stream).send_body(body))
+        await asyncio.sleep(0)
+
+        assert stream.piece_count == 4 * expected_mebibytes
+        await sending
+
+
+async def test_large_read_yields_once_for_each_ordinary_read_that_it_replaces(
+    stream: CountingStream, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(stream, "read_into", len)
+    read_sizes, iteration_count = [], 0
+    receiving = asyncio.create_task(
+        Connection(stream).receive_into(
+            memoryview(bytearray(12 * 2**20)), lambda part: read_sizes.append(len(part))
+        )
+    )
+    while not receiving.done():
+        await asyncio.sleep(0)
+        iteration_count += 1
+
+    assert read_sizes == [4 * 2**20] * 3
+    assert iteration_count == 2 * (4 * 2**20 // READ_BYTES) + 1  # None follows the last read.
 
 
 class RecordingStream(SocketStream):

@@ -12,6 +12,7 @@ from lomara.aggregator.uploads import UploadReceiver, is_ticket_expired
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.values import parse_lease_id
 from lomara.storage.blob_service import BlobService
+from lomara.storage.buffers import freeze_buffer
 from lomara.transport.connection import Connection
 from lomara.transport.messages import (
     AddSums,
@@ -27,6 +28,9 @@ from lomara.transport.stream import NODE_STREAM_WEIGHT
 
 # A lease may start this many transfers a second on one worker.
 MAX_REQUESTS_PER_SECOND = 50
+# Without TLS, a larger model is sent without a copy. Its buffer is then not reused, and a fresh one
+# is cheap only in huge pages.
+MIN_FROZEN_MODEL_BYTES = 3 * 2**20
 
 
 class TransferService:
@@ -109,6 +113,11 @@ class TransferService:
             with send_pending_frames(connection):
                 model = await self._context.blobs.load(ticket.model, ticket.job, is_shared=True)
             connection.send_header(Body(len(model) - offset))
-            await connection.send_body(model[offset:])
+            is_frozen = (
+                self._context.config.cluster.insecure
+                and len(model) >= MIN_FROZEN_MODEL_BYTES
+                and freeze_buffer(model)
+            )
+            await connection.send_body(model[offset:], is_frozen=is_frozen)
         finally:
             self._forecast.record_download(ticket, time.monotonic(), is_finished=True)

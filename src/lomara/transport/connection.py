@@ -11,10 +11,12 @@ import msgspec
 from lomara.protocol.errors import LomaraError
 from lomara.transport.messages import MAX_HEADER_BYTES
 from lomara.transport.stream import READ_BYTES, SocketStream
+from lomara.transport.turns import count_transfer, get_turn_bytes
 
 _LENGTH = struct.Struct("!I")
 # A transfer of weight 1 that never has to wait yields to the event loop after this many reads or
-# writes. A read of READ_BYTES counts as that many.
+# writes. Each READ_BYTES of a read count as that many: an upload to memory would otherwise outrun
+# one that also waits for a file.
 _OPERATIONS_PER_TURN = 4
 
 _Header = TypeVar("_Header")
@@ -62,17 +64,25 @@ class Connection:
         encoded = _encode_json(header)
         self.stream.write(_LENGTH.pack(len(encoded)) + encoded)
 
-    async def send_body(self, data: memoryview, pace: Pacer | None = None) -> None:
+    async def send_body(
+        self, data: memoryview, pace: Pacer | None = None, *, is_frozen: bool = False
+    ) -> None:
+        """is_frozen says that the memory never changes again, even after it is freed."""
+        write = self.stream.write_frozen if is_frozen else self.stream.write
         while data:
             size = len(data) if pace is None else await pace(len(data))
-            self.stream.write(data[:size])
+            with count_transfer(size):
+                write(data[:size])
+                has_waited = await self.stream.drain()
             data = data[size:]
-            if self._is_turn_over(has_waited=await self.stream.drain()):
-                await asyncio.sleep(0)
+            if has_waited:
+                self._operation_count = 0
+            else:
+                await self._yield_if_due(1)
 
     async def receive_header(self, decoder: msgspec.json.Decoder[_Header]) -> _Header:
-        prefix = bytearray(_LENGTH.size)
-        await self.receive_into(memoryview(prefix))
+        prefix = memoryview(bytearray(_LENGTH.size))
+        await self._receive(len(prefix), prefix, None)
         (size,) = _LENGTH.unpack(prefix)
         if size > MAX_HEADER_BYTES:
             raise LomaraError("too_large", f"a header of {size} bytes exceeds {MAX_HEADER_BYTES}")
@@ -85,7 +95,8 @@ class Connection:
 
     async def receive_into(self, destination: memoryview, consume: Consumer | None = None) -> None:
         """Fill `destination`, and pass each part to `consume` while it is in the CPU cache."""
-        await self._receive(len(destination), destination, consume)
+        with count_transfer(len(destination)):
+            await self._receive(len(destination), destination, consume)
 
     async def receive_stream(self, size: int, consume: Consumer) -> None:
         """Pass the next `size` bytes to `consume`, without keeping them."""
@@ -99,21 +110,24 @@ class Connection:
             if destination is None:
                 target = _scratch.view[:remaining]
             else:
-                target = destination[-remaining:][:READ_BYTES]
+                target = destination[-remaining:][: max(READ_BYTES, get_turn_bytes())]
             byte_count = stream.read_into(target)
             if byte_count and consume is not None:
                 consume(target[:byte_count])
             remaining -= byte_count
-            is_drained = byte_count < len(target)
-            if is_drained:
-                await stream.wait_until_readable(remaining)
-            operation_count = _OPERATIONS_PER_TURN if byte_count == READ_BYTES else 1
-            if self._is_turn_over(is_drained, operation_count):
-                await asyncio.sleep(0)
+            # After the last read, a caller that spools to a file waits for its write instead.
+            operation_count = byte_count // READ_BYTES * _OPERATIONS_PER_TURN if remaining else 0
+            if byte_count == len(target):
+                await self._yield_if_due(max(1, operation_count))
+                continue
+            if operation_count:
+                await self._yield_if_due(operation_count)
+            await stream.wait_until_readable(remaining)
+            self._operation_count = 0
 
-    def _is_turn_over(self, has_waited: bool, operation_count: int = 1) -> bool:
-        self._operation_count = 0 if has_waited else self._operation_count + operation_count
-        if self._operation_count < self.stream.weight * _OPERATIONS_PER_TURN:
-            return False
-        self._operation_count = 0
-        return True
+    async def _yield_if_due(self, operation_count: int) -> None:
+        turn_count, self._operation_count = divmod(
+            self._operation_count + operation_count, self.stream.weight * _OPERATIONS_PER_TURN
+        )
+        for _ in range(turn_count):
+            await asyncio.sleep(0)

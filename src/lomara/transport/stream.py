@@ -13,6 +13,9 @@ from collections import deque
 from collections.abc import Iterator
 from typing import Any
 
+from lomara.transport.turns import MAX_TURN_BYTES, get_turn_bytes
+from lomara.transport.zero_copy import send_without_copy
+
 # A reader wakes up once this much has arrived, instead of once per packet. The kernel holds those
 # bytes, so the mark is the minimum while the marks of all readers exceed the total.
 _MAX_LOW_WATER_BYTES = 1024 * 1024
@@ -23,7 +26,6 @@ READ_BYTES = _MAX_LOW_WATER_BYTES + _MIN_LOW_WATER_BYTES
 # The kernel takes output while it holds fewer unsent bytes, and wakes a writer at half as many.
 # Without a limit, each slow download pins megabytes. A turn exceeds it by its own size.
 _MAX_UNSENT_BYTES = 512 * 1024
-_TURN_BYTES = 1024 * 1024  # Sent in one iteration of the event loop.
 # The weight of a stream between nodes. Many boxes wait for the model or the sum that it carries.
 NODE_STREAM_WEIGHT = 8
 _CHECKS_PER_TIMEOUT = 4
@@ -34,7 +36,7 @@ _TCP_NOTSENT_LOWAT: int = getattr(socket, "TCP_NOTSENT_LOWAT", 25)
 class SocketStream(asyncio.Transport):
     """One task at a time waits on it. Reads and waits raise OSError once it has failed."""
 
-    write_size = _TURN_BYTES  # The most that is encoded at once.
+    write_size = MAX_TURN_BYTES  # The most that is encoded at once.
     weight = 1  # Multiplies the bytes that a transfer moves in one iteration of the event loop.
     _waiting_bytes = 0  # The total of the low-water marks of the process's waiting readers.
 
@@ -50,6 +52,7 @@ class SocketStream(asyncio.Transport):
         self._error: OSError | None = None
         self._queued: deque[memoryview] = deque()  # Written, and not yet given to _encode.
         self._output: deque[memoryview] = deque()  # Encoded, and not yet taken by the kernel.
+        self._frozen_owner: object = None  # Of the queued memory that is sent without a copy.
         self._is_polling_writes = False
         self._low_water = 1
         self._is_polling_reads = False
@@ -120,6 +123,12 @@ class SocketStream(asyncio.Transport):
             if not self._is_polling_writes:
                 self._send_output()
 
+    def write_frozen(self, data: memoryview) -> None:
+        """Like `write`, for memory that never changes again, even after it is freed."""
+        if self._error is None:
+            self._frozen_owner = data.obj
+        self.write(data)
+
     async def drain(self) -> bool:
         """Wait until the kernel has taken all output, and return whether that took a wait."""
         is_blocked = self._is_polling_writes
@@ -146,6 +155,8 @@ class SocketStream(asyncio.Transport):
         except OSError as error:
             self._fail(error)
         has_output = bool(self._output or self._queued)
+        if not has_output:
+            self._frozen_owner = None
         if has_output and not self._is_polling_writes:
             self._loop.add_writer(self._descriptor, self._send_output)
         elif self._is_polling_writes and not has_output:
@@ -155,29 +166,32 @@ class SocketStream(asyncio.Transport):
 
     def _send_turn(self) -> None:
         """Raise the limit meanwhile, so that a slow download wakes the loop once for each turn."""
-        turn_bytes = self.weight * _TURN_BYTES
-        is_large = self._queued and len(self._queued[0]) > _MAX_UNSENT_BYTES // 2
+        turn_bytes = self.weight * get_turn_bytes()
+        next_parts = self._queued or self._output
+        is_large = next_parts and len(next_parts[0]) > _MAX_UNSENT_BYTES // 2
         if is_large:
             self._set_unsent_limit(_MAX_UNSENT_BYTES + turn_bytes)
         try:
-            for _ in range(turn_bytes // self.write_size):
-                if not self._send_piece() or not self._queued:
-                    break
+            while self._send_encoded() and self._queued and turn_bytes > 0:
+                data, size = self._queued.popleft(), min(self.write_size, turn_bytes)
+                if len(data) > size:
+                    self._queued.appendleft(data[size:])
+                turn_bytes -= min(size, len(data))
+                self._output.append(self._encode(data[:size]))
         finally:
             if is_large:
                 self._set_unsent_limit(_MAX_UNSENT_BYTES)
 
-    def _send_piece(self) -> bool:
-        """Send the encoded output, or else the next write_size bytes. Return whether all went."""
-        if self._queued and not self._output:
-            data = self._queued.popleft()
-            if len(data) > self.write_size:
-                self._queued.appendleft(data[self.write_size :])
-            self._output.append(self._encode(data[: self.write_size]))
+    def _send_encoded(self) -> bool:
+        """Return whether the kernel took all of the encoded output."""
         while self._output:
-            byte_count = self._socket.send(self._output[0])
-            if byte_count < len(self._output[0]):
-                self._output[0] = self._output[0][byte_count:]
+            data = self._output[0]
+            if data.obj is self._frozen_owner:
+                byte_count = send_without_copy(self._socket, data)
+            else:
+                byte_count = self._socket.send(data)
+            if byte_count < len(data):
+                self._output[0] = data[byte_count:]
                 return False
             self._output.popleft()
         return True
@@ -206,6 +220,7 @@ class SocketStream(asyncio.Transport):
         self._socket.close()
         self._queued.clear()
         self._output.clear()
+        self._frozen_owner = None
         self._is_polling_writes = False
         self._cancel_check()
         _wake_waiter(self._read_waiter)
