@@ -13,6 +13,7 @@ from lomara.aggregation import (
     UpdateScanner,
     accumulate_checked_term,
     accumulate_terms,
+    accumulate_terms_in_steps,
     get_sum_layout,
     validate_update,
 )
@@ -258,6 +259,23 @@ def test_scanner_covers_every_block_and_checks_the_digest_and_the_size():
     assert scan_update(update, layout, "native", part_sizes, digest="0" * 32) is None
     assert scan_update(update[:-4], layout, "native", part_sizes) is None
     assert scan_update(bytes(update) + bytes(8), layout, "native", part_sizes) is None
+
+
+@pytest.mark.parametrize("encoding", ENCODINGS)
+@pytest.mark.parametrize("output_offset", [0, 1], ids=["aligned", "unaligned"])
+def test_sum_in_steps_matches_the_sum_in_one_call(encoding, output_offset):
+    base, *trained = (create_random_tensors(seed, BLOCK_SIZE + 77) for seed in range(4))
+    model = serialize_tensors(base)
+    layout = parse_layout(model)
+    updates = [bytes(encode_update(model, tensors, encoding).data) for tensors in trained]
+    terms = list(map(Term, updates, [0.3, 2.7, 1.0]))
+    output = memoryview(bytearray(output_offset + get_sum_layout(layout).size))[output_offset:]
+
+    list(accumulate_terms_in_steps(output, layout, terms))
+
+    actual = view_tensors(bytes(output))
+    for name, expected in view_tensors(compute_sum(layout, terms)).items():
+        np.testing.assert_allclose(actual[name], expected, rtol=0, atol=4e-6)
 
 
 @pytest.mark.parametrize("encoding", ENCODINGS)

@@ -1,12 +1,10 @@
 """Validating an update while it arrives, when each part is still in the CPU cache."""
 
 import math
-from bisect import bisect_right
-from operator import attrgetter
 
 import numpy as np
 
-from lomara.aggregation.blocks import decode_block, get_scratch, plan_blocks
+from lomara.aggregation.blocks import Block, decode_block, get_scratch, plan_blocks
 from lomara.aggregation.validation import MAX_INTEGER_DELTA, MAX_UPDATE_NORM, get_max_magnitude
 from lomara.protocol.tasks import Encoding
 from lomara.protocol.tensors import Layout, create_hasher, get_update_layout
@@ -28,6 +26,7 @@ class UpdateScanner:
         self._hasher = create_hasher()
         self._is_acceptable = encoding != "int8"
         self._offset = 0  # Of the first byte that is not scanned.
+        self._block_index = 0  # Of the first block that is not scanned to its end.
         self._unscanned = b""  # Fewer than _ALIGNMENT bytes.
         self._square_sum = 0.0
 
@@ -65,18 +64,23 @@ class UpdateScanner:
         self._offset = end
         if header := self._layout.header[start:end]:
             self._is_acceptable &= bytes(data[: len(header)]) == header
-        blocks = self._blocks
-        for index in range(bisect_right(blocks, start, key=attrgetter("source_end")), len(blocks)):
-            block = blocks[index]
-            first = max(start, block.source_offset)
-            if first >= end:
-                break
-            length = (min(end, block.source_end) - first) // block.source_dtype.itemsize
-            block = block._replace(source_offset=first - start, length=length)
-            if not block.is_integer:
-                with np.errstate(all="ignore"):
-                    values = decode_block(data, block, 1.0, get_scratch(block))
-                    self._square_sum += sum_block_squares(values)
-            elif block.source_dtype == np.int64:
-                deltas = np.frombuffer(data, np.int64, length, block.source_offset)
-                self._is_acceptable &= get_max_magnitude(deltas) <= MAX_INTEGER_DELTA
+        with np.errstate(all="ignore"):
+            while self._block_index < len(self._blocks):
+                block = self._blocks[self._block_index]
+                first, block_end = max(start, block.source_offset), block.source_end
+                if first < end:
+                    self._scan_block(data[first - start : block_end - start], block)
+                if block_end > end:
+                    break
+                self._block_index += 1
+
+    def _scan_block(self, part: memoryview, block: Block) -> None:
+        """`part` holds whole elements of `block`."""
+        values = np.frombuffer(part, block.source_dtype)
+        if not block.is_integer:
+            if block.source_dtype != block.sum_dtype:
+                block = block._replace(source_offset=0, length=len(values))
+                values = decode_block(part, block, 1.0, get_scratch(block))
+            self._square_sum += sum_block_squares(values)
+        elif block.source_dtype == np.int64:
+            self._is_acceptable &= get_max_magnitude(values) <= MAX_INTEGER_DELTA

@@ -1,11 +1,12 @@
 """Weighted sums of updates and of other sums."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from functools import partial
 from itertools import groupby, pairwise
 from typing import NamedTuple
 
 import numpy as np
+from scipy.linalg.blas import saxpy
 
 from lomara.aggregation.blocks import (
     Block,
@@ -17,7 +18,7 @@ from lomara.aggregation.blocks import (
 )
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tasks import Member
-from lomara.protocol.tensors import Buffer, Layout, create_hasher, parse_layout
+from lomara.protocol.tensors import Array, Buffer, Layout, create_hasher, parse_layout
 from lomara.protocol.tensors.layout import write_header
 
 
@@ -51,9 +52,13 @@ def accumulate_terms(
 def accumulate_terms_in_steps(
     output: Buffer, model_layout: Layout, terms: Sequence[Term], *, add: bool = False
 ) -> Iterator[Block]:
-    """Like accumulate_terms, but yield each block of each term once it is added."""
+    """Like accumulate_terms, but yield each block of each term once it is added.
+
+    A step can hold the GIL, and its fused multiply-add can differ from accumulate_terms by a
+    rounding error.
+    """
     for blocks, group, is_added in _plan_passes(output, model_layout, terms, (), add):
-        yield from _generate_steps(output, group, is_added, blocks)
+        yield from _generate_steps(output, group, is_added, blocks, _add_block_in_one_pass)
 
 
 def accumulate_checked_term(
@@ -116,20 +121,37 @@ def add_sum_ranges(
 def _accumulate_blocks(
     output: Buffer, terms: Sequence[Term], add: bool, blocks: Sequence[Block]
 ) -> None:
-    for _ in _generate_steps(output, terms, add, blocks):
+    for _ in _generate_steps(output, terms, add, blocks, _add_block):
         pass
 
 
+def _add_block(total: Array, term: Term, block: Block) -> None:
+    total += decode_block(term.data, block, term.factor, get_scratch(block))
+
+
+def _add_block_in_one_pass(total: Array, term: Term, block: Block) -> None:
+    """Not for threads: SciPy's BLAS wrappers hold the GIL."""
+    # saxpy would update a copy of an unaligned `total`.
+    if block.source_dtype == block.sum_dtype == np.float32 and total.flags.aligned:
+        values = np.frombuffer(term.data, np.float32, block.length, block.source_offset)
+        saxpy(values, total, a=term.factor)
+    else:
+        _add_block(total, term, block)
+
+
 def _generate_steps(
-    output: Buffer, terms: Sequence[Term], add: bool, blocks: Sequence[Block]
+    output: Buffer,
+    terms: Sequence[Term],
+    add: bool,
+    blocks: Sequence[Block],
+    add_block: Callable[[Array, Term, Block], None],
 ) -> Iterator[Block]:
     # Terms are the inner loop, so each output block is written to memory once for all of them.
     for block in blocks:
         total = np.frombuffer(output, block.sum_dtype, block.length, block.sum_offset)
-        scratch = get_scratch(block)
         for index, term in enumerate(terms):
             if add or index:
-                total += decode_block(term.data, block, term.factor, scratch)
+                add_block(total, term, block)
             elif (values := decode_block(term.data, block, term.factor, total)) is not total:
                 total[:] = values
             yield block
