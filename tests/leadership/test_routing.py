@@ -119,6 +119,31 @@ def test_only_a_busy_job_sends_a_lease_to_its_home_worker_and_within_the_load_bo
     assert route_to_homes(names[:1] * 400).count(names[0]) < 200
 
 
+def test_burst_after_a_large_one_uses_home_workers_from_its_first_lease() -> None:
+    state = create_state(4)
+    spec = SimpleNamespace(train_seconds=0.0)
+    job = SimpleNamespace(name="job", spec=spec, upload_bytes=200 * 10**6, demand="train")
+    state.jobs["job"] = job
+    router, names = UploadRouter(state), list(state.workers)
+
+    def route_burst(homes: list[str]) -> list[str]:
+        job.leases = {}
+        for worker in state.workers.values():
+            worker.reserved_bytes = 0
+        for home in homes:
+            router.plan(state.workers)
+            name = job.leases[len(job.leases)] = router.choose_worker(job, 100.0, home)
+            state.workers[name].reserved_bytes += job.upload_bytes
+        return list(job.leases.values())
+
+    homes = sorted(names * 100)
+    assert route_burst(homes) != homes
+    assert route_burst(homes) == homes
+    assert route_burst(names[:1] * 400).count(names[0]) < 130
+    route_burst(names)
+    assert len(set(route_burst(names))) == 1
+
+
 @pytest.mark.parametrize(
     ("worker_count", "upload_bytes", "train_seconds", "is_home_used"),
     [

@@ -53,6 +53,16 @@ class _Route:
     workers: list[str]  # Those that the job has used, in order of preference.
     current: str = ""
     run_length: int = 0
+    # A burst starts when the job has no lease, and is expected to be as large as the one before.
+    burst_size: int = 0  # The most leases that the job has held in this burst.
+    expected_count: int = 0  # Of the leases that this burst has yet to grant.
+
+    def record_grant(self, held_count: int) -> None:
+        """held_count is the number of the job's leases before this one."""
+        if held_count == 0:
+            self.expected_count, self.burst_size = self.burst_size, 0
+        self.burst_size = max(self.burst_size, held_count + 1)
+        self.expected_count = max(0, self.expected_count - 1)
 
 
 @dataclass
@@ -107,8 +117,16 @@ class UploadRouter:
         if route is None:
             route = self._routes[job.name] = _Route([])
         size = job.upload_bytes if job.demand == "train" else 0
-        if home_worker is not None and self._is_home_preferred(job, route, home_worker, size):
-            self._add_load(home_worker, job, size, uplink_mbps)
+        name = self._select_worker(job, route, size, uplink_mbps, home_worker)
+        if name is not None:
+            route.record_grant(len(job.leases))
+            self._add_load(name, job, size, uplink_mbps)
+        return name
+
+    def _select_worker(
+        self, job: Job, route: _Route, size: int, uplink_mbps: float, home_worker: str | None
+    ) -> str | None:
+        if home_worker and self._is_home_preferred(job, route, home_worker, size, uplink_mbps):
             return home_worker
         if (
             job.leases
@@ -120,18 +138,23 @@ class UploadRouter:
             route.current, route.run_length = worker_name, 1
         else:
             return None
-        self._add_load(route.current, job, size, uplink_mbps)
         return route.current
 
-    def _is_home_preferred(self, job: Job, route: _Route, home_worker: str, size: int) -> bool:
+    def _is_home_preferred(
+        self, job: Job, route: _Route, home_worker: str, size: int, uplink_mbps: float
+    ) -> bool:
         if len(self._usable_loads) >= MIN_HOME_WORKER_COUNT and is_light_lease(
             job.upload_bytes, job.spec.train_seconds / self._state.time_scale
         ):
             return self._has_space(home_worker, size)
-        return (
-            len(job.leases) >= MIN_HOME_LEASE_COUNT * len(route.workers)
-            and home_worker in route.workers
-            and self._can_accept(home_worker, size, self._get_max_load())
+        lease_count = len(job.leases) + route.expected_count
+        if lease_count < MIN_HOME_LEASE_COUNT * len(route.workers):
+            return False
+        expected_load = 0.0
+        if size and route.expected_count:
+            expected_load = route.expected_count * self._estimate_load(job, size, uplink_mbps)
+        return home_worker in route.workers and self._can_accept(
+            home_worker, size, self._get_max_load(expected_load)
         )
 
     def _restore_routes(self) -> None:
@@ -153,14 +176,18 @@ class UploadRouter:
         self, worker_name: str, job: Job, size: int, uplink_mbps: float, lease_count: int = 1
     ) -> None:
         if size:
-            seconds = job.spec.train_seconds + size / (uplink_mbps * BYTES_PER_MEGABIT)
-            seconds = max(seconds / self._state.time_scale, MIN_LEASE_SECONDS)
-            # Leases that follow each other within a second reuse their connection.
-            bytes_per_second = size / seconds + LEASE_OVERHEAD_BYTES / max(seconds, 1.0)
+            bytes_per_second = self._estimate_load(job, size, uplink_mbps)
             load = self._loads[worker_name]
             load.bytes_per_second += bytes_per_second * lease_count
             load.reserved_bytes += size * lease_count
             self._total_bytes_per_second += bytes_per_second * lease_count
+
+    def _estimate_load(self, job: Job, size: int, uplink_mbps: float) -> float:
+        """Return the bytes per second of one lease."""
+        seconds = job.spec.train_seconds + size / (uplink_mbps * BYTES_PER_MEGABIT)
+        seconds = max(seconds / self._state.time_scale, MIN_LEASE_SECONDS)
+        # Leases that follow each other within a second reuse their connection.
+        return size / seconds + LEASE_OVERHEAD_BYTES / max(seconds, 1.0)
 
     def _find_worker(self, job_name: str, route: _Route, size: int) -> str | None:
         loads = self._usable_loads
@@ -178,8 +205,9 @@ class UploadRouter:
             route.workers.append(name)
         return name
 
-    def _get_max_load(self) -> float:
-        mean_load = self._total_bytes_per_second / max(1, len(self._usable_loads))
+    def _get_max_load(self, expected_load: float = 0.0) -> float:
+        total_load = self._total_bytes_per_second + expected_load
+        mean_load = total_load / max(1, len(self._usable_loads))
         return max(LIGHT_LOAD_BYTES_PER_SECOND, MAX_LOAD_RATIO * mean_load)
 
     def _can_accept(self, worker_name: str, size: int, max_load: float) -> bool:
