@@ -1,7 +1,7 @@
 """Opening outgoing streams: directly or through an HTTP proxy, with or without TLS."""
 
 import asyncio
-import base64
+import contextlib
 import socket
 import ssl
 
@@ -10,8 +10,8 @@ from yarl import URL
 from lomara.protocol.addresses import parse_address
 from lomara.transport.stream import SocketStream
 from lomara.transport.tls import TlsStream
+from lomara.transport.upgrade import request_tunnel
 
-_MAX_PROXY_REPLY_BYTES = 16 * 1024
 _IP_BIND_ADDRESS_NO_PORT = 24  # Linux. Python 3.11 lacks the name.
 
 
@@ -31,7 +31,9 @@ async def open_stream(
     closeable: socket.socket | SocketStream = connected
     try:
         if proxy is not None:
-            await _request_tunnel(connected, proxy, address)
+            # A stream closes its socket, and the tunnel's own stream needs this one.
+            with contextlib.closing(SocketStream(connected.dup(), timeout_seconds)) as plain:
+                await request_tunnel(plain, proxy, address)
         if ssl_context is None:
             return SocketStream(connected, timeout_seconds)
         closeable = stream = TlsStream(connected, timeout_seconds, ssl_context, host)
@@ -65,23 +67,3 @@ async def _connect_socket(
         else:
             return connecting
     raise ConnectionError(f"{host} has no address")
-
-
-async def _request_tunnel(connected: socket.socket, proxy: URL, address: str) -> None:
-    loop = asyncio.get_running_loop()
-    lines = [f"CONNECT {address} HTTP/1.1", f"Host: {address}"]
-    if proxy.user is not None:
-        credentials = base64.b64encode(f"{proxy.user}:{proxy.password or ''}".encode())
-        lines.append(f"Proxy-Authorization: Basic {credentials.decode()}")
-    await loop.sock_sendall(connected, "\r\n".join([*lines, "", ""]).encode())
-    reply = b""
-    while b"\r\n\r\n" not in reply:
-        part = await loop.sock_recv(connected, _MAX_PROXY_REPLY_BYTES)
-        reply += part
-        if not part or len(reply) > _MAX_PROXY_REPLY_BYTES:
-            raise ConnectionResetError(f"proxy {proxy.host} sent no valid HTTP reply")
-    status_line = reply.partition(b"\r\n")[0]
-    if not status_line.partition(b" ")[2].startswith(b"2"):
-        raise ConnectionRefusedError(
-            f"proxy {proxy.host} answered CONNECT {address} with {status_line[:100]!r}"
-        )

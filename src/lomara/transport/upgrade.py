@@ -1,10 +1,12 @@
-"""The HTTP exchange that opens a WebSocket (RFC 6455, section 4), on a SocketStream."""
+"""The HTTP exchanges that turn a SocketStream into a WebSocket (RFC 6455) or a proxy's tunnel."""
 
 import base64
 import hashlib
 import secrets
 from http import HTTPStatus
 from typing import NamedTuple
+
+from yarl import URL
 
 from lomara.protocol.errors import LomaraError
 from lomara.transport.stream import SocketStream
@@ -40,6 +42,20 @@ async def receive_head(stream: SocketStream) -> Head:
     fields = (line.partition(":") for line in lines)
     headers = {name.lower(): value.strip() for name, _, value in fields}
     return Head(start_line, headers, following_bytes)
+
+
+async def request_tunnel(stream: SocketStream, proxy: URL, address: str) -> None:
+    """Return once the proxy relays to `address`, whose server must not send first."""
+    headers = {"Host": address}
+    if proxy.user is not None:
+        credentials = base64.b64encode(f"{proxy.user}:{proxy.password or ''}".encode())
+        headers["Proxy-Authorization"] = f"Basic {credentials.decode()}"
+    stream.write(_encode_head(f"CONNECT {address} HTTP/1.1", headers))
+    status_line = (await receive_head(stream)).start_line
+    if not status_line.partition(" ")[2].startswith("2"):
+        raise ConnectionRefusedError(
+            f"proxy {proxy.host} answered CONNECT {address} with {status_line[:100]!r}"
+        )
 
 
 async def request_upgrade(stream: SocketStream, address: str, path: str) -> Head:
