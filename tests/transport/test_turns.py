@@ -49,7 +49,7 @@ async def test_turn_sends_a_mebibyte_times_the_weight(stream: CountingStream, we
     assert stream.piece_count == 100
 
 
-@pytest.mark.parametrize(("transfer_count", "expected_mebibytes"), [(1, 4), (32, 2), (500, 1)])
+@pytest.mark.parametrize(("transfer_count", "expected_mebibytes"), [(32, 4), (33, 2), (385, 1)])
 async def test_few_transfers_take_larger_turns(
     stream: CountingStream, transfer_count: int, expected_mebibytes: int
 ) -> None:
@@ -70,18 +70,33 @@ async def test_large_read_yields_once_for_each_ordinary_read_that_it_replaces(
     stream: CountingStream, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     monkeypatch.setattr(stream, "read_into", len)
-    read_sizes, iteration_count = [], 0
+    read_size, read_sizes, iteration_count = 4 * 2**20 + 256 * 1024, [], 0
     receiving = asyncio.create_task(
         Connection(stream).receive_into(
-            memoryview(bytearray(12 * 2**20)), lambda part: read_sizes.append(len(part))
+            memoryview(bytearray(3 * read_size)), lambda part: read_sizes.append(len(part))
         )
     )
     while not receiving.done():
         await asyncio.sleep(0)
         iteration_count += 1
 
-    assert read_sizes == [4 * 2**20] * 3
-    assert iteration_count == 2 * (4 * 2**20 // READ_BYTES) + 1  # None follows the last read.
+    assert read_sizes == [read_size] * 3
+    assert iteration_count == 2 * read_size // READ_BYTES + 1  # None follows the last read.
+
+
+@pytest.mark.parametrize(("transfer_count", "expected_mebibytes"), [(1, 2), (384, 2), (385, 1)])
+async def test_reader_waits_for_fewer_bytes_among_very_many_transfers(
+    stream: CountingStream, transfer_count: int, expected_mebibytes: int
+) -> None:
+    with contextlib.ExitStack() as stack:
+        for _ in range(transfer_count):
+            stack.enter_context(count_transfer(10**7))
+        waiting = asyncio.create_task(stream.wait_until_readable(10**7))
+        await asyncio.sleep(0)
+        waiting.cancel()
+
+    low_water = stream.get_extra_info("socket").getsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT)
+    assert low_water == expected_mebibytes * 2**20
 
 
 class RecordingStream(SocketStream):

@@ -35,7 +35,7 @@ class _Arrival:
         slot = self.slot
         if slot is None or slot.received_bytes == self.start_bytes:
             return self.earliest_time
-        # The kernel holds up to 1 MiB that arrived after the last read, so `now` would be biased.
+        # The kernel holds up to 2 MiB that arrived after the last read, so `now` would be biased.
         elapsed_seconds = slot.progress_time - self.start_time
         seconds_per_byte = elapsed_seconds / (slot.received_bytes - self.start_bytes)
         end_time = slot.progress_time + (slot.size - slot.received_bytes) * seconds_per_byte

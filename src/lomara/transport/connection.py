@@ -10,8 +10,8 @@ import msgspec
 
 from lomara.protocol.errors import LomaraError
 from lomara.transport.messages import MAX_HEADER_BYTES
-from lomara.transport.stream import READ_BYTES, SocketStream
-from lomara.transport.turns import count_transfer, get_turn_bytes
+from lomara.transport.stream import READ_BYTES, SocketStream, get_read_bytes
+from lomara.transport.turns import count_transfer
 
 _LENGTH = struct.Struct("!I")
 # A transfer of weight 1 that never has to wait yields to the event loop after this many reads or
@@ -110,18 +110,18 @@ class Connection:
             if destination is None:
                 target = _scratch.view[:remaining]
             else:
-                target = destination[-remaining:][: max(READ_BYTES, get_turn_bytes())]
+                target = destination[-remaining:][: get_read_bytes()]
             byte_count = stream.read_into(target)
             if byte_count and consume is not None:
                 consume(target[:byte_count])
             remaining -= byte_count
             # After the last read, a caller that spools to a file waits for its write instead.
-            operation_count = byte_count // READ_BYTES * _OPERATIONS_PER_TURN if remaining else 0
+            operation_count = byte_count * _OPERATIONS_PER_TURN // READ_BYTES if remaining else 0
             if byte_count == len(target):
                 await self._yield_if_due(max(1, operation_count))
                 continue
-            if operation_count:
-                await self._yield_if_due(operation_count)
+            if operation_count >= 2 * _OPERATIONS_PER_TURN:  # The wait is one of its turns.
+                await self._yield_if_due(operation_count - _OPERATIONS_PER_TURN)
             await stream.wait_until_readable(remaining)
             self._operation_count = 0
 

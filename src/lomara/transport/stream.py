@@ -13,16 +13,17 @@ from collections import deque
 from collections.abc import Iterator
 from typing import Any
 
-from lomara.transport.turns import MAX_TURN_BYTES, get_turn_bytes
+from lomara.transport.turns import MAX_TURN_BYTES, MIN_TURN_BYTES, get_turn_bytes
 from lomara.transport.zero_copy import send_without_copy
 
-# A reader wakes up once this much has arrived, instead of once per packet. The kernel holds those
-# bytes, so the mark is the minimum while the marks of all readers exceed the total.
-_MAX_LOW_WATER_BYTES = 1024 * 1024
+# A reader wakes up once a turn's bytes have arrived, instead of once per packet. The kernel holds
+# those bytes, so the mark is the minimum while the marks of all readers exceed the total.
+_MAX_LOW_WATER_BYTES = 2 * MIN_TURN_BYTES
 _MIN_LOW_WATER_BYTES = 256 * 1024
-_TOTAL_LOW_WATER_BYTES = 512 * 1024 * 1024
-# One read takes all that has arrived by then.
-READ_BYTES = _MAX_LOW_WATER_BYTES + _MIN_LOW_WATER_BYTES
+_TOTAL_LOW_WATER_BYTES = 768 * 1024 * 1024
+# One read exceeds its turn by this much, so that it takes all that has arrived by then.
+_READ_MARGIN_BYTES = 256 * 1024
+READ_BYTES = MIN_TURN_BYTES + _READ_MARGIN_BYTES
 # The kernel takes output while it holds fewer unsent bytes, and wakes a writer at half as many.
 # Without a limit, each slow download pins megabytes. A turn exceeds it by its own size.
 _MAX_UNSENT_BYTES = 512 * 1024
@@ -31,6 +32,10 @@ NODE_STREAM_WEIGHT = 8
 _CHECKS_PER_TIMEOUT = 4
 # Python builds for old C libraries lack the name; 25 is its value on Linux.
 _TCP_NOTSENT_LOWAT: int = getattr(socket, "TCP_NOTSENT_LOWAT", 25)
+
+
+def get_read_bytes() -> int:
+    return get_turn_bytes() + _READ_MARGIN_BYTES
 
 
 class SocketStream(asyncio.Transport):
@@ -101,7 +106,7 @@ class SocketStream(asyncio.Transport):
         self._check_open()
         has_space = SocketStream._waiting_bytes < _TOTAL_LOW_WATER_BYTES
         max_low_water = _MAX_LOW_WATER_BYTES if has_space else _MIN_LOW_WATER_BYTES
-        low_water = max(1, min(expected_bytes, max_low_water))
+        low_water = max(1, min(expected_bytes, max_low_water, get_turn_bytes()))
         if low_water != self._low_water:
             self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, low_water)
             self._low_water = low_water

@@ -9,9 +9,10 @@ from collections.abc import Iterator
 
 MIN_TURN_BYTES = 1024 * 1024
 MAX_TURN_BYTES = 4 * MIN_TURN_BYTES
-# Turns exceed the minimum only within this total, which bounds the duration of an iteration and
-# the unsent bytes that the kernel holds.
-TOTAL_TURN_BYTES = 64 * MIN_TURN_BYTES
+# Turns are the maximum up to the first count of transfers, and twice the minimum up to the second.
+# The counts bound the duration of an iteration, and the bytes that the kernel holds.
+_MAX_TURN_TRANSFER_COUNT = 32
+_DOUBLE_TURN_TRANSFER_COUNT = 384
 
 _transfer_count = 0
 
@@ -29,6 +30,6 @@ def count_transfer(size: int) -> Iterator[None]:
 
 
 def get_turn_bytes() -> int:
-    if _transfer_count == 0:
+    if not 0 < _transfer_count <= _DOUBLE_TURN_TRANSFER_COUNT:
         return MIN_TURN_BYTES
-    return min(max(TOTAL_TURN_BYTES // _transfer_count, MIN_TURN_BYTES), MAX_TURN_BYTES)
+    return MAX_TURN_BYTES if _transfer_count <= _MAX_TURN_TRANSFER_COUNT else 2 * MIN_TURN_BYTES
