@@ -131,3 +131,44 @@ Also measured:
 - **Not built: a record layer of our own** on `cryptography`'s AES-GCM, which would remove the copies around
   `MemoryBIO` (16% of a worker is in libc). Python gives the traffic keys only to a key log file, and the project
   would own nonces and key updates.
+
+## Larger turns, and sending without a copy
+
+Whole runs on a busy machine differ by 20%, which hides any single step. So the workers of one run changed their
+variant every 43 ms, and summed the thread time of each send, read and scan by variant. Two variants that share a
+code path agreed within about 0.02. CPU-s for each GB that the operation moved, on the busy Zen 5 machine, one run a
+series:
+
+| Load | Operation | Turns of 1 MiB | Variant | Result | Outcome |
+| --- | --- | --- | --- | --- | --- |
+| 200 MB x 64, plain | Send | 0.45 | Turns of 4 MiB | 0.36 | Kept |
+| | | | `vmsplice` and `splice` | 0.35 | Kept |
+| | | | Both | 0.22 | |
+| | Read | 0.34 | 4 MiB | 0.29 | Kept |
+| | | | 256 KiB, so that the scan finds it in L2 | 0.43 | The scan rose too, from 0.19 to 0.23 |
+| 200 MB x 64, TLS | Send | 0.72 | Turns of 4 MiB | 0.61 | Kept |
+| | | | `MSG_MORE` between pieces | 0.70, and 0.63 with 4 MiB | Noise |
+| | Read | 0.65 | 4 MiB | 0.61 | Kept |
+| The same, another run | Send | 0.74 | One `sendmsg` for each MiB | 1.26 | Probably the heap grows and is trimmed in every turn |
+| 4 MB x 2,000, plain | Send | 0.17 | `vmsplice` and `splice` | 0.09 | Kept |
+| 4 MB x 2,000, TLS | Send | 0.49 | Pieces of 64 KiB to 1 MiB | 0.51 to 0.57 | Not kept |
+| | Read | 0.58 | Pieces of 64 to 512 KiB | 0.56 to 0.60 | Not kept |
+
+- **The size follows the number of transfers,** not each one's rate. A rate would give the faster upload the larger
+  turn, and uploads that finish apart make more sums.
+- **Large reads first broke the durable ratio:** 0.27 at 200 MB x 64. An upload to memory took 4 MiB in every
+  iteration, and one to a file needed about three. A read now yields once for each 1.25 MiB, except the last read
+  before a write to the spool. In a log of arrivals, files then finished within 0.1 to 0.6 s of memory.
+- **Turns and marks of 2 MiB do help slow connections,** although each alone was noise in the series above. Two
+  clusters of 3 workers and 1,000 boxes ran at the same time on the same cores, with TLS. In six such pairs the
+  workers cost 1.72 (1.56-1.91) against 1.89 (1.77-1.91), lower in five. The price is kernel memory, up to 2.5 MiB a
+  transfer, so a worker with over 384 transfers returns to 1 MiB. Ack p99 rose from 0.3 to 0.6 s, probably because the
+  forecast sees progress less often. On a real slow link the send buffer is smaller than a turn, so only reads gain.
+- **`vmsplice`, not `sendfile`.** `sendfile` needs a second copy of the model in a file: writing and freeing it cost
+  0.9 per GB in a memfd and 0.4 on ext4, and a worker sends each 200 MB model only 11 times. `vmsplice` takes the
+  cached buffer itself. The kernel keeps its pages until the peer has them, so the pool must never reuse that buffer,
+  and a fresh one costs 0.06. Copies between nodes are sent once, so they are still copied.
+- **A microbenchmark would have rejected it.** With one connection, `send`, `sendfile` and `vmsplice` all cost 0.24 to
+  0.43. Timers and softirqs dominated that profile. This machine uses BBR without `fq`, so TCP paces with its own timer.
+  The congestion control is the host's choice, and was left alone.
+- **Kernel TLS** is absent from this kernel: `tcp_available_ulp` lists only `mptcp`.
