@@ -183,13 +183,14 @@ class Controller:
     def plan(self, should_stop: Callable[[], bool] = lambda: False) -> None:
         """Make the decisions that are due. Leasing ends early once should_stop() is true."""
         self.has_more_decisions = self.has_more_grants = False
-        for worker_name in self.sessions.find_expired():
+        responsive_workers = self.sessions.get_responsive_workers()
+        for worker_name in self.sessions.find_expired(responsive_workers):
             self.apply(EndSession(worker_name))
         if lease_ids := self._expiry.take_expired():
             self.apply(ExpireLeases(lease_ids))
         self._plan_splits()
-        self._merger.plan(self.sessions.get_merge_workers(), self.sessions.linked_workers)
-        responsive_workers = self.sessions.get_responsive_workers()
+        merge_workers = self.sessions.get_merge_workers(responsive_workers)
+        self._merger.plan(merge_workers, self.sessions.linked_workers)
         self._repairer.plan(responsive_workers)
         self._router.plan(responsive_workers)
         if self._check_suspension():

@@ -71,6 +71,7 @@ class MergeDispatcher:
         self._state = state
         self._orders = orders
         self._overload = overload
+        self._overload_factor = 1  # Of the current plan.
         self._assignments: dict[str, Assignment] = {}
         self._preferred_workers: dict[str, str] = {}  # By job name.
         self._preference_worker_names: set[str] = set()
@@ -107,6 +108,7 @@ class MergeDispatcher:
         state = self._state
         if not workers:
             return
+        self._overload_factor = OVERLOAD_FACTOR if self._overload.is_overloaded else 1
         for job_name in self._assignments.keys() - state.jobs.keys():
             del self._assignments[job_name]
         self._refresh_preferences(workers)
@@ -146,11 +148,8 @@ class MergeDispatcher:
                     self._create_merge(job) if job.sealed_round else self._create_composition(job)
                 )
 
-    def _get_overload_factor(self) -> int:
-        return OVERLOAD_FACTOR if self._overload.is_overloaded else 1
-
     def _has_timed_out(self, order_time: float) -> bool:
-        timeout_seconds = ORDER_TIMEOUT_SECONDS * self._get_overload_factor()
+        timeout_seconds = ORDER_TIMEOUT_SECONDS * self._overload_factor
         return self._state.time > order_time + timeout_seconds * self._state.time_scale
 
     def _refresh_preferences(self, workers: dict[str, Worker]) -> None:
@@ -198,7 +197,7 @@ class MergeDispatcher:
         return assignment
 
     def _create_hint(self, job: Job, assignment: Assignment) -> AccumulateSums | CompactSums | None:
-        state, current, factor = self._state, job.open_round, self._get_overload_factor()
+        state, current, factor = self._state, job.open_round, self._overload_factor
         position = (current.id, current.sums[-1].end_index)
         threshold = min(
             MAX_COMPACTION_SUM_COUNT * factor,

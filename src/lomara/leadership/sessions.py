@@ -51,12 +51,14 @@ class SessionMonitor:
             timeout_seconds += FIRST_LINK_SECONDS_PER_BOX * len(self._state.boxes)
         return self._get_silent_seconds(worker_name) > timeout_seconds
 
-    def find_expired(self) -> list[str]:
+    def find_expired(self, responsive_workers: dict[str, Worker]) -> list[str]:
         return [
-            name for name in self._state.workers if self._is_silent(name, SESSION_TIMEOUT_SECONDS)
+            name
+            for name in self._state.workers
+            if name not in responsive_workers and self._is_silent(name, SESSION_TIMEOUT_SECONDS)
         ]
 
-    def get_merge_workers(self) -> dict[str, Worker]:
+    def get_merge_workers(self, responsive_workers: dict[str, Worker]) -> dict[str, Worker]:
         """Return the workers that keep their merges.
 
         A merger that is only slow continues after its round has moved. Two mergers replace each
@@ -67,7 +69,7 @@ class SessionMonitor:
         return {
             name: worker
             for name, worker in self._state.workers.items()
-            if not self._is_silent(name, timeout_seconds)
+            if name in responsive_workers or not self._is_silent(name, timeout_seconds)
         }
 
     def get_responsive_workers(self) -> dict[str, Worker]:
