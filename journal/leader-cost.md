@@ -100,3 +100,19 @@ the 4.2 s of `eaf710d` on a quieter machine, and was not repeated.
 The router now computes its load bound once for each search; its own gain was not measured. Young
 collections still paused a coordinator for up to 0.40 s, seven times over 0.08 s in a rehearsal of seven minutes.
 A status request visits every blob, so the benchmark's progress lines ask for one only when they print it.
+
+## The rules for an overload
+
+These rules (`scale.md`) were expected to cost nothing. Runs of the benchmark on four cores of the shared machine, at a
+load average of 25 to 44, showed otherwise. The first four alternated.
+
+| | `e10cdcd` | `052d17b` | `3c995e3` |
+| --- | --- | --- | --- |
+| Fill to 95%, s | 18.6, 16.5 | 25.6, 21.6 | 18.0 |
+| Refill after the reconnection, s | 11.8, 12.1 | 15.1, 12.5 | 11.2 |
+| Refill after the failover, s | 32.5, 15.1 | 21.5, 7.0 | 15.6 |
+| The leader's CPU per lease, µs | 157, 149 | 172, 156 | 148 |
+| A plan without leasing, for 45 workers and 140 jobs, µs | 156 | 211 | 150 |
+
+Each plan computed every worker's silence three times, and asked for the overload once for each job. It now does each
+once. The cost per lease is thus what it was, and nothing else was tried.
