@@ -315,3 +315,40 @@ forecast decides how much of the wait serves only the end of a burst (`6f91eb7`)
 simpler, but 4 s missed the durable ratio on a busy machine, and 7 s delays steady traffic. One behaviour changed:
 within 11 s of its deadline, a large update in steady traffic waits up to 3 s less. The durable ratio stayed at
 0.225 for 200 MB x 64, and at 0.04 over slow connections.
+
+## The fifth pass
+
+CPU-s/GB on the idle Zen 5 machine with OpenSSL 3.6.5, in the order of the runs. The machine became up to 25% faster
+during the series, for no known reason, so only the columns compare.
+
+| Load | Commit | First | Second | Third |
+| --- | --- | --- | --- | --- |
+| 200 MB x 64, plain | `e10cdcd`; `5d8a22f` | 2.08; 1.57 | 1.77; 1.45 | 1.58; 1.26 |
+| 4 MB x 2,000, TLS | `e10cdcd`; `5d8a22f` | 2.81; 2.37 | 2.39; 2.19 | 2.26; 2.19 |
+| 200 MB x 64, TLS | `5d8a22f` | **2.63** | 2.20 | 2.06 |
+
+All six medians meet their target, three of them by less than the intended 15%. Each change alone, on the busy machine:
+
+| Change | Gain |
+| --- | --- |
+| A timer slack of 2 ms for etcd (`fbc161a`) | 0.23 core against 0.31 and 0.32, in idle clusters side by side. Appends took 4.0 ms against 4.1, and the write gap after a kill 572 ms against 564. |
+| [Larger turns and `vmsplice`](bulk-transport.md#larger-turns-and-sending-without-a-copy) (`f9ef69e`, `87cb6ee`) | At 200 MB, 0.29 in the plain sends and reads, and 0.15 with TLS. About 0.1 over slow connections. |
+| `saxpy` on the event loop (`e19981d`) | 0.08 against 0.11 for each GB from memory, and 0.11 against 0.16 from files. It costs about 20 MB in each worker. That commit's simpler scan was not measured alone. |
+| Home workers from a burst's first lease (`f10960d`) | Calls of `do_handshake` for each slow lease fell from 0.4 to 0.004. They had been 1.4% of a worker's profile. |
+
+| Not kept | Result |
+| --- | --- |
+| Handling events every 10 ms among many transfers | Time slices of one run suggested 1.59 against 1.94. Two clusters side by side gave 1.83 against 1.80, so the first figure was an artifact. |
+| A heap that is never trimmed, without `rep movsb` | 1.88 against 1.80 in the workers |
+| etcd with a backend batch of 0.5 to 1 s, or a heartbeat of 80 ms | About 0.02 core each: too little for a change to consensus |
+
+With few boxes, throughput did not change. Three runs each on 12 busy cores showed two costs, whose cause was not
+isolated: ack p99 at 200 MB x 8 without TLS rose from 0.58 to 1.02 s, and the lag at 20 MB x 32 from 0.07 to 0.12 s.
+
+Two comparisons with Flower ran at once to save time, which was a mistake. Lomara fsyncs and Flower does not, and they
+shared a disk: 2 MB x 32 gave 291 updates a second and a ratio of 1.97, against 400 and 2.7 in one run without that
+neighbour. Flower's runs at 200 MB x 16 failed, because both comparisons used one port.
+
+What separates this from the roofline, over slow connections with TLS: Python takes 27% of a worker, the kernel about
+a quarter, libc's copies around `MemoryBIO` 16% and libcrypto 16%, and etcd and the coordinators add 0.5 per GB. At
+200 MB without TLS it is mostly the kernel: TCP on loopback, and 0.63 spooled bytes for each byte.
