@@ -31,7 +31,7 @@ EVALUATION_PRICE = 1e15
 MIN_PRICE = 1e-6
 
 # The mean price follows the price with this time constant, or by this fraction at each refresh
-# while the fleet fills.
+# while the fleet fills. A synchronous job's time constant is one round.
 MEAN_PRICE_SECONDS = 110.0
 FILLING_MEAN_WEIGHT = 0.3
 
@@ -84,17 +84,26 @@ def update_prices(job: JobState, elapsed: float) -> None:
     job.surplus_seconds = min(max(job.lease_seconds, MIN_SURPLUS_SECONDS), MAX_SURPLUS_SECONDS)
     _update_scarcities(job)
     update_difficulty(job, elapsed)
-    # The slots of a synchronous or scarce job vary in a round, which says nothing about the next.
+    price = compute_price(job)
     if job.quota is not None:
-        job.mean_price = compute_price(job, job.level)
-        return
-    weight = (
-        FILLING_MEAN_WEIGHT if job.undecided_fill else -math.expm1(-elapsed / MEAN_PRICE_SECONDS)
-    )
-    mean_price = job.mean_price or 1.0
-    job.mean_price = mean_price * (compute_price(job) / mean_price) ** weight
-    if job.is_scarce:
+        # The price includes this round's surplus or deficit, which decides how many boxes should
+        # wait for the next round. Without it, large and small rounds alternate.
+        mean_price, weight = (
+            job.mean_price or price,
+            _compute_weight(elapsed, job.job.spec.round_seconds),
+        )
+    elif job.undecided_fill:
+        mean_price, weight = job.mean_price or 1.0, FILLING_MEAN_WEIGHT
+    else:
+        mean_price, weight = job.mean_price or 1.0, _compute_weight(elapsed, MEAN_PRICE_SECONDS)
+    job.mean_price = mean_price * (price / mean_price) ** weight
+    if job.is_scarce and job.quota is None:
+        # Its slots vary in a round, which says nothing about the next.
         job.mean_price = max(job.mean_price, compute_price(job, job.level))
+
+
+def _compute_weight(elapsed: float, time_constant: float) -> float:
+    return -math.expm1(-elapsed / time_constant)
 
 
 def _update_scarcities(job: JobState) -> None:
