@@ -61,6 +61,7 @@ class Lookahead:
         market: Market,
         demands: Sequence[tuple[Demand, float]],
         best_job: JobState,
+        best_price: float,
         deficit: float,
         now: float,
     ) -> None:
@@ -70,7 +71,8 @@ class Lookahead:
         """
         self._box = box
         self._market = market
-        self._deficit = max(0.0, deficit)
+        self._best_size = (best_job.count_slots(box.capacity), best_job.compute_units)
+        self._best_rate = best_price * self._best_size[0]
         self._recoverable_rate = 0.0
         if deficit > 0:
             excess = market.find_waiting_price(box, best_job, now) - best_job.price
@@ -82,16 +84,16 @@ class Lookahead:
 
     def plan_lease(self, job: JobState, grant: GrantLease, price: float, best: Plan | None) -> Plan:
         """Return the better of `best` and the plan that starts the lease."""
-        now, free, market = self._now, self._box.box, self._market
+        now, free = self._now, self._box.box
         seconds = estimate_lease_seconds(self._box, job, grant.uplink_mbps, grant.work_fraction)
         slot_count, units, end_time = grant.slot_count, grant.compute_units, now + seconds
         own = (end_time, now, slot_count, units, grant.uplink_mbps)
         recovered_seconds = RECOVERY_PROBABILITY * max(0.0, seconds - RECOVERY_SECONDS)
-        value = (price * slot_count + self._deficit) * seconds
+        value = price * slot_count * seconds
         value -= self._recoverable_rate * recovered_seconds
         free_slots, free_units, time = free.free_slot_count, free.free_compute_units, now
         for other_end_time, _, other_slots, other_units, _ in (*self._slices, own):
-            rate = market.compute_displaced_rate((free_slots, free_units), (slot_count, units))
+            rate = self._compute_forgone_rate((free_slots, free_units), (slot_count, units))
             if other_end_time >= end_time:
                 value -= rate * (end_time - time)
                 break
@@ -107,8 +109,9 @@ class Lookahead:
     def plan_wait(self, best: Plan) -> Plan:
         """Return the better of `best` and the plan that keeps the free capacity idle."""
         now, free = self._now, self._box.box
-        market_rate = self._market.rates[free.free_slot_count, free.free_compute_units]
-        rate = max(0.0, market_rate - self._deficit)
+        size = (free.free_slot_count, free.free_compute_units)
+        market_rate = self._market.rates[size]
+        rate = max(0.0, self._compute_forgone_rate(size, size))
         end_time = min(
             (
                 item.start_time
@@ -129,6 +132,16 @@ class Lookahead:
         value = -rate * (end_time - now + WAIT_PENALTY_SECONDS)
         plan = self._add_valued_demands(Plan(value, None, end_time, [], []), own, None)
         return plan if plan.value > best.value else best
+
+    def _compute_forgone_rate(self, free: tuple[int, float], size: tuple[int, float]) -> float:
+        """Return what `size` of the `free` capacity would earn otherwise.
+
+        The market's rate may come from a job that cannot start here, such as one that runs here
+        already. The part of it that even the best job does not reach is therefore no loss.
+        """
+        market = self._market
+        unreachable = market.compute_displaced_rate(free, self._best_size) - self._best_rate
+        return market.compute_displaced_rate(free, size) - max(0.0, unreachable)
 
     def _value_demand(self, demand: Demand, displaced: float) -> ValuedDemand:
         job = demand.job

@@ -153,8 +153,9 @@ class Placer:
             (demand, contenders[demand.job])
             for demand in islice(filter(None, demands), MAX_DEMAND_COUNT)
         ]
-        lookahead = Lookahead(box, market, displaced, job, float(deficit), now)
-        plan = lookahead.plan_lease(job, grant, float(prices[job.index]), None)
+        price = float(prices[job.index])
+        lookahead = Lookahead(box, market, displaced, job, price, float(deficit), now)
+        plan = lookahead.plan_lease(job, grant, price, None)
         for job, grant in islice(candidates, MAX_CANDIDATE_COUNT - 1):
             plan = lookahead.plan_lease(job, grant, float(prices[job.index]), plan)
         return self._adopt_plan(box, lookahead.plan_wait(plan), now)
