@@ -215,6 +215,32 @@ def test_late_task_preempts_for_leases_that_barely_finish_in_time():
     assert count_outcomes(events)["second", "uploaded"] >= 25
 
 
+def test_task_that_runs_alone_leaves_the_uplink_that_it_hardly_needs():
+    first = create_task("first", train_seconds=600, round_seconds=600)
+    workload = create_workload(
+        [create_boxes(20)], [first, create_task("late", start_seconds=300)], 950
+    )
+    events, report = simulate(workload)
+    assert count_outcomes(events)["first", "revoked"] == 0
+    assert report.tasks["late"].worst_share >= 0.9
+
+
+def test_task_that_runs_alone_takes_the_uplink_that_shortens_its_lease():
+    workload = create_workload([create_boxes(1)], [create_task("large", update_mb=100)], 10)
+    start = next(event for event in simulate(workload)[0] if isinstance(event, LeaseStart))
+    assert start.uplink_mbps > 9.4
+
+
+def test_long_leases_get_the_slots_beside_a_task_that_needs_every_box():
+    keys = {"train_seconds": 600, "round_seconds": 600}
+    tasks = [create_task(name, **keys) for name in ("scarce", "a", "b", "c")]
+    tasks.append(create_task("short", train_seconds=40))
+    workload = create_workload([create_boxes(100)], tasks, weights={"scarce": 4})
+    scheduler = start_simulation(workload).controller.scheduler
+    for status in map(scheduler.explain, "abc"):
+        assert status.running_slot_count >= 0.8 * status.entitled_slot_count
+
+
 def test_synchronous_task_at_max_leases_does_not_idle_the_fleet():
     keys = {"train_seconds": 30, "round_seconds": 120, "max_staleness": 0, "max_leases": 40}
     tasks = [create_task("limited", **keys), *(create_task(name) for name in "ab")]

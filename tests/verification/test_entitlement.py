@@ -8,7 +8,7 @@ import pytest
 from scipy.optimize import linprog
 from support.histories import check_events, create_boxes, create_lease, create_task
 
-from lomara.verification import history
+from lomara.verification import entitlement, history
 
 
 def get_entitled_slots(*parts):
@@ -121,6 +121,13 @@ def test_entitlement_equals_manual_division(case):
     parts, expected = CASES[case]
 
     assert get_entitled_slots(*parts) == pytest.approx(expected, rel=1e-4)
+
+
+def test_failure_of_the_solver_is_an_error_and_not_a_lower_entitlement(monkeypatch):
+    monkeypatch.setattr(entitlement, "solve_program", lambda *arguments: None)
+
+    with pytest.raises(RuntimeError, match="linear program failed"):
+        get_entitled_slots(create_boxes(10), create_tasks("abc"))
 
 
 def divide_per_box(boxes, tasks):

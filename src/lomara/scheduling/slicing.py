@@ -18,6 +18,8 @@ TRANSFER_MARGIN = 1.01
 LAST_LEASE_FACTOR = 1.2
 # A lease leaves each other usable slot this fraction of an even share of the uplink.
 UPLINK_RESERVE = 0.3
+# To leave uplink for a task that may yet be submitted, a lease takes up to this many times as long.
+SPARE_STRETCH = 1.03
 # A lease is not granted on a slice that makes it this many times longer than the suitable one.
 MAX_STRETCH = 3.0
 NEGLIGIBLE_UPLOAD_FRACTION = 0.1  # Of the training time.
@@ -107,6 +109,11 @@ def _choose_uplink(
     ):
         reserve = _compute_uplink_reserve(box, profile)
         uplink = min(suitable, max(free_uplink - reserve, free_uplink / (other_lease_count + 1)))
+    elif free.free_slot_count > 1 and job.compute_units < free.free_compute_units:
+        # No job can use the other slots, but one may be submitted during this lease.
+        seconds = SPARE_STRETCH * estimate_lease_seconds(box, job, free_uplink, 1.0)
+        least_uplink = compute_least_uplink(box, job, seconds, 1.0)
+        uplink = min(free_uplink, max(free_uplink / free.free_slot_count, least_uplink))
     elif free_uplink <= suitable * LAST_LEASE_FACTOR:
         uplink = free_uplink
     else:
