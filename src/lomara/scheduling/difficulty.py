@@ -26,7 +26,7 @@ DECAY_PER_WINDOW = 0.6
 RETAINED_FRACTION = 0.3
 MAX_CORRECTION = 3.0
 # A job that needs nearly every box in every round, the first too, has some correction in advance.
-NEEDED_BOXES_WEIGHT = 2.0
+NEEDED_BOXES_WEIGHT = 0.8
 NEEDED_BOXES_EXPONENT = 4
 
 

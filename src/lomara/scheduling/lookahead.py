@@ -15,7 +15,7 @@ from lomara.scheduling.markets import Market
 # A later lease is worth this fraction of one that starts now.
 DISCOUNT = 0.8
 # A job's price returns to its mean with this time constant.
-PRICE_MEMORY_SECONDS = 20.0
+PRICE_MEMORY_SECONDS = 15.0
 # A job's future rounds are worth this much more than its mean price, before their scarcity.
 BASE_PREMIUM = 0.35
 # When other leases can fill a gap, this fraction of a short lease still stays idle: more if the

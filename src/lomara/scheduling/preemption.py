@@ -33,7 +33,7 @@ RISK_SHARE = 0.92
 RISK_PRICE_FACTOR = 8.0
 RISK_REMAINING_SECONDS = 60.0  # It waits for a lease that ends sooner.
 # A victim's windows stay above this share after they lose the preempted device time.
-VICTIM_SHARE = 0.915
+VICTIM_SHARE = 0.918
 VICTIM_FILL = 0.95  # Of the slots of its floor.
 # The period of a reservation for which leases were preempted.
 HANDOVER_PERIOD = -1

@@ -15,8 +15,8 @@ MAX_LOGARITHM = 5.0
 # Before its factor, the urgency is 1 at this forecast share. It grows e times for each SHARE_SCALE
 # below, and linearly after MAX_EXPONENT of those, so that one job's loss does not idle the fleet.
 CRITICAL_SHARE = 0.96
-SHARE_SCALE = 0.024
-MAX_EXPONENT = 2.5
+SHARE_SCALE = 0.03
+MAX_EXPONENT = 2.1
 # Over this range above the safe share, the price passes from all device time to the useful part.
 SAFE_SHARE = 0.935
 USEFUL_SHARE_RANGE = 0.06
@@ -37,7 +37,7 @@ FILLING_MEAN_WEIGHT = 0.3
 
 # The scarcity of a round scales the job's price in it. It is about 1 when the job can still reach
 # this multiple of the boxes that it needs.
-SCARCE_REACH = 1.2
+SCARCE_REACH = 1.1
 SCARCITY_EXPONENT = 3.0
 MIN_SCARCITY = 0.1
 MAX_SCARCITY = 2.0
@@ -87,23 +87,17 @@ def update_prices(job: JobState, elapsed: float) -> None:
     price = compute_price(job)
     if job.quota is not None:
         # The price includes this round's surplus or deficit, which decides how many boxes should
-        # wait for the next round. Without it, large and small rounds alternate.
-        mean_price, weight = (
-            job.mean_price or price,
-            _compute_weight(elapsed, job.job.spec.round_seconds),
-        )
+        # wait for the next round. The forecast share includes it only once the round has ended.
+        weight = -math.expm1(-elapsed / job.job.spec.round_seconds) if job.mean_price else 1.0
     elif job.undecided_fill:
-        mean_price, weight = job.mean_price or 1.0, FILLING_MEAN_WEIGHT
+        weight = FILLING_MEAN_WEIGHT
     else:
-        mean_price, weight = job.mean_price or 1.0, _compute_weight(elapsed, MEAN_PRICE_SECONDS)
+        weight = -math.expm1(-elapsed / MEAN_PRICE_SECONDS)
+    mean_price = job.mean_price or 1.0
     job.mean_price = mean_price * (price / mean_price) ** weight
     if job.is_scarce and job.quota is None:
         # Its slots vary in a round, which says nothing about the next.
         job.mean_price = max(job.mean_price, compute_price(job, job.level))
-
-
-def _compute_weight(elapsed: float, time_constant: float) -> float:
-    return -math.expm1(-elapsed / time_constant)
 
 
 def _update_scarcities(job: JobState) -> None:

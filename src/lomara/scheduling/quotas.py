@@ -15,7 +15,7 @@ START_WINDOW_FRACTION = 0.9
 SHAPE_LEARNING_RATE = 0.5
 MAX_BURST_FACTOR = 1.5
 # Rounds differ, so the forecast share is lowered by this much.
-FORECAST_MARGIN = 0.02
+FORECAST_MARGIN = 0.01
 
 _PHASES = np.linspace(0.0, 1.0, 17)
 
