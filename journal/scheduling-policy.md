@@ -229,3 +229,39 @@ withholds timings was planned for ever with 1.5 times its training time. The sim
 Training is now taken to be a lease's duration less its estimated transfers. On a real cluster, in one run each, the
 synchronous task's share rose from 0.739 to 1.097 without faults, and from 0.749 to 1.065 through five leader faults.
 A slow link then looks like slow training, which was not tested.
+
+## Reading single decisions
+
+The worst share of a run is too noisy to rank small changes: a 1% change of one constant moved its mean over 28 workloads
+by 2.4 thousandths. A soft minimum over all tasks and windows, with a temperature of 0.02, moved by 0.1 (standard error 0.6).
+Changes below are in thousandths of that soft share, unless stated.
+
+We then logged every decision in which the lookahead took a much cheaper job than the best, and each synchronous job's price
+through its rounds. We also drew 200 workloads of 2 to 6 buffered tasks in which no short job needs over 60% of its boxes.
+
+| Fault | Evidence | Gain of its fix |
+| --- | --- | --- |
+| The market's rate for a free slot included the job that ran in the slot beside it. Every plan lost that rate, so the shortest lease won at any price. | Three tasks with leases of 600 s got 5 of their 25 slots, and a short one 100. | They get 21 or 22. Nothing measurable on generated workloads (z = -0.1 in 335 pairs). |
+| A synchronous job's mean price ignored the present round until it ended. | A round of 138 leases for a quota of 171 left it at 15, and one of 226 at 340. | +2.1 to +3.0 on 28 workloads with synchronous tasks, for time constants of 0.7 and 1.5 rounds |
+| A task that ran alone took the whole uplink, even for 2 MB after 600 s of training. | A second task got 0.65 beside an idle slot. | 168 of the 200 small workloads pass, against 160, at the same throughput |
+| Seven constants were too aggressive. | Two evolution strategies over 15 and 16 constants, with 335 and 218 pairs of runs | 173 of the 200; +3.3 on 69 marginal workloads |
+
+On those 69, all four together gave +4.6 (standard error 0.7) and 0.6% more throughput.
+
+| Tried and dropped | Result |
+| --- | --- |
+| Thin slices that last until the next version, for a job at risk | 21 to 24 of 40 pass, against 22, with 2 to 5% fewer updates. It trains nothing more, and it does not even raise the share. |
+| A higher price for jobs with a small entitlement | The worst share fell by 2.6. |
+| Starting a synchronous round's later leases as late as possible; fewer at its opening | +0.1; -1.4 |
+| A synchronous job's lag counts more, or more toward the end of its start window | -3.9; -3.0 |
+| A first fill with prices from 14 trial fills | It fixed `late-among-long`, and changed nine other runs by -10 to +13. A higher gain during the fill does not reach those prices. |
+| A long lease's surplus counts for less than its length; mean prices follow their common trend faster | z = -3.6; z = -0.8 |
+| A deficit lasts in proportion to the other jobs' leases | +0.1 and -0.2 |
+| A box that has served a stalled round keeps room for the next | -0.7 on 129 small workloads with a high `min_updates` |
+| An evolution strategy over 75 constants and variants at once | Noise after 250 pairs, which lacked the workloads with a leader kill through a bug of ours. |
+
+On 40 marginal workloads, 1.3% of the slots waited for a synchronous round, 1.2% had no compute, 1.1% waited for other jobs, and 0.5% ran
+leases that were later revoked. No one cause is left whose removal would close the gap.
+
+`hard-slow-hospitals` shows the limit. A box that runs both 200 MB tasks misses about six rounds of the 2 MB task. With that task's leases at
+their present 41 s, the three shares can be equal only at about 0.78. To reach 0.90, its leases would have to take twice as long as they need.
