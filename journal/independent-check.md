@@ -289,3 +289,56 @@ its new memory rule.
 
 Not covered: preemption of a stopped task on a real cluster, a worker with 1,500 boxes, and the
 heartbeats of 30,000.
+
+## The check of zero-copy downloads and the overload rules
+
+A sixth model, which wrote none of the product, reviewed `e10cdcd..1875249` and repeated the check at
+`1875249` on new seeds, with 4 cores for each run. No run reported a violation, and none was retried.
+
+| Scenario, seed | Faults | Receipts | Versions recomputed | Longest lag, s | Note |
+| --- | --- | --- | --- | --- | --- |
+| `share`, 51 | 5 | 2,608 | 204 | 2.2 | Worst shares 0.956, 0.958, 1.033 and 1.058 |
+| `merge`, 52 | 30 | 2,379 | 524 | 8.2 | |
+| `three`, 53 | 19 | 2,592 | 741 | 5.8 | |
+| `five`, 54 | 19 | 2,828 | 850 | 4.5 | |
+| Deterministic, 45000-45199 | 1,010 | 16,092 | | | |
+| `lomara bench faults --seconds 240`, 251 | 35 | | 367 | 8.4 | 17,999 leases |
+| `lomara bench ingest --insecure --update-mb 20 --box-count 32 --kill aggregator` | 1 | | 21 | 2.0 | No failed lease |
+
+The scenarios use TLS, so only the last run sends without a copy. Scratch fuzzers found no defect either:
+
+- 1,200 frozen transfers, 40 at a time, with aborted readers and the pool's other buffers overwritten.
+  The first 600 had no partial `splice`. The rest had small send buffers, and 3,516 partial ones.
+- The scanner accepted 404 valid updates and none of 3,411 with a NaN, in random parts.
+- 600 sums in steps, of unaligned and read-only terms, matched `accumulate_terms`.
+
+### Two false symptoms of an overload
+
+Both were found by review and reproduced on a leader without sockets, which then ordered 6 of 24 due merges
+at once. Neither is fixed at `1875249`, and neither affects safety.
+
+- A worker that restarts within 1.5 to 5 s counts as slow, although its session is new.
+- So does one whose frame waits 1.5 s for the leader, which clears `queued_workers` before `record_frame`.
+
+With three such nodes, the rules apply for up to 60 s, and a dead merger keeps its merges for 5 s instead of 1.5.
+No run suspended grants. The leader does not log the first stage of an overload, so the runs do not show whether it occurred.
+
+### The three late grants with 120,000 boxes
+
+They were committed before the cut, so the checker's report of promise 5 is a false positive.
+
+- All three leases were acknowledged under the next leader, and are in versions of their tasks. A grant that no
+  quorum had committed would be unknown to that leader.
+- The next leader did not send them: they name `node1`, and the first worker linked to `node2` about 0.5 s after they arrived.
+- A leader sends orders only after their commit. The proxy holds its links as well as etcd's, and is in effect
+  before `fault_start` is recorded, so the frames had passed it by then.
+
+The commit times themselves are not in the files, and where the frames waited is unknown.
+
+### The changed tests
+
+`tests/faults`, `tests/deterministic`, `tests/independent`, `tests/field_cases` and the verifier are unchanged,
+and no other test lost an assertion. The driver's longer wait with `--drain-seconds` cannot hide a lost update: the
+pending list and the manifests are checked as before. It does accept a cancelled task's last rounds as late as they are due.
+
+Not covered: a real overload, a rolling upgrade, power loss, and the scheduler's diff.
