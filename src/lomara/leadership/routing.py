@@ -147,15 +147,13 @@ class UploadRouter:
             job.upload_bytes, job.spec.train_seconds / self._state.time_scale
         ):
             return self._has_space(home_worker, size)
-        lease_count = len(job.leases) + route.expected_count
-        if lease_count < MIN_HOME_LEASE_COUNT * len(route.workers):
+        min_count = MIN_HOME_LEASE_COUNT * len(route.workers)
+        if len(job.leases) + route.expected_count < min_count or home_worker not in route.workers:
             return False
         expected_load = 0.0
         if size and route.expected_count:
             expected_load = route.expected_count * self._estimate_load(job, size, uplink_mbps)
-        return home_worker in route.workers and self._can_accept(
-            home_worker, size, self._get_max_load(expected_load)
-        )
+        return self._can_accept(home_worker, size, self._get_max_load(expected_load))
 
     def _restore_routes(self) -> None:
         """Without this, a new leader would take every worker for idle and overload the first."""
