@@ -244,9 +244,9 @@ through its rounds. We also drew 200 workloads of 2 to 6 buffered tasks in which
 | The market's rate for a free slot included the job that ran in the slot beside it. Every plan lost that rate, so the shortest lease won at any price. | Three tasks with leases of 600 s got 5 of their 25 slots, and a short one 100. | They get 21 or 22. Nothing measurable on generated workloads (z = -0.1 in 335 pairs). |
 | A synchronous job's mean price ignored the present round until it ended. | A round of 138 leases for a quota of 171 left it at 15, and one of 226 at 340. | +2.1 to +3.0 on 28 workloads with synchronous tasks, for time constants of 0.7 and 1.5 rounds |
 | A task that ran alone took the whole uplink, even for 2 MB after 600 s of training. | A second task got 0.65 beside an idle slot. | 168 of the 200 small workloads pass, against 160, at the same throughput |
-| Seven constants were too aggressive. | Two evolution strategies over 15 and 16 constants, with 335 and 218 pairs of runs | 173 of the 200; +3.3 on 69 marginal workloads |
+| Seven constants were too aggressive. | Two evolution strategies over 15 and 16 constants, with 335 and 218 pairs of runs | 172 of the 200; +3.3 on 69 marginal workloads, together with the fix above |
 
-On those 69, all four together gave +4.6 (standard error 0.7) and 0.6% more throughput.
+On those 69, all four together, with a `SCARCE_REACH` of 1.08 instead of the final 1.1, gave +4.6 (standard error 0.7) and 0.6% more throughput.
 
 | Tried and dropped | Result |
 | --- | --- |
