@@ -1,5 +1,6 @@
-"""An exception in a scheduler's observer callback stops neither a command nor a replica."""
+"""An exception in the scheduler stops neither a command, a replica nor the grants."""
 
+import highspy
 import pytest
 from support.replicas import BOX_COUNT, Replicas
 
@@ -53,3 +54,23 @@ def test_task_that_breaks_every_rebuild_can_be_deleted(monkeypatch):
     replicas.leader.advance(replicas.leader.state.time + REBUILD_INTERVAL_SECONDS)
     assert replicas.run_for(5) == BOX_COUNT
     assert replicas.follower.state == replicas.leader.state
+
+
+def test_failing_solver_is_reported_and_leasing_continues_on_an_estimate(monkeypatch, caplog):
+    monkeypatch.setattr(highspy.Highs, "run", lambda self: 1 / 0)
+    replicas = Replicas()
+    replicas.submit_task("a")
+
+    assert replicas.run_for(5) == BOX_COUNT
+    assert replicas.leader.explain_share("a").running_slot_count == BOX_COUNT
+    assert replicas.leader.scheduler_guard.failure_count == 1
+    assert "failed to solve the entitlement" in caplog.text
+
+
+def test_failed_plan_is_reported_and_leasing_continues(monkeypatch):
+    replicas = Replicas()
+    replicas.submit_task("a")
+    monkeypatch.setattr(replicas.leader.scheduler, "plan", lambda: 1 / 0)
+
+    assert replicas.run_for(5) == BOX_COUNT
+    assert replicas.leader.scheduler_guard.failure_count == 1

@@ -274,7 +274,8 @@ def test_box_with_a_slow_real_uplink_stops_getting_leases_that_it_cannot_finish(
     events, _ = simulate(create_workload([create_boxes(20, 1)], [task], 500, events=[throttle]))
     outcomes = count_outcomes(events)
     assert outcomes["a", "uploaded"] == 50
-    assert outcomes["a", "expired"] + outcomes["a", "revoked"] <= 20
+    assert outcomes["a", "expired"] <= 20
+    assert outcomes["a", "revoked"] <= 5
 
 
 @pytest.mark.parametrize(("min_work_fraction", "expected_count"), [(1.0, 10), (0.3, 20)])

@@ -12,7 +12,6 @@ from lomara.core.commands import (
     EndSession,
     ExpireLeases,
     GrantLease,
-    PreemptLease,
     SplitJob,
     StartEpoch,
     StartSession,
@@ -218,16 +217,9 @@ class Controller:
             if groups:
                 self.apply(SplitJob(groups))
 
-    def _generate_decisions(self, scheduler: Scheduler) -> Iterator[GrantLease | PreemptLease]:
-        with _contain_failure("scheduler"):
-            for decision in scheduler.plan():
-                yield decision
-                if self.scheduler_guard.scheduler is not scheduler:
-                    return
-
     def _plan_leases(self, should_stop: Callable[[], bool]) -> None:
         state, scheduler, granted_count = self.state, self.scheduler, len(self._granted)
-        for decision in islice(self._generate_decisions(scheduler), MAX_DECISIONS_PER_PLAN):
+        for decision in islice(self.scheduler_guard.plan(), MAX_DECISIONS_PER_PLAN):
             if not isinstance(decision, GrantLease):
                 self.apply(decision)
                 continue

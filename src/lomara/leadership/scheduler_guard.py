@@ -1,9 +1,10 @@
-"""Keeps an exception in the scheduler's observer callbacks out of the state machine."""
+"""Keeps an exception in the scheduler out of the state machine, and reports it."""
 
 import logging
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
+from lomara.core.commands import Command
 from lomara.core.observer import StateObserver
 from lomara.core.state import ClusterState
 from lomara.protocol.errors import LomaraError
@@ -43,9 +44,20 @@ class SchedulerGuard(StateObserver):
             raise LomaraError("unavailable", f"the scheduler failed: {self.last_error!r}")
         return self.scheduler
 
+    def plan(self) -> Iterator[Command]:
+        """Yield the scheduler's decisions, until it fails in planning or in a notification."""
+        scheduler = self.get_scheduler()
+        try:
+            for decision in scheduler.plan():
+                yield decision
+                if self.scheduler is not scheduler:
+                    return
+        except Exception as error:
+            self._record_failure(error)
+
     def _create_scheduler(self, saved: bytes | None) -> Scheduler | None:
         try:
-            return Scheduler(self._state, saved)
+            return Scheduler(self._state, saved, self._record_solver_failure)
         except Exception as error:
             self._record_failure(error)
             return None
@@ -63,4 +75,11 @@ class SchedulerGuard(StateObserver):
     def _record_failure(self, error: Exception) -> None:
         logger.error("the scheduler failed, and will be rebuilt from the state", exc_info=error)
         self.scheduler, self.last_error = None, error
+        self.failure_count += 1
+
+    def _record_solver_failure(self, error: Exception) -> None:
+        logger.error(
+            "the scheduler failed to solve the entitlement, and uses an estimate", exc_info=error
+        )
+        self.last_error = error
         self.failure_count += 1

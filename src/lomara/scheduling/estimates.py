@@ -11,7 +11,9 @@ from lomara.scheduling.jobs import JobState
 JOB_HISTORY_LENGTH = 200
 # A measured uplink below this fraction of the slice means that the link is the bottleneck.
 UPLINK_SHORTFALL = 0.85
-# A measured limit is forgotten after this long, so that a recovered link is leased again.
+# A stalled server looks like a slow link, and a limit can prevent the lease that would correct it.
+# So a limit lasts as long as the upload did, times this factor for each slow one in a row.
+UPLINK_LIMIT_GROWTH = 4.0
 UPLINK_LIMIT_SECONDS = 600.0
 # Shorter phases are mostly latency, and say little about speed.
 MIN_MEASURED_SECONDS = 2.0
@@ -48,12 +50,14 @@ def record_upload(box: BoxState, job: JobState, lease: Lease, release: Release, 
         train_seconds = min(now, lease.deadline) - lease.start_time - transfer_seconds
     if train_seconds >= MIN_MEASURED_SECONDS:
         _record_training(box, job, train_seconds / lease.work_fraction)
-    if release.upload_seconds >= MIN_MEASURED_SECONDS:
-        uplink_mbps = job.upload_megabits / release.upload_seconds
-        if uplink_mbps < UPLINK_SHORTFALL * lease.uplink_mbps:
-            box.uplink_limit, box.uplink_limit_expiry = uplink_mbps, now + UPLINK_LIMIT_SECONDS
-        elif uplink_mbps > box.uplink_limit:
-            box.uplink_limit = math.inf
+    uplink_mbps = job.upload_megabits / max(release.upload_seconds, 1e-9)
+    if (
+        release.upload_seconds >= MIN_MEASURED_SECONDS
+        and uplink_mbps < UPLINK_SHORTFALL * lease.uplink_mbps
+    ):
+        _limit_uplink(box, uplink_mbps, release.upload_seconds, now)
+    elif min(uplink_mbps, lease.uplink_mbps) > box.slow_uplink_mbps:
+        box.uplink_limit, box.slow_upload_count = math.inf, 0
 
 
 def record_expiry(box: BoxState, job: JobState, lease: Lease, release: Release, now: float) -> None:
@@ -67,8 +71,15 @@ def record_expiry(box: BoxState, job: JobState, lease: Lease, release: Release, 
         upload_seconds = release.upload_seconds + max(0.0, lease.deadline - now)
         uplink_mbps = job.upload_megabits / upload_seconds
         if uplink_mbps < UPLINK_SHORTFALL * lease.uplink_mbps:
-            box.uplink_limit = min(box.uplink_limit, UPLINK_SHORTFALL * uplink_mbps)
-            box.uplink_limit_expiry = now + UPLINK_LIMIT_SECONDS
+            limit = min(box.uplink_limit, UPLINK_SHORTFALL * uplink_mbps)
+            _limit_uplink(box, limit, release.upload_seconds, now)
+
+
+def _limit_uplink(box: BoxState, uplink_mbps: float, upload_seconds: float, now: float) -> None:
+    seconds = upload_seconds * UPLINK_LIMIT_GROWTH ** min(box.slow_upload_count + 1, 8)
+    box.uplink_limit = box.slow_uplink_mbps = uplink_mbps
+    box.uplink_limit_expiry = now + min(seconds, UPLINK_LIMIT_SECONDS)
+    box.slow_upload_count += 1
 
 
 def record_failure(box: BoxState, job_name: str, now: float) -> None:

@@ -86,6 +86,8 @@ class BoxState:
         "leases",
         "preemption_time",
         "reservations",
+        "slow_uplink_mbps",
+        "slow_upload_count",
         "slowdown",
         "uplink_bin",
         "uplink_limit",
@@ -108,6 +110,8 @@ class BoxState:
         self.is_speed_measured = False
         self.uplink_limit = math.inf  # The measured uplink, while it is below the declared one.
         self.uplink_limit_expiry = 0.0
+        self.slow_upload_count = 0  # In a row.
+        self.slow_uplink_mbps = 0.0  # The last limit, also after it has expired.
         self.preemption_time = -math.inf
         self.wake_time = 0.0  # When a box that waits for a job is examined again.
 
@@ -170,6 +174,18 @@ class Fleet:
         self._online[state.index] = state.is_online
         self.change_count += 1
         return state
+
+    def drop_unused_groups(self) -> bool:
+        """Return whether the groups were numbered anew, because most had no box."""
+        if len(self.groups) <= 2 * len(self.boxes):
+            return False
+        self.groups = list(dict.fromkeys(box.group for box in self.indexed_boxes))
+        used = set(self.groups)
+        self._groups_by_key = {k: g for k, g in self._groups_by_key.items() if g in used}
+        for index, group in enumerate(self.groups):
+            group.index = index
+        self._group_indices = array("q", [box.group.index for box in self.indexed_boxes])
+        return True
 
     def take_snapshot(self, *, include_offline: bool = False) -> FleetSnapshot:
         indices = np.flatnonzero(np.array(self._online) | include_offline)

@@ -1,7 +1,7 @@
 """Keeps every job's entitlement and targets current, within a bounded time per call."""
 
 import math
-from collections.abc import Generator, Sequence
+from collections.abc import Callable, Generator, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
@@ -58,7 +58,14 @@ def list_claims(state: ClusterState, consumers: Sequence[tuple[str, ...]]) -> li
 
 
 class Planner:
-    def __init__(self, state: ClusterState, fleet: Fleet, placer: Placer) -> None:
+    def __init__(
+        self,
+        state: ClusterState,
+        fleet: Fleet,
+        placer: Placer,
+        report_error: Callable[[Exception], None],
+    ) -> None:
+        self._report_error = report_error
         self._state = state
         self._fleet = fleet
         self.capacity: FloatArray = np.zeros(3)  # Online slots, compute and uplink.
@@ -225,7 +232,11 @@ class Planner:
             if len(jobs) * pass_seconds > 2 * MAX_STEP_SECONDS:
                 self._resume_time = self._state.time + DEBOUNCE_SECONDS * self._state.time_scale
                 yield 0.0
-        result = yield from compute_entitlements(requirements, self._claims, maximums, census)
+        try:
+            result = yield from compute_entitlements(requirements, self._claims, maximums, census)
+        except Exception as error:  # The last entitlement serves until the next solution.
+            self._report_error(error)
+            return
         class_indices = np.full(len(self._fleet.boxes), -1)
         class_indices[fleet.box_indices] = result.class_indices
         self._adopt(result.slot_counts, box_counts)

@@ -1,6 +1,6 @@
 """The scheduler: it observes the state on every replica, and decides leases on the leader."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 import msgspec
 import numpy as np
@@ -60,13 +60,16 @@ class SavedScheduler(msgspec.Struct):
 
 
 class Scheduler(StateObserver):
-    def __init__(self, state: ClusterState, saved: bytes | None = None) -> None:
+    def __init__(
+        self, state: ClusterState, saved: bytes | None, report_error: Callable[[Exception], None]
+    ) -> None:
+        self._report_error = report_error
         self._state = state
         self._fleet = Fleet()
         self._jobs: dict[str, JobState] = {}
         self._timers = BoxTimers()
         self._placer = Placer([], self._timers)
-        self._planner = Planner(state, self._fleet, self._placer)
+        self._planner = Planner(state, self._fleet, self._placer, report_error)
         self._queue = BoxQueue(self._fleet)
         self._removed_job: JobState | None = None  # The last one, which a split may replace.
         self._are_jobs_changed = True
@@ -118,9 +121,10 @@ class Scheduler(StateObserver):
 
     def plan(self) -> Iterator[GrantLease | PreemptLease]:
         """Yield the decisions that are due. The caller applies each one before it resumes."""
-        now, planner, queue = self._state.time, self._planner, self._queue
+        now, queue = self._state.time, self._queue
         self._count_backlog()
         self._prepare(now)
+        planner = self._planner
         self.has_pending_work = planner.has_pending_step
         if not planner.has_targets or planner.is_awaiting_composition():
             return
@@ -182,6 +186,9 @@ class Scheduler(StateObserver):
         return find_obstacles(requirements, self._fleet.take_snapshot(include_offline=True))
 
     def _prepare(self, now: float) -> None:
+        if self._fleet.drop_unused_groups():
+            self._planner = Planner(self._state, self._fleet, self._placer, self._report_error)
+            self._are_jobs_changed = True
         planner = self._planner
         if self._are_jobs_changed:
             self._are_jobs_changed = False

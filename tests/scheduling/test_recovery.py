@@ -1,0 +1,55 @@
+"""What the scheduler has learned about a box never keeps it idle or in memory for long."""
+
+import gc
+
+import pytest
+from msgspec.structs import replace
+from support.replicas import BOX_COUNT, WORKER_INFO, Replicas
+from support.scheduling import create_boxes, create_task, create_workload, start_simulation
+
+from lomara.protocol.box import Hello, Release
+from lomara.protocol.link import BoxJoined, BoxSent, ReportFrame
+from lomara.scheduling.fleet import BoxGroup
+
+
+def send_reports(replicas, reports):
+    worker = replicas.leader.state.workers[WORKER_INFO.name]
+    frame = ReportFrame(worker.last_sequence + 1, reports)
+    replicas.leader.receive(WORKER_INFO.name, worker.session, frame)
+
+
+def count_groups():
+    gc.collect()
+    return sum(type(item) is BoxGroup for item in gc.get_objects())
+
+
+@pytest.mark.parametrize("outcome", ["expired", "uploaded"])
+def test_upload_to_a_paused_server_does_not_idle_its_box(outcome):
+    task = create_task("a", update_mb=5, train_seconds=4, round_seconds=12, max_staleness=0)
+    simulator = start_simulation(create_workload([create_boxes(10, 1)], [task]), 45)
+    boxes = list(simulator.controller.state.boxes.values())[:5]
+    while any(box.free_slot_count for box in boxes):
+        simulator.run_until(simulator.timeline.now)
+    for box in boxes:
+        release = Release(next(iter(box.leases)), outcome, None, 0.4, 4.0, 14.0)
+        simulator._worker.reports.append(BoxSent(release))
+    sequences = [box.next_sequence for box in boxes]
+
+    simulator.run_until(simulator.timeline.now + 240)
+    for box, sequence in zip(boxes, sequences, strict=True):
+        assert box.next_sequence - sequence >= 12
+
+
+def test_capacities_that_no_box_declares_any_more_are_forgotten():
+    initial_count = count_groups()
+    replicas = Replicas()
+    replicas.submit_task("a")
+    box = replicas.leader.state.boxes["box0"]
+    for index in range(200):
+        capacity = replace(box.capacity, datasets=("data", f"export-{index}"))
+        hello = Hello(1, box.name, box.site, capacity, [], [])
+        send_reports(replicas, [BoxJoined(index + 2, hello)])
+        replicas.run_for(0.25)
+
+    assert replicas.leader.explain_share("a").running_slot_count == BOX_COUNT
+    assert count_groups() - initial_count <= 40
