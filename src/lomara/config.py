@@ -24,6 +24,8 @@ NODE_FILE_NAME = "node.toml"
 TICKET_SECRET_FILE_NAME = "ticket.secret"
 # In the data directory of a new cluster's coordinators: the only permission to bootstrap etcd.
 BOOTSTRAP_FILE_NAME = "bootstrap"
+# Every generated node.toml of format 1 has this spool_budget_mb, which no operator chose.
+_FORMAT_1_SPOOL_BUDGET_MB = 20_000
 
 # Offsets from a node's base port.
 COORDINATOR_PORT = 0
@@ -149,13 +151,14 @@ class ClusterConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
 class NodeSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """node.toml. Relative paths start at the node directory."""
 
-    format_version: Literal[1] = 1
+    format_version: Literal[1, 2] = 2
     name: Name = "node"
     listen_host: Host = LOOPBACK_HOST
     listen_base_port: Port | None = None  # None: the node's public base_port.
     data_directory: str = "data"  # etcd's files and the blobs.
     spool_directory: str = "spool"  # Unacknowledged uploads; may be lost.
-    spool_budget_mb: PositiveInt = 20_000  # For the node, divided among its workers.
+    # For the node, divided among its workers. None: a share of the disk's free space.
+    spool_budget_mb: PositiveInt | None = None
     memory_budget_mb: PositiveInt = 2_000  # For each worker.
     etcd_binary: str | None = None  # None: the one on PATH, or else a pinned download.
 
@@ -215,8 +218,13 @@ class NodeConfig:
         return self.directory / self.settings.spool_directory
 
     @property
-    def worker_spool_bytes(self) -> int:
-        return self.settings.spool_budget_mb * 1_000_000 // self.spec.worker_count
+    def worker_spool_bytes(self) -> int | None:
+        """None if the budget follows the disk."""
+        budget_mb = self.settings.spool_budget_mb
+        is_generated = (self.settings.format_version, budget_mb) == (1, _FORMAT_1_SPOOL_BUDGET_MB)
+        if budget_mb is None or is_generated:
+            return None
+        return budget_mb * 1_000_000 // self.spec.worker_count
 
     @property
     def worker_memory_bytes(self) -> int:

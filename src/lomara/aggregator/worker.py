@@ -97,6 +97,7 @@ class Worker:
             buffers,
             context.get_memory_share(UPLOAD_MEMORY_SHARE),
             config.worker_spool_bytes,
+            config.spec.worker_count,
         )
         self._reported_spool_bytes = self._spool.capacity_bytes
         self._forecast = ArrivalForecast(context.time_scale)

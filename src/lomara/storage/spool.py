@@ -20,6 +20,8 @@ from lomara.transport.connection import Connection, Consumer
 
 logger = logging.getLogger(__name__)
 
+# Of the space that the disk has for a spool without a budget. The rest is for blobs and etcd.
+DISK_SHARE = 0.75
 _THREAD_COUNT = 8
 # An upload to a file holds one write buffer. Each write hands the GIL to a thread, so large ones
 # cost less. A buffer takes at most 1/32 of the spare memory, so they shrink as uploads multiply.
@@ -72,8 +74,14 @@ class Slot(ABC):
 
 class Spool:
     def __init__(
-        self, directory: Path, buffers: BufferPool, memory_bytes: int, file_bytes: int
+        self,
+        directory: Path,
+        buffers: BufferPool,
+        memory_bytes: int,
+        file_bytes: int | None,
+        worker_count: int = 1,
     ) -> None:
+        """worker_count spools share the disk. With file_bytes=None, they take DISK_SHARE of it."""
         shutil.rmtree(directory, ignore_errors=True)
         directory.mkdir(parents=True)
         self.written_bytes = 0  # To files.
@@ -84,9 +92,10 @@ class Spool:
         self._memory_budget_bytes = memory_bytes
         self._memory_bytes = 0
         self._file_budget_bytes = file_bytes
-        self._file_limit_bytes = min(file_bytes, get_usable_disk_bytes(directory))
+        self._worker_count = worker_count
         self._used_file_bytes = 0
         self._free_file_bytes = 0
+        self._file_limit_bytes = self._compute_file_limit(get_usable_disk_bytes(directory))
         # (path, time freed) by size class. Overwriting a cached file costs a quarter of a new one.
         self._free_files: defaultdict[int, list[tuple[Path, float]]] = defaultdict(list)
         self._file_numbers = count()
@@ -130,13 +139,19 @@ class Spool:
             self._record_failure(error)
         else:
             if time.monotonic() >= self._failure_end_time:
-                owned_bytes = self._used_file_bytes + self._free_file_bytes
-                self._file_limit_bytes = min(self._file_budget_bytes, owned_bytes + usable_bytes)
+                self._file_limit_bytes = self._compute_file_limit(usable_bytes)
 
     async def close(self) -> None:
         await self._tasks.close()
         self._threads.close()
         shutil.rmtree(self._directory, ignore_errors=True)
+
+    def _compute_file_limit(self, usable_disk_bytes: int) -> int:
+        owned_bytes = self._used_file_bytes + self._free_file_bytes
+        available_bytes = owned_bytes + usable_disk_bytes // self._worker_count
+        if self._file_budget_bytes is None:
+            return int(DISK_SHARE * available_bytes)
+        return min(self._file_budget_bytes, available_bytes)
 
     def _get_max_chunk_size(self) -> int:
         buffers = self._buffers

@@ -120,9 +120,6 @@ class _VersionWatcher:
 
 def run_ingest(options: IngestOptions) -> IngestReport:
     settings = NodeSettings(memory_budget_mb=options.memory_budget_mb)
-    round_mb = options.update_mb * options.box_count
-    if round_mb > settings.spool_budget_mb:
-        settings = msgspec.structs.replace(settings, spool_budget_mb=int(round_mb))
     with (
         tempfile.TemporaryDirectory(prefix="lomara-ingest-") as directory,
         LocalCluster.create(
