@@ -17,9 +17,11 @@ def _validate_boxes(state: ClusterState) -> None:
     for box in state.boxes.values():
         held = [lease for lease in box.leases.values() if lease.holding]
         capacity = box.capacity
-        assert box.free_slot_count == capacity.slot_count - sum(x.slot_count for x in held) >= 0
-        assert sum(x.compute_units for x in held) <= capacity.compute_units * (1 + 1e-8)
-        assert sum(x.uplink_mbps for x in held) <= capacity.uplink_mbps * (1 + 1e-8)
+        active = [lease for lease in held if not lease.suspended]
+        assert box.free_slot_count == capacity.slot_count - sum(x.slot_count for x in active) >= 0
+        assert sum(x.compute_units for x in active) <= capacity.compute_units * (1 + 1e-8)
+        assert sum(x.uplink_mbps for x in active) <= capacity.uplink_mbps * (1 + 1e-8)
+        assert len(held) - len(active) <= capacity.max_suspended_leases
         tasks = [task for lease in held for task in lease.tasks]
         assert len(tasks) == len(set(tasks)), f"{box.name} holds two leases of one task"
         assert box.worker is None or box.name in state.workers[box.worker].boxes

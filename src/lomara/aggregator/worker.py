@@ -148,6 +148,8 @@ class Worker:
         match order:
             case link.GrantLeases():
                 self._control.grant_leases(order)
+            case link.SendSlices():
+                pass  # No agent declares room for suspended leases yet.
             case link.SumVerdict():
                 self._sums.apply_verdict(order)
             case link.AccumulateSums() | link.CompactSums() | link.MergeRound() | link.ComposeJob():

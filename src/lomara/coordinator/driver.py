@@ -134,7 +134,7 @@ class Driver:
                 await self._apply_tail(tail)
                 if self._index < tail.head_index:
                     continue
-                box_count = len(self.controller.state.boxes)
+                box_count = self.controller.state.online_box_count
                 timeout = TAKEOVER_SECONDS + TAKEOVER_SECONDS_PER_BOX * box_count
                 takeover_time = max(progress_time + timeout, quorum_time + QUORUM_RECOVERY_SECONDS)
                 if read_time > progress_time + STALLED_LOG_SECONDS:

@@ -1,5 +1,6 @@
 """Reference counts and copy locations of blobs."""
 
+import math
 from collections.abc import Iterable
 
 from lomara.core.context import Context
@@ -11,11 +12,29 @@ BLOB_HORIZON_SECONDS = 300.0
 
 
 def is_referenceable(state: ClusterState, blob: Blob) -> bool:
-    """Whether a new blob has f+1 copies and is not behind the range tombstone."""
+    """Whether a new blob has f+1 copies, and neither was nor can be deleted."""
+    creation_time = get_blob_creation_time(blob.id)
     return (
         len(set(blob.nodes)) >= state.copy_count
-        and get_blob_creation_time(blob.id) >= state.blob_horizon
+        and creation_time >= state.blob_horizon
+        and blob.id not in state.deleted_blobs.get(creation_time, ())
     )
+
+
+def advance_horizon(state: ClusterState) -> None:
+    previous_horizon = state.blob_horizon
+    state.blob_horizon = horizon = state.time - BLOB_HORIZON_SECONDS * state.time_scale
+    if math.ceil(horizon) > math.ceil(previous_horizon):
+        for creation_time in [time for time in state.deleted_blobs if time < horizon]:
+            del state.deleted_blobs[creation_time]
+
+
+def _delete_blob(context: Context, blob_id: str) -> None:
+    """Keep a tombstone until the horizon passes, so that no repeated report can reference it."""
+    state, creation_time = context.state, get_blob_creation_time(blob_id)
+    if creation_time >= state.blob_horizon:
+        state.deleted_blobs.setdefault(creation_time, set()).add(blob_id)
+    context.deleted_blob_ids.append(blob_id)
 
 
 def add_blob(state: ClusterState, blob: Blob) -> str:
@@ -39,15 +58,14 @@ def release_blob(context: Context, blob_id: str | None) -> None:
     stored.reference_count -= 1
     if stored.reference_count == 0:
         del context.state.blobs[blob_id]
-        context.deleted_blob_ids.append(blob_id)
+        _delete_blob(context, blob_id)
 
 
 def discard_blobs(context: Context, blobs: Iterable[Blob]) -> None:
-    """Delete the blobs of a refused report.
-
-    Every reason for a refusal is permanent, so a repeated report cannot reference them later.
-    """
-    context.deleted_blob_ids += [blob.id for blob in blobs if blob.id not in context.state.blobs]
+    """Delete the blobs of a refused report."""
+    for blob in blobs:
+        if blob.id not in context.state.blobs:
+            _delete_blob(context, blob.id)
 
 
 def reconcile_copies(state: ClusterState, node: str, lost: list[str], found: list[str]) -> None:

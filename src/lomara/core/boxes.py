@@ -39,6 +39,7 @@ def join_box(context: Context, worker: Worker, report: BoxJoined) -> None:
     box = state.boxes.get(hello.box)
     if box is None:
         box = state.boxes[hello.box] = Box(hello.box, hello.site, hello.capacity, None, 0, 0, 0, 0)
+        box.next_sequence, box.receipt_floor = state.sequence_floor + 1, state.sequence_floor
     elif box.worker is not None:
         # Joins through two workers can arrive in either order. Closing the displaced connection
         # makes a box whose newer connection lost the race join again.
@@ -62,14 +63,26 @@ def join_box(context: Context, worker: Worker, report: BoxJoined) -> None:
     box.site, box.capacity = hello.site, hello.capacity
     recompute_free_capacity(box)
     for lease in reversed(list(box.leases.values())):
-        if lease.holding and not has_free_capacity(box, 0, 0.0, 0.0):  # The box declares less.
+        if lease.holding and _exceeds_declaration(box, lease):
             _drop_lease(context, lease)
     box.worker, box.connection = worker.info.name, report.connection
     worker.boxes[box.name] = None
     held_ids = {lease.id for lease in box.leases.values() if lease.holding}
     revoked = [lease_id for lease_id in hello.running if lease_id not in held_ids]
     context.send_to_box(box, WelcomeBox(box.name, box.connection, revoked))
+    if held_ids:
+        context.resliced_boxes[box.name] = None
     context.observer.on_box_changed(box)
+
+
+def _exceeds_declaration(box: Box, lease: Lease) -> bool:
+    """Whether a joining box declares too little of what this lease takes."""
+    max_suspended_count = box.capacity.max_suspended_leases
+    if lease.suspended:
+        return sum(x.holding and x.suspended for x in box.leases.values()) > max_suspended_count
+    if lease.change_time is not None and not max_suspended_count:
+        return True
+    return not has_free_capacity(box, 0, 0.0, 0.0)
 
 
 def _drop_lease(context: Context, lease: Lease) -> None:
@@ -89,10 +102,21 @@ def _set_offline(context: Context, box: Box, last_seen_time: float) -> None:
     """The box's leases stop counting at once, and resume if it returns before their deadline."""
     assert box.worker is not None
     del context.state.workers[box.worker].boxes[box.name]
-    box.worker = None
+    box.worker, box.offline_time = None, context.state.time
     for lease in box.leases.values():
         stop_lease(context, lease, "vanished", max(last_seen_time, lease.start_time))
     context.observer.on_box_changed(box)
+
+
+def remove_boxes(context: Context, box_names: list[str]) -> None:
+    """Remove those that are offline and have no lease. Their names stay enrolled at their sites."""
+    state = context.state
+    for name in box_names:
+        box = state.boxes.get(name)
+        if box is not None and box.worker is None and not box.leases:
+            state.sequence_floor = max(state.sequence_floor, box.next_sequence - 1)
+            del state.boxes[name]
+            context.observer.on_box_removed(box)
 
 
 def reset_after_restore(context: Context) -> None:

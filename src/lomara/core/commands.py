@@ -57,6 +57,26 @@ class PreemptLease(Tagged):
     lease: str
 
 
+class ChangeSlices(Tagged):
+    """Give leases of one box new uplink slices, all at once.
+
+    A slice of 0 suspends the lease, and any other resumes it. Other leases keep their slices.
+    """
+
+    box: str
+    uplink_mbps: dict[str, float]  # By lease ID.
+
+
+class StopCancelledLeases(Tagged):
+    """Revoke the leases that serve only cancelled tasks. The leader logs it after a cancel."""
+
+    task: str
+
+
+class RemoveBoxes(Tagged):
+    boxes: list[str]
+
+
 class ExpireLeases(Tagged):
     leases: list[str]
 
@@ -137,6 +157,9 @@ Command = (
     | ApplyReports
     | GrantLease
     | PreemptLease
+    | ChangeSlices
+    | StopCancelledLeases
+    | RemoveBoxes
     | ExpireLeases
     | ReconcileCopies
     | SubmitTask

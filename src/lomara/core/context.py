@@ -13,6 +13,7 @@ class Context:
         self.observer = observer
         self.orders: defaultdict[str, list[Order]] = defaultdict(list)  # By worker name.
         self.deleted_blob_ids: list[str] = []
+        self.resliced_boxes: dict[str, None] = {}  # Those that must be sent their slices.
         # By cancelled job: the boxes whose updates were expected at its last scan. This cache
         # changes no result, so replicas need not agree on it.
         self.expected_boxes: dict[str, list[str]] = {}

@@ -142,7 +142,7 @@ def recompute_free_capacity(box: Box) -> None:
     capacity = box.capacity
     slots, compute, uplink = capacity.slot_count, capacity.compute_units, capacity.uplink_mbps
     for lease in box.leases.values():
-        if lease.holding:
+        if lease.holding and not lease.suspended:
             slots -= lease.slot_count
             compute -= lease.compute_units
             uplink -= lease.uplink_mbps

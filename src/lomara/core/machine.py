@@ -4,7 +4,18 @@ from typing import assert_never
 
 from msgspec.structs import replace
 
-from lomara.core import blobs, boxes, commands, jobs, leases, publication, rounds, tasks, updates
+from lomara.core import (
+    blobs,
+    boxes,
+    commands,
+    jobs,
+    leases,
+    publication,
+    rounds,
+    slices,
+    tasks,
+    updates,
+)
 from lomara.core.context import Context
 from lomara.core.state import Worker
 from lomara.protocol import link
@@ -20,11 +31,13 @@ def apply_command(context: Context, command: commands.Command) -> None:
     match command:
         case commands.GrantLease():
             leases.grant_lease(context, command)
+        case commands.ChangeSlices():
+            slices.change_slices(context, command)
         case commands.ApplyReports():
             _apply_reports(context, command)
         case commands.AdvanceTime(time):
             state.time = max(state.time, time)
-            state.blob_horizon = state.time - blobs.BLOB_HORIZON_SECONDS * state.time_scale
+            blobs.advance_horizon(state)
             for job in state.jobs.values():
                 rounds.advance_round(context, job)
         case commands.StartEpoch(epoch, leader):
@@ -43,6 +56,10 @@ def apply_command(context: Context, command: commands.Command) -> None:
             for lease_id in lease_ids:
                 if lease := leases.find_lease(state, lease_id):
                     leases.expire_lease(context, lease)
+        case commands.StopCancelledLeases(task):
+            rounds.stop_cancelled_leases(context, state.jobs[state.tasks[task].job])
+        case commands.RemoveBoxes(box_names):
+            boxes.remove_boxes(context, box_names)
         case commands.ReconcileCopies(node, lost, found):
             blobs.reconcile_copies(state, node, lost, found)
         case commands.SubmitTask():

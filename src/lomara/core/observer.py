@@ -17,8 +17,17 @@ class StateObserver:
         Not called for a grant: on_lease_started implies it.
         """
 
+    def on_box_removed(self, box: Box) -> None:
+        """The record of an offline box without leases was removed."""
+
     def on_lease_started(self, lease: Lease) -> None:
-        """The lease was granted, or its box reconnected and still runs it."""
+        """The lease was granted, or its box reconnected and still holds it, maybe suspended."""
+
+    def on_lease_suspended(self, lease: Lease) -> None:
+        """The lease was suspended. It may still stop, also as uploaded, without a resumption."""
+
+    def on_lease_resumed(self, lease: Lease) -> None:
+        """The lease was resumed, or it was not suspended and its uplink slice was replaced."""
 
     def on_lease_stopped(
         self, lease: Lease, reason: StopReason, time: float, release: Release | None

@@ -38,11 +38,7 @@ def advance_round(context: Context, job: Job) -> None:
 
 
 def _is_drained(context: Context, job: Job) -> bool:
-    """Whether the job is cancelled and expects no further update.
-
-    Cancelling lets running leases finish: revoking them would erase device time from windows in
-    which the task was still owed its share.
-    """
+    """Whether the job is cancelled and expects no further update."""
     state = context.state
     for task in job.tasks:
         if state.tasks[task].status != "cancelled":
@@ -61,6 +57,19 @@ def _is_update_expected(state: ClusterState, job: Job, box_name: str) -> bool:
         return False
     lease = state.boxes[box_name].leases[job.leases[box_name]]
     return lease.decision == "open" and (lease.running or not lease.holding)
+
+
+def stop_cancelled_leases(context: Context, job: Job) -> None:
+    """An update that is completely uploaded may still be acknowledged and published.
+
+    A merged lease continues while any of its tasks is not cancelled.
+    """
+    tasks = context.state.tasks
+    for lease in get_job_leases(context.state, job):
+        statuses = {tasks[name].status for name in lease.tasks if name in tasks}
+        if lease.holding and statuses == {"cancelled"}:
+            revoke_lease(context, lease)
+    advance_round(context, job)
 
 
 def revoke_unusable_leases(context: Context, job: Job) -> None:

@@ -40,6 +40,10 @@ class Lease(Record):
     holding: bool = True  # It holds capacity on the box until the box confirms a release.
     running: bool = True  # It is holding, not revoked, and its box is online.
     decision: Literal["open", "acknowledged", "rejected"] = "open"
+    # It takes none of the box's slots, compute or uplink. `holding` and `running` stay true.
+    suspended: bool = False
+    suspended_seconds: float = 0.0  # In the suspensions that have ended.
+    change_time: float | None = None  # When it was last suspended or given another slice.
 
 
 class Box(Record):
@@ -56,6 +60,7 @@ class Box(Record):
     # A finished lease was acknowledged if its sequence is above receipt_floor and not listed.
     rejections: dict[int, ErrorCode] = field(default_factory=dict)
     receipt_floor: int = 0
+    offline_time: float = -1.0  # When it last went offline. Negative: not yet.
 
 
 class ManifestEntry(Struct, gc=False):
@@ -216,6 +221,10 @@ class ClusterState(Struct):
     next_round_id: int = 1
     # A range tombstone: a blob created before this time can gain no first reference.
     blob_horizon: float = 0.0
+    # The IDs of deleted blobs that the horizon has not passed, by creation time. Never iterated.
+    deleted_blobs: dict[int, set[str]] = {}
+    # The greatest lease sequence number of any removed box. A new box continues after it.
+    sequence_floor: int = 0
     tenant_weights: dict[str, float] = {}  # An unlisted tenant has weight 1.
     tasks: dict[str, Task] = {}
     jobs: dict[str, Job] = {}
@@ -231,3 +240,12 @@ class ClusterState(Struct):
         default_factory=lambda: {"serial": [], "box": [], "site": [], "user": []}
     )
     audit_log: list[AuditEntry] = []
+
+    def __post_init__(self) -> None:
+        for box in self.boxes.values():
+            if box.worker is None and box.offline_time < 0:  # Release 0.1 stored no such time.
+                box.offline_time = self.time
+
+    @property
+    def online_box_count(self) -> int:
+        return sum(len(worker.boxes) for worker in self.workers.values())

@@ -8,13 +8,16 @@ from itertools import islice
 from lomara.core.commands import (
     AdvanceTime,
     ApplyReports,
+    ChangeTask,
     Command,
     EndSession,
     ExpireLeases,
     GrantLease,
+    RemoveBoxes,
     SplitJob,
     StartEpoch,
     StartSession,
+    StopCancelledLeases,
 )
 from lomara.core.context import Context
 from lomara.core.machine import apply_command
@@ -26,6 +29,7 @@ from lomara.leadership.grants import GrantWriter
 from lomara.leadership.merging import MergeDispatcher
 from lomara.leadership.overload import OverloadDetector
 from lomara.leadership.repair import Repairer
+from lomara.leadership.retirement import BoxRetirement
 from lomara.leadership.routing import UploadRouter
 from lomara.leadership.scheduler_guard import SchedulerGuard
 from lomara.leadership.sessions import SessionMonitor, create_directory
@@ -81,6 +85,7 @@ class Controller:
         self._new_links: set[str] = set()  # The workers that connected during the open batch.
         self._evaluated_splits: dict[str, int] = {}  # The round ID last judged, by job.
         self._expiry = ExpiryQueue(state)
+        self._retirement = BoxRetirement(state)
         self._grants = GrantWriter(state)
         self._router = UploadRouter(state)
         self._overload = OverloadDetector(state)
@@ -120,6 +125,7 @@ class Controller:
             apply_command(self._context, command)
         self._context.orders.clear()
         self._context.deleted_blob_ids.clear()
+        self._context.resliced_boxes.clear()
         self.scheduler_guard.follow()
 
     def start_epoch(self, epoch: int, leader: str) -> None:
@@ -133,6 +139,8 @@ class Controller:
         """Raise LomaraError, and log nothing, if the state machine refuses the command."""
         apply_command(self._context, command)
         self._commands.append(command)
+        if type(command) is ChangeTask and command.action == "cancel":
+            self.apply(StopCancelledLeases(command.task))
 
     def advance(self, now: float) -> None:
         if now > self.state.time:
@@ -187,6 +195,8 @@ class Controller:
             self.apply(EndSession(worker_name))
         if lease_ids := self._expiry.take_expired():
             self.apply(ExpireLeases(lease_ids))
+        if box_names := self._retirement.find_retired_boxes():
+            self.apply(RemoveBoxes(box_names))
         self._plan_splits()
         merge_workers = self.sessions.get_merge_workers(responsive_workers)
         self._merger.plan(merge_workers, self.sessions.linked_workers)
@@ -242,14 +252,16 @@ class Controller:
     @property
     def has_orders(self) -> bool:
         """Whether `take_output` has an order that should not wait for the next heartbeat."""
-        return bool(self._granted) or any(self._context.orders.values())
+        context = self._context
+        return bool(self._granted or context.resliced_boxes) or any(context.orders.values())
 
     def take_output(self) -> tuple[list[Command], dict[str, list[Order]]]:
         """Return the commands to commit, and the orders to send only after they commit."""
         context = self._context
-        for worker_name, order in self._grants.create_orders(self._granted):
+        for worker_name, order in self._grants.create_orders(self._granted, context.resliced_boxes):
             context.orders[worker_name].append(order)
         self._granted.clear()
+        context.resliced_boxes.clear()
         directory = create_directory(self.state)
         recipients = self._new_links if directory == self._directory else self.state.workers
         for worker_name in recipients:

@@ -1,9 +1,11 @@
 """The orders that deliver leases to boxes."""
 
+from collections import defaultdict
 from collections.abc import Iterable, Iterator
 
 from lomara.core.blobs import get_blob
 from lomara.core.leases import get_lease_jobs
+from lomara.core.slices import list_changed_slices
 from lomara.core.state import ClusterState, Lease, Worker
 from lomara.protocol.link import (
     DisconnectBox,
@@ -12,6 +14,7 @@ from lomara.protocol.link import (
     LeaseTerms,
     Order,
     RevokeLease,
+    SendSlices,
 )
 from lomara.protocol.tasks import Member
 
@@ -34,6 +37,7 @@ def _create_terms(state: ClusterState, lease: Lease) -> LeaseTerms:
         max_update_norm=job.max_update_norm,
         max_sample_count=job.max_sample_count,
         buffer_tensors=job.spec.optimizer.buffer_tensors,
+        is_uplink_fixed=job.spec.uplink_mbps is not None,
     )
 
 
@@ -42,14 +46,21 @@ class GrantWriter:
         self._state = state
         self._terms: dict[str, LeaseTerms] = {}  # The last used, by job name.
 
-    def create_orders(self, leases: Iterable[Lease]) -> Iterator[tuple[str, GrantLeases]]:
-        """Yield one (worker name, order) for each worker, job and base version."""
+    def create_orders(
+        self, leases: Iterable[Lease], resliced_boxes: Iterable[str] = ()
+    ) -> Iterator[tuple[str, GrantLeases | SendSlices]]:
+        """Yield (worker name, order): the grants of each job and base version, then the slices.
+
+        Every grant carries its box's changed slices, so a lost order cannot overfill the box.
+        """
         state = self._state
+        unsent_boxes = dict.fromkeys(resliced_boxes)
         orders: dict[tuple[str, str, str], GrantLeases] = {}
         for lease in leases:
             box = state.boxes[lease.box]
-            if not lease.running or box.worker is None:
+            if not lease.running or lease.suspended or box.worker is None:
                 continue
+            unsent_boxes.pop(box.name, None)
             key = (box.worker, lease.job, lease.model_id)
             order = orders.get(key)
             if order is None:
@@ -67,10 +78,16 @@ class GrantWriter:
                     lease.evaluate,
                     lease.measure_affinity,
                     lease.upload_worker,
+                    slices=list_changed_slices(box) or None,
                 )
             )
         for (worker_name, _, _), order in orders.items():
             yield worker_name, order
+        slice_orders: defaultdict[str, SendSlices] = defaultdict(lambda: SendSlices({}))
+        for box in filter(None, map(state.boxes.get, unsent_boxes)):
+            if box.worker is not None and (slices := list_changed_slices(box)):
+                slice_orders[box.worker].slices[box.connection] = slices
+        yield from slice_orders.items()
 
     def create_repeated_orders(self, worker: Worker, last_time: float) -> list[Order]:
         """Return the orders about its boxes that the worker may have missed since `last_time`."""
@@ -81,10 +98,15 @@ class GrantWriter:
             for lease in leases
             if lease.start_time >= last_time and all(task in state.tasks for task in lease.tasks)
         )
+        resliced_boxes = (
+            lease.box
+            for lease in leases
+            if lease.change_time is not None and lease.change_time >= last_time
+        )
         return [
             *(DisconnectBox(box, number) for number, box in worker.displaced_connections.items()),
             *(RevokeLease(lease.id) for lease in leases if lease.holding and not lease.running),
-            *(order for _, order in self.create_orders(recent)),
+            *(order for _, order in self.create_orders(recent, resliced_boxes)),
         ]
 
     def _get_terms(self, lease: Lease) -> LeaseTerms:

@@ -48,7 +48,7 @@ class SessionMonitor:
 
     def _is_silent(self, worker_name: str, timeout_seconds: float) -> bool:
         if worker_name not in self.linked_workers:
-            timeout_seconds += FIRST_LINK_SECONDS_PER_BOX * len(self._state.boxes)
+            timeout_seconds += FIRST_LINK_SECONDS_PER_BOX * self._state.online_box_count
         return self._get_silent_seconds(worker_name) > timeout_seconds
 
     def find_expired(self, responsive_workers: dict[str, Worker]) -> list[str]:

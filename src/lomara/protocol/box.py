@@ -25,6 +25,9 @@ MAX_UNANSWERED_COUNT = 1024
 
 Names = Annotated[tuple[Name, ...], Meta(max_length=256)]
 SlotCount = Annotated[int, Meta(ge=1, le=64)]
+SuspendedCount = Annotated[int, Meta(ge=0, le=64)]
+# Uplink slices in Mbps, by lease ID. 0 suspends the lease, and any other value resumes it.
+Slices = dict[str, float]
 LeaseOutcome = Literal["uploaded", "evaluated", "revoked", "expired", "failed", "refused"]
 
 
@@ -38,6 +41,9 @@ class Capacity(Struct, frozen=True, forbid_unknown_fields=True):
     datasets: Names
     trainers: Names
     tenants: Names | None = None  # None: every tenant.
+    # How many leases it can keep suspended. With 0, it is never sent slices.
+    max_suspended_leases: SuspendedCount = 0
+    borrows_uplink: bool = False  # An upload may use the uplink that no other upload is using.
 
 
 class Message(Struct, tag_field="type", gc=False):
@@ -51,8 +57,8 @@ class Hello(Message, tag="hello", forbid_unknown_fields=True):
     box: Name
     site: Name
     capacity: Capacity
-    # Leases that hold capacity on the box now. The coordinator releases every other lease.
-    running: Annotated[list[LeaseId], Meta(max_length=64)]
+    # Leases that run or are suspended on the box now. The coordinator releases every other lease.
+    running: Annotated[list[LeaseId], Meta(max_length=128)]
     # Leases that were uploaded completely and have neither receipt nor rejection yet.
     uploaded: Annotated[list[LeaseId], Meta(max_length=MAX_UNANSWERED_COUNT)]
 
@@ -123,6 +129,17 @@ class Grant(Message, tag="grant"):
     bulk_address: str  # host:port for the download and the upload.
     ticket: str  # Opaque proof of this lease, presented with each bulk request.
     buffer_tensors: tuple[str, ...] = ()  # The patterns in the job's OptimizerSpec.
+    slices: Slices | None = None  # Applied first, as a SetSlices, also if the grant is ignored.
+    is_uplink_fixed: bool = False  # The task declares its slice, so its upload never borrows.
+
+
+class SetSlices(Message, tag="set_slices"):
+    """Apply these slices together. They include every earlier change that the box may lack.
+
+    A lease to suspend whose Grant never arrived is released as revoked.
+    """
+
+    slices: Slices
 
 
 class Revoke(Message, tag="revoke"):
@@ -146,4 +163,4 @@ class Rejection(Message, tag="rejection"):
 
 
 BoxMessage = Hello | Heartbeat | Release | Evaluation | Resolve
-WorkerMessage = Welcome | Heartbeat | Grant | Revoke | Receipt | Rejection
+WorkerMessage = Welcome | Heartbeat | Grant | SetSlices | Revoke | Receipt | Rejection

@@ -3,10 +3,10 @@
 Reports reach the state machine exactly once and in order within a session: the worker numbers
 its batches and resends those past `committed_sequence` after it reconnects. Orders are sent only
 after the log batch that caused them commits, and can be lost in a failover. The leader resends
-grants, revocations and merge orders; the worker repeats each SumStored that has no SumVerdict.
+grants, slices, revocations and merge orders; the worker repeats each SumStored without a verdict.
 """
 
-from lomara.protocol.box import Evaluation, Hello, Receipt, Rejection, Release, Resolve
+from lomara.protocol.box import Evaluation, Hello, Receipt, Rejection, Release, Resolve, Slices
 from lomara.protocol.errors import ErrorCode
 from lomara.protocol.tasks import Encoding, Member, OptimizerSpec, TrainerConfig
 from lomara.protocol.values import Blob, IntegerChanges, Record
@@ -189,6 +189,7 @@ class LeaseTerms(Record):
     max_update_norm: float
     max_sample_count: int
     buffer_tensors: tuple[str, ...] = ()
+    is_uplink_fixed: bool = False
 
 
 class LeaseOrder(Record):
@@ -203,6 +204,7 @@ class LeaseOrder(Record):
     evaluate: bool
     measure_affinity: bool
     upload_worker: str
+    slices: Slices | None = None  # The box's changed slices.
 
 
 class GrantLeases(Tagged):
@@ -211,6 +213,12 @@ class GrantLeases(Tagged):
     node: str
     terms: LeaseTerms
     leases: list[LeaseOrder]
+
+
+class SendSlices(Tagged):
+    """Send each box a SetSlices, unless its connection has been replaced or closed."""
+
+    slices: dict[int, Slices]  # By connection.
 
 
 class WelcomeBox(Tagged):
@@ -320,6 +328,7 @@ class ListBlobs(Tagged):
 Order = (
     Directory
     | GrantLeases
+    | SendSlices
     | WelcomeBox
     | DisconnectBox
     | RevokeLease
