@@ -10,7 +10,6 @@ from typing import Self, TypeVar
 
 import aiohttp
 import msgspec
-from yarl import URL
 
 from lomara.agent.control import ControlConnection, HeartbeatTimers
 from lomara.protocol.api import ErrorResponse
@@ -20,6 +19,7 @@ from lomara.protocol.routes import GET_ENDPOINTS, Route
 from lomara.security.credentials import describe_tls_error
 from lomara.transport.box_client import BoxTransferClient
 from lomara.transport.dialer import open_stream
+from lomara.transport.proxies import parse_proxy
 from lomara.transport.upgrade import request_upgrade
 
 # Real seconds.
@@ -34,7 +34,6 @@ _Response = TypeVar("_Response")
 
 def describe_error(error: BaseException) -> str:
     if isinstance(error, aiohttp.ClientHttpProxyError):
-        # Its text includes the proxy's URL, with the password.
         return f"the proxy answered {error.status} {error.message}"
     return describe_tls_error(error) or str(error) or type(error).__name__
 
@@ -88,7 +87,8 @@ class Connector:
         self.control_addresses: list[str] = []
         self.coordinators = tuple(coordinators)  # Replaced when the cluster's nodes change.
         self._insecure = insecure
-        self._proxy = proxy
+        self._proxy_setting = proxy
+        self._proxy = parse_proxy(proxy, "proxy") if proxy else None
         self._local_host = local_host
         # Separate queues keep a reconnection from waiting behind transfers.
         self._control_limiter = HandshakeLimiter()
@@ -102,7 +102,6 @@ class Connector:
             ),
             timeout=aiohttp.ClientTimeout(),
             cookie_jar=aiohttp.DummyCookieJar(),
-            proxy=proxy,
         )
 
     async def __aenter__(self) -> Self:
@@ -117,7 +116,7 @@ class Connector:
             timeout_seconds=_TRANSFER_TIMEOUT_SECONDS,
             # A lease starts while its predecessor's connection still waits for the answer.
             max_idle_count=slot_count + 1,
-            proxy=self._proxy,
+            proxy=self._proxy_setting,
             local_host=self._local_host,
             connect_limiter=self._bulk_limiter.hold_permit,
         )
@@ -126,10 +125,9 @@ class Connector:
         self, address: str, timeout_seconds: float
     ) -> ControlConnection:
         ssl_context = None if self._insecure else self.ssl_context
-        proxy = URL(self._proxy) if self._proxy else None
         async with self._control_limiter.hold_permit(), asyncio.timeout(timeout_seconds):
             stream = await open_stream(
-                address, ssl_context, timeout_seconds, proxy, self._local_host
+                address, ssl_context, timeout_seconds, self._proxy, self._local_host
             )
             try:
                 response = await request_upgrade(stream, address, CONTROL_PATH)
@@ -163,6 +161,8 @@ class Connector:
                     data=None if body is None else msgspec.json.encode(body),
                     headers={"Content-Type": "application/json"},
                     ssl=self.ssl_context,
+                    proxy=self._proxy.url if self._proxy else None,
+                    proxy_headers=self._proxy.headers if self._proxy else None,
                     timeout=aiohttp.ClientTimeout(_REQUEST_TIMEOUT_SECONDS),
                 ) as response:
                     content = await response.read()

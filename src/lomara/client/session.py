@@ -4,7 +4,6 @@ import contextlib
 import secrets
 import ssl
 import time
-import urllib.request
 from collections.abc import Callable, Sequence
 from typing import TypeVar
 from urllib.parse import urlencode
@@ -13,10 +12,10 @@ import msgspec
 import urllib3
 
 from lomara.protocol import api
-from lomara.protocol.addresses import is_loopback, parse_address
 from lomara.protocol.errors import RETRYABLE_CODES, ErrorCode, LomaraError
 from lomara.protocol.routes import Route
 from lomara.security.credentials import Credentials, describe_tls_error
+from lomara.transport.proxies import find_environment_proxy
 
 T = TypeVar("T")
 Response = urllib3.BaseHTTPResponse
@@ -147,13 +146,12 @@ def _split_body(body: Sequence[bytes | memoryview]) -> list[memoryview]:
 
 
 def _create_pool(address: str, context: ssl.SSLContext) -> urllib3.PoolManager:
-    host, _ = parse_address(address)
-    proxy_url = urllib.request.getproxies().get("https")
-    if proxy_url is None or is_loopback(host) or urllib.request.proxy_bypass(host):
+    proxy = find_environment_proxy(address)
+    if proxy is None:
         return urllib3.PoolManager(ssl_context=context, maxsize=_MAX_IDLE_CONNECTIONS)
     return urllib3.ProxyManager(
-        proxy_url,
-        proxy_headers=urllib3.make_headers(proxy_basic_auth=urllib3.util.parse_url(proxy_url).auth),
+        str(proxy.url),
+        proxy_headers=proxy.headers,
         ssl_context=context,
         maxsize=_MAX_IDLE_CONNECTIONS,
     )

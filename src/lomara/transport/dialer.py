@@ -5,9 +5,8 @@ import contextlib
 import socket
 import ssl
 
-from yarl import URL
-
 from lomara.protocol.addresses import parse_address
+from lomara.transport.proxies import Proxy
 from lomara.transport.stream import SocketStream
 from lomara.transport.tls import TlsStream
 from lomara.transport.upgrade import request_tunnel
@@ -19,7 +18,7 @@ async def open_stream(
     address: str,
     ssl_context: ssl.SSLContext | None,
     timeout_seconds: float,
-    proxy: URL | None = None,
+    proxy: Proxy | None = None,
     local_host: str | None = None,
 ) -> SocketStream:
     """timeout_seconds is the stream's stall timeout. The caller bounds this call."""
@@ -27,7 +26,7 @@ async def open_stream(
     if proxy is None:
         connected = await _connect_socket(host, port, local_host)
     else:
-        connected = await _connect_socket(proxy.raw_host, proxy.port, local_host)
+        connected = await _connect_socket(proxy.url.raw_host, proxy.url.port, local_host)
     closeable: socket.socket | SocketStream = connected
     try:
         if proxy is not None:

@@ -7,12 +7,12 @@ from contextlib import AbstractAsyncContextManager, contextmanager, nullcontext
 from typing import TypeVar
 
 import msgspec
-from yarl import URL
 
 from lomara.protocol.errors import LomaraError
 from lomara.transport.connection import Connection
 from lomara.transport.dialer import open_stream
 from lomara.transport.messages import AnyReply, Failure, Pending, Request
+from lomara.transport.proxies import parse_proxy
 
 _reply_decoder: msgspec.json.Decoder[AnyReply] = msgspec.json.Decoder(AnyReply)
 _Expected = TypeVar("_Expected")
@@ -56,7 +56,7 @@ class ConnectionPool:
         self.ssl_context = ssl_context
         self._timeout_seconds = timeout_seconds
         self._max_idle_count = max_idle_count
-        self._proxy = URL(proxy) if proxy else None
+        self._proxy = parse_proxy(proxy, "proxy") if proxy else None
         self._local_host = local_host
         self._connect_limiter = connect_limiter
         self._stream_weight = stream_weight

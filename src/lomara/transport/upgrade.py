@@ -6,9 +6,8 @@ import secrets
 from http import HTTPStatus
 from typing import NamedTuple
 
-from yarl import URL
-
 from lomara.protocol.errors import LomaraError
+from lomara.transport.proxies import Proxy
 from lomara.transport.stream import SocketStream
 
 MAX_HEAD_BYTES = 16 * 1024
@@ -44,17 +43,14 @@ async def receive_head(stream: SocketStream) -> Head:
     return Head(start_line, headers, following_bytes)
 
 
-async def request_tunnel(stream: SocketStream, proxy: URL, address: str) -> None:
+async def request_tunnel(stream: SocketStream, proxy: Proxy, address: str) -> None:
     """Return once the proxy relays to `address`, whose server must not send first."""
-    headers = {"Host": address}
-    if proxy.user is not None:
-        credentials = base64.b64encode(f"{proxy.user}:{proxy.password or ''}".encode())
-        headers["Proxy-Authorization"] = f"Basic {credentials.decode()}"
+    headers = {"Host": address} | proxy.headers
     stream.write(_encode_head(f"CONNECT {address} HTTP/1.1", headers))
     status_line = (await receive_head(stream)).start_line
     if not status_line.partition(" ")[2].startswith("2"):
         raise ConnectionRefusedError(
-            f"proxy {proxy.host} answered CONNECT {address} with {status_line[:100]!r}"
+            f"proxy {proxy.url.host} answered CONNECT {address} with {status_line[:100]!r}"
         )
 
 

@@ -19,6 +19,7 @@ from lomara.protocol.addresses import LOOPBACK_HOST
 from lomara.runtime.http import serve_application
 from lomara.security.credentials import describe_tls_error
 from lomara.security.profile import Profile
+from lomara.transport.proxies import find_environment_proxy
 
 _COOKIE_NAME = "lomara_session"
 _TIMEOUT = aiohttp.ClientTimeout(connect=2.0, sock_read=10.0)
@@ -37,6 +38,7 @@ class _Proxy:
     def __init__(self, session: aiohttp.ClientSession, coordinators: tuple[str, ...]) -> None:
         self._session = session
         self._coordinators = list(coordinators)  # The last one that answered is first.
+        self._proxies = {address: find_environment_proxy(address) for address in coordinators}
         self._cookie = secrets.token_urlsafe(32)
         self.prefix = f"/{secrets.token_hex(8)}"
         self.login_token: str | None = secrets.token_urlsafe(32)
@@ -61,8 +63,14 @@ class _Proxy:
         answer, failures = None, []
         for address in self._coordinators:
             url = URL(f"https://{address}") / request.match_info["path"] % request.query
+            proxy = self._proxies[address]
             try:
-                async with self._session.get(url, allow_redirects=False) as response:
+                async with self._session.get(
+                    url,
+                    allow_redirects=False,
+                    proxy=proxy.url if proxy else None,
+                    proxy_headers=proxy.headers if proxy else None,
+                ) as response:
                     answer = web.Response(
                         body=await response.read(),
                         status=response.status,
