@@ -16,6 +16,7 @@ from lomara.core.commands import RestoreBackup, SetCopyCount
 from lomara.leadership.controller import Controller
 from lomara.leadership.formats import encode_batch
 from lomara.protocol.errors import LomaraError
+from lomara.protocol.identifiers import create_history_id
 from lomara.protocol.link import get_frame_interval
 
 # An idle leader appends this often, which is its heartbeat to followers and workers.
@@ -123,7 +124,7 @@ class Term:
     async def run(self, epoch: int, index: int) -> None:
         """Lead until the log refuses an append. `index` is that of the last applied batch."""
         if epoch - self._controller.state.epoch >= RECOVERY_EPOCH_INCREMENT:
-            self._controller.apply(RestoreBackup())
+            self._controller.apply(RestoreBackup(create_history_id()))
         self._controller.start_epoch(epoch, self._config.name)
         try:
             self._plan()

@@ -6,16 +6,12 @@ from lomara.core.leases import (
     has_free_capacity,
     recompute_free_capacity,
     release_lease,
-    revoke_lease,
     start_lease,
     stop_lease,
 )
 from lomara.core.state import Box, Lease, Worker
 from lomara.protocol.box import Release
 from lomara.protocol.link import BoxJoined, BoxLeft, DisconnectBox, WelcomeBox, WorkerInfo
-
-# After a restore, lease IDs restart above any that the lost part of the log can have granted.
-RESTORED_SEQUENCE_GAP = 10**9
 
 
 def start_session(context: Context, info: WorkerInfo, session: str) -> None:
@@ -117,16 +113,3 @@ def remove_boxes(context: Context, box_names: list[str]) -> None:
             state.sequence_floor = max(state.sequence_floor, box.next_sequence - 1)
             del state.boxes[name]
             context.observer.on_box_removed(box)
-
-
-def reset_after_restore(context: Context) -> None:
-    state = context.state
-    for worker_name in list(state.workers):
-        end_session(context, worker_name)
-    for box in state.boxes.values():
-        for lease in list(box.leases.values()):
-            revoke_lease(context, lease)
-            release_lease(context, lease, Release(lease.id, "revoked"))
-        box.next_sequence += RESTORED_SEQUENCE_GAP
-        box.receipt_floor = box.next_sequence - 1
-        box.rejections.clear()

@@ -4,6 +4,7 @@ from typing import Literal
 
 from lomara.core.state import AuditEntry, EnrolmentToken
 from lomara.protocol.api import RevocationKind
+from lomara.protocol.identifiers import UNASSIGNED_TASK_ID
 from lomara.protocol.link import Report, Tagged, WorkerInfo
 from lomara.protocol.tasks import ModelInfo, TaskSpec
 from lomara.protocol.values import Blob
@@ -99,6 +100,7 @@ class SubmitTask(Tagged):
     spec: TaskSpec
     info: ModelInfo
     model: Blob
+    task_id: str = UNASSIGNED_TASK_ID
 
 
 class ChangeTask(Tagged):
@@ -146,6 +148,8 @@ class RecordAudit(Tagged):
 
 class RestoreBackup(Tagged):
     """The first command after a restore: ends every session and lease of the old cluster."""
+
+    history_id: int | None = None  # None in a log that was written before histories had IDs.
 
 
 Command = (

@@ -74,6 +74,7 @@ def create_job(state: ClusterState, task_names: Sequence[str]) -> Job:
         max_update_norm=spec.max_update_norm or get_initial_max_norm(model_norm, parameter_count),
         max_sample_count=spec.max_sample_count or INITIAL_MAX_SAMPLE_COUNT,
         open_round=create_round(state),
+        task_ids=tuple(task.id for task in tasks),
     )
     state.jobs[job.name] = job
     retain_blob(state, job.model_id)

@@ -92,6 +92,7 @@ def grant_lease(context: Context, grant: GrantLease) -> Lease:
         evaluate=job.evaluation_count < job.spec.evaluation_box_count,
         measure_affinity=train and job.measure_affinity and len(job.tasks) > 1,
     )
+    lease.task_ids = job.task_ids
     box.next_sequence += 1
     box.leases[lease.id] = lease
     box.free_slot_count -= lease.slot_count

@@ -8,6 +8,7 @@ from lomara.core import (
     blobs,
     boxes,
     commands,
+    history,
     jobs,
     leases,
     publication,
@@ -86,8 +87,8 @@ def apply_command(context: Context, command: commands.Command) -> None:
         case commands.RecordAudit(entry):
             state.audit_log.append(entry)
             del state.audit_log[:-MAX_AUDIT_ENTRY_COUNT]
-        case commands.RestoreBackup():
-            boxes.reset_after_restore(context)
+        case commands.RestoreBackup(history_id):
+            history.start_history(context, history_id)
         case _:
             assert_never(command)
 

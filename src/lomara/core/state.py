@@ -6,6 +6,7 @@ from msgspec import Struct, field
 
 from lomara.protocol.box import Capacity
 from lomara.protocol.errors import ErrorCode
+from lomara.protocol.identifiers import FIRST_HISTORY_ID, UNASSIGNED_TASK_ID
 from lomara.protocol.link import WorkerInfo
 from lomara.protocol.tasks import Member, ModelInfo, TaskSpec, TaskStatus
 from lomara.protocol.values import IntegerChanges, Record
@@ -44,6 +45,7 @@ class Lease(Record):
     suspended: bool = False
     suspended_seconds: float = 0.0  # In the suspensions that have ended.
     change_time: float | None = None  # When it was last suspended or given another slice.
+    task_ids: tuple[str, ...] = ()  # One per task. Empty in a lease stored without them.
 
 
 class Box(Record):
@@ -139,6 +141,7 @@ class Job(Struct):
     summaries: list[RoundSummary] = []
     pending_split: list[list[str]] | None = None  # Applied when the sealed round publishes.
     abort_count: int = 0
+    task_ids: tuple[str, ...] = ()  # One per task. Empty in a job stored without them.
 
 
 class Version(Struct):
@@ -169,6 +172,7 @@ class Task(Struct):
     site_update_counts: dict[str, int] = {}
     error_counts: dict[str, int] = {}  # By exception class, refusal reason or error code.
     last_rejection: str = ""
+    id: str = UNASSIGNED_TASK_ID
 
 
 class Family(Struct):
@@ -205,6 +209,8 @@ class AuditEntry(Struct):
     target: str
     detail: str = ""
     request_id: str = ""  # The idempotency key of the request.
+    cluster_time: float = 0.0
+    response: bytes = b"{}"  # JSON, for a repetition of the request.
 
 
 class EnrolmentToken(Struct):
@@ -240,6 +246,7 @@ class ClusterState(Struct):
         default_factory=lambda: {"serial": [], "box": [], "site": [], "user": []}
     )
     audit_log: list[AuditEntry] = []
+    history_id: int = FIRST_HISTORY_ID
 
     def __post_init__(self) -> None:
         for box in self.boxes.values():

@@ -63,7 +63,9 @@ def submit_task(context: Context, command: SubmitTask) -> None:
         node=state.leader,
         job=spec.name,
     )
-    state.tasks[spec.name] = Task(spec, command.info, "running", "", state.time, [initial_version])
+    state.tasks[spec.name] = Task(
+        spec, command.info, "running", "", state.time, [initial_version], id=command.task_id
+    )
     if incumbent:
         _revoke_leases(context, incumbent)
     job = create_job(state, (*(incumbent.tasks if incumbent else ()), spec.name))

@@ -131,6 +131,8 @@ class Grant(Message, tag="grant"):
     buffer_tensors: tuple[str, ...] = ()  # The patterns in the job's OptimizerSpec.
     slices: Slices | None = None  # Applied first, as a SetSlices, also if the grant is ignored.
     is_uplink_fixed: bool = False  # The task declares its slice, so its upload never borrows.
+    task_ids: tuple[str, ...] = ()  # One per member. Empty from a cluster without task IDs.
+    history_id: int = 0
 
 
 class SetSlices(Message, tag="set_slices"):

@@ -8,6 +8,7 @@ from lomara.core.blobs import get_blob
 from lomara.core.commands import SubmitTask
 from lomara.protocol import api
 from lomara.protocol.errors import LomaraError
+from lomara.protocol.identifiers import create_task_id
 from lomara.protocol.link import WorkerInfo
 from lomara.protocol.tasks import TaskSpec
 from lomara.protocol.values import Blob
@@ -95,6 +96,7 @@ def list_storage_targets(call: Call) -> StorageTargets:
 
 def submit_task(call: Call) -> Change:
     command = call.decode_body(SubmitTask)
+    command.task_id = create_task_id()
     spec, model = command.spec, command.model
     call.check_tenant(spec.tenant)
     scheduler = call.controller.scheduler

@@ -1,0 +1,31 @@
+"""The IDs of task submissions and of cluster histories. Neither is ever reused.
+
+A task's name is free again after its deletion, and a restore sets every counter back, so neither
+a name nor a counter identifies anything that outlives those events.
+"""
+
+import secrets
+import time
+
+# The ID of every task that was submitted before tasks had IDs. No later task gets it, so together
+# with the task's name it is unique too.
+UNASSIGNED_TASK_ID = ""
+FIRST_HISTORY_ID = 0  # Until the cluster's first restore or forced recovery.
+# A history counts lease sequences and round IDs from its ID times this.
+COUNTER_RANGE = 10**9
+# Above the sequences that restores without a history ID produced, and within 18 digits.
+_HISTORY_IDS = range(10**6, 10**9)
+
+
+def create_task_id() -> str:
+    return f"{time.time_ns() // 10**6}-{secrets.token_hex(8)}"
+
+
+def get_submission_wall_time(task_id: str) -> float:
+    """Return the Unix seconds at which create_task_id returned task_id."""
+    return int(task_id.partition("-")[0]) / 1000
+
+
+def create_history_id() -> int:
+    """A restored cluster knows nothing of the other histories of its backup, so this is random."""
+    return secrets.choice(_HISTORY_IDS)
