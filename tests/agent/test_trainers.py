@@ -1,11 +1,8 @@
 """Real trainer processes under a site's policy, against a scripted worker."""
 
-import contextlib
 import json
 import os
-from collections.abc import AsyncIterator
 from pathlib import Path
-from typing import Any
 
 import ml_dtypes
 import numpy as np
@@ -13,45 +10,20 @@ import psutil
 import pytest
 from support.policies import MARKER, write_policy
 from support.scripted_worker import ScriptedWorker, wait_until
+from support.sites import get_delta, has_exited, run_lease, run_site
 
 from lomara.agent.site.policy import load_policy
 from lomara.agent.site.service import open_site
-from lomara.protocol.box import Evaluation, Hello, Receipt, Release, Resolve, Revoke
+from lomara.protocol.box import Evaluation, Receipt, Release, Resolve, Revoke
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tasks import Member
-from lomara.protocol.tensors import serialize_tensors, view_tensors
+from lomara.protocol.tensors import serialize_tensors
 
 MODEL = {
     "weight": np.zeros(6, np.float32),
     "half": np.ones((2, 2), ml_dtypes.bfloat16),
     "count": np.array(3),
 }
-
-
-@contextlib.asynccontextmanager
-async def run_site(worker: ScriptedWorker, path: Path) -> AsyncIterator[Hello]:
-    async with (
-        open_site(load_policy(path)) as site,
-        worker.create_connector() as connector,
-        worker.run_box(site.create_box("box", "site", connector)) as hello,
-    ):
-        yield hello
-
-
-async def run_lease(worker: ScriptedWorker, lease: str, **fields: Any) -> Release:
-    await worker.send_grant(lease, **fields)
-    return await worker.receive_message(Release)
-
-
-def get_delta(worker: ScriptedWorker, lease: str) -> dict[str, np.ndarray]:
-    return view_tensors(worker.uploads[lease][1])
-
-
-def has_exited(pid: int) -> bool:
-    try:
-        return psutil.Process(pid).status() == psutil.STATUS_ZOMBIE
-    except psutil.NoSuchProcess:
-        return True
 
 
 @pytest.fixture(autouse=True)
@@ -214,7 +186,7 @@ async def test_flower_client_trains_unedited(worker, tmp_path, name):
 
 
 async def test_broken_trainer_is_reported_at_start(tmp_path):
-    with pytest.raises(LomaraError, match=r"trainer 'trainer'.*No module named 'missing'"):
+    with pytest.raises(LomaraError, match=r"trainers.trainer .*No module named 'missing'"):
         async with open_site(load_policy(write_policy(tmp_path, "missing:train"))):
             pass
 

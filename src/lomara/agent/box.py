@@ -123,6 +123,18 @@ class Box:
         """Before `run`, register an update that an earlier process left without an answer."""
         self._unanswered[lease_id] = _UnansweredUpdate(close)
 
+    def set_capacity(self, capacity: Capacity) -> None:
+        """Declare another capacity in a new Hello. The Welcome revokes leases that exceed it."""
+        if capacity != self.capacity:
+            self.capacity = capacity
+            self.uplink.mbps, self.downlink.mbps = capacity.uplink_mbps, capacity.downlink_mbps
+            self.reconnect()
+
+    def abandon_leases(self, is_affected: Callable[[Grant], bool]) -> None:
+        for lease in self._leases.values():
+            if is_affected(lease.grant):
+                lease.stop("revoked")
+
     def reconnect(self) -> None:
         if self._connection is not None:
             self._connection.socket.abort()

@@ -125,6 +125,7 @@ class Lease:
         if result.update.sample_count <= 0:
             raise WorkError("no_samples")
         await self._upload_update(result.update)
+        self.error_type = result.error_type
         return "uploaded"
 
     def _get_bulk_addresses(self) -> tuple[str, str]:

@@ -42,6 +42,7 @@ class HeldOutMetrics:
 class WorkResult:
     update: Update | None = None
     metrics: HeldOutMetrics | None = None
+    error_type: str | None = None  # Of a failure that does not affect the update.
 
 
 class Work(Protocol):

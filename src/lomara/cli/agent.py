@@ -23,4 +23,5 @@ def start_agent(
     from lomara.runtime.process import run_process
 
     site_policy = load_policy(policy)
-    run_process("agent", lambda: run_agent(site_policy, token, name or socket.gethostname()))
+    box_name = name or socket.gethostname()
+    run_process("agent", lambda: run_agent(policy, site_policy, token, box_name))

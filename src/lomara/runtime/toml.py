@@ -1,6 +1,8 @@
 """Typed TOML files."""
 
+import re
 import tomllib
+import unicodedata
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -15,6 +17,16 @@ T = TypeVar("T")
 
 MAX_TOML_BYTES = 16_000_000
 
+_ENCODING_ADVICE = 'save the file as UTF-8, not as UTF-16 ("Unicode") or Windows-1252 ("ANSI")'
+# By a word in the character's Unicode name. The first match applies.
+_CHARACTER_ADVICE = {
+    "QUOTATION": 'replace curly quotes with straight quotes (")',
+    "ZERO WIDTH": "delete this invisible character",
+    "SPACE": "replace this no-break space or other special space with an ordinary space",
+    "CARRIAGE": "save the file with LF or CRLF line endings",
+    "": "outside a quoted string, use its ASCII equivalent",
+}
+
 
 def read_toml(path: Path) -> dict[str, Any]:
     """Parse a UTF-8 TOML file, with or without a byte-order mark."""
@@ -27,11 +39,36 @@ def read_toml(path: Path) -> dict[str, Any]:
     if len(content) > MAX_TOML_BYTES:
         raise LomaraError("too_large", f"{path}: expected at most {MAX_TOML_BYTES} bytes")
     try:
-        return tomllib.loads(content.decode("utf-8-sig"))
+        text = content.decode("utf-8-sig")
+        return tomllib.loads(text)
     except UnicodeDecodeError as error:
-        raise LomaraError("invalid", f"{path}: expected UTF-8 text: {error}") from error
+        line_number = content.count(b"\n", 0, error.start) + 1
+        raise LomaraError(
+            "invalid", f"{path}: line {line_number} is not UTF-8 text; {_ENCODING_ADVICE}"
+        ) from error
     except (ValueError, RecursionError) as error:
-        raise LomaraError("invalid", f"{path}: invalid TOML: {error}") from error
+        cause = _explain_syntax_error(text, str(error))
+        raise LomaraError("invalid", f"{path}: invalid TOML: {error}{cause}") from error
+
+
+def _explain_syntax_error(text: str, message: str) -> str:
+    """Name what an editor put into the failing line, which tomllib's message does not show."""
+    if "\0" in text:
+        return f": it contains NUL characters; {_ENCODING_ADVICE}"
+    lines = text.replace("\r\n", "\n").split("\n")
+    position = re.search(r"at line (\d+), column (\d+)", message)
+    line_number, column = map(int, position.groups()) if position else (len(lines), 1)
+    line = lines[line_number - 1]
+    for character in line[column - 1 : column] + line:
+        name = unicodedata.name(character, "CARRIAGE RETURN" if character == "\r" else "")
+        if name and not character.isalnum() and not " " <= character <= "~":
+            advice = next(advice for word, advice in _CHARACTER_ADVICE.items() if word in name)
+            return f": line {line_number} has U+{ord(character):04X} {name}; {advice}"
+    if "\\" in line:
+        return ": write a backslash as \\\\, or put the value in 'single quotes'"
+    if message.startswith("Invalid value"):
+        return ': expected "quoted text", a number, true, false or an [array]'
+    return ""
 
 
 def load_toml(path: Path, target_type: type[T]) -> T:

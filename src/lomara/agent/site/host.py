@@ -7,34 +7,54 @@ import msgspec
 
 from lomara.agent.box import Box
 from lomara.agent.connector import Connector
+from lomara.agent.site.availability import Availability
 from lomara.agent.site.egress import EgressLog
 from lomara.agent.site.policy import TIMINGS_SCALAR, Policy
-from lomara.agent.site.processes import TrainerPool
+from lomara.agent.site.pool import TrainerPool
 from lomara.agent.site.storage import StateDirectory
 from lomara.agent.site.work import TrainerWork
 from lomara.agent.work import BoxHost, Outcome, Update, Work
-from lomara.protocol.box import Grant, Receipt, Rejection
+from lomara.protocol.box import Capacity, Grant, Receipt, Rejection
 from lomara.protocol.values import Name
 
 logger = logging.getLogger(__name__)
 
 # A lease stores its model, its update and a float32 residual.
 _DISK_BYTES_PER_MODEL_BYTE = 4
+_IDLE_PROCESSES_PER_SLOT = 2
 
 
 class SiteHost(BoxHost):
-    def __init__(
-        self, policy: Policy, state: StateDirectory, pool: TrainerPool, egress_log: EgressLog
-    ) -> None:
-        self.reports_timings = TIMINGS_SCALAR in policy.scalars
-        self._policy = policy
+    def __init__(self, policy: Policy, state: StateDirectory, egress_log: EgressLog) -> None:
         self.state = state
-        self._pool = pool
         self.egress_log = egress_log
+        self.policy_error: str | None = None  # Why the policy file cannot be applied now.
+        self._pool = TrainerPool(state.log_directory)
+        self.availability = Availability(self._pool)
+        self._unfinished_evaluations: set[str] = set()
+        self.apply_policy(policy)
+
+    def apply_policy(self, policy: Policy) -> None:
+        self.policy = policy
+        self.reports_timings = TIMINGS_SCALAR in policy.scalars
+        self._pool.max_idle_count = _IDLE_PROCESSES_PER_SLOT * policy.capacity.slot_count
+        self.availability.apply_policy(policy)
+
+    def get_capacity(self) -> Capacity:
+        """Return the part of the policy's offer that works now."""
+        return msgspec.structs.replace(
+            self.policy.get_capacity(),
+            datasets=() if self.policy_error else self.availability.list_names("datasets"),
+            trainers=self.availability.list_names("trainers"),
+        )
+
+    async def close(self) -> None:
+        await self.availability.close()
+        await self._pool.close()
 
     def create_box(self, name: str, site: str, connector: Connector) -> Box:
         """Return the protocol client, which inherits the unanswered updates on disk."""
-        box = Box(name, site, self._policy.get_capacity(), self, connector)
+        box = Box(name, site, self.get_capacity(), self, connector)
         for files in self.state.recover_leases():
             box.restore_update(files.lease, files.close)
         return box
@@ -48,7 +68,7 @@ class SiteHost(BoxHost):
         return "disk" if free_bytes < _DISK_BYTES_PER_MODEL_BYTE * grant.model_size else None
 
     def create_work(self, grant: Grant) -> Work:
-        return TrainerWork(grant, self._policy, self.state, self._pool)
+        return TrainerWork(grant, self.policy, self.state, self._pool, self._unfinished_evaluations)
 
     def record_refusal(self, grant: Grant, reason: str) -> None:
         logger.warning("lease refused", extra={"lease": grant.lease, "reason": reason})

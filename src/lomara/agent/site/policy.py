@@ -5,12 +5,14 @@ from pathlib import Path
 from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
+from msgspec.structs import replace
 from yarl import URL
 
-from lomara.protocol.box import Capacity, Names, SlotCount
+from lomara.protocol.box import Capacity, Grant, Names, SlotCount
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tasks import STANDARD_SCALARS, TrainerConfig
 from lomara.protocol.values import Name, PositiveFloat
+from lomara.runtime.paths import expand_path
 from lomara.runtime.toml import load_toml
 
 # Entries of `scalars` that stand for a merged job's affinity matrix and for a lease's durations.
@@ -52,6 +54,23 @@ class Policy(_Table):
     proxy: str | None = None
     format_version: Literal[1] = 1
 
+    def __post_init__(self) -> None:
+        # Guessing either meaning would admit or exclude tenants against the author's intent.
+        if self.tenants != "all" and "all" in map(str.lower, self.tenants):
+            raise ValueError(
+                'key `tenants`: "all" in an array is ambiguous; write tenants = "all" for every '
+                "tenant, or list the tenants' names"
+            )
+        if "all" in map(str.lower, self.scalars):
+            raise ValueError('key `scalars`: "all" is no wildcard; list the scalars\' names')
+
+    def select_rules(self, grant: Grant) -> object:
+        """Return what the policy says about one lease, for comparison with another policy."""
+        is_allowed = self.tenants == "all" or set(grant.tenants).issubset(self.tenants)
+        other_keys = replace(self, tenants=(), capacity=None, datasets={}, trainers={})
+        entries = self.datasets.get(grant.dataset), self.trainers.get(grant.trainer)
+        return is_allowed, entries, other_keys
+
     def get_capacity(self) -> Capacity:
         return Capacity(
             slot_count=self.capacity.slot_count,
@@ -69,20 +88,20 @@ def load_policy(path: Path) -> Policy:
     policy = load_toml(path, Policy)
     base_directory = path.absolute().parent
 
-    def resolve_existing_path(key: str, value: str) -> str:
+    def resolve_path(key: str, value: str) -> str:
         # Symbolic links are kept: a virtual environment's interpreter is one.
-        resolved = base_directory / value
-        if not resolved.exists():
-            raise LomaraError("invalid", f"{path}: key `{key}`: {resolved} does not exist")
-        return str(resolved)
+        try:
+            return str(expand_path(value, base_directory))
+        except LomaraError as error:
+            raise LomaraError("invalid", f"{path}: key `{key}`: {error.message}") from None
 
-    policy.state_directory = str(base_directory / policy.state_directory)
+    policy.state_directory = resolve_path("state_directory", policy.state_directory)
     for name, dataset in policy.datasets.items():
         if dataset.path is not None:
-            dataset.path = resolve_existing_path(f"datasets.{name}.path", dataset.path)
+            dataset.path = resolve_path(f"datasets.{name}.path", dataset.path)
     for name, trainer in policy.trainers.items():
-        trainer.directory = resolve_existing_path(f"trainers.{name}.directory", trainer.directory)
-        trainer.python = resolve_existing_path(f"trainers.{name}.python", trainer.python)
+        trainer.directory = resolve_path(f"trainers.{name}.directory", trainer.directory)
+        trainer.python = resolve_path(f"trainers.{name}.python", trainer.python)
     if policy.proxy is not None and not _is_proxy_url(policy.proxy):
         raise LomaraError("invalid", f"{path}: key `proxy`: expected http://host:port")
     return policy

@@ -1,177 +1,157 @@
-"""Trainer processes, which are reused between leases and killed to stop one."""
+"""A trainer process, which serves one lease at a time and is killed to stop one."""
 
 import asyncio
 import contextlib
 import os
-import random
+import secrets
 import signal
 import socket
 import subprocess
-import sys
-from collections import Counter
-from collections.abc import Iterator
+import time
 from pathlib import Path
 
 import msgspec
 
 from lomara.agent.site.policy import TrainerPolicy
+from lomara.agent.site.sources import SourceFiles
 from lomara.agent.training.messages import WorkReply, WorkRequest
 from lomara.agent.work import WorkError
-from lomara.protocol.errors import LomaraError
-from lomara.runtime.files import read_last_line
+from lomara.runtime.process_trees import TREE_VARIABLE, signal_process_tree
 
 _THREAD_VARIABLES = ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS")
-_MAX_REPLY_BYTES = 1 << 20
-_MAX_LOG_BYTES = 16 << 20
+_MAX_REPLY_BYTES = 16 << 20
+_LOAD_TIMEOUT_SECONDS = 900.0
+_LIVENESS_POLL_SECONDS = 0.2
 _EXIT_POLL_SECONDS = 0.005
 
 
 class TrainerProcess:
-    """Starts at construction, so that loading the trainer overlaps the model's download."""
+    """Loads its trainer from construction on, whatever becomes of the leases that wait for it."""
 
-    def __init__(self, name: str, policy: TrainerPolicy, thread_count: int, log_path: Path) -> None:
-        self.name = name
+    def __init__(self, policy: TrainerPolicy, thread_count: int, log_path: Path) -> None:
+        self.policy = policy
         self.thread_count = thread_count
-        self.tenants: frozenset[str] | None = None  # Set by its first lease.
         self.log_path = log_path
-        self._is_loaded = False
+        self.start_time = time.monotonic()
+        self.tenants: frozenset[str] | None = None  # Set by its first lease.
+        self.request_count = 0
+        self._sources = SourceFiles(Path(policy.directory), Path(policy.python))
+        self._tree_id = secrets.token_hex(16)
         self._channel, child_channel = socket.socketpair()
         self._channel.setblocking(False)
         environment = {key: value for key, value in os.environ.items() if key != "LOMARA_TOKEN"}
         environment.update(dict.fromkeys(_THREAD_VARIABLES, str(thread_count)))
+        environment[TREE_VARIABLE] = self._tree_id
         command = [policy.python, "-P", "-u", "-m", "lomara.agent.training", policy.entry]
         with child_channel, log_path.open("ab") as log_file:
-            self._process = subprocess.Popen(
-                [*command, str(child_channel.fileno())],
-                stdin=subprocess.DEVNULL,
-                stdout=log_file,
-                stderr=log_file,
-                cwd=policy.directory,
-                env=environment,
-                pass_fds=[child_channel.fileno()],
-                start_new_session=True,
-            )
+            try:
+                self._process = subprocess.Popen(
+                    [*command, str(child_channel.fileno())],
+                    stdin=subprocess.DEVNULL,
+                    stdout=log_file,
+                    stderr=log_file,
+                    cwd=policy.directory,
+                    env=environment,
+                    pass_fds=[child_channel.fileno()],
+                    start_new_session=True,
+                )
+            except OSError as error:
+                self._channel.close()
+                log_file.write(f"{error}\n".encode())
+                raise WorkError(type(error).__name__) from error
+        self._is_killed = False
+        self._loading = asyncio.create_task(self._load_trainer())
+
+    @property
+    def is_loaded(self) -> bool:
+        return self._loading.done()
 
     @property
     def is_alive(self) -> bool:
-        return self._process.poll() is None
+        return not self._is_killed and self._process.poll() is None
+
+    def check_reusable(self) -> bool:
+        """Return whether the process is alive and its code is still the installed code."""
+        return self.is_alive and self._sources.is_current()
 
     async def wait_until_loaded(self) -> None:
-        if not self._is_loaded:
-            await self._receive_reply()
-            self._is_loaded = True
+        if error_type := await asyncio.shield(self._loading):
+            raise WorkError(error_type)
 
     async def execute_request(self, request: WorkRequest) -> WorkReply:
-        """After a failure or a cancellation, the process and its children no longer run."""
+        """A failure or a cancellation ends the process and its descendants, with two exceptions.
+
+        A cancellation leaves an import running, which may take longer than any one lease. An
+        exception in `evaluate` leaves the process to train.
+        """
+        await self.wait_until_loaded()
+        self.request_count += 1
         try:
-            await self.wait_until_loaded()
             with contextlib.suppress(ConnectionError):  # _receive_reply reports a dead process.
                 line = msgspec.json.encode(request) + b"\n"
                 await asyncio.get_running_loop().sock_sendall(self._channel, line)
-            return await self._receive_reply()
+            reply = await self._receive_reply()
         except BaseException:
             await self.stop()
             raise
+        if reply.error_type is None:
+            return reply
+        if request.train:
+            await self.stop()
+        raise WorkError(reply.error_type)
+
+    def send_signal(self, signal_number: signal.Signals) -> None:
+        """Signal the trainer and all of its descendants."""
+        if not self._is_killed:
+            signal_process_tree(self._process.pid, self._tree_id, signal_number)
 
     def kill(self) -> None:
-        if self._channel.fileno() != -1:
-            self._channel.close()
-            with contextlib.suppress(ProcessLookupError):
-                os.killpg(self._process.pid, signal.SIGKILL)
+        self.send_signal(signal.SIGKILL)
+        self._is_killed = True
+        self._loading.add_done_callback(lambda _: self._channel.close())
 
     async def stop(self) -> None:
         self.kill()
-        while self.is_alive:
+        while self._process.poll() is None or not self._loading.done():
             await asyncio.sleep(_EXIT_POLL_SECONDS)
 
+    async def _load_trainer(self) -> str | None:
+        """Return the error type, or None once the trainer is loaded."""
+        try:
+            async with asyncio.timeout(_LOAD_TIMEOUT_SECONDS):
+                error_type = (await self._receive_reply()).error_type
+        except WorkError as error:
+            error_type = error.error_type
+        except TimeoutError:
+            error_type = "import_timeout"
+        if error_type is not None:
+            self.kill()
+        return error_type
+
     async def _receive_reply(self) -> WorkReply:
-        line = b""
+        line = bytearray()
         try:
             while not line.endswith(b"\n") and len(line) < _MAX_REPLY_BYTES:
-                if not (part := await asyncio.get_running_loop().sock_recv(self._channel, 65536)):
-                    raise ConnectionResetError
-                line += part
+                line += await self._receive_bytes()
             reply = msgspec.json.decode(line, type=WorkReply)
         except ConnectionError:
             raise WorkError("trainer_exited") from None
         except msgspec.DecodeError:
             raise WorkError("invalid_result") from None
-        if reply.error_type is not None:
-            raise WorkError(reply.error_type)
+        self._sources.add_files(reply.source_paths)
         return reply
 
-
-class TrainerPool:
-    """Keeps up to max_idle_count loaded processes. A process only ever serves one tenant set."""
-
-    def __init__(
-        self, trainers: dict[str, TrainerPolicy], log_directory: Path, max_idle_count: int
-    ) -> None:
-        self._trainers = trainers
-        self._log_directory = log_directory
-        self._max_idle_count = max_idle_count
-        self._idle: list[TrainerProcess] = []  # Least recently used first.
-        cpus = os.sched_getaffinity(0) if sys.platform == "linux" else range(os.cpu_count() or 1)
-        self._lease_counts = Counter(dict.fromkeys(cpus, 0))  # By CPU.
-
-    async def check_trainers(self) -> None:
-        """Load every trainer once, so that a broken installation is reported at start-up."""
-        for name in self._trainers:
-            process = self._start_process(name, thread_count=1)
-            self.release_process(process)
-            try:
-                await process.wait_until_loaded()
-            except WorkError:
-                last_line = read_last_line(process.log_path)
-                raise LomaraError(
-                    "invalid", f"cannot load trainer {name!r}: {last_line} (see {process.log_path})"
-                ) from None
-
-    def acquire_process(
-        self, name: str, compute_units: float, tenants: frozenset[str]
-    ) -> TrainerProcess:
-        thread_count = min(max(1, int(compute_units)), len(self._lease_counts))
-        self._truncate_log(name)
-        for process in [process for process in self._idle if not process.is_alive]:
-            self._idle.remove(process)
-            process.kill()  # Ends its children, before its process ID can be reused.
-        for process in reversed(self._idle):
-            is_suitable = (process.name, process.thread_count) == (name, thread_count)
-            if is_suitable and process.tenants in (None, tenants):
-                self._idle.remove(process)
-                break
-        else:
-            process = self._start_process(name, thread_count)
-        process.tenants = tenants
-        return process
-
-    def release_process(self, process: TrainerProcess) -> None:
-        self._idle.append(process)
-        if len(self._idle) > self._max_idle_count:
-            self._idle.pop(0).kill()
-
-    @contextlib.contextmanager
-    def reserve_cpus(self, count: int) -> Iterator[list[int]]:
-        """Yield the `count` CPUs with the fewest leases."""
-        counts = self._lease_counts
-        cpus = sorted(counts, key=lambda cpu: (counts[cpu], random.random()))[:count]
-        counts.update(cpus)
+    async def _receive_bytes(self) -> bytes:
+        """A forked child keeps the socket open, so a trainer's death need not end the stream."""
+        reception = asyncio.ensure_future(
+            asyncio.get_running_loop().sock_recv(self._channel, 65536)
+        )
         try:
-            yield cpus
+            while not (await asyncio.wait([reception], timeout=_LIVENESS_POLL_SECONDS))[0]:
+                if self._process.poll() is not None:
+                    raise ConnectionResetError
         finally:
-            counts.subtract(cpus)
-
-    async def close(self) -> None:
-        while self._idle:
-            await self._idle.pop().stop()
-
-    def _start_process(self, name: str, thread_count: int) -> TrainerProcess:
-        return TrainerProcess(name, self._trainers[name], thread_count, self._get_log_path(name))
-
-    def _get_log_path(self, name: str) -> Path:
-        return self._log_directory / f"{name}.log"
-
-    def _truncate_log(self, name: str) -> None:
-        path = self._get_log_path(name)
-        if path.exists() and path.stat().st_size > _MAX_LOG_BYTES:
-            os.truncate(path, 0)
+            reception.cancel()
+        if not reception.result():
+            raise ConnectionResetError
+        return reception.result()

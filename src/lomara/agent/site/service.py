@@ -10,29 +10,33 @@ from lomara.agent.site.egress import EgressLog
 from lomara.agent.site.host import SiteHost
 from lomara.agent.site.identity import enrol_box, follow_coordinators, maintain_certificate
 from lomara.agent.site.policy import Policy
-from lomara.agent.site.processes import TrainerPool
+from lomara.agent.site.reloading import follow_policy
 from lomara.agent.site.storage import StateDirectory
 from lomara.protocol.errors import LomaraError
 from lomara.security.profile import PROFILE_FILE_NAME, Profile, load_profile
 
-_IDLE_PROCESSES_PER_SLOT = 2
+# A box joins without the trainers that take longer to import, and offers them later.
+_START_TIMEOUT_SECONDS = 15.0
 
 
 @contextlib.asynccontextmanager
 async def open_site(policy: Policy) -> AsyncIterator[SiteHost]:
-    """Lock the state directory and load the trainers."""
+    """Lock the state directory and check the datasets and the trainers."""
     state = StateDirectory(Path(policy.state_directory))
     with state.lock(), contextlib.closing(EgressLog(state.egress_log_path)) as egress_log:
-        max_idle_count = _IDLE_PROCESSES_PER_SLOT * policy.capacity.slot_count
-        pool = TrainerPool(policy.trainers, state.log_directory, max_idle_count)
+        site = SiteHost(policy, state, egress_log)
         try:
-            await pool.check_trainers()
-            yield SiteHost(policy, state, pool, egress_log)
+            is_checked = await site.availability.wait_for_checks(_START_TIMEOUT_SECONDS)
+            capacity = site.get_capacity()
+            if is_checked and not (capacity.datasets and capacity.trainers):
+                errors = "; ".join(site.availability.list_errors())
+                raise LomaraError("invalid", f"the box can run no task: {errors}")
+            yield site
         finally:
-            await pool.close()
+            await site.close()
 
 
-async def run_agent(policy: Policy, token: str | None, box_name: str) -> None:
+async def run_agent(policy_path: Path, policy: Policy, token: str | None, box_name: str) -> None:
     """Serve leases until cancelled. A box without an identity first enrols as box_name."""
     async with open_site(policy) as site:
         directory = site.state.identity_directory
@@ -43,15 +47,15 @@ async def run_agent(policy: Policy, token: str | None, box_name: str) -> None:
                     f"{directory} has no identity: pass a site token with --token or LOMARA_TOKEN",
                 )
             await enrol_box(directory, token, box_name, policy.proxy, site.egress_log)
-        await _serve_leases(site, load_profile(directory), policy.proxy)
+        await _serve_leases(site, load_profile(directory), policy_path)
 
 
-async def _serve_leases(site: SiteHost, profile: Profile, proxy: str | None) -> None:
+async def _serve_leases(site: SiteHost, profile: Profile, policy_path: Path) -> None:
     credentials = profile.credentials
     identity = credentials.load_identity()
     context = credentials.create_client_context()
     async with Connector(
-        profile.coordinators, context, insecure=profile.insecure, proxy=proxy
+        profile.coordinators, context, insecure=profile.insecure, proxy=site.policy.proxy
     ) as connector:
         box = site.create_box(identity.name, identity.scope, connector)
 
@@ -61,6 +65,7 @@ async def _serve_leases(site: SiteHost, profile: Profile, proxy: str | None) -> 
 
         async with asyncio.TaskGroup() as group:
             group.create_task(box.run())
+            group.create_task(follow_policy(policy_path, site, box))
             group.create_task(follow_coordinators(profile, connector))
             group.create_task(
                 maintain_certificate(

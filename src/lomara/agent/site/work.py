@@ -1,10 +1,13 @@
 """The local work of a real lease, and the agent's own check of the trainer's output."""
 
 import logging
+from collections.abc import Awaitable
+from typing import TypeVar
 
 from lomara.agent.lease import select_scalars
 from lomara.agent.site.policy import AFFINITY_SCALAR, Policy
-from lomara.agent.site.processes import TrainerPool, TrainerProcess
+from lomara.agent.site.pool import TrainerPool
+from lomara.agent.site.processes import TrainerProcess
 from lomara.agent.site.storage import StateDirectory
 from lomara.agent.training.messages import (
     MODEL_FILE_NAME,
@@ -20,62 +23,113 @@ from lomara.runtime.files import map_file
 
 logger = logging.getLogger(__name__)
 
+_Result = TypeVar("_Result")
+
 
 class TrainerWork:
     def __init__(
-        self, grant: Grant, policy: Policy, state: StateDirectory, pool: TrainerPool
+        self,
+        grant: Grant,
+        policy: Policy,
+        state: StateDirectory,
+        pool: TrainerPool,
+        unfinished_evaluations: set[str],
     ) -> None:
+        """unfinished_evaluations holds the tasks whose last lease ended inside `evaluate`."""
+        self._unfinished_evaluations = unfinished_evaluations
         self._grant = grant
         self._policy = policy
         self._state = state
         self._pool = pool
         self._scalar_names = [name for name in grant.scalars if name in policy.scalars]
         self._measure_affinity = grant.measure_affinity and AFFINITY_SCALAR in policy.scalars
-        self._files = state.create_lease_files(grant)
+        self.process = self._acquire_process()
+        try:
+            self._files = state.create_lease_files(grant)
+        except OSError:
+            pool.release_process(self.process)
+            raise
+        self._has_process = True
         self._model_path = self._files.directory / MODEL_FILE_NAME
-        self._process: TrainerProcess | None = pool.acquire_process(
-            grant.trainer, grant.compute_units, frozenset(grant.tenants)
-        )
 
     def consume_model(self, part: memoryview) -> None:
         with self._model_path.open("ab") as file:
             file.write(part)
 
     async def compute_result(self) -> WorkResult:
-        reply = await self._run_trainer()
         result = WorkResult()
-        if self._grant.evaluate and reply.evaluation is not None:
-            scalars = self._select_scalars(reply.evaluation.scalars)
-            result.metrics = HeldOutMetrics(reply.evaluation.sample_count, scalars)
-        if self._grant.train and reply.update is not None:
-            result.update = self._load_update(reply.update)
-            self._files.mark_upload_start()
+        try:
+            await self._run_step(self.process.wait_until_loaded())
+            if not self._grant.train:
+                result.metrics = await self._evaluate_model()
+                if result.metrics is None:
+                    raise WorkError("no_evaluation")
+                return result
+            if self._grant.evaluate:
+                await self._evaluate_before_training(result)
+            summary = (await self._run_trainer(train=True)).update
+        finally:
+            self._release_process()
+        if summary is None:
+            raise WorkError("invalid_result")
+        result.update = self._load_update(summary)
+        self._files.mark_upload_start()
         return result
 
     def close(self, is_acknowledged: bool) -> None:
-        if self._process is not None:
-            self._pool.release_process(self._process)
+        self._release_process()
         self._files.close(is_acknowledged)
 
-    async def _run_trainer(self) -> WorkReply:
-        assert self._process is not None
-        with self._pool.reserve_cpus(self._process.thread_count) as cpus:
-            request = self._create_request(cpus)
-            process, self._process = self._process, None
-            try:
-                reply = await process.execute_request(request)
-            except WorkError as error:
-                logger.warning(
-                    "the trainer failed with %s; see %s",
-                    error.error_type,
-                    process.log_path,
-                    extra={"lease": self._grant.lease},
-                )
-                raise
-        self._pool.release_process(process)
-        return reply
+    def _acquire_process(self) -> TrainerProcess:
+        grant = self._grant
+        trainer = self._policy.trainers[grant.trainer]
+        tenants = frozenset(grant.tenants)
+        return self._pool.acquire_process(grant.trainer, trainer, grant.compute_units, tenants)
 
-    def _create_request(self, cpus: list[int]) -> WorkRequest:
+    def _release_process(self) -> None:
+        if self._has_process:
+            self._has_process = False
+            self._pool.release_process(self.process)
+
+    async def _evaluate_before_training(self, result: WorkResult) -> None:
+        """Neither an exception, a crash nor a hang in `evaluate` may stop the task's training."""
+        task = self._grant.members[0].task
+        if task in self._unfinished_evaluations:
+            self._unfinished_evaluations.remove(task)
+            return
+        self._unfinished_evaluations.add(task)
+        try:
+            result.metrics = await self._evaluate_model()
+        except WorkError as error:
+            result.error_type = f"evaluate.{error.error_type}"[:64]
+            if not self.process.is_alive:
+                self.process = self._acquire_process()
+                await self._run_step(self.process.wait_until_loaded())
+        self._unfinished_evaluations.discard(task)
+
+    async def _evaluate_model(self) -> HeldOutMetrics | None:
+        if (summary := (await self._run_trainer(train=False)).evaluation) is None:
+            return None
+        return HeldOutMetrics(summary.sample_count, self._select_scalars(summary.scalars))
+
+    async def _run_trainer(self, train: bool) -> WorkReply:
+        with self._pool.reserve_cpus(self.process.thread_count) as cpus:
+            request = self._create_request(train, cpus)
+            return await self._run_step(self.process.execute_request(request))
+
+    async def _run_step(self, step: Awaitable[_Result]) -> _Result:
+        try:
+            return await step
+        except WorkError as error:
+            logger.warning(
+                "the trainer failed with %s; see %s",
+                error.error_type,
+                self.process.log_path,
+                extra={"lease": self._grant.lease},
+            )
+            raise
+
+    def _create_request(self, train: bool, cpus: list[int]) -> WorkRequest:
         grant = self._grant
         dataset = self._policy.datasets[grant.dataset]
         return WorkRequest(
@@ -94,8 +148,7 @@ class TrainerWork:
             scalar_names=self._scalar_names,
             encoding=grant.encoding,
             work_fraction=grant.work_fraction,
-            train=grant.train,
-            evaluate=grant.evaluate,
+            train=train,
             measure_affinity=self._measure_affinity,
             buffer_tensors=grant.buffer_tensors,
             cpus=cpus,

@@ -13,6 +13,7 @@ import socket
 import sys
 import threading
 import traceback
+from types import ModuleType
 
 import msgspec
 
@@ -20,15 +21,17 @@ from lomara.agent.training.execution import Execution
 from lomara.agent.training.loading import load_trainer
 from lomara.agent.training.messages import WorkReply, WorkRequest
 from lomara.agent.work import WorkError
+from lomara.runtime.process_trees import TREE_VARIABLE, signal_process_tree
 
 
 def _read_requests(channel: socket.socket, requests: queue.SimpleQueue[bytes]) -> None:
     """Queue each line. Once the agent is gone, end this process and its children."""
+    tree_id = os.environ[TREE_VARIABLE]
     try:
         for line in channel.makefile("rb"):
             requests.put(line)
     finally:
-        os.killpg(0, signal.SIGKILL)
+        signal_process_tree(0, tree_id, signal.SIGKILL)
 
 
 def _pin_threads(cpus: list[int]) -> None:
@@ -45,7 +48,16 @@ def _report_error(error: BaseException) -> WorkReply:
     return WorkReply(re.sub(r"[^A-Za-z0-9_]", "", name).lstrip("_")[:64] or "Exception")
 
 
-def _send_reply(channel: socket.socket, reply: WorkReply) -> None:
+def _list_source_paths() -> set[str]:
+    modules = [item for item in list(sys.modules.values()) if issubclass(type(item), ModuleType)]
+    # Ordinary attribute access would trigger the import of a lazy module.
+    paths = (object.__getattribute__(module, "__dict__").get("__file__") for module in modules)
+    return {path for path in paths if isinstance(path, str) and path.isprintable()}
+
+
+def _send_reply(channel: socket.socket, reply: WorkReply, sent_paths: set[str]) -> None:
+    reply.source_paths = list(_list_source_paths() - sent_paths)
+    sent_paths.update(reply.source_paths)
     channel.sendall(msgspec.json.encode(reply) + b"\n")
 
 
@@ -56,16 +68,24 @@ def main() -> None:
     channel.set_inheritable(False)
     requests: queue.SimpleQueue[bytes] = queue.SimpleQueue()
     threading.Thread(target=_read_requests, args=(channel, requests), daemon=True).start()
+    sys.path.insert(0, os.getcwd())
+    # Cached bytecode would hide a replacement that keeps a file's size and modification second.
+    sys.dont_write_bytecode = True
+    sent_paths: set[str] = set()
     try:
-        sys.path.insert(0, os.getcwd())
         trainer = load_trainer(entry)
-        _send_reply(channel, WorkReply())
-        while True:
+    except BaseException as error:  # Includes the SystemExit of a trainer that calls sys.exit.
+        _send_reply(channel, _report_error(error), sent_paths)
+        return
+    reply = WorkReply()
+    while True:
+        _send_reply(channel, reply, sent_paths)
+        try:
             request = msgspec.json.decode(requests.get(), type=WorkRequest)
             _pin_threads(request.cpus)
-            _send_reply(channel, Execution(trainer, request).run())
-    except BaseException as error:  # Includes the SystemExit of a trainer that calls sys.exit.
-        _send_reply(channel, _report_error(error))
+            reply = Execution(trainer, request).run()
+        except BaseException as error:
+            reply = _report_error(error)
 
 
 if __name__ == "__main__":

@@ -68,12 +68,9 @@ class Execution:
         }
 
     def run(self) -> WorkReply:
-        evaluation = self._evaluate_models() if self._request.evaluate else None
         if self._request.train:
-            return WorkReply(update=self._save_update(self._train_models()), evaluation=evaluation)
-        if evaluation is None:
-            raise WorkError("no_evaluation")
-        return WorkReply(evaluation=evaluation)
+            return WorkReply(update=self._save_update(self._train_models()))
+        return WorkReply(evaluation=self._evaluate_models())
 
     def _create_context(self, index: int) -> TaskContext:
         request = self._request

@@ -23,8 +23,7 @@ class WorkRequest(Struct, kw_only=True):
     scalar_names: list[str]
     encoding: Encoding
     work_fraction: float
-    train: bool
-    evaluate: bool
+    train: bool  # False: evaluate.
     measure_affinity: bool
     buffer_tensors: tuple[str, ...]
     cpus: list[int]
@@ -48,3 +47,4 @@ class WorkReply(Struct):
     error_type: Name | None = None
     update: UpdateSummary | None = None
     evaluation: EvaluationSummary | None = None
+    source_paths: list[str] = []  # The files of the modules imported since the last reply.

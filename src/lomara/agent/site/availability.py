@@ -1,0 +1,112 @@
+"""Which of a policy's datasets and trainers work now. A box offers only those."""
+
+import asyncio
+import functools
+import logging
+import os
+import time
+from collections.abc import Awaitable, Callable
+
+from lomara.agent.site.policy import DatasetPolicy, Policy, TrainerPolicy
+from lomara.agent.site.pool import TrainerPool
+
+logger = logging.getLogger(__name__)
+
+_CHECK_INTERVAL_SECONDS = 2.0
+# Repeated imports of a broken trainer take at most this fraction of the time.
+_MAX_CHECK_TIME_FRACTION = 0.05
+_MAX_CONCURRENT_IMPORT_COUNT = 8
+
+
+class _Monitor:
+    """Repeats one entry's check in a task of its own, so that a hung check delays no other."""
+
+    def __init__(
+        self,
+        key: str,
+        entry: DatasetPolicy | TrainerPolicy,
+        find_error: Callable[[], Awaitable[str | None]],
+    ) -> None:
+        self.entry = entry
+        self.error: str | None = f"{key} is not checked yet"
+        self.checked = asyncio.Event()
+        self._key = key
+        self.task = asyncio.create_task(self._repeat_check(find_error))
+
+    async def _repeat_check(self, find_error: Callable[[], Awaitable[str | None]]) -> None:
+        while True:
+            start_time = time.monotonic()
+            cause = await find_error()
+            error = cause and f"{self._key} is not offered: {cause}"
+            if error and error != self.error:
+                logger.error(error)
+            elif self.error and not error:
+                logger.info("%s is offered", self._key)
+            self.error = error
+            self.checked.set()
+            if error is None and isinstance(self.entry, TrainerPolicy):
+                return  # From now on, a failed import is the error of a lease.
+            duration = time.monotonic() - start_time
+            await asyncio.sleep(max(_CHECK_INTERVAL_SECONDS, duration / _MAX_CHECK_TIME_FRACTION))
+
+
+class Availability:
+    def __init__(self, pool: TrainerPool) -> None:
+        self._pool = pool
+        self._imports = asyncio.Semaphore(_MAX_CONCURRENT_IMPORT_COUNT)
+        self._monitors: dict[str, _Monitor] = {}  # By the entry's key in the policy file.
+
+    def apply_policy(self, policy: Policy) -> None:
+        """Start checking the entries that are new or changed."""
+        entries: dict[str, DatasetPolicy | TrainerPolicy] = {
+            **{f"datasets.{name}": entry for name, entry in policy.datasets.items()},
+            **{f"trainers.{name}": entry for name, entry in policy.trainers.items()},
+        }
+        for key, monitor in list(self._monitors.items()):
+            if entries.get(key) != monitor.entry:
+                self._monitors.pop(key).task.cancel()
+        for key, entry in entries.items():
+            if key not in self._monitors:
+                find_error = functools.partial(self._find_error, key.partition(".")[2], entry)
+                self._monitors[key] = _Monitor(key, entry, find_error)
+
+    async def wait_for_checks(self, timeout_seconds: float) -> bool:
+        """Return whether every entry has been checked once."""
+        try:
+            async with asyncio.timeout(timeout_seconds):
+                for monitor in list(self._monitors.values()):
+                    await monitor.checked.wait()
+        except TimeoutError:
+            return False
+        return True
+
+    def list_names(self, table: str) -> tuple[str, ...]:
+        """Return the entries of `datasets` or `trainers` that work."""
+        return tuple(
+            key.removeprefix(f"{table}.")
+            for key, monitor in self._monitors.items()
+            if key.startswith(f"{table}.") and monitor.error is None
+        )
+
+    def list_errors(self) -> list[str]:
+        return [monitor.error for monitor in self._monitors.values() if monitor.error]
+
+    async def close(self) -> None:
+        tasks = [monitor.task for monitor in self._monitors.values()]
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
+
+    async def _find_error(self, name: str, entry: DatasetPolicy | TrainerPolicy) -> str | None:
+        if isinstance(entry, DatasetPolicy):
+            return entry.path and await asyncio.to_thread(_find_path_error, entry.path)
+        async with self._imports:
+            return await self._pool.find_load_error(name, entry)
+
+
+def _find_path_error(path: str) -> str | None:
+    try:
+        os.stat(path)
+    except OSError as error:
+        return f"{path}: {error.strerror}"
+    return None if os.access(path, os.R_OK) else f"{path}: Permission denied"

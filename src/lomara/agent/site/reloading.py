@@ -1,0 +1,53 @@
+"""Application of a changed policy file, and of changed availability, to a running box."""
+
+import asyncio
+import logging
+from pathlib import Path
+
+from lomara.agent.box import Box
+from lomara.agent.site.host import SiteHost
+from lomara.agent.site.policy import Policy, load_policy
+from lomara.protocol.errors import LomaraError
+
+logger = logging.getLogger(__name__)
+
+_POLL_SECONDS = 1.0
+
+
+async def follow_policy(path: Path, site: SiteHost, box: Box) -> None:
+    """Keep the box's policy and capacity current, until cancelled."""
+    previous: Policy | str = site.policy
+    while True:
+        await asyncio.sleep(_POLL_SECONDS)
+        current = await asyncio.to_thread(_read_policy, path, site.policy)
+        if current == previous:  # A file that is being written differs between two reads.
+            _apply_policy(current, site, box)
+        previous = current
+        box.set_capacity(site.get_capacity())
+
+
+def _read_policy(path: Path, running_policy: Policy) -> Policy | str:
+    """Return the policy, or why it cannot be applied."""
+    try:
+        policy = load_policy(path)
+    except LomaraError as error:
+        return error.message
+    for key in ("state_directory", "proxy"):
+        if getattr(policy, key) != getattr(running_policy, key):
+            return f"{path}: key `{key}` has changed, which needs a restart of the agent"
+    return policy
+
+
+def _apply_policy(policy: Policy | str, site: SiteHost, box: Box) -> None:
+    # The edit may have been meant to forbid something, so the old policy admits no new lease.
+    error = policy if isinstance(policy, str) else None
+    if error and error != site.policy_error:
+        logger.error("no lease is accepted until the policy is corrected: %s", error)
+    site.policy_error = error
+    if isinstance(policy, Policy) and policy != site.policy:
+        old_policy = site.policy
+        site.apply_policy(policy)
+        box.abandon_leases(
+            lambda grant: policy.select_rules(grant) != old_policy.select_rules(grant)
+        )
+        logger.info("the policy changed")

@@ -1,0 +1,25 @@
+"""Paths that users write in files, options and environment variables, where no shell sees them."""
+
+import os
+from pathlib import Path
+
+from lomara.protocol.errors import LomaraError
+
+
+def expand_path(path: str | os.PathLike[str], base_directory: Path = Path()) -> Path:
+    """Expand `~`, `~user` and `$NAME`. A relative result starts at base_directory.
+
+    A path that exists as written is not expanded, so data that is stored there is still found.
+    """
+    text = os.fspath(path)
+    if "\0" in text:
+        raise LomaraError("invalid", f"the path {text!r} contains a NUL character")
+    if text != "~" and os.path.lexists(base_directory / text):
+        return base_directory / text
+    expanded = Path(os.path.expanduser(os.path.expandvars(text)))
+    for index, part in enumerate(expanded.parts):
+        if part.startswith("$") or (index == 0 and part.startswith("~")):
+            raise LomaraError(
+                "invalid", f"the path {text!r} has {part}, which names no known user or variable"
+            )
+    return base_directory / expanded

@@ -1,0 +1,158 @@
+"""A failure on a box stays with the lease, the trainer or the dataset that has it."""
+
+import asyncio
+import os
+import signal
+import textwrap
+from pathlib import Path
+
+import numpy as np
+import pytest
+from support.policies import write_policy
+from support.scripted_worker import wait_until
+from support.sites import get_delta, has_exited, run_lease, run_site
+
+from lomara.protocol.box import Release, Revoke
+from lomara.protocol.tensors import serialize_tensors
+
+TRAINER = """
+import os, sys, time
+from pathlib import Path
+from lomara.trainer import EvaluationResult, TrainResult
+STEP = 1
+def train(model, context):
+    return TrainResult({"weight": model["weight"] + STEP}, 1)
+"""
+
+
+@pytest.fixture(autouse=True)
+def set_model(worker):
+    worker.model = bytes(serialize_tensors({"weight": np.zeros(2, np.float32)}))
+
+
+def install_trainer(directory: Path, source: str = "", **keys: object) -> Path:
+    (directory / "code").mkdir(exist_ok=True)
+    (directory / "code/main.py").write_text(TRAINER + textwrap.dedent(source))
+    trainers = {"trainer": {"entry": "main", "directory": "code"}}
+    return write_policy(directory, **{"trainers": trainers, **keys})
+
+
+@pytest.mark.parametrize(
+    ("statement", "expected_type"),
+    [
+        ("raise ValueError", "ValueError"),
+        ("sys.exit(3)", "SystemExit"),
+        ("os._exit(1)", "trainer_exited"),
+        ("return {'loss': 1}", "TypeError"),
+        ("return EvaluationResult(-1, {})", "invalid_result"),
+    ],
+)
+async def test_failure_in_evaluate_keeps_the_training(worker, tmp_path, statement, expected_type):
+    path = install_trainer(tmp_path, f"def evaluate(model, context): {statement}")
+    async with run_site(worker, path):
+        release = await run_lease(worker, "box:1", evaluate=True)
+
+    assert (release.outcome, release.error_type) == ("uploaded", f"evaluate.{expected_type}")
+    assert get_delta(worker, "box:1")["weight"][0] == 1
+
+
+async def test_lease_after_a_hung_evaluation_trains(worker, tmp_path):
+    source = "def evaluate(model, context): Path('started').touch(); time.sleep(600)"
+    async with run_site(worker, install_trainer(tmp_path, source)):
+        await worker.send_grant("box:1", evaluate=True)
+        await wait_until((tmp_path / "code/started").exists)
+        await worker.send_message(Revoke("box:1"))
+        await worker.receive_message(Release)
+
+        assert (await run_lease(worker, "box:2", evaluate=True)).outcome == "uploaded"
+
+
+async def test_box_offers_the_trainers_and_datasets_that_work(worker, tmp_path, caplog):
+    trainers = {
+        "import": {"entry": "missing"},
+        "directory": {"entry": "main", "directory": "missing"},
+        "python": {"entry": "main", "directory": "code", "python": "samples.txt"},
+        "trainer": {"entry": "main", "directory": "code"},
+    }
+    datasets = {"unmounted": {"path": "missing"}, "data": {"path": "samples.txt"}}
+    path = install_trainer(tmp_path, trainers=trainers, datasets=datasets)
+    async with run_site(worker, path) as hello:
+        assert (await run_lease(worker, "box:1")).outcome == "uploaded"
+
+    assert (hello.capacity.trainers, hello.capacity.datasets) == (("trainer",), ("data",))
+    for text in ("No module named 'missing'", "datasets.unmounted", "trainers.python"):
+        assert text in caplog.text
+
+
+@pytest.mark.parametrize("statement", ["pass", "os.setsid()"])
+async def test_killed_trainer_with_a_forked_child_fails_at_once(worker, tmp_path, statement):
+    source = f"""
+    def train(model, context):
+        if os.fork() == 0:
+            {statement}
+            Path("pids.new").write_text(f"{{os.getppid()}} {{os.getpid()}}")
+            os.rename("pids.new", "pids")
+        time.sleep(600)
+    """
+    async with run_site(worker, install_trainer(tmp_path, source)):
+        await worker.send_grant("box:1")
+        await wait_until((tmp_path / "code/pids").exists)
+        trainer_pid, child_pid = map(int, (tmp_path / "code/pids").read_text().split())
+        os.kill(trainer_pid, signal.SIGKILL)
+        release = await worker.receive_message(Release)
+
+        assert (release.outcome, release.error_type) == ("failed", "trainer_exited")
+        await wait_until(lambda: has_exited(child_pid))
+
+
+async def test_import_continues_through_revoked_leases(worker, tmp_path):
+    source = """
+    with open("imports", "a") as file:
+        file.write("x")
+    while Path("blocked").exists():
+        time.sleep(0.01)
+    """
+    imports_path, blocked_path = tmp_path / "code/imports", tmp_path / "code/blocked"
+    tenants = [f"tenant-{index}" for index in range(6)]  # More than the pool's limit.
+    async with run_site(worker, install_trainer(tmp_path, source)):
+        await run_lease(worker, "box:1")
+        blocked_path.touch()
+        for index, tenant in enumerate(tenants * 2, start=2):
+            await worker.send_grant(f"box:{index}", tenants=[tenant])
+            await wait_until(lambda index=index: len(imports_path.read_text()) >= min(index, 7))
+            await asyncio.sleep(0.05)
+            await worker.send_message(Revoke(f"box:{index}"))
+            assert (await worker.receive_message(Release)).outcome == "revoked"
+        blocked_path.unlink()
+        for index, tenant in enumerate(tenants, start=20):
+            assert (await run_lease(worker, f"box:{index}", tenants=[tenant])).outcome == "uploaded"
+
+    assert len(imports_path.read_text()) == 7
+
+
+@pytest.mark.parametrize("change", ["edit", "lazy_helper", "symbolic_link"])
+async def test_lease_runs_the_code_that_is_installed_now(worker, tmp_path, change):
+    source = """
+    def train(model, context):
+        import helper
+        return TrainResult({"weight": model["weight"] + STEP * helper.FACTOR}, 1)
+    """
+    path = install_trainer(tmp_path, source)
+    code = tmp_path / "code"
+    (code / "helper.py").write_text("FACTOR = 1")
+    code.symlink_to(code.rename(tmp_path / "first"))
+    async with run_site(worker, path):
+        await run_lease(worker, "box:1")
+        if change == "symbolic_link":
+            (tmp_path / "second").mkdir()
+            (tmp_path / "second/main.py").write_text(TRAINER.replace("STEP = 1", "STEP = 2"))
+            code.unlink()
+            code.symlink_to("second")
+        else:
+            source_path = code / ("main.py" if change == "edit" else "helper.py")
+            status = source_path.stat()
+            source_path.write_text(source_path.read_text().replace(" = 1", " = 2"))
+            os.utime(source_path, ns=(status.st_atime_ns, status.st_mtime_ns))
+        await run_lease(worker, "box:2")
+
+    assert [get_delta(worker, f"box:{index}")["weight"][0] for index in (1, 2)] == [1, 2]
