@@ -111,6 +111,7 @@ def submit_task(call: Call) -> Change:
         spec.name,
         f"tenant={spec.tenant} digest={model.digest}",
         api.SubmitResponse(spec.name, model.digest, warnings),
+        is_response_stored=True,
     )
 
 

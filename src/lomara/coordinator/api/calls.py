@@ -31,6 +31,7 @@ class Envelope(msgspec.Struct, frozen=True):
     parameters: dict[str, str] = {}  # From the path.
     body: bytes = b"null"  # JSON, already validated.
     request_id: str | None = None  # Equal in every attempt of one request.
+    waited_seconds: float = 0.0  # Real seconds since the request reached its coordinator.
 
 
 @dataclass(frozen=True)
@@ -90,6 +91,9 @@ class Change:
     # False keeps routine actions of boxes from displacing the bounded audit log's other entries.
     # They still appear in the leader's process log.
     is_audited: bool = True
+    # Whether the audit entry keeps a response with content, for a repetition of the request.
+    # Without that the repetition is executed, so it must be harmless.
+    is_response_stored: bool = False
 
 
 Query = Callable[[Call], msgspec.Struct]

@@ -2,15 +2,18 @@
 
 import asyncio
 import logging
+import time
 from collections.abc import Iterable
 from datetime import UTC, datetime
 
 import aiohttp
 import msgspec
+from msgspec.structs import replace
 
 from lomara.config import COORDINATOR_PORT, NodeConfig
 from lomara.coordinator.api.access import check_revocation, get_role
 from lomara.coordinator.api.calls import Action, Call, Envelope, Query
+from lomara.coordinator.api.repetitions import check_task_not_deleted, find_earlier_response
 from lomara.coordinator.driver import Driver
 from lomara.core.commands import RecordAudit
 from lomara.core.state import AuditEntry
@@ -54,11 +57,16 @@ class LeaderGateway:
             )
         return self._driver.leader
 
-    async def call_leader(self, envelope: Envelope) -> bytes:
-        """Return the operation's encoded response, retrying across a leader change."""
+    async def call_leader(self, envelope: Envelope, arrival_time: float | None = None) -> bytes:
+        """Return the operation's encoded response, retrying across a leader change.
+
+        `arrival_time` is the monotonic time at which the request reached this coordinator.
+        """
         try:
             async with asyncio.timeout(LEADER_TIMEOUT_SECONDS):
                 while True:
+                    if arrival_time is not None:
+                        envelope = replace(envelope, waited_seconds=time.monotonic() - arrival_time)
                     response = await self._attempt_call(self.get_leader(), envelope)
                     if response is not None:
                         return response
@@ -138,10 +146,12 @@ class LeaderGateway:
         # Nothing is awaited between the action's checks and the application of its commands.
         term = self._driver.get_term()
         try:
-            call = self._create_call(envelope)
-            if any(entry.request_id == envelope.request_id for entry in call.state.audit_log):
+            # Submitting also brings the cluster time up to date.
+            call = term.submit(lambda _: self._create_call(envelope))
+            if (response := find_earlier_response(call)) is not None:
                 await term.wait_for_commit()
-                return msgspec.json.encode(api.Empty())
+                return response
+            check_task_not_deleted(call)
             change = action(call)
         except LomaraError:
             await term.wait_for_commit()  # A refusal also reveals the state.
@@ -153,10 +163,14 @@ class LeaderGateway:
             action=envelope.operation,
             target=change.target,
             detail=change.detail,
-            # A response with content cannot be rebuilt, so those actions are safe to repeat.
-            request_id=(isinstance(change.response, api.Empty) and envelope.request_id) or "",
+            cluster_time=call.state.time,
         )
+        response = msgspec.json.encode(change.response)
+        if change.is_response_stored or isinstance(change.response, api.Empty):
+            entry.request_id, entry.response = envelope.request_id or "", response
         audit_commands = [RecordAudit(entry)] if change.is_audited else []
         await self._driver.execute(*change.commands, *audit_commands)
-        logger.info("audit", extra=msgspec.structs.asdict(entry))
-        return msgspec.json.encode(change.response)
+        fields = msgspec.structs.asdict(entry)
+        del fields["response"]
+        logger.info("audit", extra=fields)
+        return response

@@ -70,9 +70,11 @@ async def create_envelope(
         except msgspec.ValidationError as error:
             raise LomaraError("invalid", f"{name} {value[:80]!r}: {error}") from error
     body = msgspec.json.encode(await _read_input(request, route))
+    request_id = compute_request_id(request, identity, route.name, parameters, body)
+    return Envelope(route.name, identity, parameters, body, request_id)
+
+
+def compute_request_id(request: web.Request, identity: Identity | None, *content: object) -> str:
+    """A key that is reused by another caller or with other `content` suppresses nothing."""
     key = request.headers.get(api.IDEMPOTENCY_HEADER) or secrets.token_hex(16)
-    # A key that is reused by another caller or for another request suppresses nothing.
-    fingerprint = repr((key, identity, route.name, parameters, body)).encode()
-    return Envelope(
-        route.name, identity, parameters, body, hashlib.sha256(fingerprint).hexdigest()[:32]
-    )
+    return hashlib.sha256(repr((key, identity, *content)).encode()).hexdigest()[:32]

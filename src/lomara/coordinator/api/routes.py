@@ -18,6 +18,7 @@ from lomara.coordinator.api import (
     version_operations,
 )
 from lomara.coordinator.api.access import RateLimiter, authorize_request, check_coordinator
+from lomara.coordinator.api.arrivals import ARRIVAL_TIME_KEY, ArrivalClock
 from lomara.coordinator.api.backup import REPLICA_PATH, SnapshotExporter
 from lomara.coordinator.api.calls import Envelope
 from lomara.coordinator.api.gateway import FORWARDING_PATH, LeaderGateway
@@ -99,6 +100,7 @@ class _ApiServer:
         self._driver = driver
         self._node = node
         self._limiter = RateLimiter()
+        self._arrivals = ArrivalClock()
         self._metrics = ApiMetrics(driver, node)
         self._gateway = LeaderGateway(driver, node, _QUERIES, _ACTIONS)
         self._local = local = LocalHandlers(driver, node, self._gateway)
@@ -128,8 +130,10 @@ class _ApiServer:
 
     async def run_background_tasks(self, _: web.Application) -> AsyncIterator[None]:
         recording = asyncio.create_task(self._local.record_shares())
+        ticking = asyncio.create_task(self._arrivals.run())
         yield
         recording.cancel()
+        ticking.cancel()
         self._transfers.close()
         await self._gateway.close()
 
@@ -144,6 +148,7 @@ class _ApiServer:
 
         async def handle_request(request: web.Request) -> web.StreamResponse:
             start_time = time.monotonic()
+            request[ARRIVAL_TIME_KEY] = self._arrivals.get_earliest_arrival_time()
             response = await self._create_response(request, route, handler)
             self._metrics.record_request(route.name, response.status, time.monotonic() - start_time)
             return response
@@ -173,7 +178,8 @@ class _ApiServer:
     async def _call_operation(
         self, route: Route[object], request: web.Request, identity: Identity | None
     ) -> Result:
-        return await self._gateway.call_leader(await create_envelope(request, route, identity))
+        envelope = await create_envelope(request, route, identity)
+        return await self._gateway.call_leader(envelope, request[ARRIVAL_TIME_KEY])
 
     async def _run_forwarded_operation(
         self, request: web.Request, identity: Identity | None

@@ -19,11 +19,13 @@ from aiohttp.http_exceptions import LineTooLong
 
 from lomara.config import NodeConfig
 from lomara.coordinator.api import blob_operations
+from lomara.coordinator.api.arrivals import ARRIVAL_TIME_KEY
 from lomara.coordinator.api.blob_operations import BlobLocation, StorageTargets
 from lomara.coordinator.api.calls import Envelope
 from lomara.coordinator.api.gateway import LeaderGateway
 from lomara.coordinator.api.requests import (
     CLIENT_TIMEOUT_SECONDS,
+    compute_request_id,
     create_envelope,
     decode_json,
     get_body_size,
@@ -88,7 +90,10 @@ class BlobTransfers:
                 with suppress(BufferError):
                     await asyncio.to_thread(model.close)
         operation, body = blob_operations.submit_task.__name__, msgspec.json.encode(command)
-        return await self._gateway.call_leader(Envelope(operation, identity, body=body))
+        # Each attempt stores the model under another blob ID, so the body does not identify it.
+        request_id = compute_request_id(request, identity, operation, spec, command.model.digest)
+        envelope = Envelope(operation, identity, {"task": spec.name}, body, request_id)
+        return await self._gateway.call_leader(envelope, request[ARRIVAL_TIME_KEY])
 
     async def _store_model(
         self, identity: Identity | None, spec: TaskSpec, model: mmap.mmap
