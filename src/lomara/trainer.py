@@ -10,6 +10,7 @@ A trainer is a function `train`, or a class or module with `train` and optional 
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
+from types import MappingProxyType
 from typing import TYPE_CHECKING, SupportsFloat
 
 from lomara.protocol.tasks import TrainerConfig
@@ -26,6 +27,9 @@ Scalars = Mapping[str, SupportsFloat]
 
 class Model(dict[str, Array]):
     """The base version's tensors by name. The trainer may modify them in place."""
+
+    is_ordered: bool = True  # False if the submitted file did not record the order of its tensors.
+    ties: Mapping[str, str] = MappingProxyType({})  # The name that each tied name repeats.
 
     def to_state_dict(self) -> "dict[str, torch.Tensor]":
         """Return a copy for `torch.nn.Module.load_state_dict`."""

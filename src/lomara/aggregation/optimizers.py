@@ -64,13 +64,15 @@ def merge_round(
     members: Sequence[Member] = (),
     optimizer_members: Sequence[Member] = (),
     integer_limits: IntegerChanges | None = None,
+    variance_tensors: tuple[str, ...] = (),
     allocate: Callable[[int], memoryview] = allocate_buffer,
     thread_count: int = 1,
 ) -> MergeResult:
     """Apply the mean delta, the sum `total` over total_weight, to the model.
 
     optimizer_state uses the tensor names of optimizer_members (default: `members`). `allocate`
-    supplies the memory of the model and then of the state, given their sizes.
+    supplies the memory of the model and then of the state, given their sizes. variance_tensors
+    has the patterns of the variances among the optimizer's buffer_tensors.
     """
     if not 0 < total_weight < math.inf:
         raise ValueError(f"{total_weight=} must be positive and finite")
@@ -88,6 +90,7 @@ def merge_round(
     moments = _view_moments(optimizer_state, optimizer)
     output_moments = _view_moments(output_state, optimizer)
 
+    variance_tensors += VARIANCE_TENSORS
     blocks: list[tuple[_TensorStep, slice]] = []
     for name, entry in layout.tensors.items():
         state_name = project_name(name, members, optimizer_members or members)
@@ -99,7 +102,7 @@ def merge_round(
             moments=[moments.get(f"{moment}/{state_name}") for moment in moment_names],
             output_moments=[output_moments[f"{moment}/{name}"] for moment in moment_names],
             optimizer=optimizers[name],
-            is_variance=matches_any(parse_job_name(name, members)[1], VARIANCE_TENSORS),
+            is_variance=matches_any(parse_job_name(name, members)[1], variance_tensors),
             max_integer_change=_get_integer_limit(integer_limits, entry.element_count),
         )
         starts = range(0, step.current.size, BLOCK_SIZE)

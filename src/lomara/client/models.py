@@ -12,18 +12,16 @@ from lomara.protocol.tensors import (
     MAX_MODEL_BYTES,
     Array,
     parse_layout,
-    serialize_tensors,
     view_tensors,
 )
-from lomara.protocol.tensors.arrays import convert_tensors
+from lomara.protocol.tensors.arrays import serialize_state_dict
 from lomara.protocol.tensors.layout import get_header_size
+from lomara.protocol.tensors.naming import expand_tensors, read_naming
 from lomara.runtime.files import map_file, write_file_atomically
+from lomara.runtime.paths import expand_path
 
 if TYPE_CHECKING:
     import torch
-
-# NumPy arrays or PyTorch tensors by name; a safetensors file's path; or its content.
-ModelSource = Mapping[str, object] | str | os.PathLike[str] | bytes | bytearray | memoryview
 
 _ZIP_SIGNATURE = b"PK\x03\x04"
 
@@ -38,8 +36,8 @@ class Model:
     content: memoryview = field(repr=False)  # A safetensors file.
 
     def to_numpy(self) -> dict[str, Array]:
-        """Return the tensors as views of `content`."""
-        return view_tensors(self.content)
+        """Return the tensors in their submitted order, as views of `content` unless tied."""
+        return expand_tensors(view_tensors(self.content), read_naming(parse_layout(self.content)))
 
     def to_state_dict(self) -> "dict[str, torch.Tensor]":
         """Return the tensors for `torch.nn.Module.load_state_dict`."""
@@ -49,20 +47,26 @@ class Model:
 
     def save(self, path: str | os.PathLike[str]) -> None:
         try:
-            write_file_atomically(Path(path), self.content)
+            write_file_atomically(expand_path(path), self.content)
         except OSError as error:
             raise LomaraError("invalid", f"cannot write {path}: {error.strerror}") from error
+
+
+# NumPy arrays or PyTorch tensors by name; a safetensors file's path or content; or a pulled model.
+ModelSource = Mapping[str, object] | str | os.PathLike[str] | bytes | bytearray | memoryview | Model
 
 
 def encode_model(source: ModelSource) -> memoryview:
     """Return `source` as a safetensors file, refusing a malformed or oversized one locally."""
     if isinstance(source, str | os.PathLike):
         try:
-            return encode_model(_map_model_file(Path(source)))
+            return encode_model(_map_model_file(expand_path(source)))
         except LomaraError as error:
             raise LomaraError(error.code, f"{source}: {error.message}") from error
     if isinstance(source, Mapping):
-        content = serialize_tensors(convert_tensors(source))
+        content = serialize_state_dict(source)
+    elif isinstance(source, Model):
+        content = source.content
     elif isinstance(source, bytes | bytearray | memoryview):
         content = memoryview(source)
     else:

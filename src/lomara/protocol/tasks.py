@@ -81,6 +81,9 @@ class ModelInfo(Record):
     norm: float  # L2 norm of the floating-point tensors.
     trunk_update_bytes: int = 0
     trunk_signature: str = ""  # Digest of the trunk's names, shapes and dtypes.
+    # fnmatch patterns of the normalization statistics that lack the usual names.
+    mean_tensors: tuple[str, ...] = ()
+    variance_tensors: tuple[str, ...] = ()
 
 
 class Member(Struct, frozen=True):

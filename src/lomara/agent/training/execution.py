@@ -35,6 +35,7 @@ from lomara.protocol.tensors import (
     view_tensors,
 )
 from lomara.protocol.tensors.arrays import convert_tensors
+from lomara.protocol.tensors.naming import drop_tied_tensors, expand_tensors, read_member_naming
 from lomara.protocol.tensors.normalization import is_statistic
 from lomara.protocol.values import MAX_SCALAR_MAGNITUDE
 from lomara.runtime.files import map_file, write_file_atomically
@@ -44,6 +45,7 @@ from lomara.trainer import (
     Model,
     Scalars,
     TaskContext,
+    Tensors,
     TrainResult,
 )
 
@@ -63,6 +65,10 @@ class Execution:
             for name in parse_layout(self._base).tensors
             if parse_job_name(name, request.members)[0] is None
         )
+        self._namings = {
+            member.task: read_member_naming(parse_layout(self._base), member, request.members)
+            for member in request.members
+        }
         self._contexts = {
             member.task: self._create_context(index) for index, member in enumerate(request.members)
         }
@@ -91,10 +97,19 @@ class Execution:
         """Return a fresh copy of each member's base version. They share their trunk arrays."""
         members = self._request.members
         tensors = view_tensors(map_file(self._directory / MODEL_FILE_NAME))
-        return {
-            member.task: Model(select_member_tensors(tensors, member, members))
-            for member in members
-        }
+        models = {}
+        for member in members:
+            naming = self._namings[member.task]
+            model = Model(expand_tensors(select_member_tensors(tensors, member, members), naming))
+            model.is_ordered, model.ties = naming.is_ordered, naming.ties
+            models[member.task] = model
+        return models
+
+    def _convert_model(self, task: str, trained: Tensors) -> dict[str, Array]:
+        try:
+            return drop_tied_tensors(convert_tensors(trained), self._namings[task])
+        except LomaraError as error:
+            raise WorkError("invalid_tensors") from error
 
     def _evaluate_models(self) -> EvaluationSummary | None:
         if self._trainer.evaluate is None:
@@ -119,7 +134,7 @@ class Execution:
             context = dataclasses.replace(context, work_fraction=work_fraction)
             trained = self._trainer.train(self._load_models()[task], context)
             trained = _require_type(trained, TrainResult)
-            models[task] = convert_tensors(trained.model)
+            models[task] = self._convert_model(task, trained.model)
             if len(self._contexts) > 1:  # The trainer may reuse its tensors for the next member.
                 models[task] = {name: array.copy() for name, array in models[task].items()}
             scalars[task] = trained.scalars
@@ -145,7 +160,7 @@ class Execution:
 
     def _save_update(self, result: MergedResult) -> UpdateSummary:
         request = self._request
-        models = [convert_tensors(result.models[member.task]) for member in request.members]
+        models = [self._convert_model(task, result.models[task]) for task in self._contexts]
         residual_path = Path(request.residual_path)
         residual = view_tensors(map_file(residual_path)) if residual_path.exists() else None
         trained = combine_member_tensors(models, request.members)

@@ -1,12 +1,15 @@
 """Runs an unedited Flower NumPyClient, Client or ClientApp. Requires the extra `lomara[flower]`.
 
-It sends the messages of Flower's FedAvg strategy. A client with positional parameters needs a
-model whose tensors are named "0", "1" and so on.
+It sends the messages of Flower's FedAvg strategy. Arrays are in the order of the submitted model.
 """
 
+import inspect
+import secrets
 import time
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 
+import msgspec
+import numpy as np
 from flwr.app import (
     DEFAULT_TTL,
     Array,
@@ -25,6 +28,7 @@ from flwr.common import (
     Config,
     EvaluateIns,
     FitIns,
+    NDArray,
     NDArrays,
     ndarrays_to_parameters,
     parameters_to_ndarrays,
@@ -34,12 +38,22 @@ from flwr.compat.common import recorddict_compat
 from flwr.proto.recorddict_pb2 import RecordDict as RecordDictProto
 
 from lomara.protocol.errors import LomaraError
+from lomara.protocol.tensors.naming import is_positional
 from lomara.runtime.files import write_file_atomically
-from lomara.trainer import EvaluationResult, Model, TaskContext, TrainResult
+from lomara.trainer import EvaluationResult, Model, TaskContext, Tensors, TrainResult
 
 _STATE_FILE_NAME = "flower-state.v1.pb"
+_NODE_ID_FILE_NAME = "flower-node-id.v1.txt"
+_ORDER_FILE_NAME = "flower-tensor-order.v1.json"
 _SAMPLE_COUNT_KEY = "num-examples"
-_NODE_ID = 1
+_MAX_NODE_ID = 2**32 - 1  # The largest seed of numpy.random.seed.
+_UNKNOWN_ORDER_MESSAGE = (
+    "the model does not record the order of its tensors, because it was submitted as a file or "
+    "with sorted names; pass the network's state_dict to Client.submit_task, or submit "
+    "{str(index): array for index, array in enumerate(parameters)}"
+)
+
+_Handler = Callable[[Message, Context], Message]
 
 
 def adapt_flower_client(target: object) -> object:
@@ -62,18 +76,19 @@ class _PositionalTrainer:
     def train(self, model: Model, context: TaskContext) -> TrainResult:
         instruction = FitIns(ndarrays_to_parameters(_list_arrays(model)), _get_config(context))
         content = recorddict_compat.fitins_to_recorddict(instruction, keep_input=False)
-        reply = _call_app(self._app, MessageType.TRAIN, content, context)
+        reply, state = _call_app(self._app, MessageType.TRAIN, content, context)
+        _save_state(state, context)
         result = recorddict_compat.recorddict_to_fitres(reply, keep_input=False)
         if result.status.code != Code.OK:
             raise RuntimeError(result.status.message)
-        arrays = parameters_to_ndarrays(result.parameters)
-        trained = {str(index): array for index, array in enumerate(arrays)}
+        trained = _name_arrays(parameters_to_ndarrays(result.parameters), model)
         return TrainResult(trained, result.num_examples, _select_numbers(result.metrics))
 
     def evaluate(self, model: Model, context: TaskContext) -> EvaluationResult | None:
         instruction = EvaluateIns(ndarrays_to_parameters(_list_arrays(model)), _get_config(context))
         content = recorddict_compat.evaluateins_to_recorddict(instruction, keep_input=False)
-        reply = _call_app(self._app, MessageType.EVALUATE, content, context)
+        reply, state = _call_app(self._app, MessageType.EVALUATE, content, context)
+        _save_state(state, context)
         result = recorddict_compat.recorddict_to_evaluateres(reply)
         if result.status.code != Code.OK:
             return None
@@ -88,23 +103,55 @@ class _RecordTrainer:
         self._app = app
 
     def train(self, model: Model, context: TaskContext) -> TrainResult:
-        reply = self._send_model(MessageType.TRAIN, model, context)
+        names = _load_order(model, context)
+        try:
+            reply, state = _send_model(self._app, MessageType.TRAIN, model, names, context)
+        except _ReplyError:
+            if names is not None:
+                raise
+            # A mod refuses a reply whose order differs from the message's.
+            self._discover_order(model, context)
+            return self.train(model, context)
         (arrays,) = reply.array_records.values()
-        trained = {name: array.numpy() for name, array in arrays.items()}
+        if names is None:
+            names = _save_order(list(arrays), model, context)
+            # If no shape differs, an app that reads by position has swapped tensors unnoticed.
+            if names != list(model) and all(
+                model[name].shape == sent.shape
+                for name, sent in zip(names, model.values(), strict=True)
+            ):
+                return self.train(model, context)
+        _save_state(state, context)
+        if is_positional(list(arrays)):
+            trained = _name_arrays(arrays.to_numpy_ndarrays(), model, names)
+        else:
+            trained = _average_ties({name: array.numpy() for name, array in arrays.items()}, model)
         return TrainResult(trained, *self._read_metrics(reply))
 
     def evaluate(self, model: Model, context: TaskContext) -> EvaluationResult | None:
         if f"{MessageType.EVALUATE}.default" not in self._app._registered_funcs:
             return None
-        reply = self._send_model(MessageType.EVALUATE, model, context)
+        names = _load_order(model, context)
+        if names is None and f"{MessageType.TRAIN}.default" in self._app._registered_funcs:
+            names = self._discover_order(model, context)
+        reply, state = _send_model(self._app, MessageType.EVALUATE, model, names, context)
+        _save_state(state, context)
         return EvaluationResult(*self._read_metrics(reply))
 
-    def _send_model(self, message_type: str, model: Model, context: TaskContext) -> RecordDict:
-        # Sorting by length first puts "2" before "10", for apps that call to_numpy_ndarrays.
-        names = sorted(model, key=lambda name: (len(name), name))
-        arrays = ArrayRecord({name: Array(model[name]) for name in names})
-        content = RecordDict({"arrays": arrays, "config": ConfigRecord({**_get_config(context)})})
-        return _call_app(self._app, message_type, content, context)
+    def _discover_order(self, model: Model, context: TaskContext) -> list[str]:
+        """Train without the app's mods, and keep only the order of the reply."""
+        function = self._app._registered_funcs[f"{MessageType.TRAIN}.default"]
+        # Each mod wraps the function in a closure, and the app keeps no other reference to it.
+        while inner := inspect.getclosurevars(function).nonlocals.get("_ffn"):
+            function = inner
+
+        def train_without_mods(message: Message, flower_context: Context) -> Message:
+            with self._app._lifespan(flower_context):
+                return function(message, flower_context)
+
+        reply, _ = _send_model(train_without_mods, MessageType.TRAIN, model, None, context)
+        (arrays,) = reply.array_records.values()
+        return _save_order(list(arrays), model, context)
 
     def _read_metrics(self, reply: RecordDict) -> tuple[int, dict[str, float]]:
         (metrics,) = reply.metric_records.values()
@@ -112,24 +159,80 @@ class _RecordTrainer:
         return int(numbers.pop(_SAMPLE_COUNT_KEY)), numbers
 
 
+class _ReplyError(RuntimeError):
+    """The app answered with an error message."""
+
+
+def _load_order(model: Model, context: TaskContext) -> list[str] | None:
+    """Return the names in the order that the app expects, or None if it is unknown."""
+    path = context.state_directory / _ORDER_FILE_NAME
+    if path.exists():
+        return msgspec.json.decode(path.read_bytes(), type=list[str])
+    return list(model) if model.is_ordered else None
+
+
+def _save_order(reply_names: list[str], model: Model, context: TaskContext) -> list[str]:
+    if is_positional(reply_names) and not model.is_ordered and len(model) > 1:
+        raise LomaraError("invalid", _UNKNOWN_ORDER_MESSAGE)
+    names = list(dict.fromkeys([*(name for name in reply_names if name in model), *model]))
+    write_file_atomically(context.state_directory / _ORDER_FILE_NAME, msgspec.json.encode(names))
+    return names
+
+
+def _send_model(
+    handler: _Handler,
+    message_type: str,
+    model: Model,
+    names: list[str] | None,
+    context: TaskContext,
+) -> tuple[RecordDict, bytes]:
+    arrays = ArrayRecord({name: Array(model[name]) for name in names or model})
+    content = RecordDict({"arrays": arrays, "config": ConfigRecord({**_get_config(context)})})
+    try:
+        return _call_app(handler, message_type, content, context)
+    except Exception as error:
+        if names is None:
+            error.add_note(f"If the app reads its arrays by position: {_UNKNOWN_ORDER_MESSAGE}")
+        raise
+
+
+def _load_node_id(context: TaskContext) -> int:
+    """Apps seed their noise with the ID, so it differs among boxes and no server knows it."""
+    path = context.state_directory / _NODE_ID_FILE_NAME
+    if not path.exists():
+        # Flower reserves 0 and 1 for its server.
+        write_file_atomically(path, b"%d" % (2 + secrets.randbelow(_MAX_NODE_ID - 1)), mode=0o600)
+    return int(path.read_bytes())
+
+
+def _load_state(context: TaskContext) -> bytes:
+    path = context.state_directory / _STATE_FILE_NAME
+    return path.read_bytes() if path.exists() else b""
+
+
+def _save_state(state: bytes, context: TaskContext) -> None:
+    if state != _load_state(context):
+        write_file_atomically(context.state_directory / _STATE_FILE_NAME, state, mode=0o600)
+
+
 def _call_app(
-    app: ClientApp, message_type: str, content: RecordDict, context: TaskContext
-) -> RecordDict:
-    state_path = context.state_directory / _STATE_FILE_NAME
-    saved_state = state_path.read_bytes() if state_path.exists() else b""
+    handler: _Handler, message_type: str, content: RecordDict, context: TaskContext
+) -> tuple[RecordDict, bytes]:
+    """Return the reply's content, and the app's next state for _save_state."""
+    node_id = _load_node_id(context)
     data_path = {} if context.data_path is None else {"data-path": str(context.data_path)}
     flower_context = Context(
         run_id=1,
-        node_id=_NODE_ID,
+        node_id=node_id,
         node_config={**data_path, **context.data_options},
-        state=recorddict_from_proto(RecordDictProto.FromString(saved_state)),
+        state=recorddict_from_proto(RecordDictProto.FromString(_load_state(context))),
         run_config=dict(context.config),
     )
     metadata = Metadata(
         run_id=1,
         message_id="",
         src_node_id=0,
-        dst_node_id=_NODE_ID,
+        dst_node_id=node_id,
         reply_to_message_id="",
         group_id=str(context.base_version + 1),
         created_at=time.time(),
@@ -138,12 +241,10 @@ def _call_app(
     )
     # The public constructor works only inside a ServerApp.
     message = Message(content=content, metadata=metadata)  # type: ignore[call-overload]
-    reply = app(message, flower_context)
+    reply = handler(message, flower_context)
     if reply.has_error():
-        raise RuntimeError(reply.error.reason)
-    if (state := recorddict_to_proto(flower_context.state).SerializeToString()) != saved_state:
-        write_file_atomically(state_path, state, mode=0o600)
-    return reply.content
+        raise _ReplyError(reply.error.reason)
+    return reply.content, recorddict_to_proto(flower_context.state).SerializeToString()
 
 
 def _get_config(context: TaskContext) -> Config:
@@ -151,14 +252,25 @@ def _get_config(context: TaskContext) -> Config:
 
 
 def _list_arrays(model: Model) -> NDArrays:
-    names = [str(index) for index in range(len(model))]
-    if set(names) != model.keys():
-        raise LomaraError(
-            "invalid",
-            "a Flower client with positional parameters needs tensors named '0', '1' and so on; "
-            "submit {str(index): array for index, array in enumerate(parameters)}",
-        )
-    return [model[name] for name in names]
+    if not model.is_ordered and len(model) > 1:
+        raise LomaraError("invalid", _UNKNOWN_ORDER_MESSAGE)
+    return list(model.values())
+
+
+def _name_arrays(arrays: NDArrays, model: Model, names: list[str] | None = None) -> Tensors:
+    if len(arrays) != len(model):
+        raise ValueError(f"the client returned {len(arrays)} arrays; expected {len(model)}")
+    return _average_ties(dict(zip(names or model, arrays, strict=True)), model)
+
+
+def _average_ties(trained: dict[str, NDArray], model: Model) -> Tensors:
+    """A mod adds its own noise to each name of a tied tensor."""
+    for target in set(model.ties.values()):
+        names = [name for name in trained if model.ties.get(name, name) == target]
+        if any(not np.array_equal(trained[name], trained[names[0]]) for name in names):
+            mean = np.mean([trained[name] for name in names], axis=0)
+            trained |= dict.fromkeys(names, mean.astype(trained[names[0]].dtype))
+    return trained
 
 
 def _select_numbers(metrics: Mapping[str, object]) -> dict[str, float]:

@@ -19,6 +19,7 @@ from lomara.protocol.tensors.layout import (
     view_components,
 )
 from lomara.protocol.tensors.members import matches_any
+from lomara.protocol.tensors.normalization import find_unnamed_statistics
 from lomara.protocol.tensors.norms import sum_squares
 from lomara.protocol.tensors.updates import SCALES_TENSOR, get_update_layout
 
@@ -48,6 +49,9 @@ def describe_model(model: Buffer, spec: TaskSpec) -> ModelInfo:
         update_bytes=get_update_layout(layout, spec.encoding).size,
         parameter_count=parameter_count,
         norm=compute_model_norm(model),
+    )
+    info.mean_tensors, info.variance_tensors = find_unnamed_statistics(
+        model, spec.optimizer.buffer_tensors
     )
     if spec.merge_family is not None:
         trunk = _get_trunk_types(layout, spec)

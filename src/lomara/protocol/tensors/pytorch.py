@@ -32,6 +32,19 @@ def convert_to_array(name: str, tensor: object) -> Array:
     return flat.view(torch.uint8).numpy().view(dtype).reshape(tuple(tensor.shape))
 
 
+def find_ties(tensors: Mapping[str, object]) -> dict[str, str]:
+    """Return the first name of each tensor that a state_dict repeats, by its later names."""
+    first_names: dict[object, str] = {}
+    ties = {}
+    for name, tensor in tensors.items():
+        if isinstance(tensor, torch.Tensor) and tensor.numel():
+            view = (tensor.device, tensor.data_ptr(), tensor.dtype, tensor.shape, tensor.stride())
+            first_name = first_names.setdefault((view, tensor.is_conj(), tensor.is_neg()), name)
+            if first_name != name and first_name.isdigit() == name.isdigit():
+                ties[name] = first_name
+    return ties
+
+
 def convert_to_tensor(array: Array) -> torch.Tensor:
     """Return a copy of the array with the same dtype."""
     tensor = torch.empty(array.shape, dtype=getattr(torch, array.dtype.name), device="cpu")

@@ -1,0 +1,108 @@
+"""What a safetensors layout does not say about a state_dict: its order and its tied names.
+
+Both are in the model's metadata. A tied name is an entry whose value is the name of a stored
+tensor, as `safetensors.torch.save_model` writes it.
+"""
+
+import contextlib
+from collections.abc import Mapping, Sequence
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+
+from lomara.protocol.errors import LomaraError
+from lomara.protocol.tasks import Member
+from lomara.protocol.tensors.dtypes import Array
+from lomara.protocol.tensors.layout import Layout, create_layout, get_tensor_type
+from lomara.protocol.tensors.members import select_member_tensors
+
+# A JSON array: for each name in the state_dict's order, its index among the sorted names.
+ORDER_KEY = "lomara.order"
+# In a merged job's model, this prefix and a task's name have that member's entries as JSON.
+MEMBER_KEY_PREFIX = "lomara.member/"
+
+
+class TensorNaming(NamedTuple):
+    names: list[str]  # Stored and tied, in the state_dict's order if is_ordered.
+    ties: dict[str, str]  # The stored name of each tied name.
+    is_ordered: bool
+    metadata: dict[str, str]  # The entries that say this.
+
+
+def is_positional(names: Sequence[str]) -> bool:
+    """Whether the names are the indices of a list of arrays."""
+    return set(names) == set(map(str, range(len(names))))
+
+
+def encode_naming(tensors: Mapping[str, Array], ties: Mapping[str, str]) -> dict[str, str]:
+    """Return the metadata of a model. `tensors` includes the tied names."""
+    names = list(tensors)
+    layout = create_layout({name: get_tensor_type(name, tensors[name]) for name in names})
+    # These are the orders of a loaded file, which say nothing about the network's.
+    if is_positional(names) or names in (list(layout.tensors), sorted(names)):
+        return dict(ties)
+    indices = {name: index for index, name in enumerate(sorted(names))}
+    return {**ties, ORDER_KEY: msgspec.json.encode([indices[name] for name in names]).decode()}
+
+
+def read_naming(layout: Layout) -> TensorNaming:
+    return _decode_naming(list(layout.tensors), layout.metadata)
+
+
+def read_member_naming(layout: Layout, member: Member, members: Sequence[Member]) -> TensorNaming:
+    """Return the naming of member's own model, from the layout of its job's model."""
+    text = layout.metadata.get(MEMBER_KEY_PREFIX + member.task) if len(members) > 1 else None
+    metadata = msgspec.json.decode(text, type=dict[str, str]) if text else layout.metadata
+    return _decode_naming(list(select_member_tensors(layout.tensors, member, members)), metadata)
+
+
+def _decode_naming(stored_names: list[str], metadata: Mapping[str, str]) -> TensorNaming:
+    stored = set(stored_names)
+    ties = {
+        key: value
+        for key, value in metadata.items()
+        # An entry such as epoch = "3" does not tie a name to a positional tensor.
+        if value in stored and key not in stored and key.isdigit() == value.isdigit()
+    }
+    names = [*stored_names, *ties]
+    if is_positional(names):
+        return TensorNaming(sorted(names, key=int), ties, True, ties)
+    # Another program may have changed the tensors and kept the metadata.
+    with contextlib.suppress(msgspec.MsgspecError):
+        indices = msgspec.json.decode(metadata.get(ORDER_KEY, ""), type=list[int])
+        if sorted(indices) == list(range(len(names))):
+            names.sort()
+            entries = {**ties, ORDER_KEY: metadata[ORDER_KEY]}
+            return TensorNaming([names[index] for index in indices], ties, True, entries)
+    return TensorNaming(names, ties, False, ties)
+
+
+def expand_tensors(stored: Mapping[str, Array], naming: TensorNaming) -> dict[str, Array]:
+    """Return the state_dict: in order, and with a copy for each tied name."""
+    return {
+        name: stored[naming.ties[name]].copy() if name in naming.ties else stored[name]
+        for name in naming.names
+    }
+
+
+def drop_tied_tensors(trained: Mapping[str, Array], naming: TensorNaming) -> dict[str, Array]:
+    """Return the tensors of a trained state_dict that the model stores.
+
+    Some writers omit a tied name without recording it, so an unknown duplicate is dropped too.
+    """
+    known_names = set(naming.names)
+    stored = {name: trained[name] for name in trained if name not in naming.ties}
+    for name, tensor in trained.items():
+        if (target := naming.ties.get(name)) is not None:
+            if not np.array_equal(stored.setdefault(target, tensor), tensor, equal_nan=True):
+                raise LomaraError(
+                    "invalid",
+                    f"the model ties {name!r} to {target!r}, but their trained values differ; "
+                    "tie them in the trainer, or submit separate tensors",
+                )
+        elif name not in known_names and any(
+            np.array_equal(trained[other], tensor) for other in known_names & trained.keys()
+        ):
+            del stored[name]
+    return stored

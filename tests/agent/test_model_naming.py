@@ -1,0 +1,147 @@
+"""Order, tied names and node IDs, as PyTorch trainers and Flower apps see them."""
+
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+pytest.importorskip("flwr")
+torch = pytest.importorskip("torch")
+
+from safetensors.torch import load_model, save_file, save_model  # noqa: E402
+from support import torch_apps  # noqa: E402
+
+from lomara.agent.training.execution import Execution  # noqa: E402
+from lomara.agent.training.loading import load_trainer  # noqa: E402
+from lomara.agent.training.messages import WorkRequest  # noqa: E402
+from lomara.agent.work import WorkError  # noqa: E402
+from lomara.aggregation import compose_model, extract_member  # noqa: E402
+from lomara.client.models import Model, encode_model  # noqa: E402
+from lomara.protocol.errors import LomaraError  # noqa: E402
+from lomara.protocol.tasks import Member  # noqa: E402
+from lomara.protocol.tensors import view_tensors  # noqa: E402
+
+
+def run_lease(directory: Path, entry, model, members=None, evaluate=False, **config):
+    """Return the reply and the deltas. `directory` stands for one box."""
+    members = members or [Member("task")]
+    for member in members:
+        (directory / member.task).mkdir(parents=True, exist_ok=True)
+    (directory / "model.safetensors").write_bytes(model)
+    request = WorkRequest(
+        lease_directory=str(directory),
+        residual_path=str(directory / "none"),
+        state_directories=[str(directory / member.task) for member in members],
+        members=members,
+        base_versions=[0] * len(members),
+        configs=[config] * len(members),
+        dataset="data",
+        data_path=None,
+        data_options={},
+        scalar_names=["loss"],
+        encoding="native",
+        work_fraction=1.0,
+        train=not evaluate,
+        measure_affinity=False,
+        buffer_tensors=(),
+        cpus=[],
+    )
+    reply = Execution(load_trainer(f"support.torch_apps:{entry}"), request).run()
+    return reply, reply.update and view_tensors((directory / "update.safetensors").read_bytes())
+
+
+def encode_network(network, source, directory):
+    path = directory / "initial.safetensors"
+    if source == "state_dict":
+        return encode_model(network.state_dict())
+    if source == "sorted":
+        return encode_model(dict(sorted(network.state_dict().items())))
+    if source == "save_file":
+        save_file(network.state_dict(), path)
+    else:
+        save_model(network, path)
+    return encode_model(path)
+
+
+def assert_doubled(model, deltas):
+    assert deltas.keys() == view_tensors(model).keys()
+    for name, tensor in view_tensors(model).items():
+        np.testing.assert_allclose(deltas[name], tensor, atol=1e-3)
+
+
+@pytest.mark.parametrize("source", ["state_dict", "sorted", "save_file"])
+@pytest.mark.parametrize("entry", ["zipping_app", "clipping_app", "private_app"])
+def test_app_that_reads_by_position_gets_its_own_order(tmp_path, entry, source):
+    model = encode_network(torch_apps.SquareNetwork(), source, tmp_path)
+    for _ in range(2):
+        assert_doubled(model, run_lease(tmp_path, entry, model, clipping_norm=1e3)[1])
+
+
+def test_first_evaluation_of_a_file_gets_the_order_of_the_app(tmp_path):
+    model = encode_network(torch_apps.SquareNetwork(), "save_file", tmp_path)
+    reply, _ = run_lease(tmp_path, "zipping_app", model, evaluate=True)
+
+    assert reply.evaluation.scalars == {"task": {"loss": 1.0}}
+
+
+def test_numpy_client_takes_a_state_dict_but_no_file_without_an_order(tmp_path):
+    model = encode_network(torch_apps.SquareNetwork(), "state_dict", tmp_path)
+    assert_doubled(model, run_lease(tmp_path, "SquareClient", model)[1])
+
+    model = encode_network(torch_apps.SquareNetwork(), "save_file", tmp_path)
+    with pytest.raises(LomaraError, match="does not record the order"):
+        run_lease(tmp_path, "SquareClient", model)
+
+
+def test_each_box_keeps_its_own_node_id(tmp_path):
+    model = encode_model(torch_apps.SquareNetwork().state_dict())
+    replies = [run_lease(tmp_path / box, "zipping_app", model)[0] for box in "aba"]
+    node_ids = [reply.update.scalars["task"]["loss"] for reply in replies]
+
+    assert node_ids[0] == node_ids[2] != node_ids[1]
+
+
+@pytest.mark.parametrize(
+    ("entry", "source"),
+    [
+        ("train_tied", "state_dict"),
+        ("train_tied", "save_model"),
+        ("private_tied_app", "state_dict"),
+    ],
+)
+def test_tied_weights_are_stored_and_sent_once(tmp_path, entry, source):
+    network = torch_apps.TiedNetwork()
+    model = encode_network(network, source, tmp_path)
+    _, deltas = run_lease(tmp_path, entry, model)
+
+    assert len(deltas) == 2
+    assert_doubled(model, deltas)
+    pulled = Model("task", 0, "", model)
+    torch_apps.TiedNetwork().load_state_dict(pulled.to_state_dict())
+    pulled.save(tmp_path / "pulled.safetensors")
+    load_model(restored := torch_apps.TiedNetwork(), tmp_path / "pulled.safetensors")
+    assert torch.equal(restored.decoder.weight, network.embedding.weight)
+
+
+def test_tied_name_that_the_file_does_not_record_is_dropped(tmp_path):
+    state = torch_apps.TiedNetwork().state_dict()
+    del state["decoder.weight"]
+    model = encode_model(state)
+
+    assert_doubled(model, run_lease(tmp_path, "train_tied", model, strict=False)[1])
+
+
+def test_trainer_that_unties_weights_is_refused(tmp_path):
+    with pytest.raises(WorkError, match="invalid_tensors"):
+        run_lease(tmp_path, "train_untied", encode_model(torch_apps.TiedNetwork().state_dict()))
+
+
+def test_members_of_a_merged_job_keep_their_order_and_ties(tmp_path):
+    state = torch_apps.TiedNetwork().state_dict()
+    models = [encode_model(state), encode_model({"decoder.bias": state["decoder.bias"]} | state)]
+    members = [Member(name, ("decoder.bias",)) for name in "ab"]
+    composed = compose_model(models, members)
+
+    assert_doubled(composed, run_lease(tmp_path, "train_tied", composed, members)[1])
+    for model, member in zip(models, members, strict=True):
+        assert bytes(extract_member(composed, member, members)) == bytes(model)

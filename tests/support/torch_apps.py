@@ -1,0 +1,99 @@
+"""PyTorch networks, and trainers and Flower apps that use them as users write them."""
+
+import torch
+from flwr.app import ArrayRecord, Context, Message, MetricRecord, RecordDict
+from flwr.client import NumPyClient
+from flwr.clientapp import ClientApp
+from flwr.clientapp.mod import LocalDpMod, fixedclipping_mod
+
+from lomara.trainer import TrainResult
+
+
+class SquareNetwork(torch.nn.Module):
+    """Its tensors have one shape, and their order is neither alphabetical nor by length."""
+
+    def __init__(self):
+        super().__init__()
+        for index, name in enumerate(["stem", "body", "a_head"], start=1):
+            self.register_parameter(name, torch.nn.Parameter(torch.full((2, 2), float(index))))
+
+
+class TiedNetwork(torch.nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.embedding = torch.nn.Embedding(100, 8)
+        self.decoder = torch.nn.Linear(8, 100)
+        self.decoder.weight = self.embedding.weight
+
+
+def create_normalized_network():
+    return torch.nn.Sequential(torch.nn.Linear(3, 4), torch.nn.BatchNorm1d(4))
+
+
+def load_arrays(network, arrays):
+    names = network.state_dict()
+    network.load_state_dict({k: torch.tensor(v) for k, v in zip(names, arrays, strict=True)})
+    return network
+
+
+@torch.no_grad()
+def double_parameters(network):
+    for parameter in network.parameters():
+        parameter *= 2
+    return network
+
+
+def create_app(network_type, mods=()):
+    app = ClientApp()
+
+    def load_network(message):
+        return load_arrays(network_type(), message.content["arrays"].to_numpy_ndarrays())
+
+    @app.train(mods=list(mods))
+    def train(message: Message, context: Context) -> Message:
+        arrays = ArrayRecord(double_parameters(load_network(message)).state_dict())
+        metrics = MetricRecord({"num-examples": 5, "loss": context.node_id})
+        return Message(RecordDict({"arrays": arrays, "metrics": metrics}), reply_to=message)
+
+    @app.evaluate()
+    def evaluate(message: Message, context: Context) -> Message:
+        loss = next(load_network(message).parameters()).mean().item()
+        metrics = MetricRecord({"num-examples": 5, "loss": loss})
+        return Message(RecordDict({"metrics": metrics}), reply_to=message)
+
+    return app
+
+
+zipping_app = create_app(SquareNetwork)
+clipping_app = create_app(SquareNetwork, [fixedclipping_mod])
+private_app = create_app(SquareNetwork, [LocalDpMod(1e3, 1e-6, 1.0, 1e-5)])
+private_tied_app = create_app(TiedNetwork, [LocalDpMod(1e3, 1e-6, 1.0, 1e-5)])
+
+
+class SquareClient(NumPyClient):
+    def fit(self, parameters, config):
+        network = double_parameters(load_arrays(SquareNetwork(), parameters))
+        return [tensor.numpy() for tensor in network.state_dict().values()], 5, {}
+
+
+class NormalizedClient(NumPyClient):
+    """Its inputs have a variance far below the initial running_var."""
+
+    def fit(self, parameters, config):
+        network = load_arrays(create_normalized_network(), parameters)
+        for _ in range(60):
+            network(0.01 * torch.randn(16, 3))
+        return [tensor.numpy() for tensor in network.state_dict().values()], 5, {}
+
+
+def train_tied(model, context):
+    network = TiedNetwork()
+    network.load_state_dict(model.to_state_dict(), strict=context.config.get("strict", True))
+    if not context.config.get("strict", True):
+        network.embedding.weight.data = torch.tensor(model["embedding.weight"])
+    return TrainResult(double_parameters(network).state_dict(), 5)
+
+
+def train_untied(model, context):
+    model["decoder.weight"] += 1
+    return TrainResult(model, 5)
