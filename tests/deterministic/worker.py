@@ -179,7 +179,7 @@ class Worker:
         if self.cluster.generator.random() < 0.05:
             self._committer.record_failure(batch, self._time)
         else:
-            self._report(self._committer.record_stored(batch, blob))
+            self._report(self._committer.record_stored(batch, blob, link.SumOrigin(batch.key, ())))
 
     async def _merge(self, order):
         if isinstance(order, link.ComposeJob):

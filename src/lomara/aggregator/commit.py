@@ -12,7 +12,7 @@ from itertools import islice
 from typing import Generic, TypeVar
 
 from lomara.protocol.box import Receipt, Rejection
-from lomara.protocol.link import SumStored, SumVerdict, Update
+from lomara.protocol.link import SumOrigin, SumStored, SumVerdict, Update
 from lomara.protocol.values import Blob
 
 MAX_BATCH_SIZE = 64
@@ -94,10 +94,10 @@ class SumCommitter(Generic[Key]):
                 del self._queues[key]
         return batches
 
-    def record_stored(self, batch: Batch[Key], blob: Blob) -> SumStored:
+    def record_stored(self, batch: Batch[Key], blob: Blob, origin: SumOrigin) -> SumStored:
         """Return the report for the batch's sum, which is now fsynced on blob.nodes."""
         self._finish_storing(batch)
-        report = SumStored(blob, batch.updates)
+        report = SumStored(blob, batch.updates, origin)
         self._unanswered[blob.id] = (batch.key, report)
         return report
 

@@ -219,6 +219,8 @@ class ControlService:
                 bulk_address=addresses.get(lease.upload_worker, self._bulk_address),
                 ticket=context.tickets.encode_ticket(ticket),
                 buffer_tensors=terms.buffer_tensors,
+                task_ids=terms.task_ids,
+                history_id=terms.history_id,
             )
             connection.send(grant)
 

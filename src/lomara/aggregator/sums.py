@@ -17,7 +17,7 @@ from lomara.aggregator.forecast import ArrivalForecast
 from lomara.aggregator.tickets import SumKey, Ticket
 from lomara.protocol.box import Receipt, Rejection
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.link import SumVerdict, Update
+from lomara.protocol.link import SumOrigin, SumVerdict, Update
 from lomara.protocol.placement import is_merger_sole_adder
 from lomara.protocol.tensors import Layout
 from lomara.protocol.values import Blob
@@ -131,7 +131,9 @@ class SumWriter:
                     self.withdraw_update(update.lease)
         else:
             context.statistics.sum_count += 1
-            context.link.send_report(self._committer.record_stored(batch, blob))
+            ticket = self._members[batch.updates[0].lease].ticket
+            origin = SumOrigin(ticket.model.id, ticket.task_ids)
+            context.link.send_report(self._committer.record_stored(batch, blob, origin))
         self._start_batches()
 
     async def _store_sum(self, batch: Batch[SumKey]) -> Blob:

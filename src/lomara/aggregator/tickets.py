@@ -32,6 +32,7 @@ class Ticket(Record):
     model: Blob
     max_update_norm: float
     max_sample_count: int
+    task_ids: tuple[str, ...] = ()
 
     @property
     def sum_key(self) -> SumKey:
@@ -54,6 +55,7 @@ def create_ticket(terms: LeaseTerms, lease: LeaseOrder, site: str) -> Ticket:
         model=terms.model,
         max_update_norm=terms.max_update_norm,
         max_sample_count=terms.max_sample_count,
+        task_ids=terms.task_ids,
     )
 
 

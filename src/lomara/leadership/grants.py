@@ -6,7 +6,8 @@ from collections.abc import Iterable, Iterator
 from lomara.core.blobs import get_blob
 from lomara.core.leases import get_lease_jobs
 from lomara.core.slices import list_changed_slices
-from lomara.core.state import ClusterState, Lease, Worker
+from lomara.core.state import ClusterState, Lease, Task, Worker
+from lomara.protocol.identifiers import FIRST_HISTORY_ID, UNASSIGNED_TASK_ID
 from lomara.protocol.link import (
     DisconnectBox,
     GrantLeases,
@@ -19,12 +20,33 @@ from lomara.protocol.link import (
 from lomara.protocol.tasks import Member
 
 
+def _create_member(state: ClusterState, task: Task) -> Member:
+    """With a lossy encoding, add a pattern that matches no tensor and names the task's IDs.
+
+    Agents of every release store the rounding residual of an update under the grant's members, so
+    this keeps it from another task of the same name, and from another history.
+    """
+    patterns = task.spec.head_tensors
+    has_own_ids = (task.id, state.history_id) != (UNASSIGNED_TASK_ID, FIRST_HISTORY_ID)
+    if task.spec.encoding != "native" and has_own_ids:
+        patterns += (f"__task_{task.id}_history_{state.history_id}__",)
+    return Member(task.spec.name, patterns)
+
+
+def _has_all_tasks(state: ClusterState, lease: Lease) -> bool:
+    """A merged job's lease outlives a member's deletion, after which the name can be taken."""
+    return all(
+        task in state.tasks and state.tasks[task].submit_time <= lease.start_time
+        for task in lease.tasks
+    )
+
+
 def _create_terms(state: ClusterState, lease: Lease) -> LeaseTerms:
     specs = [state.tasks[task].spec for task in lease.tasks]
     job = get_lease_jobs(state, lease)[0]
     return LeaseTerms(
         job=lease.job,
-        members=[Member(spec.name, spec.head_tensors) for spec in specs],
+        members=[_create_member(state, state.tasks[task]) for task in lease.tasks],
         base_versions=list(lease.base_versions),
         tenants=list(dict.fromkeys(spec.tenant for spec in specs)),
         dataset=job.spec.dataset,
@@ -37,6 +59,8 @@ def _create_terms(state: ClusterState, lease: Lease) -> LeaseTerms:
         max_update_norm=job.max_update_norm,
         max_sample_count=job.max_sample_count,
         buffer_tensors=job.spec.optimizer.buffer_tensors,
+        task_ids=tuple(state.tasks[task].id for task in lease.tasks),
+        history_id=state.history_id,
         is_uplink_fixed=job.spec.uplink_mbps is not None,
     )
 
@@ -96,7 +120,7 @@ class GrantWriter:
         recent = (
             lease
             for lease in leases
-            if lease.start_time >= last_time and all(task in state.tasks for task in lease.tasks)
+            if lease.start_time >= last_time and _has_all_tasks(state, lease)
         )
         resliced_boxes = (
             lease.box

@@ -74,11 +74,19 @@ class Update(Record):
     integer_changes: IntegerChanges | None = None  # None: the model has no integer tensor.
 
 
+class SumOrigin(Record):
+    """What the tickets of a sum's updates were issued for."""
+
+    model_id: str
+    task_ids: tuple[str, ...]
+
+
 class SumStored(Tagged):
     """The weighted sum of updates with one LeaseTerms.model is fsynced on blob.nodes."""
 
     blob: Blob
     updates: list[Update]
+    origin: SumOrigin | None = None  # None in a log that was written without it.
 
 
 class UpdateRejected(Tagged):
@@ -190,6 +198,8 @@ class LeaseTerms(Record):
     max_sample_count: int
     buffer_tensors: tuple[str, ...] = ()
     is_uplink_fixed: bool = False
+    task_ids: tuple[str, ...] = ()
+    history_id: int = 0
 
 
 class LeaseOrder(Record):

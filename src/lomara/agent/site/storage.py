@@ -16,6 +16,7 @@ import msgspec
 from lomara.agent.training.messages import MODEL_FILE_NAME, RESIDUAL_FILE_NAME
 from lomara.protocol.box import Grant
 from lomara.protocol.errors import LomaraError
+from lomara.protocol.identifiers import FIRST_HISTORY_ID, get_submission_wall_time
 from lomara.protocol.tensors import compute_digest
 from lomara.runtime.files import write_file_atomically
 
@@ -34,6 +35,21 @@ class _TaskRecord(msgspec.Struct):
     tenants: set[str]  # The task's tenant is one of these.
     base_version: int
     format_version: Literal[1] = 1
+    task_id: str | None = None  # None until both the agent and the cluster know task IDs.
+
+
+def _is_same_task(
+    previous: _TaskRecord, previous_wall_time: float, current: _TaskRecord, history_id: int
+) -> bool:
+    if previous.task_id is not None and current.task_id is not None:
+        return previous.task_id == current.task_id
+    # The agent or the cluster is being upgraded from a release without task IDs.
+    if current.task_id and previous_wall_time < get_submission_wall_time(current.task_id):
+        return False
+    is_version_plausible = (
+        current.base_version >= previous.base_version or history_id != FIRST_HISTORY_ID
+    )
+    return is_version_plausible and not previous.tenants.isdisjoint(current.tenants)
 
 
 @dataclass(frozen=True)
@@ -94,24 +110,30 @@ class StateDirectory:
 
     def create_lease_files(self, grant: Grant) -> LeaseFiles:
         # No path is built from the cluster's text without hashing or checking it.
+        # With a lossy encoding, the members' patterns name the task's ID and the history's.
         job = (grant.tenants, grant.members, grant.dataset, grant.encoding)
         residual_path = self._residual_root / compute_digest(msgspec.json.encode(job))
         return LeaseFiles(grant.lease, Path(tempfile.mkdtemp(dir=self._lease_root)), residual_path)
 
-    def prepare_task_directory(self, task: str, tenants: list[str], base_version: int) -> Path:
-        """Return the task's directory, emptied if a deleted task of the same name used it.
+    def prepare_task_directories(self, grant: Grant) -> list[Path]:
+        """Return each member's directory, emptied if another task of the same name used it."""
+        return [self._prepare_task_directory(grant, index) for index in range(len(grant.members))]
 
-        A new task shows in a lower version, or in a job without any of the recorded tenants.
-        """
-        directory = self._task_root / task
+    def _prepare_task_directory(self, grant: Grant, index: int) -> Path:
+        directory = self._task_root / grant.members[index].task
         record_path = directory / _TASK_RECORD_FILE_NAME
-        record = _TaskRecord(set(tenants), base_version)
+        task_id = grant.task_ids[index] if grant.task_ids else None
+        record = _TaskRecord(set(grant.tenants), grant.base_versions[index], task_id=task_id)
         if record_path.exists():
             previous = msgspec.json.decode(record_path.read_bytes(), type=_TaskRecord)
-            if base_version < previous.base_version or previous.tenants.isdisjoint(tenants):
-                shutil.rmtree(directory)
-            else:
+            if _is_same_task(previous, record_path.stat().st_mtime, record, grant.history_id):
                 record.tenants &= previous.tenants
+                record.task_id = previous.task_id if task_id is None else task_id
+            else:
+                # After a crash, files that have lost their record must not remain under the name.
+                deleted_directory = tempfile.mkdtemp(dir=self._lease_root)
+                directory.rename(Path(deleted_directory, "task"))
+                shutil.rmtree(deleted_directory)
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         write_file_atomically(record_path, msgspec.json.encode(record))
         return directory

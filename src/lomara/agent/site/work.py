@@ -135,10 +135,7 @@ class TrainerWork:
         return WorkRequest(
             lease_directory=str(self._files.directory),
             residual_path=str(self._files.residual_path),
-            state_directories=[
-                str(self._state.prepare_task_directory(member.task, grant.tenants, version))
-                for member, version in zip(grant.members, grant.base_versions, strict=True)
-            ],
+            state_directories=list(map(str, self._state.prepare_task_directories(grant))),
             members=grant.members,
             base_versions=grant.base_versions,
             configs=grant.configs,
