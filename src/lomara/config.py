@@ -15,6 +15,7 @@ from msgspec import Meta, Struct
 from lomara.protocol.addresses import LOOPBACK_HOST, format_address, is_loopback
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.values import Name, PositiveFloat, PositiveInt
+from lomara.runtime.paths import expand_path
 from lomara.runtime.toml import load_toml
 from lomara.security.credentials import Credentials
 
@@ -211,11 +212,11 @@ class NodeConfig:
 
     @property
     def data_directory(self) -> Path:
-        return self.directory / self.settings.data_directory
+        return expand_path(self.settings.data_directory, self.directory)
 
     @property
     def spool_directory(self) -> Path:
-        return self.directory / self.settings.spool_directory
+        return expand_path(self.settings.spool_directory, self.directory)
 
     @property
     def worker_spool_bytes(self) -> int | None:

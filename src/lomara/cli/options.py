@@ -5,10 +5,23 @@ from typing import Annotated
 
 import typer
 
+from lomara.runtime.paths import expand_path
+
 DEFAULT_CLUSTER_DIRECTORY = Path(".lomara")
 
+
+def _expand_option(path: Path) -> Path:
+    return expand_path(path)
+
+
 ClusterDirectoryOption = Annotated[
-    Path, typer.Option("--directory", envvar="LOMARA_DIRECTORY", help="The cluster directory.")
+    Path,
+    typer.Option(
+        "--directory",
+        envvar="LOMARA_DIRECTORY",
+        callback=_expand_option,
+        help="The cluster directory.",
+    ),
 ]
 ProfileOption = Annotated[
     Path | None,

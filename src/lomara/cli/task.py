@@ -105,6 +105,12 @@ def _describe_task(task: TaskDetail) -> dict[str, object]:
         "dominant share": f"{share.dominant_share:.1%} of the fleet's {share.dominant_resource}",
         "limited by": share.reason,
         "errors": task.error_counts,
+        **{f"errors at {site}": counts for site, counts in sorted(task.site_error_counts.items())},
+        **{
+            f"last {error_type}": f"box {source.box} at site {source.site}, "
+            f"{task.cluster_time - source.time:.0f} s ago"
+            for error_type, source in task.last_errors.items()
+        },
         "last rejection": task.last_rejection,
     }
 

@@ -1,11 +1,11 @@
 """The calls of operators and site administrators, available as `Client.admin`."""
 
 import os
-from pathlib import Path
 
 from lomara.client.session import Session
 from lomara.protocol import api, routes
 from lomara.protocol.errors import LomaraError
+from lomara.runtime.paths import expand_path
 from lomara.security.certificates import (
     create_private_key,
     create_signing_request,
@@ -52,7 +52,7 @@ class Administration:
         scope: str | None = None,
     ) -> api.IssuedCertificate:
         """Write a new profile. `scope` is a member's tenant or a site administrator's site."""
-        credentials = Credentials(Path(output_directory))
+        credentials = Credentials(expand_path(output_directory))
         if credentials.directory.exists() and any(credentials.directory.iterdir()):
             raise LomaraError(
                 "conflict", f"{output_directory} is not empty; expected a new profile directory"

@@ -5,7 +5,6 @@ import os
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
-from pathlib import Path
 from typing import TYPE_CHECKING, Literal, Self
 
 import msgspec
@@ -16,6 +15,7 @@ from lomara.protocol import api, routes
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tasks import TaskSpec
 from lomara.protocol.validation import convert_table
+from lomara.runtime.paths import expand_path
 from lomara.runtime.toml import load_toml
 from lomara.security.profile import find_profile_directory, load_profile
 
@@ -45,7 +45,9 @@ class Client:
         coordinators: Sequence[str] = (),
         retry_seconds: float = 30.0,
     ) -> None:
-        self.profile = load_profile(find_profile_directory() if profile is None else Path(profile))
+        self.profile = load_profile(
+            find_profile_directory() if profile is None else expand_path(profile)
+        )
         self.session = Session(
             self.profile.credentials, coordinators or self.profile.coordinators, retry_seconds
         )
@@ -208,7 +210,7 @@ def _load_spec(source: SpecSource) -> TaskSpec:
         raise LomaraError(
             "invalid", f"the spec is a {type(source).__name__}; expected a TaskSpec or a task file"
         )
-    return load_toml(Path(source), TaskSpec)
+    return load_toml(expand_path(source), TaskSpec)
 
 
 def _convert_scalar(value: object) -> object:
@@ -226,8 +228,13 @@ def _convert_scalar(value: object) -> object:
 def _list_warnings(detail: api.TaskDetail) -> Iterator[tuple[str | int, str]]:
     """Yield (key, text). The key is an error type, or the version that the round follows."""
     for error_type, count in detail.error_counts.items():
-        rejection = f": {detail.last_rejection}" if error_type == "invalid" else ""
-        yield error_type, f"{count} of its leases ended with {error_type}{rejection}"
+        if error_type == "revoked" and count <= detail.acknowledged_count:
+            continue  # Every round makes some leases stale.
+        source = detail.last_errors.get(error_type)
+        cause = f", the last on box {source.box} at site {source.site}" if source else ""
+        if error_type == "invalid":
+            cause = f": {detail.last_rejection}"
+        yield error_type, f"{count} of its leases ended with {error_type}{cause}"
     open_round, spec = detail.open_round, detail.spec
     if (
         detail.cluster_time - open_round.open_time > spec.round_seconds

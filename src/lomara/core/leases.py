@@ -10,6 +10,7 @@ from lomara.core.blobs import release_blob, retain_blob
 from lomara.core.commands import GrantLease
 from lomara.core.context import Context
 from lomara.core.demand import get_latest_version, refresh_demand
+from lomara.core.error_counts import record_error
 from lomara.core.observer import StopReason
 from lomara.core.state import CAPACITY_TOLERANCE, Box, ClusterState, Job, Lease, Task
 from lomara.protocol.box import Receipt, Rejection, Release
@@ -19,8 +20,6 @@ from lomara.protocol.values import create_lease_id, parse_lease_id
 
 # A box's receipts stay derivable until this many of its later leases have been rejected.
 REJECTION_HISTORY_LENGTH = 64
-# Boxes choose the names of error types, so a task counts only this many apart.
-MAX_ERROR_TYPE_COUNT = 32
 
 
 def find_lease(state: ClusterState, lease_id: str) -> Lease | None:
@@ -180,6 +179,8 @@ def release_lease(context: Context, lease: Lease, release: Release) -> None:
     lease.holding = False
     recompute_free_capacity(box)
     stop_lease(context, lease, release.outcome, state.time, release)
+    if release.outcome == "uploaded" and release.error_type:  # Only its evaluation failed.
+        count_error(state, lease, release.error_type)
     if lease.decision == "open" and release.outcome != "uploaded":
         if release.outcome in ("failed", "refused", "expired"):
             count_error(state, lease, release.error_type or release.outcome)
@@ -217,6 +218,11 @@ def revoke_lease(
     context: Context, lease: Lease, code: ErrorCode = "lease_ended", reason: StopReason = "revoked"
 ) -> None:
     """Reject the lease's update if it is open, and ask the box to release its capacity."""
+    if reason == "revoked" and lease.decision == "open":
+        for task in get_lease_tasks(context.state, lease):
+            # An ended task's revocations are expected. Release 0.1, without IDs, counted none.
+            if task.status == "running" and task.id:
+                record_error(task, context.state.boxes[lease.box], reason, context.state.time)
     if lease.running:
         stop_lease(context, lease, reason, context.state.time)
         context.send_to_box(context.state.boxes[lease.box], RevokeLease(lease.id))
@@ -258,8 +264,6 @@ def get_lease_tasks(state: ClusterState, lease: Lease) -> list[Task]:
     return [state.tasks[task] for job in get_lease_jobs(state, lease) for task in job.tasks]
 
 
-def count_error(state: ClusterState, lease: Lease, error_type: str) -> None:
+def count_error(state: ClusterState, lease: Lease, error_type: str, rejection: str = "") -> None:
     for task in get_lease_tasks(state, lease):
-        counts = task.error_counts
-        key = error_type if error_type in counts or len(counts) < MAX_ERROR_TYPE_COUNT else "other"
-        counts[key] = counts.get(key, 0) + 1
+        record_error(task, state.boxes[lease.box], error_type, state.time, rejection)

@@ -4,6 +4,7 @@ from typing import Literal
 
 from msgspec import Struct, field
 
+from lomara.protocol.api import ErrorSource
 from lomara.protocol.box import Capacity
 from lomara.protocol.errors import ErrorCode
 from lomara.protocol.identifiers import FIRST_HISTORY_ID, UNASSIGNED_TASK_ID
@@ -173,6 +174,8 @@ class Task(Struct):
     error_counts: dict[str, int] = {}  # By exception class, refusal reason or error code.
     last_rejection: str = ""
     id: str = UNASSIGNED_TASK_ID
+    site_error_counts: dict[str, dict[str, int]] = {}  # By site, then as in error_counts.
+    last_errors: dict[str, ErrorSource] = {}
 
 
 class Family(Struct):

@@ -11,7 +11,6 @@ from lomara.core.leases import (
     get_answer,
     get_base_version,
     get_lease_jobs,
-    get_lease_tasks,
     revoke_lease,
 )
 from lomara.core.rounds import advance_round
@@ -35,6 +34,7 @@ def commit_sum(context: Context, report: SumStored) -> SumVerdict:
             if lease.train and update.sample_count > 0 and update.weight > 0:
                 open_leases[lease.id] = lease
                 continue
+            count_error(state, lease, "invalid", "the update is empty, or its lease only evaluates")
             decide_lease(context, lease, "invalid")
         answer = get_answer(state, update.lease)
         if isinstance(answer, Rejection):
@@ -132,9 +132,7 @@ def reject_update(context: Context, report: UpdateRejected) -> None:
     lease = find_lease(context.state, report.lease)
     if lease is None or lease.decision != "open":
         return
-    count_error(context.state, lease, report.code)
-    for task in get_lease_tasks(context.state, lease):
-        task.last_rejection = report.message
+    count_error(context.state, lease, report.code, report.message)
     decide_lease(context, lease, report.code)
 
 

@@ -26,6 +26,7 @@ from lomara.protocol.addresses import LOOPBACK_HOST, is_loopback
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.validation import convert_table
 from lomara.runtime.files import write_file_atomically
+from lomara.runtime.paths import expand_path
 from lomara.runtime.toml import save_toml
 from lomara.security.certificates import (
     NODE_LIFETIME,
@@ -204,7 +205,7 @@ def create_cluster(
     for node in nodes:
         node_directory = directory.create_node_directory(node.name, settings)
         if node.is_coordinator:
-            data_directory = node_directory / settings.data_directory
+            data_directory = expand_path(settings.data_directory, node_directory)
             data_directory.mkdir(parents=True)
             write_file_atomically(data_directory / BOOTSTRAP_FILE_NAME, b"")
     directory.create_profile(directory.operator_directory, Identity("operator", "operator"))

@@ -41,6 +41,7 @@ from lomara.deployment.ports import PortAllocator
 from lomara.protocol.addresses import is_loopback
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.validation import convert_table
+from lomara.runtime.paths import expand_path
 from lomara.runtime.toml import load_toml, save_toml
 from lomara.security.credentials import Credentials
 from lomara.security.identity import Identity
@@ -209,7 +210,8 @@ class ClusterOperator:
         await membership.commit([_put_cluster(cluster)])
         self._save_cluster(cluster)
         node_directory = self._directory.create_node_directory(node.name, settings)
-        (node_directory / settings.data_directory / BOOTSTRAP_FILE_NAME).unlink(missing_ok=True)
+        data_directory = expand_path(settings.data_directory, node_directory)
+        (data_directory / BOOTSTRAP_FILE_NAME).unlink(missing_ok=True)
         return node_directory
 
     def _choose_settings(

@@ -192,6 +192,12 @@ class ModelSummary(Struct):
     update_bytes: int  # One encoded update on the wire.
 
 
+class ErrorSource(Struct):
+    box: str
+    site: str
+    time: float
+
+
 class TaskDetail(TaskSummary):
     cluster_time: float
     spec: TaskSpec
@@ -202,6 +208,8 @@ class TaskDetail(TaskSummary):
     site_update_counts: dict[str, int]
     error_counts: dict[str, int]  # By exception class, refusal reason or error code.
     last_rejection: str
+    site_error_counts: dict[str, dict[str, int]] = {}  # By site, then as in error_counts.
+    last_errors: dict[str, ErrorSource] = {}  # The latest lease of each key of error_counts.
 
 
 class SubmitResponse(Struct):

@@ -8,6 +8,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 
 from lomara.protocol.errors import LomaraError
+from lomara.runtime.paths import expand_path
 from lomara.runtime.toml import load_toml, save_toml
 from lomara.security.credentials import Credentials
 
@@ -37,8 +38,8 @@ class Profile:
 def find_profile_directory() -> Path:
     """Return LOMARA_PROFILE, or else the operator's profile in the local cluster directory."""
     if directory := os.environ.get("LOMARA_PROFILE"):
-        return Path(directory)
-    return Path(os.environ.get("LOMARA_DIRECTORY", ".lomara")) / "operator"
+        return expand_path(directory)
+    return expand_path(os.environ.get("LOMARA_DIRECTORY", ".lomara")) / "operator"
 
 
 def load_profile(directory: Path) -> Profile:

@@ -64,6 +64,8 @@ def get_task(call: Call) -> api.TaskDetail:
         site_update_counts=task.site_update_counts,
         error_counts=task.error_counts,
         last_rejection=task.last_rejection,
+        site_error_counts=task.site_error_counts,
+        last_errors=task.last_errors,
     )
 
 
