@@ -36,7 +36,13 @@ def create_failed_lease(lease, task, start_time, end_time, **keys):
     return create_lease(lease, task, start_time, end_time, "failed", **keys)
 
 
+def create_cut_off_lease(commit_time, start_time):
+    start, *others = create_failed_lease("box-0:1", "a", start_time, 30, node="node1")
+    return [PARTITION, replace(start, commit_time=commit_time), others]
+
+
 BROKEN_CASES = {
+    "grant committed just after the cut": ("minority", "granted", create_cut_off_lease(5.01, 5.1)),
     "lost update": ("exactly_once", "in no version", [LEASE]),
     "two versions": (
         "exactly_once",
@@ -184,6 +190,7 @@ KEPT_CASES = {
         create_failed_lease("box-0:2", "a", 31, 39, uplink_mbps=10),
     ],
     "grant in flight": [PARTITION, create_failed_lease("box-0:1", "a", 5.5, 9, node="node1")],
+    "grant delayed by its worker": create_cut_off_lease(4.99, 20),
     "majority grant": [PARTITION, LEASE, VERSION],
     "healed partition": [PARTITION, create_failed_lease("box-0:1", "a", 51, 59, node="node1")],
 }

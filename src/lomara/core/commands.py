@@ -54,6 +54,13 @@ class GrantLease(Tagged):
     upload_worker: str = ""
 
 
+class MoveLease(Tagged):
+    """Give an undecided lease another upload worker."""
+
+    lease: str
+    upload_worker: str
+
+
 class PreemptLease(Tagged):
     lease: str
 
@@ -160,6 +167,7 @@ Command = (
     | EndSession
     | ApplyReports
     | GrantLease
+    | MoveLease
     | PreemptLease
     | ChangeSlices
     | StopCancelledLeases

@@ -205,13 +205,29 @@ def decide_lease(context: Context, lease: Lease, rejection_code: ErrorCode | Non
             oldest_sequence = min(box.rejections)
             del box.rejections[oldest_sequence]
             box.receipt_floor = max(box.receipt_floor, oldest_sequence)
+    _release_spool(state, lease)
+    context.observer.on_lease_decided(lease)
+    if not lease.holding:
+        _remove_lease(context, lease)
+
+
+def move_lease(context: Context, lease_id: str, worker_name: str) -> None:
+    """Move the spool reservation. Every worker accepts the lease's ticket, before and after."""
+    state = context.state
+    lease = find_lease(state, lease_id)
+    if lease is None or lease.decision != "open" or worker_name not in state.workers:
+        raise LomaraError("conflict", f"cannot move lease {lease_id} to worker {worker_name}")
+    _release_spool(state, lease)
+    previous_worker, lease.upload_worker = lease.upload_worker, worker_name
+    state.workers[worker_name].reserved_bytes += lease.upload_bytes
+    context.observer.on_lease_moved(lease, previous_worker)
+
+
+def _release_spool(state: ClusterState, lease: Lease) -> None:
     if worker := state.workers.get(lease.upload_worker):
         worker.reserved_bytes -= lease.upload_bytes
     else:
         state.offline_reserved_bytes[lease.upload_worker] -= lease.upload_bytes
-    context.observer.on_lease_decided(lease)
-    if not lease.holding:
-        _remove_lease(context, lease)
 
 
 def revoke_lease(

@@ -49,6 +49,8 @@ def apply_command(context: Context, command: commands.Command) -> None:
             boxes.start_session(context, info, session)
         case commands.EndSession(worker):
             boxes.end_session(context, worker)
+        case commands.MoveLease(lease_id, upload_worker):
+            leases.move_lease(context, lease_id, upload_worker)
         case commands.PreemptLease(lease_id):
             lease = leases.find_lease(state, lease_id)
             if lease and lease.running:

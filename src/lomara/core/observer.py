@@ -1,5 +1,7 @@
 """Notifications of state changes, from which the scheduler maintains its indexes."""
 
+from collections.abc import Callable
+from functools import partial
 from typing import Literal
 
 from lomara.core.state import Box, Job, Lease
@@ -29,6 +31,9 @@ class StateObserver:
     def on_lease_resumed(self, lease: Lease) -> None:
         """The lease was resumed, or it was not suspended and its uplink slice was replaced."""
 
+    def on_lease_moved(self, lease: Lease, previous_worker: str) -> None:
+        """lease.upload_worker changed."""
+
     def on_lease_stopped(
         self, lease: Lease, reason: StopReason, time: float, release: Release | None
     ) -> None:
@@ -45,3 +50,20 @@ class StateObserver:
 
     def on_weights_changed(self) -> None:
         """A task's or a tenant's weight changed."""
+
+
+class ObserverPair(StateObserver):
+    """Notifies `first`, and then `second` if its class overrides the method."""
+
+    def __init__(self, first: StateObserver, second: StateObserver) -> None:
+        for name, default in vars(StateObserver).items():
+            if name.startswith("on_"):
+                callback = getattr(first, name)
+                if getattr(type(second), name) is not default:
+                    callback = partial(_call_both, callback, getattr(second, name))
+                setattr(self, name, callback)
+
+
+def _call_both(first: Callable[..., None], second: Callable[..., None], *arguments: object) -> None:
+    first(*arguments)
+    second(*arguments)

@@ -133,6 +133,8 @@ class Grant(Message, tag="grant"):
     is_uplink_fixed: bool = False  # The task declares its slice, so its upload never borrows.
     task_ids: tuple[str, ...] = ()  # One per member. Empty from a cluster without task IDs.
     history_id: int = 0
+    # Unix seconds on `node` when it proposed the log batch whose commit released this grant.
+    commit_wall_time: float | None = None
 
 
 class SetSlices(Message, tag="set_slices"):

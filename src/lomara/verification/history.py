@@ -80,6 +80,7 @@ class LeaseStart(Line, tag="lease_start", omit_defaults=True):
     uplink_mbps: NonNegativeFloat
     node: str
     base_versions: tuple[int, ...] | None = None  # One per task.
+    commit_time: float | None = None  # When `node` proposed the batch that committed the grant.
 
 
 class LeaseEnd(Line, tag="lease_end", omit_defaults=True):

@@ -197,7 +197,8 @@ def _judge_promises(
             chain(safety.check_minimum(run), check_contributions(run, leases))
         ),
         "minority": _judge_promise(
-            safety.check_minority(run), "" if safety.list_partitions(run) else "no node was cut off"
+            safety.check_minority(run, clock_skew_seconds),
+            "" if safety.list_partitions(run) else "no node was cut off",
         ),
     }
 

@@ -10,8 +10,8 @@ from lomara.verification.history import FaultStart, VersionPublished, VersionRea
 from lomara.verification.run import LeaseRecord, Run
 
 ROUNDING_TOLERANCE = 1e-6  # Relative, for sums of slices.
-# A grant or a version that a quorum committed just before a partition may be observed this many
-# real seconds after the partition began.
+# A version, or a grant without a commit_time, that a quorum committed just before a partition may
+# be observed this many real seconds after the partition began.
 IN_FLIGHT_SECONDS = 2.0
 
 
@@ -183,7 +183,7 @@ def list_partitions(run: Run) -> list[tuple[str, float, float]]:
     return partitions + [(node, time, math.inf) for node, time in start_times.items()]
 
 
-def check_minority(run: Run) -> Iterator[str]:
+def check_minority(run: Run, clock_skew_seconds: float = 0.0) -> Iterator[str]:
     """Promise 5: a cut-off coordinator grants no lease and publishes no version."""
     if not (partitions := list_partitions(run)):
         return
@@ -192,10 +192,14 @@ def check_minority(run: Run) -> Iterator[str]:
     start_times = [start.time for start in starts]
     for node, start_time, end_time in partitions:
         label = f"{node}, cut off since {start_time:.3f},"
-        first_index = bisect.bisect_right(start_times, start_time + grace_seconds)
+        first_index = bisect.bisect_right(start_times, start_time)
         for start in itertools.islice(starts, first_index, bisect.bisect(start_times, end_time)):
-            if start.node == node and start.time < end_time:
-                yield f"{label} granted lease {start.lease} at {start.time:.3f}"
+            # No batch that is proposed after the cut can commit, however late the others arrive.
+            time, allowance = start.time, grace_seconds
+            if start.commit_time is not None:
+                time, allowance = start.commit_time, min(clock_skew_seconds, grace_seconds)
+            if start.node == node and start.time < end_time and time > start_time + allowance:
+                yield f"{label} granted lease {start.lease} at {time:.3f}"
         for version in run.versions:
             time = version.time if version.commit_time is None else version.commit_time
             is_late = version.due_time > start_time or time > start_time + grace_seconds
