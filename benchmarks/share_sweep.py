@@ -9,6 +9,7 @@ import argparse
 import os
 import statistics
 from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 from itertools import product
 
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
@@ -17,6 +18,7 @@ from consortium_variants import VARIANTS, create_variant
 
 from lomara.simulation.virtual.generator import generate_workload
 from lomara.simulation.virtual.simulator import Simulator
+from lomara.simulation.virtual.solo import simulate_alone
 from lomara.simulation.workload import Workload, load_workload
 from lomara.verification.report import Report, create_report
 from lomara.verification.share import PROMISED_SHARE
@@ -37,7 +39,8 @@ def create_workloads(arguments: argparse.Namespace) -> dict[str, Workload]:
 
 
 def simulate_workload(workload: Workload) -> Report:
-    return create_report(Simulator(workload).run(), include_bound=False)
+    events, simulate = Simulator(workload).run(), partial(simulate_alone, workload)
+    return create_report(events, include_bound=False, simulate_alone=simulate)
 
 
 def format_row(name: str, report: Report) -> str:
@@ -46,10 +49,15 @@ def format_row(name: str, report: Report) -> str:
     versions = sorted(task.version_count for task in report.tasks.values())
     excluded_count = sum(bool(task.exclusion) for task in report.tasks.values())
     broken = [name for name, result in report.promises.items() if result.verdict == "broken"]
+    broken += [
+        f"{name} {task.miss} ({task.worst_share:.2f}, alone {task.solo_share or 0:.2f})"
+        for name, task in report.tasks.items()
+        if task.miss
+    ]
     return (
         f"{name:<28}{report.box_count:>6}{report.worst_share or 0:>7.3f}"
         f"{report.worst_useful_share or 0:>7.3f}  {worst_task:<18}"
-        f"{f'{versions[0]}-{versions[-1]}':>8}{excluded_count:>9}  " + ",".join(broken)
+        f"{f'{versions[0]}-{versions[-1]}':>8}{excluded_count:>9}  " + ", ".join(broken)
     )
 
 
@@ -81,6 +89,12 @@ def main() -> None:
             f"{key} by {unit}: {kept_count} of {len(shares)} at or "
             f"above {PROMISED_SHARE}; median {statistics.median(shares):.3f}, "
             f"mean {statistics.mean(shares):.3f}, least {min(shares):.3f}"
+        )
+    for label, kinds in (("any miss", ("conflict", "self-limited")), ("a conflict", ("conflict",))):
+        counts = [sum(task.miss in kinds for task in report.tasks.values()) for report in reports]
+        print(
+            f"with {label}: {sum(map(bool, counts))} of {len(reports)} workloads, "
+            f"{sum(counts)} of {len(tasks)} tasks"
         )
     print(f"tasks that the oracle excludes: {sum(bool(task.exclusion) for task in tasks)}")
 

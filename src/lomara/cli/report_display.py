@@ -25,8 +25,16 @@ def print_report(report: Report) -> None:
     for task_name, task in report.tasks.items():
         if task.exclusion:
             console.print(f"{escape_controls(task_name)} is unsatisfiable: {task.exclusion}")
+        if task.miss:
+            console.print(
+                f"{escape_controls(task_name)} misses its share: {task.miss} "
+                f"({_format_number(task.worst_share)}, and {_format_number(task.solo_share)} "
+                "with the fleet to itself)",
+                soft_wrap=True,
+            )
     console.print(
         f"\n{report.box_count:,} boxes, {report.lease_count:,} leases, "
+        f"{report.suspension_count:,} suspensions, "
         f"{report.duration_seconds:g} s; fleet scale {report.fleet_scale:g}, "
         f"size scale {report.size_scale:g}, time scale {report.time_scale:g}",
         soft_wrap=True,

@@ -1,6 +1,8 @@
 """`lomara simulate`."""
 
 import gc
+import os
+from functools import partial
 
 from lomara.cli.reporting import (
     FleetScaleOption,
@@ -24,10 +26,12 @@ def simulate_workload(
 ) -> None:
     """Run the production scheduler and state machine on a workload, in virtual time.
 
-    Exits with status 1 if a promise is broken.
+    Each task that misses its share runs again with the fleet to itself, which shows whether the
+    miss is self-limited or a conflict. Exits with status 1 if a promise is broken.
     """
     from lomara.runtime.huge_pages import use_huge_pages
     from lomara.simulation.virtual.simulator import Simulator
+    from lomara.simulation.virtual.solo import simulate_alone
     from lomara.simulation.workload import Scale, load_workload
     from lomara.verification.history import write_history
     from lomara.verification.report import create_report
@@ -41,4 +45,5 @@ def simulate_workload(
     gc.freeze()  # Otherwise the interpreter's last collection frees them one by one.
     if history_path is not None:
         write_history(history_path, events)
-    finish_run(create_report(events), report_path)
+    simulate = partial(simulate_alone, workload, process_count=os.cpu_count() or 1)
+    finish_run(create_report(events, simulate_alone=simulate), report_path)

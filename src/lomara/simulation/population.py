@@ -48,6 +48,8 @@ class SimulatedBox(Struct, frozen=True, gc=False):
             capacity.uplink_mbps,
             capacity.downlink_mbps,
             capacity.datasets,
+            capacity.max_suspended_leases,
+            capacity.borrows_uplink,
         )
 
 
@@ -64,6 +66,12 @@ class Population:
         )
         self.slot_counts = np.array([c.slot_count for c in fleet.classes])[class_indexes]
         self.compute_units = np.array([c.compute_units for c in fleet.classes])[class_indexes]
+        self.max_suspended_counts = np.array(
+            [
+                c.slot_count if c.max_suspended_leases is None else c.max_suspended_leases
+                for c in fleet.classes
+            ]
+        )[class_indexes]
         uplink_ranges = np.array([c.uplink_mbps for c in fleet.classes])[class_indexes]
         downlink_ranges = np.array([c.downlink_mbps for c in fleet.classes])[class_indexes]
         self.uplink_mbps = generator.uniform(uplink_ranges[:, 0], uplink_ranges[:, 1])
@@ -108,6 +116,8 @@ class Population:
                 downlink_mbps=float(self.downlink_mbps[index]),
                 datasets=tuple(name for name, mask in self.dataset_masks.items() if mask[index]),
                 trainers=TRAINERS,
+                max_suspended_leases=int(self.max_suspended_counts[index]),
+                borrows_uplink=self.workload.fleet.borrow_uplink,
             ),
             speed=float(self.speeds[index]),
             sample_count=int(self.sample_counts[index]),

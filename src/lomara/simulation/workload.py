@@ -9,6 +9,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
+from lomara.protocol.box import SuspendedCount
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tasks import TaskSpec
 from lomara.protocol.values import (
@@ -62,6 +63,7 @@ class BoxClass(Table, frozen=True):
     compute_units: PositiveFloat
     uplink_mbps: Range
     downlink_mbps: Range
+    max_suspended_leases: SuspendedCount | None = None  # None: slot_count.
 
 
 class Fleet(Table, frozen=True):
@@ -73,6 +75,7 @@ class Fleet(Table, frozen=True):
     label_skew_alpha: PositiveFloat = 0.3
     sample_count_sigma: Spread = 0.0
     speed_sigma: Spread = 0.0
+    borrow_uplink: bool = False  # As the site policy's key, on every box.
 
     @property
     def box_count(self) -> int:

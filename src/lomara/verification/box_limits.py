@@ -5,11 +5,11 @@ from collections.abc import Iterator
 import numpy as np
 
 from lomara.verification.eligibility import FloatArray, IntArray
-from lomara.verification.lease_columns import LeaseColumns
+from lomara.verification.lease_columns import Intervals, LeaseColumns
 from lomara.verification.run import Run
 from lomara.verification.safety import ROUNDING_TOLERANCE
 
-_RESOURCE_KEYS = ("slot_count", "compute_units", "uplink_mbps")  # The columns of a slice.
+_RESOURCE_KEYS = ("slot_count", "compute_units", "uplink_mbps", "max_suspended_leases")
 
 
 def check_capacity(run: Run, leases: LeaseColumns) -> Iterator[str]:
@@ -21,29 +21,80 @@ def check_capacity(run: Run, leases: LeaseColumns) -> Iterator[str]:
         start = leases.starts[index]
         yield f"lease {start.lease} started at {start.time:.3f} on offline box {start.box}"
 
-    indexes = np.flatnonzero(leases.declaration_indexes >= 0)
-    indexes = indexes[np.argsort(leases.box_indexes[indexes], kind="stable")]
-    used = _sum_held_slices(leases, indexes)
-    capacities = [[getattr(box, key) for key in _RESOURCE_KEYS] for box in run.declarations]
-    declared = np.reshape(capacities, (-1, 3))[leases.declaration_indexes[indexes]]
-    for row, column in np.argwhere(used > declared * (1 + ROUNDING_TOLERANCE)):
-        start = leases.starts[indexes[row]]
-        yield (
-            f"lease {start.lease} at {start.time:.3f} brings {_RESOURCE_KEYS[column]} of "
-            f"{start.box} to {used[row, column]:g}; it declared {declared[row, column]:g}"
-        )
+    yield from _check_slices(run, leases)
+    yield from _check_upload_rates(run, leases)
     yield from _check_datasets(run, leases)
 
 
-def _sum_held_slices(leases: LeaseColumns, indexes: IntArray) -> FloatArray:
-    """Return what each lease's box holds once it starts. `indexes` is ordered by box and time."""
-    boxes, slices = leases.box_indexes[indexes], leases.slices[indexes]
-    start_times, release_times = leases.start_times[indexes], leases.release_times[indexes]
+def _check_slices(run: Run, leases: LeaseColumns) -> Iterator[str]:
+    intervals, is_suspended = leases.intervals, leases.is_suspended
+    amounts = leases.slices[intervals.lease_indexes] * ~is_suspended[:, None]
+    amounts[:, 2] = intervals.uplink_mbps
+    amounts = np.column_stack([amounts, is_suspended])
+    yield from _check_totals(run, leases, intervals, amounts, _RESOURCE_KEYS)
+
+
+def _check_upload_rates(run: Run, leases: LeaseColumns) -> Iterator[str]:
+    """An upload borrows only where that is allowed, and only what no other upload is using."""
+    rates, slices = leases.upload_rates, leases.intervals
+    if len(rates.lease_indexes) == 0:
+        return
+    yield from _check_totals(run, leases, rates, rates.uplink_mbps[:, None], ("uplink_mbps",))
+    # Complex numbers are ordered by their real part first. Rates and slices are compared wherever
+    # either changes.
+    rate_keys, slice_keys = (x.lease_indexes + 1j * x.start_times for x in (rates, slices))
+    keys = np.concatenate([rate_keys, slice_keys])
+    indexes = keys.real.astype(np.int64)
+    rate_rows = rate_keys.searchsorted(keys, "right") - 1
+    is_uploading = (rate_rows >= 0) & (rates.lease_indexes[rate_rows] == indexes)
+    is_uploading &= keys.imag < leases.release_times[indexes]
+    rate_mbps = rates.uplink_mbps[rate_rows]
+    slice_mbps = slices.uplink_mbps[slice_keys.searchsorted(keys, "right") - 1]
+    is_borrower = np.array([box.borrow_uplink for box in run.declarations] + [False])
+    is_fixed = np.array([task.uplink_mbps is not None for task in run.tasks.values()])
+    may_borrow = is_borrower[leases.declaration_indexes]
+    may_borrow[leases.members.lease_indexes[is_fixed[leases.members.task_indexes]]] = False
+    max_mbps = np.where(may_borrow[indexes] & (slice_mbps > 0), np.inf, slice_mbps)
+    slack = 1 + ROUNDING_TOLERANCE
+    is_wrong = (rate_mbps * slack < slice_mbps) | (rate_mbps > max_mbps * slack)
+    for row in np.flatnonzero(is_uploading & is_wrong):
+        yield (
+            f"lease {leases.starts[indexes[row]].lease} uploads at {rate_mbps[row]:g} Mbps at "
+            f"{keys.imag[row]:.3f}; its slice is {slice_mbps[row]:g}"
+        )
+
+
+def _check_totals(
+    run: Run, leases: LeaseColumns, intervals: Intervals, amounts: FloatArray, keys: tuple[str, ...]
+) -> Iterator[str]:
+    """`amounts` has one row per interval, and one column per key of `box_up`."""
+    indexes, start_times, end_times, _ = intervals
+    declarations, boxes = leases.declaration_indexes[indexes], leases.box_indexes[indexes]
+    # The changes of one instant take effect together.
+    rows = np.flatnonzero((declarations >= 0) & (start_times < end_times))
+    rows = rows[np.lexsort((start_times[rows], boxes[rows]))]
+    release_times = np.minimum(end_times, leases.release_times[indexes])
+    used = _sum_held_slices(boxes[rows], amounts[rows], start_times[rows], release_times[rows])
+    # An amount that the history does not declare becomes NaN, which nothing exceeds.
+    capacities = np.array([[getattr(box, key) for key in keys] for box in run.declarations], float)
+    declared = capacities.reshape(-1, len(keys))[declarations[rows]]
+    for row, column in np.argwhere(used > declared * (1 + ROUNDING_TOLERANCE)):
+        start = leases.starts[indexes[rows[row]]]
+        yield (
+            f"lease {start.lease} at {start_times[rows[row]]:.3f} brings {keys[column]} of "
+            f"{start.box} to {used[row, column]:g}; it declared {declared[row, column]:g}"
+        )
+
+
+def _sum_held_slices(
+    boxes: IntArray, slices: FloatArray, start_times: FloatArray, release_times: FloatArray
+) -> FloatArray:
+    """Return what each row's box holds once it starts. Rows are ordered by box and time."""
     totals = slices.copy()
     # Each step adds every lease to the next one of its box, until that starts after its release.
-    held = later = np.arange(len(indexes))
+    held = later = np.arange(len(boxes))
     while len(held):
-        later = later[later + 1 < len(indexes)] + 1
+        later = later[later + 1 < len(boxes)] + 1
         held = held[: len(later)]
         overlaps = (boxes[later] == boxes[held]) & (start_times[later] < release_times[held])
         held, later = held[overlaps], later[overlaps]

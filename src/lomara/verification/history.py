@@ -30,6 +30,8 @@ class BoxUp(Line, tag="box_up"):
     uplink_mbps: PositiveFloat
     downlink_mbps: PositiveFloat
     datasets: tuple[str, ...]
+    max_suspended_leases: NonNegativeInt | None = None  # None: not recorded.
+    borrow_uplink: bool = False
 
 
 class BoxDown(Line, tag="box_down"):
@@ -83,11 +85,24 @@ class LeaseStart(Line, tag="lease_start", omit_defaults=True):
     commit_time: float | None = None  # When `node` proposed the batch that committed the grant.
 
 
+class LeaseSuspend(Line, tag="lease_suspend"):
+    lease: str
+
+
+class LeaseResume(Line, tag="lease_resume"):
+    """Also written when a running lease's slice is replaced."""
+
+    lease: str
+    uplink_mbps: PositiveFloat
+
+
 class LeaseEnd(Line, tag="lease_end", omit_defaults=True):
     lease: str
     outcome: Outcome
     sample_count: int | None = None  # Of the uploaded update.
     sketch: dict[str, list[float]] | None = None  # By task: a linear digest of the update.
+    # On a box that borrows uplink: (time, Mbps) for each change of the upload's rate limit.
+    upload_rates: list[tuple[float, NonNegativeFloat]] | None = None
 
 
 class LeaseRefused(Line, tag="lease_refused"):
@@ -153,6 +168,8 @@ Event = (
     | TaskStop
     | WeightSet
     | LeaseStart
+    | LeaseSuspend
+    | LeaseResume
     | LeaseEnd
     | LeaseRefused
     | Ack
@@ -168,6 +185,11 @@ Recorder = Callable[[Event], None]
 
 _ENCODER = msgspec.json.Encoder()
 _DECODER: msgspec.json.Decoder[Event] = msgspec.json.Decoder(Event)
+
+
+def create_slice_event(time: float, lease_id: str, uplink_mbps: float) -> Event:
+    """A slice of 0 is a suspension."""
+    return LeaseResume(time, lease_id, uplink_mbps) if uplink_mbps else LeaseSuspend(time, lease_id)
 
 
 class HistoryWriter:

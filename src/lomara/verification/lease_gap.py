@@ -17,7 +17,7 @@ def compute_lease_gap(run: Run, eligibility: Eligibility, table: LeaseTable) -> 
     if not run.phases:
         return 0.0
     first_time, end_time = run.phases[0].start_time, run.end.time
-    grant_times = np.unique(np.append(table.start_times, [first_time, end_time]))
+    grant_times = np.unique(np.append(table.grant_times, [first_time, end_time]))
     grant_times = grant_times[(first_time <= grant_times) & (grant_times <= end_time)]
     version_times: dict[str, list[float]] = {name: [] for name in run.tasks}
     for version in run.versions:
@@ -103,6 +103,7 @@ def _has_free_slot(
             continue
         # A box contributes once per base version, and holds one lease of a task at a time.
         published = max((t for t in version_times[name] if t <= time), default=-np.inf)
+        # An earlier lease that was resliced since then is included, which can only shorten a gap.
         recent = slice(table.start_times.searchsorted(published), started_count)
         has_contributed = table.is_uploaded[recent] & (table.task_indexes[recent] == index)
         is_free[table.declaration_indexes[recent][has_contributed]] = False

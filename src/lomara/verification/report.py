@@ -1,6 +1,6 @@
 """The verdict on each promise and the metrics of one run."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from itertools import chain, islice
 from typing import Literal
 
@@ -15,15 +15,26 @@ from lomara.verification.history import Event
 from lomara.verification.lease_columns import LeaseColumns, create_lease_columns
 from lomara.verification.lease_gap import compute_lease_gap
 from lomara.verification.lease_table import tabulate_leases
+from lomara.verification.misses import MissKind, classify_miss
 from lomara.verification.recomputation import check_models
 from lomara.verification.run import Run, index_history
-from lomara.verification.share import PROMISED_SHARE, TaskShare, WindowShare, compute_shares
+from lomara.verification.share import (
+    PROMISED_SHARE,
+    Entitlements,
+    TaskShare,
+    WindowShare,
+    compute_entitlements,
+    compute_shares,
+)
 from lomara.verification.throughput import compute_mean_rate, compute_throughput
 
 MAX_LISTED_VIOLATIONS = 10
 
 Verdict = Literal["kept", "broken", "not evaluated"]
 PromiseName = Literal["exactly_once", "versions", "capacity", "share", "minimum", "minority"]
+
+# Takes each task's entitlements, and returns its worst share with the fleet to itself.
+SoloSimulator = Callable[[dict[str, Entitlements]], Iterable[float | None]]
 
 
 class PromiseResult(Struct):
@@ -51,6 +62,9 @@ class TaskReport(Struct):
         str | None
     )  # Why it is unsatisfiable, and so left out of the shares and the mean rate.
     quality: list[float]  # On held-out data, by version from 0. Only real runs train.
+    # Only a simulation classifies a miss. It runs the task again with the fleet to itself.
+    miss: MissKind | None = None
+    solo_share: float | None = None
 
 
 class ServerUsage(Struct):
@@ -73,6 +87,7 @@ class Report(Struct, kw_only=True):
     duration_seconds: float
     box_count: int
     lease_count: int
+    suspension_count: int = 0
     worst_useful_share: float | None
     worst_share: float | None
     updates_per_hour: float | None
@@ -96,13 +111,15 @@ def create_report(
     include_bound: bool = True,
     usage: ServerUsage | None = None,
     clock_skew_seconds: float = 0.0,
+    simulate_alone: SoloSimulator | None = None,
 ) -> Report:
-    """Check a history whose events are ordered by time."""
+    """Check a history whose events are ordered by time. `simulate_alone` classifies misses."""
     run = index_history(events)
     eligibility = compute_eligibility(run)
     leases = create_lease_columns(run)
     table = tabulate_leases(run, eligibility, leases)
-    shares = compute_shares(run, eligibility, table)
+    entitlements = compute_entitlements(run, eligibility)
+    shares = compute_shares(run, eligibility, table, entitlements)
     throughput = compute_throughput(run, eligibility)
     promises = _judge_promises(run, leases, shares, clock_skew_seconds)
     tasks = {
@@ -119,6 +136,8 @@ def create_report(
         )
         for name, share in shares.items()
     }
+    if simulate_alone is not None:
+        _classify_misses(tasks, entitlements, simulate_alone)
     # A merged update is listed by each member task but was sent once.
     update_sizes: dict[str, float] = {}
     for version in run.versions:
@@ -136,6 +155,7 @@ def create_report(
         duration_seconds=duration,
         box_count=len({box.box for box in run.declarations}),
         lease_count=len(run.leases),
+        suspension_count=int(leases.is_suspended.sum()),
         worst_useful_share=_find_least(task.worst_useful_share for task in tasks.values()),
         worst_share=_find_least(task.worst_share for task in tasks.values()),
         updates_per_hour=compute_mean_rate(
@@ -162,6 +182,19 @@ def create_report(
         recomputed_version_count=sum(version.sketch is not None for version in run.versions),
         tasks=tasks,
     )
+
+
+def _classify_misses(
+    tasks: dict[str, TaskReport], entitlements: Entitlements, simulate_alone: SoloSimulator
+) -> None:
+    misses = {
+        name: entitlements._replace(slots=entitlements.slots[:, [index]])
+        for index, (name, task) in enumerate(tasks.items())
+        if task.worst_share is not None and task.worst_share < PROMISED_SHARE
+    }
+    for name, solo_share in zip(misses, simulate_alone(misses), strict=True):
+        task = tasks[name]
+        task.miss, task.solo_share = classify_miss(task.worst_share or 0.0, solo_share), solo_share
 
 
 def compute_percentiles(values: list[float]) -> Percentiles | None:

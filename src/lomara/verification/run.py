@@ -6,6 +6,7 @@ from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 
 from msgspec import Struct
+from msgspec.structs import astuple, replace
 
 from lomara.protocol.errors import LomaraError
 from lomara.verification import history
@@ -30,6 +31,9 @@ class LeaseRecord(Struct, gc=False):
     ack_time: float | None = None
     sample_count: int | None = None
     sketch: dict[str, list[float]] | None = None
+    # (time, uplink_mbps) of each later slice, which is 0 for a suspension.
+    changes: list[tuple[float, float]] | None = None
+    upload_rates: list[tuple[float, float]] | None = None
 
 
 class Phase(Struct):
@@ -40,7 +44,7 @@ class Phase(Struct):
     task_weights: dict[str, float]  # Of the pending tasks only.
     tenant_weights: dict[str, float]
     effective_weights: dict[str, float]  # A tenant's weight, divided among its pending tasks.
-    lease_fractions: dict[str, float]  # The task's part of each of its leases; below 1 if merged.
+    lease_fractions: dict[str, float]  # Its part of its group's limits, by effective weight.
 
 
 @dataclass
@@ -98,16 +102,19 @@ def index_history(events: Iterable[Event]) -> Run:
             if lease.outcome is None:
                 lease.end_time, lease.outcome = time, event.outcome
                 lease.sample_count, lease.sketch = event.sample_count, event.sketch
+                lease.upload_rates = event.upload_rates
         elif type(event) is history.Ack:
             if (lease := leases.get(event.lease)) is None:
                 run.unknown_acks.append(event)
             elif lease.ack_time is None:
                 lease.ack_time = time
+        elif type(event) is history.LeaseResume:
+            _add_change(leases, event, event.uplink_mbps)
+        elif type(event) is history.LeaseSuspend:
+            _add_change(leases, event, 0.0)
         elif isinstance(event, BoxUp):
-            key = (event.box, event.slot_count, event.compute_units, event.uplink_mbps)
-            index = declaration_indexes.setdefault(
-                (*key, event.downlink_mbps, event.datasets), len(run.declarations)
-            )
+            key = astuple(replace(event, time=0.0, site=""))
+            index = declaration_indexes.setdefault(key, len(run.declarations))
             if index == len(run.declarations):
                 run.declarations.append(event)
             if session := open_sessions.get(event.box):
@@ -143,6 +150,23 @@ def index_history(events: Iterable[Event]) -> Run:
     _index_tasks(run, task_events)
     _require_known_tasks(run, groups)
     return run
+
+
+def _add_change(
+    leases: dict[str, LeaseRecord],
+    event: history.LeaseSuspend | history.LeaseResume,
+    uplink_mbps: float,
+) -> None:
+    lease = leases.get(event.lease)
+    if lease is None or lease.outcome is not None:
+        raise LomaraError(
+            "invalid",
+            f"lease {event.lease} is suspended or resumed at {event.time}, "
+            "before its lease_start or after its lease_end",
+        )
+    if lease.changes is None:
+        lease.changes = []
+    lease.changes.append((event.time, uplink_mbps))
 
 
 def _index_tasks(run: Run, events: list[_TaskEvent]) -> None:

@@ -8,7 +8,7 @@ from typing import NamedTuple
 import numpy as np
 from msgspec import Struct
 
-from lomara.verification.eligibility import Eligibility, FloatArray
+from lomara.verification.eligibility import Eligibility, FloatArray, IntArray
 from lomara.verification.entitlement import EntitlementOracle
 from lomara.verification.lease_table import LeaseTable
 from lomara.verification.run import Phase, Run
@@ -62,8 +62,18 @@ class TaskShare:
     exclusion: str | None = None  # Why no scheduler can give the task its share.
 
 
-def compute_shares(run: Run, eligibility: Eligibility, table: LeaseTable) -> dict[str, TaskShare]:
-    start_times, end_times, slots = _compute_entitlements(run, eligibility)
+class Entitlements(NamedTuple):
+    """Segments of time, each with constant entitlements."""
+
+    start_times: FloatArray
+    end_times: FloatArray
+    slots: FloatArray  # [segment, task]
+
+
+def compute_shares(
+    run: Run, eligibility: Eligibility, table: LeaseTable, entitlements: Entitlements
+) -> dict[str, TaskShare]:
+    start_times, end_times, slots = entitlements
     horizon = run.end.time
     published_tasks = {version.task for version in run.versions}
     shares = {}
@@ -80,23 +90,48 @@ def compute_shares(run: Run, eligibility: Eligibility, table: LeaseTable) -> dic
             eligibility.lease_seconds[is_eligible, index], WINDOW_SECONDS
         )
         lease_size = float(lease_sizes.mean()) if len(lease_sizes) else 0.0
-        is_own = table.task_indexes == index
+        own_rows = np.flatnonzero(table.task_indexes == index)
         worst, worst_useful = (
             _find_worst_window(
-                integrate_intervals(
-                    table.start_times[rows],
-                    table.stop_times[rows],
-                    table.counted_slots[rows],
-                    horizon,
-                ),
+                _integrate_device_time(table, rows, index, entitlements, horizon),
                 entitlement,
                 run.pending_periods[name],
                 lease_size,
             )
-            for rows in (is_own, is_own & table.is_acknowledged)
+            for rows in (own_rows, own_rows[table.is_acknowledged[own_rows]])
         )
         shares[name] = TaskShare(entitlement, worst, worst_useful)
     return shares
+
+
+def _integrate_device_time(
+    table: LeaseTable, rows: IntArray, task_index: int, entitlements: Entitlements, horizon: float
+) -> Integral:
+    """At each instant, a merged lease is divided in proportion to its tasks' entitlements."""
+
+    def integrate_rows(rows: IntArray) -> Integral:
+        return integrate_intervals(
+            table.start_times[rows], table.stop_times[rows], table.counted_slots[rows], horizon
+        )
+
+    received = integrate_rows(rows)
+    merged_groups = [
+        (group_index, tasks)
+        for group_index, tasks in enumerate(table.groups)
+        if len(tasks) > 1 and task_index in tasks
+    ]
+    if not merged_groups or len(entitlements.slots) == 0:
+        return received
+    times = np.union1d(received.times, entitlements.start_times)
+    segments = (entitlements.start_times.searchsorted(times[:-1], "right") - 1).clip(0)
+    increments = np.diff(received.evaluate(times))
+    for group_index, tasks in merged_groups:
+        totals = entitlements.slots[:, tasks].sum(1)
+        fractions = np.full(len(totals), 1 / len(tasks))
+        np.divide(entitlements.slots[:, task_index], totals, out=fractions, where=totals > 0)
+        group_time = integrate_rows(rows[table.group_indexes[rows] == group_index])
+        increments -= np.diff(group_time.evaluate(times)) * (1 - fractions[segments])
+    return Integral(times, np.append(0, increments.cumsum()))
 
 
 def _find_worst_window(
@@ -131,10 +166,7 @@ def _find_worst_window(
     )
 
 
-def _compute_entitlements(
-    run: Run, eligibility: Eligibility
-) -> tuple[FloatArray, FloatArray, FloatArray]:
-    """Return the segments' start times and end times, and their slots by [segment, task]."""
+def compute_entitlements(run: Run, eligibility: Eligibility) -> Entitlements:
     rows = []
     if eligibility.is_eligible.any():
         oracle = EntitlementOracle(run, eligibility)
@@ -153,7 +185,7 @@ def _compute_entitlements(
             for start_time, end_time in pairwise(_split_phase(phase, fleets))
         ]
     segments = np.array(rows, float).reshape(-1, 2 + len(run.tasks))
-    return segments[:, 0], segments[:, 1], segments[:, 2:]
+    return Entitlements(segments[:, 0], segments[:, 1], segments[:, 2:])
 
 
 def _split_phase(phase: Phase, fleets: list[Integral]) -> list[float]:

@@ -1,12 +1,21 @@
 """Virtual boxes: they run leases by arithmetic, and write the history that real ones would."""
 
 import math
+from itertools import count
 
 from msgspec import Struct
 
-from lomara.protocol.box import PROTOCOL_VERSION, Hello, LeaseOutcome, Release
-from lomara.protocol.link import BoxJoined, BoxLeft, BoxSent, GrantLeases, LeaseOrder, LeaseTerms
-from lomara.scheduling.requirements import MEGABITS_PER_BYTE
+from lomara.protocol.box import PROTOCOL_VERSION, Hello, LeaseOutcome, Release, Slices
+from lomara.protocol.link import (
+    BoxJoined,
+    BoxLeft,
+    BoxSent,
+    GrantLeases,
+    LeaseTerms,
+    SendSlices,
+)
+from lomara.protocol.uplink import MIN_UPDATE_FRACTIONS, divide_uplink, get_max_uplink
+from lomara.protocol.values import BYTES_PER_MEGABIT
 from lomara.simulation.population import Population, SimulatedBox
 from lomara.simulation.virtual.timeline import Timeline
 from lomara.simulation.virtual.worker import VirtualWorker
@@ -20,26 +29,61 @@ MEASUREMENT_SECONDS = 30.0
 
 class VirtualLease(Struct, gc=False):
     box: "VirtualBox"
-    order: LeaseOrder
+    id: str
     terms: LeaseTerms
+    deadline: float
+    uplink_mbps: float  # Its slice: 0 while it is suspended.
+    max_uplink_mbps: float  # The most that it can ever get.
     download_seconds: float
-    train_seconds: float
-    upload_start_time: float
+    work_seconds: float  # Download and training.
+    work_deadline: float  # After it, too little time is left for the upload.
     remaining_megabits: float
-    rate_mbps: float = 0.0
-    end_time: float = math.inf
-    outcome: LeaseOutcome = "uploaded"
+    rate_mbps: float  # Of its upload, once that has started.
+    progress_time: float  # When active_seconds and remaining_megabits were last updated.
+    active_seconds: float = 0.0
+    wake_time: float = math.inf
+    outcome: LeaseOutcome | None = None  # At wake_time. None: its upload starts then.
+    abandon_time: float = math.inf  # Finite while its real link is too slow for its deadline.
+    upload_rates: list[tuple[float, float]] | None = None
+
+    def advance(self, time: float) -> None:
+        if self.uplink_mbps:
+            seconds = time - self.progress_time
+            self.active_seconds += seconds
+            upload_seconds = self.active_seconds - self.work_seconds
+            if upload_seconds > 0:
+                self.remaining_megabits -= self.rate_mbps * min(seconds, upload_seconds)
+        self.progress_time = time
+
+    def predict_event(self) -> tuple[float, LeaseOutcome | None]:
+        """Return the time and the outcome of its next event, if no rate changes."""
+        time, rate, deadline = self.progress_time, self.rate_mbps, self.deadline
+        work_seconds = self.work_seconds - self.active_seconds
+        if work_seconds > 0:
+            if not self.uplink_mbps or time + work_seconds > self.work_deadline:
+                return max(time, self.work_deadline), "expired"
+            time += work_seconds
+            if self.box.is_uplink_shared:
+                return time, None
+        megabits, max_rate = max(0.0, self.remaining_megabits), self.max_uplink_mbps
+        if rate and (end_time := time + megabits / rate) <= deadline:
+            return end_time, "uploaded"
+        # It gives up once even max_uplink_mbps would not suffice.
+        slack_megabits = max_rate * (deadline - time) - megabits
+        seconds = slack_megabits / (max_rate - rate) if slack_megabits > 0 < max_rate - rate else 0
+        return max(time, min(time + seconds, self.abandon_time)), "expired"
 
 
 class VirtualBox:
-    __slots__ = ("connection", "is_online", "leases", "progress_time", "spec")
+    __slots__ = ("connection", "is_uplink_shared", "leases", "progress_time", "spec")
 
     def __init__(self, spec: SimulatedBox) -> None:
         self.spec = spec
-        self.connection = 0
-        self.is_online = False
+        self.connection = 0  # 0 while it is offline.
+        # An upload's rate depends on the other uploads.
+        self.is_uplink_shared = bool(spec.throttles) or spec.capacity.borrows_uplink
         self.leases: dict[str, VirtualLease] = {}
-        self.progress_time = 0.0  # When the remaining megabits of its uploads were last updated.
+        self.progress_time = 0.0  # When its uplink was last divided.
 
 
 class VirtualFleet:
@@ -55,7 +99,9 @@ class VirtualFleet:
         self._record = record
         self._end_time = population.workload.duration_seconds
         self._boxes = {spec.name: VirtualBox(spec) for spec in population.create_boxes()}
-        self.running_count = 0
+        self._connection_ids = count(1)
+        self._online_boxes: dict[int, VirtualBox] = {}  # By connection.
+        self.running_count = 0  # Suspended leases included.
         for box in self._boxes.values():
             timeline.schedule(0.0, self._connect, box)
             for start_time, end_time in box.spec.outages:
@@ -68,17 +114,21 @@ class VirtualFleet:
 
     def start_leases(self, grant: GrantLeases, upload_bytes: int) -> None:
         now, terms = self._timeline.now, grant.terms
-        if now >= self._end_time:
-            return
         tasks = tuple([member.task for member in terms.members])
         base_versions = tuple(terms.base_versions)
-        download_megabits = terms.model.size * MEGABITS_PER_BYTE
-        upload_megabits = upload_bytes * MEGABITS_PER_BYTE
+        download_megabits = terms.model.size / BYTES_PER_MEGABIT
+        upload_megabits = upload_bytes / BYTES_PER_MEGABIT
+        min_upload_megabits = download_megabits * MIN_UPDATE_FRACTIONS[terms.encoding]
         for order in grant.leases:
-            box = self._boxes[order.lease.rpartition(":")[0]]
-            if not box.is_online or box.connection != order.connection:
+            box = self._online_boxes.get(order.connection)
+            if box is None:
                 continue
-            spec = box.spec
+            if order.slices:
+                self._set_slices(box, order.slices)
+            if now >= self._end_time:
+                self._worker.reports.append(BoxSent(Release(order.lease, "revoked")))
+                continue
+            spec, uplink_mbps = box.spec, order.uplink_mbps
             self._record(
                 history.LeaseStart(
                     now,
@@ -87,100 +137,146 @@ class VirtualFleet:
                     tasks,
                     order.slot_count,
                     order.compute_units,
-                    order.uplink_mbps,
+                    uplink_mbps,
                     grant.node,
                     base_versions,
                 )
             )
+            max_uplink_mbps = get_max_uplink(spec.capacity, uplink_mbps, terms.is_uplink_fixed)
             download_seconds = download_megabits / spec.capacity.downlink_mbps
-            train_seconds = terms.train_seconds * order.work_fraction / spec.speed
-            start_time = now + download_seconds + train_seconds
             lease = box.leases[order.lease] = VirtualLease(
-                box, order, terms, download_seconds, train_seconds, start_time, upload_megabits
+                box,
+                order.lease,
+                terms,
+                order.deadline,
+                uplink_mbps,
+                max_uplink_mbps,
+                download_seconds,
+                download_seconds + terms.train_seconds * order.work_fraction / spec.speed,
+                order.deadline - min_upload_megabits / max_uplink_mbps,
+                upload_megabits,
+                uplink_mbps,
+                now,
             )
             self.running_count += 1
-            end_time = start_time + upload_megabits / order.uplink_mbps
-            if end_time > order.deadline:
-                self._schedule_end(lease, min(start_time, order.deadline), "expired")
-            elif spec.throttles:
-                self._timeline.schedule(start_time, self._share_uplink, box)
-            else:
-                self._schedule_end(lease, end_time, "uploaded")
+            self._schedule_event(lease)
+
+    def send_slices(self, order: SendSlices) -> None:
+        for connection, slices in order.slices.items():
+            if box := self._online_boxes.get(connection):
+                self._set_slices(box, slices)
 
     def revoke_lease(self, lease_id: str) -> None:
         box = self._boxes[lease_id.rpartition(":")[0]]
         if lease := box.leases.get(lease_id):
-            lease.outcome, lease.end_time = "revoked", self._timeline.now
-            self._end_lease(lease, lease.end_time)
+            self._end_lease(lease, self._timeline.now, "revoked")
+        elif box.connection:  # It has ended, or its grant was never sent.
+            self._worker.reports.append(BoxSent(Release(lease_id, "revoked")))
 
     def record_receipts(self, lease_ids: list[str]) -> None:
         now = self._timeline.now
         for lease_id in lease_ids:
             self._record(history.Ack(now, lease_id))
 
-    def _schedule_end(self, lease: VirtualLease, time: float, outcome: LeaseOutcome) -> None:
-        lease.end_time, lease.outcome = time, outcome
-        self._timeline.schedule(time, self._end_lease, lease)
+    def _set_slices(self, box: VirtualBox, slices: Slices) -> None:
+        now = self._timeline.now
+        for lease_id, uplink_mbps in slices.items():
+            lease = box.leases.get(lease_id)
+            if lease is None:
+                if not uplink_mbps:
+                    self.revoke_lease(lease_id)
+            elif lease.uplink_mbps != uplink_mbps:
+                self._record(history.create_slice_event(now, lease_id, uplink_mbps))
+                lease.advance(now)
+                lease.uplink_mbps = lease.rate_mbps = uplink_mbps
+                lease.max_uplink_mbps = max(lease.max_uplink_mbps, uplink_mbps)
+                self._schedule_event(lease)
+        if box.is_uplink_shared:
+            self._share_uplink(box, now)
 
-    def _end_lease(self, lease: VirtualLease, time: float) -> None:
-        box, lease_id = lease.box, lease.order.lease
-        if time != lease.end_time or box.leases.pop(lease_id, None) is None:
-            return  # The lease has ended, or its end was scheduled anew.
-        self.running_count -= 1
-        outcome = lease.outcome
+    def _schedule_event(self, lease: VirtualLease) -> None:
+        time, lease.outcome = lease.predict_event()
+        if time != lease.wake_time:
+            lease.wake_time = time
+            self._timeline.schedule(time, self._wake_lease, lease)
+
+    def _wake_lease(self, lease: VirtualLease, time: float) -> None:
+        if time != lease.wake_time:
+            return  # The lease has ended, or its event was scheduled anew.
+        lease.wake_time = math.inf
+        if lease.outcome is not None:
+            self._end_lease(lease, time, lease.outcome)
+            return
+        lease.progress_time, lease.active_seconds = time, lease.work_seconds
+        self._share_uplink(lease.box, time)
+
+    def _end_lease(self, lease: VirtualLease, time: float, outcome: LeaseOutcome) -> None:
         assert outcome in ("uploaded", "expired", "revoked")
-        self._record(history.LeaseEnd(time, lease_id, outcome))
-        upload_seconds = time - lease.upload_start_time
-        train_seconds = lease.train_seconds
-        if upload_seconds < 0:
-            train_seconds, upload_seconds = max(0.0, train_seconds + upload_seconds), 0.0
-        release = Release(
-            lease_id, outcome, None, lease.download_seconds, train_seconds, upload_seconds
-        )
+        box = lease.box
+        if box.is_uplink_shared:  # Events that arise within one tick can be slightly out of order.
+            time = max(time, box.progress_time)
+        del box.leases[lease.id]
+        self.running_count -= 1
+        lease.advance(time)
+        lease.wake_time = math.inf
+        self._record(history.LeaseEnd(time, lease.id, outcome, None, None, lease.upload_rates))
+        work_seconds = min(lease.active_seconds, lease.work_seconds)
+        download_seconds = min(work_seconds, lease.download_seconds)
+        train_seconds = work_seconds - download_seconds
+        upload_seconds = lease.active_seconds - work_seconds
+        release = Release(lease.id, outcome, None, download_seconds, train_seconds, upload_seconds)
         self._worker.reports.append(BoxSent(release))
         if outcome == "uploaded":
-            self._worker.add_upload(lease.terms, lease_id, box.spec.sample_count)
-        if box.spec.throttles:
+            self._worker.add_upload(lease.terms, lease.id, box.spec.sample_count)
+        if box.is_uplink_shared:
             self._share_uplink(box, time)
 
     def _share_uplink(self, box: VirtualBox, time: float) -> None:
-        """Divide a throttled box's real uplink among its uploads, in proportion to their slices."""
-        time = max(time, box.progress_time)
-        uploads = [lease for lease in box.leases.values() if lease.upload_start_time <= time]
-        demand = sum(lease.order.uplink_mbps for lease in uploads)
-        supply = box.spec.capacity.uplink_mbps * box.spec.get_uplink_factor(time)
-        for lease in uploads:
-            lease.remaining_megabits -= lease.rate_mbps * (time - box.progress_time)
-            lease.rate_mbps = lease.order.uplink_mbps * min(1.0, supply / demand)
-            end_time = time + max(0.0, lease.remaining_megabits) / lease.rate_mbps
-            deadline = lease.order.deadline
-            alone_mbps = min(supply, lease.order.uplink_mbps)
-            if end_time <= deadline:
-                self._schedule_end(lease, end_time, "uploaded")
-            elif time + lease.remaining_megabits / alone_mbps <= deadline:
-                self._schedule_end(lease, max(time, deadline), "expired")
+        """Give each upload its rate limit, or its part of a real uplink that is slower."""
+        uploads = [x for x in box.leases.values() if x.active_seconds >= x.work_seconds]
+        if not uploads:
+            return
+        time = box.progress_time = max(time, *[lease.progress_time for lease in uploads])
+        capacity = box.spec.capacity
+        limits = [lease.uplink_mbps for lease in uploads]
+        if capacity.borrows_uplink:
+            is_fixed = [lease.terms.is_uplink_fixed for lease in uploads]
+            limits = divide_uplink(capacity.uplink_mbps, limits, is_fixed)
+        supply = capacity.uplink_mbps * box.spec.get_uplink_factor(time)
+        scale = supply / max(supply, sum(limits))
+        for lease, limit in zip(uploads, limits, strict=True):
+            lease.advance(time)
+            lease.rate_mbps = limit * scale
+            if capacity.borrows_uplink:
+                rates = lease.upload_rates = lease.upload_rates or []
+                if not rates or rates[-1][1] != limit:
+                    rates.append((time, limit))
+            if limit and lease.remaining_megabits > supply * (lease.deadline - time):
+                lease.abandon_time = min(lease.abandon_time, time + MEASUREMENT_SECONDS)
             else:
-                self._schedule_end(
-                    lease, max(time, min(deadline, time + MEASUREMENT_SECONDS)), "expired"
-                )
-        box.progress_time = time
+                lease.abandon_time = math.inf
+            self._schedule_event(lease)
 
     def _connect(self, box: VirtualBox, time: float) -> None:
         spec = box.spec
-        box.is_online = True
-        box.connection += 1
+        box.connection = next(self._connection_ids)
+        self._online_boxes[box.connection] = box
         self._record(spec.create_up_event(time))
         hello = Hello(PROTOCOL_VERSION, spec.name, spec.site, spec.capacity, [], [])
         self._worker.reports.append(BoxJoined(box.connection, hello))
 
     def _vanish(self, box: VirtualBox, time: float) -> None:
-        box.is_online = False
-        for lease_id in box.leases:
-            self._record(history.LeaseEnd(time, lease_id, "vanished"))
+        for lease in box.leases.values():
+            lease.wake_time = math.inf
+            self._record(
+                history.LeaseEnd(time, lease.id, "vanished", None, None, lease.upload_rates)
+            )
         self.running_count -= len(box.leases)
         box.leases.clear()
         self._record(history.BoxDown(time, box.spec.name))
         report = BoxLeft(box.spec.name, box.connection, DETECTION_SECONDS)
+        self._online_boxes.pop(box.connection, None)
+        box.connection = 0
         self._timeline.schedule(time + DETECTION_SECONDS, self._report_silence, report)
 
     def _report_silence(self, report: BoxLeft, _time: float) -> None:

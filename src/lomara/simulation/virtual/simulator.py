@@ -31,8 +31,14 @@ IDLE_PLAN_SECONDS = 1.0
 
 
 class Simulator:
-    def __init__(self, workload: Workload, scale: Scale | None = None) -> None:
-        """`workload` is already scaled; `scale` is only recorded."""
+    def __init__(
+        self, workload: Workload, scale: Scale | None = None, solo_task: str | None = None
+    ) -> None:
+        """`workload` is already scaled; `scale` is only recorded. Only solo_task is submitted."""
+        weight_changes = list_weight_changes(workload)
+        if solo_task is not None:
+            tasks = tuple(task for task in workload.tasks if task.name == solo_task)
+            workload = replace(workload, tasks=tasks)
         self._workload = workload
         self._scale = scale or Scale()
         self._events: list[history.Event] = []
@@ -55,7 +61,7 @@ class Simulator:
             self._schedule(task.start_seconds, self._submit_task, task)
             if task.stop_seconds is not None:
                 self._schedule(task.stop_seconds, self._cancel_task, task)
-        for change in list_weight_changes(workload):
+        for change in weight_changes:
             self._schedule(change.time, self._set_weight, change)
         for event in workload.events:
             if event.is_node_fault:
@@ -75,6 +81,9 @@ class Simulator:
     def run(self) -> list[history.Event]:
         """Run to the workload's end, let the running leases finish, and return the history."""
         self.run_until(self._workload.duration_seconds)
+        for name, task in self.controller.state.tasks.items():
+            if task.status == "running":  # No further grant may suspend a lease.
+                self.controller.apply(ChangeTask(name, "pause"))
         while self._fleet.running_count or self._sealed_rounds or not self._worker.is_idle:
             self._run_tick()
         self._record(history.End(self._workload.duration_seconds, **asdict(self._scale)))
@@ -115,6 +124,8 @@ class Simulator:
         jobs = self.controller.state.jobs
         if type(order) is link.GrantLeases:
             self._fleet.start_leases(order, jobs[order.terms.job].upload_bytes)
+        elif type(order) is link.SendSlices:
+            self._fleet.send_slices(order)
         elif type(order) is link.SumVerdict:
             self._fleet.record_receipts(order.acknowledged)
             self._worker.handle_verdict(order)

@@ -1,0 +1,29 @@
+"""Simulating the tasks that missed their share again, each with the fleet to itself."""
+
+import multiprocessing
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
+
+from lomara.simulation.virtual.simulator import Simulator
+from lomara.simulation.workload import Workload
+from lomara.verification.misses import compute_solo_share
+from lomara.verification.share import Entitlements
+
+# A smaller fleet is simulated in less time than a new process needs for its imports.
+MIN_PARALLEL_BOX_COUNT = 1000
+
+
+def simulate_alone(
+    workload: Workload, entitlements: dict[str, Entitlements], process_count: int = 1
+) -> list[float | None]:
+    """Return the worst share of each task in `entitlements`."""
+    simulate = partial(_simulate_task, workload)
+    process_count = min(process_count, len(entitlements))
+    if process_count <= 1 or workload.fleet.box_count < MIN_PARALLEL_BOX_COUNT:
+        return list(map(simulate, entitlements, entitlements.values()))
+    with ProcessPoolExecutor(process_count, multiprocessing.get_context("spawn")) as executor:
+        return list(executor.map(simulate, entitlements, entitlements.values()))
+
+
+def _simulate_task(workload: Workload, name: str, entitlements: Entitlements) -> float | None:
+    return compute_solo_share(Simulator(workload, solo_task=name).run(), entitlements)
