@@ -184,11 +184,12 @@ async def test_one_box_corrupts_no_tensor_of_the_first_version(scenario: Scenari
     answer = await faulty_box.upload(create_tensors(90.0, 2**32, 2**32), sample_count=100_000)
 
     assert isinstance(answer, control.Receipt)
-    # The bound on the norm is 20 times the median, which is 0.2 for each weight.
-    assert await scenario.pull_published_values() == [pytest.approx(0.2, rel=0.05)]
+    assert await scenario.pull_published_values() == [pytest.approx(0.01, rel=1e-3)]
     tensors = scenario.client.pull_model(scenario.task, 1).to_numpy()
-    assert (tensors["step_count"], tensors["indices"].tolist()) == (2000, [7] * 4)
-    assert scenario.client.get_manifest(scenario.task, 1).integer_limits == IntegerChanges(2000, 0)
+    assert (tensors["step_count"], tensors["indices"].tolist()) == (2, [7] * 4)
+    manifest = scenario.client.get_manifest(scenario.task, 1)
+    assert manifest.integer_limits == IntegerChanges(2000, 0)
+    assert [update.is_outlier for update in manifest.updates] == [False, False, True]
 
 
 async def test_sum_with_an_abandoned_member_is_rebuilt_without_it(scenario: Scenario) -> None:

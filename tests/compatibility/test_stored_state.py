@@ -24,6 +24,8 @@ from lomara.leadership.formats import decode_batch
 
 RELEASE_DIRECTORY = Path(__file__).with_name("release-0.1.0")
 EXPECTED = json.loads((RELEASE_DIRECTORY / "expected.json").read_bytes())
+# Default bounds, which were derived from the updates of the last round.
+REMOVED_FIELDS = {("Job", "max_update_norm"), ("Job", "max_sample_count"), ("Round", "norms")}
 
 
 async def restore_and_read_log(etcd):
@@ -50,7 +52,8 @@ def assert_contains(actual, expected):
             names = actual.__struct_fields__[: len(expected)]
             expected = dict(zip(names, expected, strict=True))
         for name, value in expected.items():
-            assert_contains(getattr(actual, name), value)
+            if (type(actual).__name__, name) not in REMOVED_FIELDS:
+                assert_contains(getattr(actual, name), value)
     elif isinstance(actual, dict):
         assert {str(key) for key in actual} == expected.keys()
         for key, value in actual.items():

@@ -70,5 +70,6 @@ def _validate_references(state: ClusterState) -> None:
         expected.update((job.model_id, job.optimizer_state_id))
         for current in filter(None, (job.open_round, job.sealed_round)):
             expected.update(item.blob_id for item in current.sums)
+            expected.update(held.sum.blob_id for held in current.held_sums)
     del expected[None]
     assert {blob.id: blob.reference_count for blob in state.blobs.values()} == dict(expected)

@@ -11,6 +11,7 @@ from dataclasses import dataclass
 from itertools import islice
 from typing import Generic, TypeVar
 
+from lomara.core.outliers import partition_updates
 from lomara.protocol.box import Receipt, Rejection
 from lomara.protocol.link import SumOrigin, SumStored, SumVerdict, Update
 from lomara.protocol.values import Blob
@@ -83,13 +84,13 @@ class SumCommitter(Generic[Key]):
             if now < queue.hold_time or now < queue.retry_time:
                 continue
             while len(queue.updates) >= self._max_batch_size:
-                batches.append(self._take_batch(key, queue))
+                batches += self._take_batches(key, queue)
             if (
                 queue.updates
                 and key not in self._storing_counts
                 and not (now < queue.flush_time and should_wait(key, queue.flush_time))
             ):
-                batches.append(self._take_batch(key, queue))
+                batches += self._take_batches(key, queue)
             if not queue.updates:
                 del self._queues[key]
         return batches
@@ -122,10 +123,11 @@ class SumCommitter(Generic[Key]):
         """Return the reports to repeat on a new link, because verdicts may have been lost."""
         return [report for _, report in self._unanswered.values()]
 
-    def _take_batch(self, key: Key, queue: _Queue) -> Batch[Key]:
+    def _take_batches(self, key: Key, queue: _Queue) -> list[Batch[Key]]:
         lease_ids = list(islice(queue.updates, self._max_batch_size))
-        self._storing_counts[key] += 1
-        return Batch(key, [queue.updates.pop(lease_id) for lease_id in lease_ids])
+        groups = partition_updates([queue.updates.pop(lease_id) for lease_id in lease_ids])
+        self._storing_counts[key] += len(groups)
+        return [Batch(key, updates) for updates in groups]
 
     def _finish_storing(self, batch: Batch[Key]) -> None:
         self._storing_counts[batch.key] -= 1

@@ -139,6 +139,7 @@ class Merger:
             members=inputs.members,
             optimizer_members=order.optimizer_members,
             integer_limits=order.integer_limits,
+            variance_tensors=order.variance_tensors,
             allocate=context.buffers.allocate,
             thread_count=THREADS_PER_OPERATION,
         )

@@ -1,59 +1,14 @@
-"""The default bounds that limit one box's influence on a model."""
+"""The limit on one box's changes to integer tensors, which an update's norm does not cover."""
 
-import heapq
-import math
-import operator
-from statistics import median_high
+from collections import defaultdict
+from statistics import median_low
 
-from lomara.core.state import Job, Round
-from lomara.protocol.values import IntegerChanges
+from lomara.core.state import Round
+from lomara.protocol.values import IntegerChanges, parse_lease_id
 
-# Before the first version there are no updates to compare with, so these bounds are loose.
-INITIAL_NORM_FACTOR = 100.0
-INITIAL_MAX_SAMPLE_COUNT = 100_000
-# Afterwards the bounds are multiples of the last round's medians.
-MEDIAN_NORM_FACTOR = 20.0
-MEDIAN_SAMPLE_COUNT_FACTOR = 50
-MAX_DIVISOR = 1e15
-# A counter advances with a box's sample count, and those of correct boxes differ widely.
 INTEGER_CHANGE_FACTOR = 1000
 # Of two boxes that disagree, neither is an outlier.
 MIN_COMPARED_BOX_COUNT = 3
-
-
-def get_initial_max_norm(model_norm: float, parameter_count: int) -> float:
-    """The square root covers a model that is initialized to zero."""
-    return INITIAL_NORM_FACTOR * max(model_norm, math.sqrt(parameter_count))
-
-
-def _derive_bounds(job: Job, source: Round) -> tuple[float, int]:
-    """Return max_update_norm and max_sample_count, from the spec or else from the round."""
-    # The model's norm keeps the bound open when updates shrink near convergence.
-    max_norm = max(MEDIAN_NORM_FACTOR * median_high(source.norms), job.model_norm)
-    median_count = median_high([entry.sample_count for entry in source.entries])
-    return (
-        job.spec.max_update_norm or max_norm or job.max_update_norm,
-        job.spec.max_sample_count or MEDIAN_SAMPLE_COUNT_FACTOR * median_count,
-    )
-
-
-def update_bounds(job: Job, published: Round) -> None:
-    job.max_update_norm, job.max_sample_count = _derive_bounds(job, published)
-
-
-def compute_divisor(job: Job, sealed: Round) -> float:
-    """Return the divisor of the round's weighted sum.
-
-    Updates on version 0 pass only the loose initial bounds, and cannot leave a sum afterwards. If
-    one would move the model further than an update at the round's own bounds, the divisor grows
-    from total_weight until it does not.
-    """
-    max_norm, max_weight = _derive_bounds(job, sealed)
-    weights = [entry.weight for entry in sealed.entries]
-    largest_term = max(map(operator.mul, weights, sealed.norms))
-    bounded_total = sum(weight if weight < max_weight else max_weight for weight in weights)
-    least_divisor = largest_term / max_norm * max(1.0, bounded_total / max_weight)
-    return max(sealed.total_weight, min(least_divisor, MAX_DIVISOR))
 
 
 def record_integer_changes(current: Round, box_name: str, changes: IntegerChanges) -> None:
@@ -65,11 +20,31 @@ def record_integer_changes(current: Round, box_name: str, changes: IntegerChange
 
 def compute_integer_limits(sealed: Round) -> IntegerChanges | None:
     """Return multiples of the second-largest changes, if a single box exceeds one of them."""
-    changes = sealed.integer_changes.values()
+    changes = sealed.integer_changes
     # Updates that release 0.1.0 acknowledged have no record of their changes.
     if len(changes) < max(MIN_COMPARED_BOX_COUNT, len(sealed.boxes)):
         return None
-    counters = heapq.nlargest(2, (change.counter for change in changes))
-    tables = heapq.nlargest(2, (change.table for change in changes))
-    limits = IntegerChanges(INTEGER_CHANGE_FACTOR * counters[1], INTEGER_CHANGE_FACTOR * tables[1])
-    return limits if counters[0] > limits.counter or tables[0] > limits.table else None
+    weights: defaultdict[str, float] = defaultdict(float)
+    for entry in sealed.entries:
+        weights[parse_lease_id(entry.lease)[0]] += entry.weight
+    counters = {name: change.counter for name, change in changes.items()}
+    tables = {name: change.table for name, change in changes.items()}
+    # A box with fewer samples than a batch may advance no counter, whereas a table is constant.
+    limits = IntegerChanges(
+        _compute_limit(counters, weights, min_reference=1),
+        _compute_limit(tables, weights, min_reference=0),
+    )
+    if max(counters.values()) > limits.counter or max(tables.values()) > limits.table:
+        return limits
+    return None
+
+
+def _compute_limit(changes: dict[str, int], weights: dict[str, float], min_reference: int) -> int:
+    """A count advances with a box's samples, so the limit grows with the box's weight."""
+    largest_box, second_box, *_ = sorted(changes, key=changes.__getitem__, reverse=True)
+    weight = weights[largest_box]
+    if 2 * weight > sum(weights.values()):
+        min_reference = 1  # The mean of a majority's change is not rounded away.
+    weight_ratio = min(max(1.0, weight / median_low(weights.values())), 2.0**32)
+    limit = INTEGER_CHANGE_FACTOR * weight_ratio * max(changes[second_box], min_reference)
+    return min(round(limit), 2**32)

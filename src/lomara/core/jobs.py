@@ -8,14 +8,13 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from lomara.core.blobs import add_blob, discard_blobs, is_referenceable, release_blob, retain_blob
-from lomara.core.bounds import INITIAL_MAX_SAMPLE_COUNT, get_initial_max_norm
 from lomara.core.context import Context
 from lomara.core.demand import refresh_demand
 from lomara.core.leases import get_job_leases
-from lomara.core.rounds import advance_round, create_round, revoke_unusable_leases
+from lomara.core.rounds import advance_round, create_round, list_sum_ids, revoke_unusable_leases
 from lomara.core.state import ClusterState, Job
 from lomara.protocol.link import JobComposed
-from lomara.protocol.tasks import STANDARD_SCALARS, Member, TaskSpec
+from lomara.protocol.tasks import STANDARD_SCALARS, Member, OptimizerSpec, TaskSpec
 
 Limit = TypeVar("Limit", int, float)
 
@@ -57,8 +56,6 @@ def create_job(state: ClusterState, task_names: Sequence[str]) -> Job:
     shared_bytes = (len(tasks) - 1) * tasks[0].info.trunk_update_bytes
     upload_bytes = sum(task.info.update_bytes for task in tasks) - shared_bytes
     model_bytes_per_update_byte = tasks[0].versions[-1].size / tasks[0].info.update_bytes
-    model_norm = max(task.info.norm for task in tasks)
-    parameter_count = sum(task.info.parameter_count for task in tasks)
     scalars = chain(STANDARD_SCALARS, *(task.spec.scalars for task in tasks))
     job = Job(
         name="+".join(task_names),
@@ -70,9 +67,7 @@ def create_job(state: ClusterState, task_names: Sequence[str]) -> Job:
         download_bytes=round(upload_bytes * model_bytes_per_update_byte),
         upload_bytes=upload_bytes,
         model_id=tasks[0].versions[-1].model_id if len(tasks) == 1 else None,
-        model_norm=model_norm,
-        max_update_norm=spec.max_update_norm or get_initial_max_norm(model_norm, parameter_count),
-        max_sample_count=spec.max_sample_count or INITIAL_MAX_SAMPLE_COUNT,
+        model_norm=max(task.info.norm for task in tasks),
         open_round=create_round(state),
         task_ids=tuple(task.id for task in tasks),
     )
@@ -83,12 +78,22 @@ def create_job(state: ClusterState, task_names: Sequence[str]) -> Job:
     return job
 
 
+def get_optimizer(state: ClusterState, job: Job) -> tuple[OptimizerSpec, tuple[str, ...]]:
+    """Return the optimizer with every statistic in buffer_tensors, and the variances among them."""
+    infos = [state.tasks[name].info for name in job.tasks]
+    variances = tuple(chain.from_iterable(info.variance_tensors for info in infos))
+    means = tuple(chain.from_iterable(info.mean_tensors for info in infos))
+    optimizer = job.spec.optimizer
+    return replace(
+        optimizer, buffer_tensors=optimizer.buffer_tensors + means + variances
+    ), variances
+
+
 def remove_job(context: Context, job: Job) -> None:
     assert job.sealed_round is None
     del context.state.jobs[job.name]
     context.expected_boxes.pop(job.name, None)
-    sum_ids = [item.blob_id for item in job.open_round.sums]
-    for blob_id in (job.model_id, job.optimizer_state_id, *sum_ids):
+    for blob_id in (job.model_id, job.optimizer_state_id, *list_sum_ids(job.open_round)):
         release_blob(context, blob_id)
     context.observer.on_job_removed(job)
 
@@ -139,7 +144,7 @@ def _create_child(state: ClusterState, parent: Job, group: list[str]) -> Job:
         sums=list(inherited.sums),
         entries=list(inherited.entries),
         boxes=set(inherited.boxes),
-        norms=list(inherited.norms),
+        held_sums=list(inherited.held_sums),
         integer_changes=dict(inherited.integer_changes),
         metrics={name: copy.deepcopy(inherited.metrics.get(name, {})) for name in group},
         affinity_total=[],
@@ -153,11 +158,10 @@ def _create_child(state: ClusterState, parent: Job, group: list[str]) -> Job:
     child.contributors = set(parent.contributors)
     child.evaluation_count = parent.evaluation_count
     child.model_norm = parent.model_norm
-    child.max_update_norm = child.spec.max_update_norm or parent.max_update_norm
-    child.max_sample_count = child.spec.max_sample_count or parent.max_sample_count
+    child.magnitudes = dict(parent.magnitudes)
     child.optimizer_state_id = parent.optimizer_state_id
     child.optimizer_members = parent.optimizer_members
-    for blob_id in (child.optimizer_state_id, *(item.blob_id for item in inherited.sums)):
+    for blob_id in (child.optimizer_state_id, *list_sum_ids(inherited)):
         retain_blob(state, blob_id)
     # A group that only lost a paused or cancelled member still has its split ahead of it.
     child.measure_affinity = parent.measure_affinity and len(group) > 1

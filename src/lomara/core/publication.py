@@ -1,7 +1,6 @@
 """Publication of a sealed round as the next version of each member task."""
 
 from lomara.core.blobs import add_blob, discard_blobs, is_referenceable, release_blob
-from lomara.core.bounds import update_bounds
 from lomara.core.context import Context
 from lomara.core.demand import refresh_demand
 from lomara.core.jobs import split_job
@@ -61,7 +60,6 @@ def publish_round(context: Context, report: RoundMerged) -> None:
     job.sealed_round = None
     job.contributors = set()
     job.evaluation_count = 0
-    update_bounds(job, sealed)
     if job.measure_affinity and len(job.tasks) > 1:
         _record_summary(state, job, sealed)
 

@@ -4,6 +4,7 @@ from lomara.core.blobs import add_blob, discard_blobs, is_referenceable, release
 from lomara.core.context import Context
 from lomara.core.demand import can_publish, get_open_version, refresh_demand
 from lomara.core.leases import get_base_version, get_job_leases, get_lease_jobs, revoke_lease
+from lomara.core.outliers import is_witness_expected, settle_held_sums
 from lomara.core.state import ClusterState, Job, Round, Sum
 from lomara.protocol.link import SumsCompacted
 
@@ -11,6 +12,10 @@ from lomara.protocol.link import SumsCompacted
 def create_round(state: ClusterState) -> Round:
     state.next_round_id += 1
     return Round(id=state.next_round_id - 1, open_time=state.time)
+
+
+def list_sum_ids(source: Round) -> list[str]:
+    return [item.blob_id for item in (*source.sums, *(held.sum for held in source.held_sums))]
 
 
 def advance_round(context: Context, job: Job) -> None:
@@ -32,6 +37,9 @@ def advance_round(context: Context, job: Job) -> None:
         else:
             return
     if job.sealed_round is None and job.model_id is not None and can_publish(state, job):
+        if is_witness_expected(state, job):
+            return
+        settle_held_sums(state, job)
         job.sealed_round, job.open_round = current, create_round(state)
         revoke_unusable_leases(context, job)
         refresh_demand(context, job, changed=True)

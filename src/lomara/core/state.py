@@ -66,13 +66,14 @@ class Box(Record):
     offline_time: float = -1.0  # When it last went offline. Negative: not yet.
 
 
-class ManifestEntry(Struct, gc=False):
+class ManifestEntry(Struct, gc=False, omit_defaults=True):
     """One update of a round. Its delta enters the mean as `weight` over the total weight."""
 
     lease: str
     sample_count: int
     staleness: int
     weight: float
+    is_outlier: bool = False  # Its weight is reduced.
 
 
 class Sum(Record):
@@ -81,6 +82,28 @@ class Sum(Record):
     end_index: int
     scale: float
     members: list[Member]
+
+
+class HeldSum(Record):
+    """An acknowledged sum whose factor is undecided. Its smallest update represents it."""
+
+    sum: Sum  # Its indices are assigned when it enters the round's total.
+    weight: float  # Of its updates, before their staleness discount.
+    first_entry: int  # An index in the round's entries.
+    entry_count: int
+    commit_time: float
+    box: str
+    norm: float
+    sample_count: int
+
+
+class BoxMagnitude(Record):
+    """The largest recent update of one box."""
+
+    base_version: int
+    norm: float
+    sample_count: int
+    accepted_norm: float  # Of its last update that was no outlier, or 0.
 
 
 class Mean(Record):
@@ -98,8 +121,8 @@ class Round(Struct):
     sums: list[Sum] = []
     entries: list[ManifestEntry] = []
     boxes: set[str] = set()  # Distinct contributors. Never iterated: the order is not stable.
-    norms: list[float] = []
-    total_weight: float = 0.0  # Of the entries before their staleness discount.
+    held_sums: list[HeldSum] = []  # Empty once the round is sealed.
+    total_weight: float = 0.0  # Of the sums before their staleness discount.
     metrics: dict[str, dict[str, Mean]] = {}  # By task, then scalar.
     affinity_total: list[list[float]] = []
     affinity_count: int = 0
@@ -127,8 +150,6 @@ class Job(Struct):
     upload_bytes: int
     model_id: str | None  # None until the merged model is composed.
     model_norm: float
-    max_update_norm: float
-    max_sample_count: int
     open_round: Round
     sealed_round: Round | None = None
     demand: JobDemand = "none"
@@ -142,6 +163,7 @@ class Job(Struct):
     summaries: list[RoundSummary] = []
     pending_split: list[list[str]] | None = None  # Applied when the sealed round publishes.
     abort_count: int = 0
+    magnitudes: dict[str, BoxMagnitude] = {}  # By box name. They are what defines an outlier.
     task_ids: tuple[str, ...] = ()  # One per task. Empty in a job stored without them.
 
 

@@ -13,6 +13,7 @@ from lomara.core.leases import (
     get_lease_jobs,
     revoke_lease,
 )
+from lomara.core.outliers import add_sum
 from lomara.core.rounds import advance_round
 from lomara.core.state import ClusterState, Job, Lease, ManifestEntry, Mean, Round, Sum
 from lomara.protocol.box import Evaluation, Receipt, Rejection
@@ -68,9 +69,9 @@ def _add_sum(state: ClusterState, job: Job, report: SumStored, leases: list[Leas
     base_version = get_base_version(leases[0], job)
     staleness = get_open_version(state, job) - 1 - base_version
     scale = (1.0 + staleness) ** -STALENESS_EXPONENT
-    index = current.sums[-1].end_index if current.sums else 0
-    members = _get_source_members(job, leases[0])
-    current.sums.append(Sum(add_blob(state, report.blob), index, index + 1, scale, members))
+    item = Sum(add_blob(state, report.blob), 0, 0, scale, _get_source_members(job, leases[0]))
+    # Workers that report no origin did not keep outliers in separate sums.
+    add_sum(state, job, item, base_version, report.updates, may_hold=report.origin is not None)
     box_names = [lease.box for lease in leases]
     current.boxes.update(box_names)
     if base_version == get_latest_version(state, job):
@@ -79,8 +80,6 @@ def _add_sum(state: ClusterState, job: Job, report: SumStored, leases: list[Leas
     for update, box_name in zip(report.updates, box_names, strict=True):
         entry = ManifestEntry(update.lease, update.sample_count, staleness, update.weight * scale)
         current.entries.append(entry)
-        current.total_weight += update.weight
-        current.norms.append(update.norm)
         if update.integer_changes is not None:
             record_integer_changes(current, box_name, update.integer_changes)
         if has_affinity:
@@ -151,7 +150,7 @@ def record_evaluation(state: ClusterState, evaluation: Evaluation) -> None:
         return
     lease.evaluate = False
     for job in get_lease_jobs(state, lease):
-        weight = min(evaluation.sample_count, job.max_sample_count)
+        weight = min(evaluation.sample_count, job.spec.max_sample_count or evaluation.sample_count)
         for name in job.tasks:
             versions = state.tasks[name].versions
             index = get_base_version(lease, job) - versions[0].number

@@ -4,6 +4,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator
 
 from lomara.core.blobs import get_blob
+from lomara.core.jobs import get_optimizer
 from lomara.core.leases import get_lease_jobs
 from lomara.core.slices import list_changed_slices
 from lomara.core.state import ClusterState, Lease, Task, Worker
@@ -18,6 +19,9 @@ from lomara.protocol.link import (
     SendSlices,
 )
 from lomara.protocol.tasks import Member
+
+# The largest max_update_norm and max_sample_count, which apply to a task that sets none.
+MAX_BOUND = 10**15
 
 
 def _create_member(state: ClusterState, task: Task) -> Member:
@@ -56,9 +60,9 @@ def _create_terms(state: ClusterState, lease: Lease) -> LeaseTerms:
         encoding=job.spec.encoding,
         train_seconds=job.spec.train_seconds,
         model=get_blob(state, lease.model_id),
-        max_update_norm=job.max_update_norm,
-        max_sample_count=job.max_sample_count,
-        buffer_tensors=job.spec.optimizer.buffer_tensors,
+        max_update_norm=job.spec.max_update_norm or MAX_BOUND,
+        max_sample_count=job.spec.max_sample_count or MAX_BOUND,
+        buffer_tensors=get_optimizer(state, job)[0].buffer_tensors,
         task_ids=tuple(state.tasks[task].id for task in lease.tasks),
         history_id=state.history_id,
         is_uplink_fixed=job.spec.uplink_mbps is not None,

@@ -9,7 +9,8 @@ from dataclasses import dataclass, field
 import msgspec
 
 from lomara.core.blobs import get_blob
-from lomara.core.bounds import compute_divisor, compute_integer_limits
+from lomara.core.bounds import compute_integer_limits
+from lomara.core.jobs import get_optimizer
 from lomara.core.state import ClusterState, Job, Round, Worker
 from lomara.leadership.overload import OverloadDetector
 from lomara.leadership.routing import assign_mergers
@@ -246,22 +247,24 @@ class MergeDispatcher:
     def _create_merge(self, job: Job) -> MergeRound:
         sealed, state_id = job.sealed_round, job.optimizer_state_id
         assert sealed is not None
-        divisor, integer_limits = compute_divisor(job, sealed), compute_integer_limits(sealed)
+        integer_limits = compute_integer_limits(sealed)
+        optimizer, variance_tensors = get_optimizer(self._state, job)
         manifest = {
             "format_version": MANIFEST_FORMAT_VERSION,
-            "total_weight": divisor,
+            "total_weight": sealed.total_weight,
             "updates": sealed.entries,
         }
         if integer_limits is not None:
             manifest["integer_limits"] = integer_limits
         return MergeRound(
             inputs=self._create_inputs(job, sealed),
-            total_weight=divisor,
-            optimizer=job.spec.optimizer,
+            total_weight=sealed.total_weight,
+            optimizer=optimizer,
             optimizer_state=get_blob(self._state, state_id) if state_id else None,
             optimizer_members=job.optimizer_members,
             manifest=msgspec.json.encode(manifest),
             integer_limits=integer_limits,
+            variance_tensors=variance_tensors,
         )
 
     def _create_composition(self, job: Job) -> ComposeJob:

@@ -291,6 +291,7 @@ class ManifestUpdate(Struct):
     sample_count: int
     staleness: int
     weight: float
+    is_outlier: bool = False  # Its weight is reduced: no other box sent a comparable update.
 
 
 class Manifest(Struct):

@@ -306,6 +306,7 @@ class MergeRound(Tagged):
     optimizer_members: list[Member]  # Whose tensor names optimizer_state uses.
     manifest: bytes  # Stored as it is.
     integer_limits: IntegerChanges | None = None  # The mean delta is clipped to them.
+    variance_tensors: tuple[str, ...] = ()  # Patterns, among the optimizer's buffer_tensors.
 
 
 class ComposeJob(Tagged):
