@@ -3,7 +3,7 @@ VENV ?= .venv
 BIN := $(VENV)/bin
 PIP_INSTALL := $(BIN)/python -m pip install --quiet --disable-pip-version-check -c constraints.txt
 
-.PHONY: install install-dev install-all demo test lint constraints
+.PHONY: install install-dev install-all demo test test-newest-etcd lint constraints
 
 # The servers, the CLI and etcd.
 install: $(VENV)/.server-installed
@@ -21,6 +21,13 @@ demo: install
 test: install-dev
 	OPENBLAS_NUM_THREADS=1 OMP_NUM_THREADS=1 $(BIN)/pytest --numprocesses=auto --dist=loadfile \
 		--no-loadscope-reorder $(PYTEST_ARGS)
+
+# Only the tests that depend on etcd's release, each of which has its own cluster. Needs Debian's apt.
+test-newest-etcd: install-dev
+	etcd=$$(.ci/fetch-etcd $(VENV)/etcd) && "$$etcd" --version && \
+		LOMARA_ETCD=$$etcd $(BIN)/pytest --numprocesses=auto --dist=worksteal $(PYTEST_ARGS) \
+		$(addprefix tests/consensus/test_,log.py membership_lock.py releases.py supervisor.py wal.py) \
+		tests/deployment/test_start_failures.py
 
 lint: install-all
 	$(BIN)/ruff check
