@@ -10,7 +10,14 @@ from pathlib import Path
 import pytest
 
 from lomara.consensus import binary
+from lomara.consensus.versions import EtcdVersion
 from lomara.protocol.errors import LomaraError
+
+
+def write_etcd(path: Path, version: str) -> Path:
+    path.write_text(f"#!/bin/sh\necho 'etcd Version: {version}'\necho 'Go Version: go1.21.4'\n")
+    path.chmod(0o755)
+    return path
 
 
 @pytest.fixture
@@ -52,10 +59,53 @@ def test_configured_path_precedes_path_and_has_no_fallback(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     for name in ("etcd", "other"):
-        (tmp_path / name).touch(mode=0o755)
+        write_etcd(tmp_path / name, "3.5.30")
     monkeypatch.setenv("PATH", str(tmp_path))
     monkeypatch.delenv(binary.ETCD_ENVIRONMENT_VARIABLE, raising=False)
-    assert binary.find_etcd() == tmp_path / "etcd"
-    assert binary.find_etcd(tmp_path / "other") == tmp_path / "other"
+    assert binary.find_etcd().path == tmp_path / "etcd"
+    assert binary.find_etcd(tmp_path / "other").path == tmp_path / "other"
     with pytest.raises(LomaraError, match="missing"):
         binary.find_etcd(tmp_path / "missing")
+
+
+@pytest.mark.parametrize("version", ["3.3.25", "3.4.15", "3.5.0", "3.5.16", "3.5.19", "3.6.3"])
+def test_unsafe_release_is_refused(tmp_path: Path, version: str) -> None:
+    with pytest.raises(LomaraError, match=f"etcd {version} .* is unsafe"):
+        binary.find_etcd(write_etcd(tmp_path / "etcd", version))
+
+
+@pytest.mark.parametrize(
+    ("version", "expected_options"),
+    [
+        ("3.4.16", {"experimental-peer-skip-client-san-verification", "max-snapshots"}),
+        ("3.5.20", {"experimental-peer-skip-client-san-verification", "max-snapshots"}),
+        ("3.6.4", {"peer-skip-client-san-verification", "max-snapshots"}),
+        ("3.7.0-rc.0", {"peer-skip-client-san-verification", "max-snapshots"}),
+        ("3.8.0", {"peer-skip-client-san-verification"}),
+    ],
+)
+def test_options_follow_the_release(
+    tmp_path: Path, version: str, expected_options: set[str]
+) -> None:
+    found = binary.find_etcd(write_etcd(tmp_path / "etcd", version))
+    assert set(found.version.get_options()) == expected_options
+
+
+def test_unsafe_release_on_path_is_skipped(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    write_etcd(tmp_path / "etcd", "3.5.16")
+    monkeypatch.setenv("PATH", str(tmp_path))
+    monkeypatch.delenv(binary.ETCD_ENVIRONMENT_VARIABLE, raising=False)
+    monkeypatch.setattr(binary, "install_etcd", lambda _: write_etcd(tmp_path / "pinned", "3.4.16"))
+    assert binary.find_etcd() == (tmp_path / "pinned", EtcdVersion(3, 4, 16))
+
+
+@pytest.mark.parametrize(
+    ("content", "expected_message"),
+    [("#!/bin/sh\necho 'no libc' >&2; exit 127", "status 127 .*no libc"), ("", "format error")],
+)
+def test_executable_that_is_not_etcd_is_named(
+    tmp_path: Path, content: str, expected_message: str
+) -> None:
+    write_etcd(tmp_path / "etcd", "").write_text(content)
+    with pytest.raises(LomaraError, match=expected_message):
+        binary.find_etcd(tmp_path / "etcd")

@@ -25,8 +25,8 @@ def etcd(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[EtcdCluster
         yield cluster
 
 
-async def assert_no_quorum(etcd: EtcdCluster, name: str) -> None:
-    await etcd.wait_for_advice(name, "lomara cluster recover")
+async def assert_no_quorum(etcd: EtcdCluster, name: str, expected_command: str) -> None:
+    await etcd.wait_for_advice(name, expected_command)
     async with etcd.open_log(name) as log:
         with pytest.raises(LomaraError) as caught:
             await log.read(0)
@@ -54,7 +54,7 @@ async def test_write_survives_a_bad_disk_beside_lagging_members(
         wipe_disk(etcd.get_directory(damaged))
 
     etcd.start(damaged, *lagging)
-    await assert_no_quorum(etcd, damaged)
+    await assert_no_quorum(etcd, damaged, "lomara cluster recover")
 
     etcd.start(current[0])  # Four of five nodes are enough.
     await etcd.wait_for_voters(current[0])
@@ -117,7 +117,7 @@ async def test_wiped_cluster_does_not_bootstrap_again(etcd: EtcdCluster) -> None
         await asyncio.to_thread(wipe_disk, etcd.get_directory(name))
     etcd.start(*etcd.names)
     await etcd.wait_for_advice("node0", "do not form a majority")
-    await assert_no_quorum(etcd, "node0")
+    await assert_no_quorum(etcd, "node0", "lomara restore")
 
 
 async def test_forced_recovery_of_a_majority_keeps_the_last_write(etcd: EtcdCluster) -> None:

@@ -5,13 +5,30 @@ import contextlib
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from pathlib import Path
+from typing import Any
 
-from lomara.config import SUPERVISOR_PORT, NodeConfig, load_node_config
+import msgspec
+
+from lomara.config import NODE_FILE_NAME, SUPERVISOR_PORT, NodeConfig, load_node_config
 from lomara.consensus.binary import find_etcd
+from lomara.consensus.client import EtcdError
+from lomara.consensus.endpoints import create_etcd_client, get_client_url
 from lomara.consensus.log import LeadershipLost, ReplicatedLog
+from lomara.consensus.membership import Membership, read_membership
 from lomara.consensus.peers import SupervisorClient, SupervisorStatus
 from lomara.deployment.local import LocalCluster
 from lomara.protocol.errors import LomaraError
+from lomara.runtime.toml import save_toml
+
+
+def write_etcd_wrapper(path: Path, script: str) -> Path:
+    """Write an executable that has etcd's version and otherwise runs `script`, with $etcd set."""
+    path.write_text(
+        f"#!/bin/sh\netcd='{find_etcd().path}'\n"
+        f'[ "$1" = --version ] && exec "$etcd" --version\n{script}\n'
+    )
+    path.chmod(0o755)
+    return path
 
 
 async def wait_until(condition: Callable[[], Awaitable[object]], timeout: float = 90) -> None:
@@ -73,6 +90,31 @@ class EtcdCluster:
             await acquire_log(log)
             return await read_batches(log)
 
+    async def read_membership(self, name: str) -> Membership:
+        """Read through the named node, and retry through any election."""
+        config = self.get_config(name)
+        endpoint = get_client_url(config, config.spec)
+        async with asyncio.timeout(60), create_etcd_client(config) as client:
+            while True:
+                with contextlib.suppress(EtcdError):
+                    return await read_membership(client, endpoint, config.cluster)
+                await asyncio.sleep(0.1)
+
+    async def wait_for_cluster_version(self, expected_version: str) -> None:
+        config = self.get_config(self.names[0])
+        async with create_etcd_client(config) as client:
+
+            async def has_version() -> bool:
+                versions = await client.get_versions(get_client_url(config, config.spec), 30)
+                return versions.cluster == expected_version
+
+            await wait_until(has_version)
+
+    def set_binary(self, name: str, executable: Path | None) -> None:
+        binary = str(executable) if executable else None
+        settings = msgspec.structs.replace(self.get_config(name).settings, etcd_binary=binary)
+        save_toml(self.get_directory(name) / NODE_FILE_NAME, settings)
+
     def start(self, *names: str) -> None:
         for name in names:
             self.local.start_node(name, module="lomara.consensus.supervisor")
@@ -88,12 +130,12 @@ class EtcdCluster:
         finally:
             await client.close()
 
-    async def wait_for_voters(self, *names: str) -> None:
-        async def are_voters() -> bool:
-            statuses = await self.get_statuses()
-            return all(name in statuses and statuses[name].state == "voter" for name in names)
+    async def are_voters(self, *names: str) -> bool:
+        statuses = await self.get_statuses()
+        return all(name in statuses and statuses[name].state == "voter" for name in names)
 
-        await wait_until(are_voters)
+    async def wait_for_voters(self, *names: str) -> None:
+        await wait_until(lambda: self.are_voters(*names))
 
     async def wait_for_advice(self, name: str, text: str) -> None:
         async def has_advice() -> bool:
@@ -104,10 +146,10 @@ class EtcdCluster:
 
 
 @contextlib.contextmanager
-def run_etcd_cluster(path: Path, node_count: int) -> Iterator[EtcdCluster]:
+def run_etcd_cluster(path: Path, node_count: int, **options: Any) -> Iterator[EtcdCluster]:
     find_etcd()
     with contextlib.closing(
-        LocalCluster.create(path, node_count, aggregator_count=min(3, node_count))
+        LocalCluster.create(path, node_count, aggregator_count=min(3, node_count), **options)
     ) as local:
         cluster = EtcdCluster(local)
         cluster.start(*cluster.names)

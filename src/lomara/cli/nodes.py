@@ -57,7 +57,7 @@ def start_cluster(
         )
     try:
         cluster.start(detach=True)
-        status = cluster.wait_until_ready()
+        status = cluster.wait_until_ready(is_starting=True)
     except BaseException:
         cluster.close()
         raise

@@ -12,11 +12,14 @@ import msgspec
 from lomara.consensus.messages import (
     Comparison,
     KeyValue,
+    MemberList,
     Operation,
     TransactionResult,
+    Versions,
     delete_key,
     get_key,
 )
+from lomara.consensus.versions import EtcdVersion
 from lomara.protocol.errors import LomaraError
 
 Response = TypeVar("Response")
@@ -28,6 +31,7 @@ HEDGE_BYTES_PER_SECOND = 5e6  # Larger requests are given longer before they are
 RETRY_DELAY_SECONDS = 0.03
 # After a failed first attempt the client avoids the first endpoint and ReadIndex for this long.
 FALLBACK_SECONDS = 8.0
+DURABILITY_CHECK_SECONDS = 1.0  # Between checks of whether a sole voter still needs barriers.
 # A write that changes nothing. It sends a transaction through the Raft log.
 NO_OPERATION = delete_key(b"/lomara/unused")
 _ALREADY_COMPACTED_TEXT = "required revision has been compacted"  # rpctypes.ErrGRPCCompacted
@@ -47,6 +51,9 @@ class EtcdClient:
         self._session: aiohttp.ClientSession | None = None
         self._fallback_endpoint = ""
         self._fallback_deadline = 0.0
+        # An etcd cluster that is known to sync before it answers. It never returns to one voter.
+        self._durable_cluster_id: int | None = None
+        self._next_durability_check_time = 0.0
 
     async def __aenter__(self) -> Self:
         return self
@@ -67,14 +74,58 @@ class EtcdClient:
         timeout: float,
     ) -> Response:
         """Send one request to one member. Raises EtcdError."""
+        payload = aiohttp.BytesPayload(msgspec.json.encode(request))
+        return await self._send(endpoint, f"v3/{method}", payload, response_type, timeout)
+
+    async def get_versions(self, endpoint: str, timeout: float) -> Versions:
+        return await self._send(endpoint, "version", None, Versions, timeout)
+
+    async def run_transaction(
+        self, endpoint: str, request: Any, timeout: float
+    ) -> TransactionResult:
+        """Like call, but return only once all that the result shows is on disk.
+
+        As the only voter, etcd before 3.4.21 answers while it syncs. It finishes that sync before
+        it applies a later proposal, so a second write in the same Raft term is a barrier.
+        """
+        durable_cluster_id = self._durable_cluster_id
+        result = await self.call(endpoint, "kv/txn", request, TransactionResult, timeout)
+        header = result.header
+        if header.cluster_id == durable_cluster_id:
+            return result
+        request = {"success": [NO_OPERATION]}
+        barrier = (await self.call(endpoint, "kv/txn", request, TransactionResult, timeout)).header
+        if (barrier.cluster_id, barrier.raft_term) != (header.cluster_id, header.raft_term):
+            raise EtcdError(f"{endpoint}: Raft term {header.raft_term} ended before the barrier")
+        if time.monotonic() >= self._next_durability_check_time:
+            if await self._check_durability(endpoint, timeout):
+                self._durable_cluster_id = header.cluster_id
+            self._next_durability_check_time = time.monotonic() + DURABILITY_CHECK_SECONDS
+        return result
+
+    async def _check_durability(self, endpoint: str, timeout: float) -> bool:
+        listing = await self.call(endpoint, "cluster/member/list", {}, MemberList, timeout)
+        if listing.voter_count > 1:
+            return True
+        version = EtcdVersion.parse((await self.get_versions(endpoint, timeout)).server)
+        return version is not None and version.syncs_as_sole_voter
+
+    async def _send(
+        self,
+        endpoint: str,
+        path: str,
+        payload: aiohttp.Payload | None,
+        response_type: type[Response],
+        timeout: float,
+    ) -> Response:
         if self._session is None:
             connector = aiohttp.TCPConnector(ssl=self._ssl_context, limit=0)
             self._session = aiohttp.ClientSession(connector=connector, headers=_HEADERS)
-        payload = aiohttp.BytesPayload(msgspec.json.encode(request))
+        method = "GET" if payload is None else "POST"
         try:
             async with (
                 asyncio.timeout(timeout),
-                self._session.post(f"{endpoint}/v3/{method}", data=payload) as response,
+                self._session.request(method, f"{endpoint}/{path}", data=payload) as response,
             ):
                 body = await response.read()
         except (aiohttp.ClientError, OSError) as error:
@@ -118,7 +169,7 @@ class EtcdClient:
 
         def send(endpoint: str, is_fallback: bool) -> Awaitable[TransactionResult]:
             request = logged_request if is_fallback else {"success": operations}
-            return self.call(endpoint, "kv/txn", request, TransactionResult, timeout)
+            return self.run_transaction(endpoint, request, timeout)
 
         return await self._send_hedged(send, HEDGE_DELAY_SECONDS, timeout)
 
@@ -139,7 +190,7 @@ class EtcdClient:
         size = sum(len(item["request_put"]["value"]) for item in success if "request_put" in item)
 
         def send(endpoint: str, is_fallback: bool) -> Awaitable[TransactionResult]:
-            return self.call(endpoint, "kv/txn", request, TransactionResult, timeout)
+            return self.run_transaction(endpoint, request, timeout)
 
         hedge_delay = HEDGE_DELAY_SECONDS + size / HEDGE_BYTES_PER_SECOND
         return await self._send_hedged(send, hedge_delay, timeout)

@@ -5,6 +5,7 @@ import contextlib
 import fcntl
 import os
 import shutil
+import subprocess
 from collections.abc import AsyncIterator, Mapping
 from pathlib import Path
 
@@ -16,7 +17,9 @@ from lomara.config import (
     ETCD_PEER_PORT,
     NodeConfig,
 )
+from lomara.consensus.binary import EtcdBinary
 from lomara.consensus.endpoints import get_advertised_client_url, get_client_url, get_peer_url
+from lomara.consensus.output import EtcdOutput
 from lomara.consensus.wal import LogRank, read_log_rank
 from lomara.protocol.addresses import format_address
 from lomara.runtime.children import ChildProcess, start_child, stop_children
@@ -41,24 +44,25 @@ _TUNING = {
     "quota-backend-bytes": str(QUOTA_BYTES),
     "snapshot-count": "5000",
     "max-wals": "2",
-    "max-snapshots": "2",
     # The membership lock replaces this check, which delays a rejoin while any member is down.
     "strict-reconfig-check": "false",
-    # A node's certificate names its own address, which a NAT or a proxy hides from its peers.
-    "experimental-peer-skip-client-san-verification": "true",
     "logger": "zap",
     "log-level": "error",
 }
 
 
 class LocalMember:
-    def __init__(self, node_config: NodeConfig, executable: Path) -> None:
+    def __init__(self, node_config: NodeConfig, binary: EtcdBinary) -> None:
         self._node_config = node_config
-        self._executable = executable
+        self.binary = binary
         self.directory = node_config.data_directory / "etcd"
         self._bootstrap_path = node_config.data_directory / BOOTSTRAP_FILE_NAME
         self._generation_path = self.directory / _GENERATION_FILE_NAME
         self._process: ChildProcess | None = None
+        self._output: EtcdOutput | None = None
+        # The last error exit, and the number of those since etcd last voted or had to be stopped.
+        self.failure = ""
+        self.failure_count = 0
         self.client_url = get_client_url(node_config, node_config.spec)
         node_config.data_directory.mkdir(parents=True, exist_ok=True)
         # etcd inherits this lock, so it is free only when the previous supervisor's etcd is dead.
@@ -68,6 +72,28 @@ class LocalMember:
     @property
     def is_running(self) -> bool:
         return self._process is not None and self._process.poll() is None
+
+    @property
+    def has_log(self) -> bool:
+        return (self.directory / "member" / "wal").exists()
+
+    def collect_exit(self) -> None:
+        """Update `failure` if etcd has exited by itself. A removed member exits with status 0."""
+        if self._process is None or self._output is None or self.is_running:
+            return
+        status, self._process = self._process.returncode, None
+        if status > 0:
+            cause = self._output.get_exit_cause()
+            self.record_failure(f"{self.binary} exited with status {status}: {cause}")
+        elif status < 0:
+            self.record_failure(f"{self.binary} was ended by signal {-status}")
+
+    def record_failure(self, failure: str) -> None:
+        self.failure = failure
+        self.failure_count += 1
+
+    def clear_failure(self) -> None:
+        self.failure, self.failure_count = "", 0
 
     @property
     def may_bootstrap(self) -> bool:
@@ -148,13 +174,18 @@ class LocalMember:
 
     async def stop(self, timeout: float = 0) -> None:
         """Within timeout seconds etcd can hand over its leadership; then it is killed."""
-        if self._process is not None:
+        self.collect_exit()
+        if self.is_running and self._process is not None:
+            self._output = None  # This exit is no failure.
+            self.clear_failure()
             await stop_children([self._process], timeout)
 
     def _start(self, peer_urls: Mapping[str, str], **overrides: str) -> None:
         assert not self.is_running
+        self.collect_exit()
         config = self._node_config
-        options = _TUNING | {
+        options = _TUNING | self.binary.version.get_options()
+        options |= {
             "name": config.name,
             "data-dir": str(self.directory),
             "listen-client-urls": self._get_listen_url(ETCD_CLIENT_PORT),
@@ -171,12 +202,15 @@ class LocalMember:
             options[f"{prefix}client-cert-auth"] = "true"
         options |= {name.replace("_", "-"): value for name, value in overrides.items()}
         self._process = start_child(
-            [str(self._executable), *(f"--{name}={value}" for name, value in options.items())],
+            [str(self.binary.path), *(f"--{name}={value}" for name, value in options.items())],
             # Nothing is inherited: an ETCD_* or proxy variable would change etcd's behavior.
             env={"GOMAXPROCS": "2"},  # More threads only spin between its few requests.
             timer_slack_seconds=TIMER_SLACK_SECONDS,
             pass_fds=[self._lock_descriptor],
+            stderr=subprocess.PIPE,
         )
+        assert self._process.stderr is not None
+        self._output = EtcdOutput(self._process.stderr)
 
     def _get_listen_url(self, offset: int) -> str:
         config = self._node_config

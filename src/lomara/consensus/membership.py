@@ -1,7 +1,8 @@
 """Changes of etcd's membership, serialized by a committed lock.
 
-The lock never expires, because etcd cannot fence a membership request. It is free again once the
-change that it names is complete, so a holder that dies after its last step blocks nobody.
+The lock is free once the change that it names is complete. etcd cannot fence a membership request,
+so the lock does not simply expire: a waiting node cancels a stalled change in a way that makes the
+holder's delayed requests fail. See journal/membership-lock.md.
 """
 
 from collections.abc import Sequence
@@ -32,6 +33,7 @@ TIMEOUT_SECONDS = 3.0
 class MembershipLock(msgspec.Struct):
     node: str
     retired_ids: list[int]  # The members that the change removes.
+    is_cancelled: bool = False
 
 
 @dataclass(frozen=True)
@@ -46,14 +48,33 @@ class Membership:
     stored_lock: KeyValue | None
     stored_cluster: KeyValue | None
 
+    @property
+    def voter_count(self) -> int:
+        return MemberList(self.members).voter_count
+
     def get_lock_holder(self) -> str | None:
-        if self.stored_lock is None:
-            return None
-        lock = msgspec.json.decode(self.stored_lock.value, type=MembershipLock)
-        is_expected = any(node.name == lock.node for node in self.cluster.coordinators)
-        is_voter = any(item.name == lock.node and not item.is_learner for item in self.members)
+        lock = self._decode_lock()
         is_retired = not any(item.id in lock.retired_ids for item in self.members)
-        return None if is_retired and (is_voter or not is_expected) else lock.node
+        is_settled = (
+            self._find_coordinator(lock.node) is None
+            or any(item.name == lock.node and not item.is_learner for item in self.members)
+            or (lock.is_cancelled and self.voter_count % 2 == 1)
+        )
+        return None if is_retired and is_settled else lock.node
+
+    async def cancel_change(self) -> None:
+        """Free the lock by leaving its holder as an ordinary voter that is down.
+
+        The holder's removals are completed and its learner is removed, so a delayed `remove` or
+        `promote` finds no member. A placeholder, a voter that has not started, takes its peer URL,
+        so a delayed `add` fails too. It also keeps the next removal from shrinking the quorum.
+        """
+        holder = self._decode_lock().node
+        await self._retire_members(MembershipLock(holder, [], is_cancelled=True))
+        node = self._find_coordinator(holder)
+        # With an odd count, as when the holder is new, a placeholder would enlarge the quorum.
+        if node and (await self._call_member_method("list", {})).voter_count % 2 == 0:
+            await self._call_member_method("add", {"peerURLs": [get_peer_url(node)]})
 
     async def remove_member(self, node: NodeSpec, operations: Sequence[Operation] = ()) -> None:
         """Take the lock for node, commit `operations` with it, and remove the node's member."""
@@ -65,22 +86,14 @@ class Membership:
                 f"if it is lost, run `lomara cluster replace {holder}` or "
                 f"`lomara cluster remove {holder}`",
             )
-        # A learner can only be the remainder of an interrupted rejoin.
-        retired_ids = [
-            item.id
-            for item in self.members
-            if item.is_learner or item.name == node.name or get_peer_url(node) in item.peer_urls
-        ]
-        lock = msgspec.json.encode(MembershipLock(node.name, retired_ids))
-        await self.commit([put_key(MEMBERSHIP_LOCK_KEY, lock), *operations])
-        for member_id in retired_ids:
-            await self._change_members("remove", {"ID": member_id})
+        lock = MembershipLock(node.name, self._list_member_ids(node))
+        await self._retire_members(lock, operations)
 
     async def add_learner(self, node: NodeSpec) -> dict[str, str]:
         """Return the peer URLs by member name, with which the learner must start."""
         peer_url = get_peer_url(node)
-        members = await self._change_members("add", {"peerURLs": [peer_url], "isLearner": True})
-        others = [item for item in members if peer_url not in item.peer_urls]
+        result = await self._call_member_method("add", {"peerURLs": [peer_url], "isLearner": True})
+        others = [item for item in result.members if peer_url not in item.peer_urls]
         return {f"id-{item.id}": item.peer_urls[0] for item in others} | {node.name: peer_url}
 
     def find_learner(self, node: NodeSpec) -> EtcdMember | None:
@@ -89,7 +102,7 @@ class Membership:
 
     async def promote(self, learner: EtcdMember) -> None:
         """Raises EtcdError until the learner has caught up."""
-        await self._change_members("promote", {"ID": learner.id})
+        await self._call_member_method("promote", {"ID": learner.id})
 
     async def commit(self, operations: Sequence[Operation]) -> None:
         """Run operations if neither the lock nor the node list has changed since the read."""
@@ -100,16 +113,43 @@ class Membership:
             ],
             "success": operations,
         }
-        result = await self.client.call(
-            self.endpoint, "kv/txn", request, TransactionResult, TIMEOUT_SECONDS
-        )
+        result = await self.client.run_transaction(self.endpoint, request, TIMEOUT_SECONDS)
         if not result.succeeded:
             raise LomaraError("unavailable", "another membership change committed first")
 
-    async def _change_members(self, action: str, request: dict[str, Any]) -> list[EtcdMember]:
+    def _decode_lock(self) -> MembershipLock:
+        if self.stored_lock is None:
+            return MembershipLock("", [])
+        return msgspec.json.decode(self.stored_lock.value, type=MembershipLock)
+
+    def _find_coordinator(self, name: str) -> NodeSpec | None:
+        return next((node for node in self.cluster.coordinators if node.name == name), None)
+
+    def _list_member_ids(self, node: NodeSpec) -> list[int]:
+        """Return the node's members. A placeholder has no name, and a replaced node a new URL."""
+        if own_ids := [item.id for item in self.members if _is_member_of(item, node)]:
+            return own_ids
+        nodes = self.cluster.coordinators
+        return [m.id for m in self.members if not any(_is_member_of(m, n) for n in nodes)][:1]
+
+    async def _retire_members(
+        self, lock: MembershipLock, operations: Sequence[Operation] = ()
+    ) -> None:
+        """Commit lock and remove its members, those of the last lock, and every learner."""
+        listed_ids = {*lock.retired_ids, *self._decode_lock().retired_ids}
+        # A learner can only be the remainder of an interrupted rejoin.
+        lock.retired_ids = [m.id for m in self.members if m.is_learner or m.id in listed_ids]
+        await self.commit([put_key(MEMBERSHIP_LOCK_KEY, msgspec.json.encode(lock)), *operations])
+        for member_id in lock.retired_ids:
+            await self._call_member_method("remove", {"ID": member_id})
+
+    async def _call_member_method(self, action: str, request: dict[str, Any]) -> MemberList:
         method = f"cluster/member/{action}"
-        result = await self.client.call(self.endpoint, method, request, MemberList, TIMEOUT_SECONDS)
-        return result.members
+        return await self.client.call(self.endpoint, method, request, MemberList, TIMEOUT_SECONDS)
+
+
+def _is_member_of(member: EtcdMember, node: NodeSpec) -> bool:
+    return member.name == node.name or get_peer_url(node) in member.peer_urls
 
 
 async def read_membership(

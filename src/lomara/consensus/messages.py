@@ -27,7 +27,9 @@ class OperationResult(Struct):
 
 
 class ResponseHeader(Struct):
+    cluster_id: int = 0
     revision: int = 0
+    raft_term: int = 0
 
 
 class TransactionResult(Struct):
@@ -51,6 +53,15 @@ class EtcdMember(Struct):
 
 class MemberList(Struct):
     members: list[EtcdMember] = []
+
+    @property
+    def voter_count(self) -> int:
+        return sum(not member.is_learner for member in self.members)
+
+
+class Versions(Struct):
+    server: str = field(name="etcdserver")
+    cluster: str = field(name="etcdcluster")
 
 
 class MemberStatus(Struct, rename="camel"):

@@ -23,6 +23,9 @@ class SupervisorStatus(Struct):
     state: Literal["stopped", "running", "voter"]
     is_prepared: bool = False  # A cold start is in progress.
     advice: str = ""  # What only an operator can resolve, with the command.
+    failure: str = ""  # Why etcd last exited with an error, until it runs again.
+    has_log: bool = True
+    may_bootstrap: bool = False  # The member has never been part of a quorum.
 
 
 class Prepare(Struct):

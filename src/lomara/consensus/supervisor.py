@@ -16,7 +16,12 @@ import msgspec
 from aiohttp import web
 
 from lomara.config import SUPERVISOR_PORT, NodeConfig, load_node_config
-from lomara.consensus.binary import find_etcd
+from lomara.consensus.advice import (
+    describe_failed_cold_start,
+    describe_missing_nodes,
+    describe_start_failure,
+)
+from lomara.consensus.binary import EtcdBinary, find_node_etcd
 from lomara.consensus.client import EtcdError
 from lomara.consensus.cold_start import get_required_report_count, run_cold_start
 from lomara.consensus.endpoints import create_etcd_client, get_client_url
@@ -32,6 +37,7 @@ from lomara.consensus.peers import (
     get_advice_path,
 )
 from lomara.consensus.recovery import rebuild_as_sole_voter
+from lomara.consensus.versions import EtcdVersion
 from lomara.protocol.errors import LomaraError
 from lomara.runtime.http import create_json_response, serve_application
 from lomara.runtime.process import run_process
@@ -50,13 +56,18 @@ MAX_TIMEOUT_SECONDS = 120.0
 INITIAL_REJOIN_DELAY_SECONDS = 0.25
 MAX_REJOIN_DELAY_SECONDS = 15.0
 MAINTENANCE_INTERVAL_SECONDS = 60.0
-RECOVERY_COMMAND = "`lomara cluster recover --accept-data-loss`"
+# How long a node waits for another's membership change before it cancels it: while the other's
+# etcd does not run, and while it does. The second timeout doubles likewise.
+STOPPED_HOLDER_SECONDS = 5.0
+INITIAL_RUNNING_HOLDER_SECONDS = 20.0
+# A learner can exit once because a peer's member list lags. This many exits are reported.
+PERSISTENT_FAILURE_COUNT = 3
 
 
 class Supervisor:
-    def __init__(self, node_config: NodeConfig, executable: Path) -> None:
+    def __init__(self, node_config: NodeConfig, binary: EtcdBinary) -> None:
         self._config = node_config
-        self._member = LocalMember(node_config, executable)
+        self._member = LocalMember(node_config, binary)
         self._etcd = create_etcd_client(node_config)
         self._supervisors = SupervisorClient(
             lambda node: node_config.get_address(node, SUPERVISOR_PORT),
@@ -75,6 +86,9 @@ class Supervisor:
         self._start_timeout = INITIAL_START_SECONDS
         self._rejoin_delay = INITIAL_REJOIN_DELAY_SECONDS
         self._next_rejoin_time = 0.0
+        self._lock_holder: str | None = None  # Whose membership change this node waits for.
+        self._lock_wait_start_time = 0.0
+        self._running_holder_timeout = INITIAL_RUNNING_HOLDER_SECONDS
 
     async def run(self) -> None:
         self._set_advice("")
@@ -116,6 +130,9 @@ class Supervisor:
                 self._catch_up_timeout = INITIAL_CATCH_UP_SECONDS
                 self._start_timeout = INITIAL_START_SECONDS
                 self._rejoin_delay = INITIAL_REJOIN_DELAY_SECONDS
+                self._lock_holder = None
+                self._running_holder_timeout = INITIAL_RUNNING_HOLDER_SECONDS
+                self._member.clear_failure()
                 self._set_advice("")
             await asyncio.sleep(1.0 if self._is_voter else 0.05)
 
@@ -156,12 +173,19 @@ class Supervisor:
             if error.code != "conflict":
                 raise
             advice = error.message
+        except OSError as error:
+            self._member.record_failure(str(error))
         finally:
-            self._set_advice(advice)
+            if self._member.failure_count >= PERSISTENT_FAILURE_COUNT:
+                advice = describe_start_failure(self._config.name, self._member.failure)
+                self._set_advice(advice, delay=0)
+            else:
+                self._set_advice(advice)
 
     async def _join_quorum(self, endpoint: str) -> None:
         async with self._member_lock:
             self._attempt_deadline = 0.0
+            self._member.collect_exit()
             membership = await read_membership(self._etcd, endpoint, self._config.cluster)
             if self._member.is_running:
                 await self._catch_up(membership)
@@ -172,10 +196,16 @@ class Supervisor:
         node = self._config.spec
         if node not in membership.cluster.coordinators:
             raise LomaraError("conflict", f"{node.name} was removed or replaced; stop this node")
+        await self._check_cluster_version(membership.endpoint)
         self._attempt_id = None
         self._is_voter = False
+        if await self._is_holder_stalled(membership):
+            logger.warning("cancelling the stalled membership change of %s", self._lock_holder)
+            await membership.cancel_change()
+            membership = await read_membership(self._etcd, membership.endpoint, membership.cluster)
         # The disk is needed for a cold start until the removal has committed.
         await membership.remove_member(node)
+        self._lock_holder = None
         self._next_rejoin_time = time.monotonic() + self._rejoin_delay
         self._rejoin_delay = min(2 * self._rejoin_delay, MAX_REJOIN_DELAY_SECONDS)
         await asyncio.to_thread(self._member.delete_data)
@@ -183,6 +213,42 @@ class Supervisor:
         self._member.start_as_learner(await membership.add_learner(node))
         self._lag_start_time = None
         logger.info("rejoining as a learner")
+
+    async def _check_cluster_version(self, endpoint: str) -> None:
+        """Keep the disk and the membership if the local etcd could not join afterwards."""
+        versions = await self._etcd.get_versions(endpoint, QUORUM_CHECK_SECONDS)
+        version, binary = EtcdVersion.parse(versions.cluster), self._member.binary
+        if version and not binary.version.can_join(version):
+            raise LomaraError(
+                "conflict",
+                describe_start_failure(
+                    self._config.name,
+                    f"{binary} cannot join a cluster of version {version.major}.{version.minor}. "
+                    "Install the latest release of that series or of the next, and restart",
+                ),
+            )
+
+    async def _is_holder_stalled(self, membership: Membership) -> bool:
+        holder = membership.get_lock_holder()
+        # Beside a sole voter, a cancellation could remove a second one that was just promoted,
+        # which EtcdClient.run_transaction relies on.
+        if holder is None or holder == self._config.name or membership.voter_count == 1:
+            return False
+        if holder != self._lock_holder:
+            self._lock_holder, self._lock_wait_start_time = holder, time.monotonic()
+        wait_seconds = time.monotonic() - self._lock_wait_start_time
+        if wait_seconds < STOPPED_HOLDER_SECONDS:
+            return False
+        statuses = await self._supervisors.get_statuses(membership.cluster.coordinators)
+        if holder not in statuses or statuses[holder].state == "stopped":
+            return True
+        # A cold start can resume a holder before its removal, and the quorum may depend on it.
+        other_voters = [n for n, item in statuses.items() if item.state == "voter" and n != holder]
+        has_majority = len(other_voters) > (len(membership.cluster.coordinators) - 1) // 2
+        if wait_seconds < self._running_holder_timeout or not has_majority:
+            return False
+        self._running_holder_timeout = min(2 * self._running_holder_timeout, MAX_TIMEOUT_SECONDS)
+        return True
 
     async def _catch_up(self, membership: Membership) -> None:
         self._lag_start_time = self._lag_start_time or time.monotonic()
@@ -200,31 +266,30 @@ class Supervisor:
         if any(status.state == "voter" or status.is_prepared for status in statuses.values()):
             return
         if len(statuses) < get_required_report_count(len(nodes)):
-            missing = ", ".join(node.name for node in nodes if node.name not in statuses)
-            self._set_advice(
-                f"no quorum: waiting for {missing}, whose disks may hold the latest writes. "
-                f"Start or reconnect them, or if they are lost, run {RECOVERY_COMMAND}"
-            )
+            missing = [node.name for node in nodes if node.name not in statuses]
+            self._set_advice(describe_missing_nodes(missing, statuses))
             return
         stopped = sorted(name for name, status in statuses.items() if status.state == "stopped")
         may_elect = len(statuses) - len(stopped) > len(nodes) // 2
         if may_elect and time.monotonic() - self._quorum_time < ELECTION_GRACE_SECONDS:
             return
         if stopped[:1] != [self._config.name]:
+            self._set_advice("")  # No node is missing, and another one runs the cold start.
             return
         reachable_nodes = [node for node in nodes if node.name in statuses]
         if not await run_cold_start(self._supervisors, nodes, reachable_nodes, self._start_timeout):
             self._start_timeout = min(2 * self._start_timeout, MAX_TIMEOUT_SECONDS)
-            self._set_advice(
-                "no quorum: the disks with the highest logs do not form a majority. "
-                f"Start every coordinator; if that does not help, run {RECOVERY_COMMAND}"
-            )
+            if statuses := await self._supervisors.get_statuses(reachable_nodes):
+                has_failure = any(status.failure for status in statuses.values())
+                delay = 0 if has_failure else ADVICE_DELAY_SECONDS
+                self._set_advice(describe_failed_cold_start(statuses), delay)
 
-    def _set_advice(self, advice: str) -> None:
+    def _set_advice(self, advice: str, delay: float = ADVICE_DELAY_SECONDS) -> None:
+        """Ignore `advice` until the member has not voted for `delay` seconds."""
         if advice == self._advice:
             return
         if advice:
-            if time.monotonic() - self._voter_time < ADVICE_DELAY_SECONDS:
+            if time.monotonic() - self._voter_time < delay:
                 return
             logger.warning(advice)
         self._advice = advice
@@ -233,8 +298,17 @@ class Supervisor:
 
     async def _handle_status(self, request: web.Request) -> web.Response:
         is_prepared = time.monotonic() < self._attempt_deadline
-        status = SupervisorStatus("stopped", is_prepared, self._advice or "")
-        if self._member.is_running:
+        member = self._member
+        member.collect_exit()
+        status = SupervisorStatus(
+            "stopped",
+            is_prepared,
+            self._advice or "",
+            failure=member.failure,
+            has_log=member.has_log,
+            may_bootstrap=member.may_bootstrap,
+        )
+        if member.is_running:
             status.state = "voter" if self._is_voter else "running"
         return create_json_response(status)
 
@@ -270,8 +344,8 @@ class Supervisor:
 
 async def run_supervisor(node_directory: Path) -> None:
     node_config = load_node_config(node_directory)
-    executable = await asyncio.to_thread(find_etcd, node_config.settings.etcd_binary)
-    await Supervisor(node_config, executable).run()
+    binary = await asyncio.to_thread(find_node_etcd, node_config)
+    await Supervisor(node_config, binary).run()
 
 
 if __name__ == "__main__":

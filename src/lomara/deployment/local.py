@@ -14,8 +14,10 @@ import msgspec
 import psutil
 
 from lomara.client import Client
-from lomara.config import COORDINATOR_PORT, ClusterConfig, NodeSpec, load_node_config
-from lomara.consensus.binary import find_etcd
+from lomara.config import COORDINATOR_PORT, ClusterConfig, NodeConfig, NodeSpec, load_node_config
+from lomara.consensus.advice import START_FAILURE_PREFIX
+from lomara.consensus.binary import find_node_etcd
+from lomara.consensus.peers import get_advice_path, read_advice
 from lomara.deployment.initialize import ClusterDirectory, create_cluster, plan_nodes
 from lomara.deployment.node import find_node_pid
 from lomara.deployment.ports import PortAllocator
@@ -89,7 +91,7 @@ class LocalCluster:
     def __enter__(self) -> Self:
         try:
             self.start()
-            self.wait_until_ready()
+            self.wait_until_ready(is_starting=True)
         except BaseException:
             self.close()
             raise
@@ -139,8 +141,7 @@ class LocalCluster:
 
     def start(self, *, detach: bool = False) -> None:
         """Start the nodes that are not running, without waiting for them."""
-        first_directory = self.directory.get_node_directory(self.config.coordinators[0].name)
-        find_etcd(load_node_config(first_directory).settings.etcd_binary)
+        find_node_etcd(self._load_node_config(self.config.coordinators[0].name))
         for name in self.node_names:
             if self.get_node_pid(name) is None:
                 self.start_node(name, detach=detach)
@@ -151,19 +152,28 @@ class LocalCluster:
         start: Callable[..., ChildProcess] = subprocess.Popen if detach else start_child
         is_aggregator = self._aggregator_cores and self.config.get_node(name).is_aggregator
         options = get_group_options(self._aggregator_cores if is_aggregator else ())
+        get_advice_path(self._load_node_config(name)).unlink(missing_ok=True)
         with self.get_log_path(name).open("ab") as log:
             self._children[name] = start(
                 command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, **options
             )
 
-    def wait_until_ready(self, timeout: float = READY_TIMEOUT_SECONDS) -> ClusterStatus:
-        """Wait for a leader, and for every coordinator and worker of the running nodes."""
+    def wait_until_ready(
+        self, timeout: float = READY_TIMEOUT_SECONDS, *, is_starting: bool = False
+    ) -> ClusterStatus:
+        """Wait for a leader, and for every coordinator and worker of the running nodes.
+
+        With is_starting, an etcd that keeps exiting is an error, not a fault that will pass.
+        """
         deadline = time.monotonic() + timeout
         while True:
             for name, child in self._children.items():
                 if child.poll():
                     last_line = read_last_line(self.get_log_path(name))
                     raise LomaraError("unavailable", f"{name} exited: {last_line}")
+                advice = read_advice(self._load_node_config(name)) if is_starting else ""
+                if advice.startswith(START_FAILURE_PREFIX):
+                    raise LomaraError("unavailable", advice)
             nodes = [node for node in self.config.nodes if self.get_node_pid(node.name)]
             try:
                 status = self.get_status()
@@ -210,6 +220,9 @@ class LocalCluster:
         """Kill the nodes that this object started, and release the ports."""
         self.kill_nodes(list(self._children))
         self.ports.close()
+
+    def _load_node_config(self, name: str) -> NodeConfig:
+        return load_node_config(self.directory.get_node_directory(name))
 
     def _signal_node(self, name: str, signal_number: signal.Signals) -> None:
         if pid := self.get_node_pid(name):

@@ -12,12 +12,12 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from lomara.config import CLUSTER_FILE_NAME, NodeConfig, load_node_config
-from lomara.consensus.binary import find_etcd
+from lomara.consensus.binary import find_node_etcd
 from lomara.consensus.endpoints import create_etcd_client
 from lomara.consensus.keys import CLUSTER_KEY, GENERATION_KEY
 from lomara.consensus.membership import decode_cluster
 from lomara.consensus.messages import get_key
-from lomara.deployment.ports import find_used_port
+from lomara.deployment.ports import find_listen_error
 from lomara.protocol.errors import LomaraError
 from lomara.runtime.children import ChildProcess, start_child, stop_children
 from lomara.runtime.process import run_process
@@ -60,11 +60,11 @@ async def serve_node(directory: Path) -> None:
     config = load_node_config(directory)
     with _lock_node_directory(config.directory):
         ports = map(config.get_listen_port, range(config.spec.port_count))
-        if port := find_used_port(config.listen_host, ports):
-            raise LomaraError("conflict", f"cannot listen on {config.listen_host} port {port}")
+        if listen_error := find_listen_error(config.listen_host, ports):
+            raise LomaraError("conflict", listen_error)
         supervisors, servers = [], []
         if config.spec.is_coordinator:
-            await asyncio.to_thread(find_etcd, config.settings.etcd_binary)
+            await asyncio.to_thread(find_node_etcd, config)
             supervisors.append(Service("lomara.consensus.supervisor", config.directory))
             servers.append(Service("lomara.coordinator.server", config.directory))
         for index in config.spec.worker_indexes:

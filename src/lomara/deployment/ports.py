@@ -14,14 +14,14 @@ _BLOCK_SIZE = 32
 _EPHEMERAL_RANGE_PATH = Path("/proc/sys/net/ipv4/ip_local_port_range")
 
 
-def find_used_port(host: str, ports: Iterable[int]) -> int | None:
-    """Return the first of `ports` on which a server cannot listen."""
+def find_listen_error(host: str, ports: Iterable[int]) -> str | None:
+    """Describe the first of `ports` on which a server cannot listen."""
     family = socket.AF_INET6 if ":" in host else socket.AF_INET
     for port in ports:
         try:
             socket.create_server((host, port), family=family).close()
-        except OSError:
-            return port
+        except OSError as error:
+            return f"cannot listen on {host} port {port}: {error.strerror}"
     return None
 
 
@@ -50,7 +50,7 @@ class PortAllocator:
             ports = range(base_port, base_port + port_count)
             previous_count = len(self._locks)
             is_locked = all(map(self._lock_block, ports[::_BLOCK_SIZE]))
-            if is_locked and find_used_port(LOOPBACK_HOST, ports) is None:
+            if is_locked and find_listen_error(LOOPBACK_HOST, ports) is None:
                 return base_port
             self._release_locks(previous_count)
         raise LomaraError("unavailable", f"no {port_count} consecutive ports are free")
