@@ -173,10 +173,13 @@ class Client:
         """
         start_time = time.monotonic()
         reported_keys: set[str | int] = set()
+        task_id = self.get_task(task).id
         while True:
-            detail = self.get_task(task)
+            detail = self._get_same_task(task, task_id)
             if detail.latest.number > since:
-                for version in self.list_versions(task, since):
+                versions = self.list_versions(task, since)
+                self._get_same_task(task, task_id)
+                for version in versions:
                     since = version.number
                     yield version
             if _has_ended(detail):
@@ -191,6 +194,13 @@ class Client:
                     f"task {task!r} is at version {since} after {timeout_seconds=}: {reason}"
                 )
             time.sleep(poll_seconds)
+
+    def _get_same_task(self, task: str, task_id: str) -> api.TaskDetail:
+        detail = self.get_task(task)
+        # A coordinator that is not upgraded yet reports no ID.
+        if task_id and detail.id not in (task_id, ""):
+            raise LomaraError("not_found", f"task {task!r} was deleted, and its name was reused")
+        return detail
 
     def pull_model(self, task: str, version: VersionSelector = "latest") -> "Model":
         """Download a retained version and check its digest."""

@@ -1,6 +1,6 @@
 """Which tasks may share a trunk."""
 
-from lomara.core.state import ClusterState, Job, Task
+from lomara.core.state import ClusterState, Family, Job, Task
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tasks import ModelInfo, TaskSpec
 
@@ -52,6 +52,13 @@ def _find_incompatibility(member: Task, spec: TaskSpec, info: ModelInfo) -> str 
             f"differ from those of task {other.name!r}"
         )
     return None
+
+
+def forget_affinity(family: Family, task_name: str) -> None:
+    """Drop a deleted task's measurements, which a later task of that name would show as its own."""
+    indexes = [index for index, name in enumerate(family.tasks) if name != task_name]
+    family.tasks = [family.tasks[index] for index in indexes]
+    family.affinity = [[family.affinity[row][column] for column in indexes] for row in indexes]
 
 
 def find_joinable_job(state: ClusterState, spec: TaskSpec) -> Job | None:

@@ -6,7 +6,12 @@ from lomara.core.blobs import add_blob, discard_blobs, is_referenceable
 from lomara.core.commands import ChangeTask, SetWeight, SubmitTask
 from lomara.core.context import Context
 from lomara.core.demand import refresh_demand
-from lomara.core.families import find_joinable_job, get_active_members, validate_family_member
+from lomara.core.families import (
+    find_joinable_job,
+    forget_affinity,
+    get_active_members,
+    validate_family_member,
+)
 from lomara.core.jobs import create_job, remove_job, split_job
 from lomara.core.leases import get_job_leases, get_lease_jobs, revoke_lease
 from lomara.core.publication import release_version
@@ -140,6 +145,8 @@ def _delete_task(context: Context, task: Task) -> None:
     family = task.spec.merge_family
     if family and all(other.spec.merge_family != family for other in state.tasks.values()):
         state.families.pop(family, None)
+    elif family in state.families:
+        forget_affinity(state.families[family], name)
 
 
 def set_weight(context: Context, command: SetWeight) -> None:

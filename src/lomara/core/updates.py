@@ -17,7 +17,8 @@ from lomara.core.outliers import add_sum
 from lomara.core.rounds import advance_round
 from lomara.core.state import ClusterState, Job, Lease, ManifestEntry, Mean, Round, Sum
 from lomara.protocol.box import Evaluation, Receipt, Rejection
-from lomara.protocol.link import SumStored, SumVerdict, Update, UpdateRejected
+from lomara.protocol.identifiers import UNASSIGNED_TASK_ID
+from lomara.protocol.link import SumOrigin, SumStored, SumVerdict, Update, UpdateRejected
 from lomara.protocol.tasks import Member
 
 # The discount is not normalized away, so a round of stale updates takes a shorter step.
@@ -31,6 +32,10 @@ def commit_sum(context: Context, report: SumStored) -> SumVerdict:
     open_leases: dict[str, Lease] = {}
     for update in report.updates:
         lease = find_lease(state, update.lease)
+        if lease is not None and not _has_origin(lease, report.origin):
+            message = f"the update of {lease.id} is for another task or base model"
+            verdict.rejected.append(Rejection(lease.id, "conflict", message))
+            continue
         if lease is not None and lease.decision == "open":
             if lease.train and update.sample_count > 0 and update.weight > 0:
                 open_leases[lease.id] = lease
@@ -61,6 +66,20 @@ def commit_sum(context: Context, report: SumStored) -> SumVerdict:
         advance_round(context, job)
     verdict.acknowledged = list(open_leases)
     return verdict
+
+
+def _has_origin(lease: Lease, origin: SumOrigin | None) -> bool:
+    """A node of an earlier release drops the fields that it does not know, so those may be empty.
+
+    The history needs no check: it is a part of the lease's ID.
+    """
+    return origin is None or (
+        origin.model_id == lease.model_id
+        and all(
+            task_id == expected_id or UNASSIGNED_TASK_ID in (task_id, expected_id)
+            for task_id, expected_id in zip(origin.task_ids, lease.task_ids, strict=False)
+        )
+    )
 
 
 def _add_sum(state: ClusterState, job: Job, report: SumStored, leases: list[Lease]) -> None:

@@ -169,7 +169,7 @@ class VersionInfo(Struct):
     evaluation_count: int
 
 
-class TaskSummary(Struct):
+class TaskSummary(Struct, kw_only=True):
     name: str
     tenant: str
     status: TaskStatus
@@ -179,6 +179,7 @@ class TaskSummary(Struct):
     acknowledged_count: int
     latest: VersionInfo
     share: ShareStatus
+    id: str = ""  # Of this submission; never reused. Empty if it preceded task IDs.
 
 
 class TaskList(Struct):

@@ -26,6 +26,7 @@ def _summarize_task(call: Call, task: Task) -> api.TaskSummary:
         acknowledged_count=task.acknowledged_count,
         latest=describe_version(task, task.versions[-1]),
         share=call.controller.explain_share(spec.name),
+        id=task.id,
     )
 
 
