@@ -80,11 +80,13 @@ def test_repeated_grant_has_no_settings_of_a_later_task_of_the_same_name(scenari
     assert not [order for order in orders if isinstance(order, link.GrantLeases)]
 
 
-def test_family_forgets_the_affinities_of_a_deleted_task(scenario):
+def test_task_inherits_no_affinity_from_a_deleted_one_of_its_name(scenario):
     for name in ("x", "y"):
         scenario.submit(name, **FAMILY)
     scenario.state.families["chest"] = Family(["x", "y"], [[1.0, 0.2], [0.3, 0.4]])
 
+    task = scenario.state.tasks["x"]
     delete_task(scenario, "x")
+    scenario.apply(commands.SubmitTask(task.spec, task.info, scenario.create_blob(), "1-new"))
 
     assert scenario.state.families["chest"] == Family(["y"], [[0.4]])

@@ -80,6 +80,9 @@ def submit_task(context: Context, command: SubmitTask) -> None:
         job.leases = dict(incumbent.leases)
         remove_job(context, incumbent)
     refresh_demand(context, job, changed=True)
+    # A submission without an ID is from an old log, whose outcome must not change.
+    if command.task_id and spec.merge_family in state.families:
+        forget_affinity(state.families[spec.merge_family], spec.name)
     if spec.merge_family is not None:
         _start_complete_family(context, spec.merge_family)
 
@@ -145,8 +148,6 @@ def _delete_task(context: Context, task: Task) -> None:
     family = task.spec.merge_family
     if family and all(other.spec.merge_family != family for other in state.tasks.values()):
         state.families.pop(family, None)
-    elif family in state.families:
-        forget_affinity(state.families[family], name)
 
 
 def set_weight(context: Context, command: SetWeight) -> None:
