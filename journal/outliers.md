@@ -1,4 +1,6 @@
-# One box against a task's first versions and its integer tensors
+# One faulty box against a model
+
+The first two sections describe the released design, and the last one what replaced it.
 
 ## Problem
 
@@ -34,3 +36,36 @@ by its own weight, which would have wasted a round for a large norm at a weight 
 
 The mean usually rounds such a lone change away in any case. Both corrections are computed by the
 leader from the sealed round and change no replicated state, so old logs replay as before.
+
+## Derived bounds changed honest training
+
+The bounds from the last round's medians were wrong in both directions. Steps of 1, 1 and 2 with
+100,000, 200,000 and 900,000 samples gave 1.333, not 1.75. After a 100-fold jump in the learning
+rate every update was refused, so no round published and the bound never moved. The cause is one:
+a worker had to decide on an update alone, from the past. The options were judged on paper.
+
+| Option | Drawback |
+| --- | --- |
+| Larger factors | Every factor has an honest input beyond it, and the stall is permanent. |
+| Refuse, and raise the bound once two boxes were refused | Every lease in progress has the old bound in its ticket, so a round of honest work is lost. |
+| Refuse nothing, and raise the divisor | A faulty box in every round shrinks every honest step to nothing. |
+| Delay the receipt until other boxes agree | Receipts would wait for other boxes' training. |
+| A threshold in the ticket, above which an update gets its own sum | Version 0 has no threshold, so its whole round would be replicated update by update. |
+| Clip the outlier to the limit | It still moves the model by 30 ordinary steps in every round. |
+| **Keep unlike updates in separate sums, and let the leader choose each sum's factor** | A sum waits outside the subtotals until two other boxes have reported. |
+
+The worker's rule needs no state: updates share a sum if their norms are within 30-fold. So a site's
+gateway can apply it too. The leader keeps the 16 largest recent norms of distinct boxes. Their
+median was rejected as the reference, because an honest minority with other data would lose its
+weight; the largest other norm was rejected for large fleets, where two boxes fail together.
+
+Sample counts are no longer capped. A cap that admits 90,000 beside 200 admits domination, so it
+protected nothing; the mean is convex in any case. A large hospital also takes more steps, so its
+norm limit grows with its count, but only 25-fold: 450 times the norm at 450 times the count is
+accepted, and 9,000 times at 10,000 times is not. Nothing tells those two apart but their size.
+
+With `min_updates = 1`, the first update after a jump is indistinguishable from a fault. Judging it
+at once would cost one honest update per jump, so its round waits for two other boxes.
+
+The integer limit had the same fault: a counter advances with the sample count. It now grows with
+the box's weight.
