@@ -10,7 +10,8 @@ def add_updates(committer: SumCommitter[str], leases: str, key: str = "model") -
 
 
 def take_batches(committer: SumCommitter[str], now: float, is_expected: bool) -> list[Batch[str]]:
-    return committer.take_batches(now, lambda key, flush_time: is_expected)
+    keys = committer.list_keys()
+    return [batch for key in keys for batch in committer.take_batches(key, now, not is_expected)]
 
 
 def list_leases(batches: list[Batch[str]]) -> list[str]:
@@ -76,15 +77,14 @@ def test_failed_batch_is_retried_with_later_updates_and_without_withdrawn_ones()
 
     assert take_batches(committer, 1.0, is_expected=False) == []
     assert list_leases(take_batches(committer, 1.0 + RETRY_SECONDS, is_expected=True)) == ["ac"]
-    assert not committer.has_waiting_updates
+    assert committer.list_keys() == []
 
 
-def test_held_updates_wait_until_the_first_flush_time_or_an_update_that_is_not_held() -> None:
+def test_batch_is_due_at_the_earliest_flush_time_of_its_updates() -> None:
     committer: SumCommitter[str] = SumCommitter()
     for lease, key, flush_time in [("a", "first", 4.0), ("b", "first", 3.0), ("c", "second", 9.0)]:
-        committer.add_update(key, Update(lease, 1, 1.0, 1.0, {}), flush_time, is_held=True)
+        committer.add_update(key, Update(lease, 1, 1.0, 1.0, {}), flush_time)
 
-    assert take_batches(committer, 2.9, is_expected=False) == []
-    assert list_leases(take_batches(committer, 3.0, is_expected=False)) == ["ab"]
-    add_updates(committer, "d", "second")
-    assert list_leases(take_batches(committer, 3.0, is_expected=False)) == ["cd"]
+    assert committer.get_flush_time("first") == 3.0
+    assert take_batches(committer, 2.9, is_expected=True) == []
+    assert list_leases(take_batches(committer, 3.0, is_expected=True)) == ["ab"]

@@ -68,8 +68,9 @@ class Worker:
         for step in itertools.count():
             await asyncio.sleep(0.4)
             await self.machine.wait_until_resumed()
-            for batch in self._committer.take_batches(self._time, lambda key, time: True):
-                self._start_task(self._store_sum(batch))
+            for key in self._committer.list_keys():
+                for batch in self._committer.take_batches(key, self._time):
+                    self._start_task(self._store_sum(batch))
             if self._link:
                 self._link.send(msgspec.msgpack.encode(link.ReportFrame(self._sequence, [])))
             for _, socket in self._boxes.values() if step % 5 == 0 else ():

@@ -16,77 +16,103 @@ def create_state(worker_count: int, spool_bytes: int = 10**15) -> ClusterState:
     return state
 
 
-def route_leases(state: ClusterState, upload_bytes: int, lease_count: int, mbps: float) -> Counter:
-    """Return how many of one job's concurrent leases each worker gets, in the second round."""
-    spec = SimpleNamespace(train_seconds=0.0)
-    job = SimpleNamespace(name="job", spec=spec, upload_bytes=upload_bytes, demand="train")
-    job.leases = {}
-    state.jobs["job"] = job
-    router = UploadRouter(state)
-    for _ in range(2):
-        job.leases = {}
-        for worker in state.workers.values():
-            worker.reserved_bytes = 0
-        for index in range(lease_count):
-            router.plan(state.workers)
-            name = job.leases[index] = router.choose_worker(job, mbps)
+class Fleet:
+    """Routes the leases of jobs that never train, and keeps them open."""
+
+    def __init__(self, worker_count: int, spool_bytes: int = 10**15) -> None:
+        self.state = create_state(worker_count, spool_bytes)
+        self.names = list(self.state.workers)
+        self.router = UploadRouter(self.state)
+
+    def add_job(self, name: str, upload_bytes: int, last_update_count: int = 0) -> None:
+        self.state.jobs[name] = SimpleNamespace(
+            name=name,
+            tasks=(name,),
+            spec=SimpleNamespace(train_seconds=0.0),
+            upload_bytes=upload_bytes,
+            demand="train",
+            leases={},
+        )
+        version = SimpleNamespace(update_count=last_update_count)
+        self.state.tasks[name] = SimpleNamespace(versions=[version])
+
+    def route_leases(self, job_name: str, homes: list[str | None], mbps: float) -> list[str | None]:
+        job, chosen = self.state.jobs[job_name], []
+        for home in homes:
+            self.router.plan(self.state.workers)
+            chosen.append(name := self.router.choose_worker(job, mbps, home))
             if name is not None:
-                state.workers[name].reserved_bytes += upload_bytes
-    return Counter(job.leases.values())
+                job.leases[len(job.leases)] = name
+                self.state.workers[name].reserved_bytes += job.upload_bytes
+        return chosen
 
 
-def test_slow_uploads_stay_on_one_worker() -> None:
-    assert len(route_leases(create_state(10), 200 * 10**6, 150, mbps=5.0)) == 1
+@pytest.mark.parametrize("worker_count", [3, 45])
+def test_small_updates_stay_on_their_home_workers(worker_count: int) -> None:
+    fleet = Fleet(worker_count)
+    fleet.add_job("job", 400_000)
+    homes = sorted(fleet.names * 20)
+
+    assert fleet.route_leases("job", homes, mbps=0.1) == homes
 
 
-def test_heavy_job_is_spread_evenly() -> None:
-    counts = route_leases(create_state(10), 200 * 10**6, 3000, mbps=100.0)
+def test_large_slow_updates_meet_on_one_worker() -> None:
+    fleet = Fleet(10)
+    fleet.add_job("job", 200 * 10**6)
+
+    assert len(set(fleet.route_leases("job", fleet.names * 15, mbps=5.0))) == 1
+
+
+def test_job_whose_rounds_fill_every_workers_sums_stays_home_from_its_first_lease() -> None:
+    fleet = Fleet(4)
+    fleet.add_job("job", 20 * 10**6, last_update_count=400)
+
+    assert fleet.route_leases("job", fleet.names * 100, mbps=100.0) == fleet.names * 100
+
+
+@pytest.mark.parametrize("upload_bytes", [10**6, 200 * 10**6])
+def test_heavy_job_is_spread_evenly_although_its_boxes_have_one_home(upload_bytes: int) -> None:
+    fleet = Fleet(10)
+    fleet.add_job("job", upload_bytes)
+
+    counts = Counter(fleet.route_leases("job", fleet.names[:1] * 3000, mbps=100.0))
 
     assert len(counts) >= 9
     assert max(counts.values()) <= 1.2 * counts.total() / 10
 
 
-def grant_leases(state: ClusterState, job_names: list[str], lease_count: int) -> None:
-    """Route that many more leases of each job, in rotation, with a new leader's router."""
-    router = UploadRouter(state)
-    spec = SimpleNamespace(train_seconds=0.0)
-    for name in job_names:
-        job = SimpleNamespace(name=name, spec=spec, upload_bytes=10**8, demand="train", leases={})
-        state.jobs.setdefault(name, job)
-    for name in job_names * lease_count:
-        router.plan(state.workers)
-        job, box = state.jobs[name], str(len(state.boxes))
-        worker_name = router.choose_worker(job, 8.0)
-        state.workers[worker_name].reserved_bytes += job.upload_bytes
-        lease = SimpleNamespace(
-            job=name,
-            upload_worker=worker_name,
-            upload_bytes=10**8,
-            uplink_mbps=8.0,
-            decision="open",
-        )
-        job.leases[box], state.boxes[box] = box, SimpleNamespace(leases={box: lease})
-
-
 def test_heavy_jobs_rarely_share_a_worker_and_a_failover_overloads_none() -> None:
-    state = create_state(30)
-    job_names = ["a", "b", "c", "d"]
+    fleet, job_names = Fleet(30), ["a", "b", "c", "d"]
+    for name in job_names:
+        fleet.add_job(name, 10**8)
 
-    grant_leases(state, job_names, 300)
-    grant_leases(state, job_names, 300)
+    pairs_by_term = []
+    for _ in range(2):
+        fleet.router = UploadRouter(fleet.state)
+        pairs_by_term.append(
+            {(name, *fleet.route_leases(name, [None], 8.0)) for name in job_names * 300}
+        )
 
-    leases = [lease for box in state.boxes.values() for lease in box.leases.values()]
-    assert max(Counter(lease.upload_worker for lease in leases).values()) <= 110
-    assert len({(lease.job, lease.upload_worker) for lease in leases}) <= 32
+    assert max(worker.reserved_bytes for worker in fleet.state.workers.values()) <= 110 * 10**8
+    assert all(len(pairs) <= 20 for pairs in pairs_by_term)
 
 
 def test_no_lease_exceeds_the_spool_or_reaches_a_draining_node() -> None:
-    state = create_state(3, spool_bytes=1050)
-    state.draining_nodes.append("node1")
+    fleet = Fleet(3, spool_bytes=1050)
+    fleet.state.draining_nodes.append("node1")
+    fleet.add_job("job", 100)
 
-    counts = route_leases(state, 100, 60, mbps=5.0)
+    counts = Counter(fleet.route_leases("job", fleet.names * 20, mbps=5.0))
 
     assert counts == {"node0/0": 10, "node2/0": 10, None: 40}
+
+
+def test_worker_without_credit_gets_no_lease() -> None:
+    fleet = Fleet(3)
+    fleet.router = UploadRouter(fleet.state, lambda name, size: name == "node2/0")
+    fleet.add_job("job", 100)
+
+    assert set(fleet.route_leases("job", fleet.names, mbps=5.0)) == {"node2/0"}
 
 
 def test_large_jobs_get_separate_mergers_whatever_their_order() -> None:
@@ -97,72 +123,3 @@ def test_large_jobs_get_separate_mergers_whatever_their_order() -> None:
 
     assert len(set(mergers.values())) == 7
     assert assign_mergers(dict(reversed(model_sizes.items())), worker_names[::-1]) == mergers
-
-
-def test_only_a_busy_job_sends_a_lease_to_its_home_worker_and_within_the_load_bound() -> None:
-    state = create_state(4)
-    spec = SimpleNamespace(train_seconds=0.0)
-    job = SimpleNamespace(name="job", spec=spec, upload_bytes=200 * 10**6, demand="train")
-    state.jobs["job"], job.leases = job, {}
-    router, names = UploadRouter(state), list(state.workers)
-
-    def route_to_homes(homes: list[str]) -> list[str]:
-        for home in homes:
-            router.plan(state.workers)
-            name = job.leases[len(job.leases)] = router.choose_worker(job, 100.0, home)
-            state.workers[name].reserved_bytes += job.upload_bytes
-        return list(job.leases.values())[-len(homes) :]
-
-    assert len(set(route_to_homes(names))) == 1
-    route_to_homes(names * 100)
-    assert route_to_homes(names * 5) == names * 5
-    assert route_to_homes(names[:1] * 400).count(names[0]) < 200
-
-
-def test_burst_after_a_large_one_uses_home_workers_from_its_first_lease() -> None:
-    state = create_state(4)
-    spec = SimpleNamespace(train_seconds=0.0)
-    job = SimpleNamespace(name="job", spec=spec, upload_bytes=200 * 10**6, demand="train")
-    state.jobs["job"] = job
-    router, names = UploadRouter(state), list(state.workers)
-
-    def route_burst(homes: list[str]) -> list[str]:
-        job.leases = {}
-        for worker in state.workers.values():
-            worker.reserved_bytes = 0
-        for home in homes:
-            router.plan(state.workers)
-            name = job.leases[len(job.leases)] = router.choose_worker(job, 100.0, home)
-            state.workers[name].reserved_bytes += job.upload_bytes
-        return list(job.leases.values())
-
-    homes = sorted(names * 100)
-    assert route_burst(homes) != homes
-    assert route_burst(homes) == homes
-    assert route_burst(names[:1] * 400).count(names[0]) < 130
-    route_burst(names)
-    assert len(set(route_burst(names))) == 1
-
-
-@pytest.mark.parametrize(
-    ("worker_count", "upload_bytes", "train_seconds", "is_home_used"),
-    [
-        (8, 10**5, 60.0, True),
-        (3, 10**5, 60.0, False),
-        (8, 10**7, 60.0, False),
-        (8, 10**5, 0, False),
-    ],
-)
-def test_light_lease_of_a_large_cluster_goes_to_its_home_worker(
-    worker_count: int, upload_bytes: int, train_seconds: float, is_home_used: bool
-) -> None:
-    state = create_state(worker_count)
-    spec = SimpleNamespace(train_seconds=train_seconds)
-    job = SimpleNamespace(name="job", spec=spec, upload_bytes=upload_bytes, demand="train")
-    state.jobs["job"], job.leases = job, {}
-    router, homes = UploadRouter(state), list(state.workers)
-    router.plan(state.workers)
-
-    chosen = [router.choose_worker(job, 100.0, home) for home in homes]
-
-    assert chosen == (homes if is_home_used else chosen[:1] * worker_count)

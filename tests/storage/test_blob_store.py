@@ -8,10 +8,10 @@ import pytest
 
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.placement import RELAY_FAN_OUT, find_relay_node
-from lomara.protocol.tensors import Buffer, compute_digest
+from lomara.protocol.tensors import compute_digest
 from lomara.protocol.values import Blob
 from lomara.storage.blob_store import RESERVED_DISK_BYTES, BlobStore
-from lomara.storage.buffers import BufferPool, freeze_buffer, round_to_size_class
+from lomara.storage.buffers import BufferPool, round_to_size_class
 from lomara.storage.memory_cache import MemoryCache
 from lomara.storage.peers import create_blob
 
@@ -106,25 +106,6 @@ def test_buffer_is_reused_only_after_its_last_view() -> None:
     del view
     assert pool.used_bytes == round_to_size_class(100_000)
     assert pool.allocate(100_001)[:4] == b"kept"
-
-
-def test_frozen_buffer_is_never_reused() -> None:
-    pool = BufferPool(10**7)
-    data = pool.allocate(100_000)
-    data[:4] = b"kept"
-
-    assert freeze_buffer(data[10:20])
-    del data
-
-    assert pool.used_bytes == 0
-    assert pool.allocate(100_000)[:4] == bytes(4)
-
-
-@pytest.mark.parametrize(
-    "owner", [bytes(8), bytearray(8), np.zeros(8), np.frombuffer(memoryview(bytearray(8)))]
-)
-def test_memory_of_another_allocator_cannot_be_frozen(owner: Buffer) -> None:
-    assert not freeze_buffer(memoryview(owner))
 
 
 def test_memory_cache_is_bounded_and_shares_blobs_in_use() -> None:

@@ -6,7 +6,7 @@ to waiting: a new sum is built from the raw updates, and nothing is ever subtrac
 """
 
 from collections import Counter
-from collections.abc import Callable, Hashable
+from collections.abc import Hashable
 from dataclasses import dataclass
 from itertools import islice
 from typing import Generic, TypeVar
@@ -33,7 +33,6 @@ class _Queue:
     updates: dict[str, Update]  # By lease ID, oldest first.
     flush_time: float  # The earliest of its updates' flush times.
     retry_time: float = 0.0
-    hold_time: float = 0.0
 
 
 class SumCommitter(Generic[Key]):
@@ -45,22 +44,26 @@ class SumCommitter(Generic[Key]):
         self._storing_counts: Counter[Key] = Counter()
         self._unanswered: dict[str, tuple[Key, SumStored]] = {}  # By blob ID.
 
-    @property
-    def has_waiting_updates(self) -> bool:
-        return bool(self._queues)
+    def count_waiting_updates(self, key: Key) -> int:
+        return len(self._queues[key].updates) if key in self._queues else 0
 
-    def add_update(
-        self, key: Key, update: Update, flush_time: float, *, is_held: bool = False
-    ) -> None:
+    def get_flush_time(self, key: Key) -> float | None:
+        """Return the time at which the key's waiting updates become a batch at the latest."""
+        queue = self._queues.get(key)
+        return max(queue.flush_time, queue.retry_time) if queue else None
+
+    def get_key(self, blob_id: str) -> Key | None:
+        """Return the key of a sum that has no verdict yet."""
+        return self._unanswered[blob_id][0] if blob_id in self._unanswered else None
+
+    def add_update(self, key: Key, update: Update, flush_time: float) -> None:
         """Add a validated update, which waits for others until flush_time at most.
 
-        While all of a key's updates are held, they wait until then without should_wait being asked.
         The caller adds a lease again only after its answer or withdrawal.
         """
-        queue = self._queues.setdefault(key, _Queue({}, flush_time, hold_time=flush_time))
+        queue = self._queues.setdefault(key, _Queue({}, flush_time))
         queue.updates[update.lease] = update
         queue.flush_time = min(queue.flush_time, flush_time)
-        queue.hold_time = min(queue.hold_time, flush_time if is_held else 0.0)
 
     def withdraw_update(self, key: Key, lease_id: str) -> bool:
         """Remove the update if it is waiting, and return whether it was."""
@@ -71,28 +74,26 @@ class SumCommitter(Generic[Key]):
             del self._queues[key]
         return True
 
-    def take_batches(
-        self, now: float, should_wait: Callable[[Key, float], bool]
-    ) -> list[Batch[Key]]:
-        """Return the batches to store now. Each ends with record_stored or record_failure.
+    def list_keys(self) -> list[Key]:
+        """Return the keys that have waiting updates."""
+        return list(self._queues)
 
-        A partial batch waits while a sum of its key is being stored, and until its flush time
-        while should_wait(key, flush_time) says that other updates will join it.
+    def take_batches(self, key: Key, now: float, is_full: bool = False) -> list[Batch[Key]]:
+        """Return the key's batches to store now. Each ends with record_stored or record_failure.
+
+        is_full says that no further update is expected. A partial batch also waits while a sum of
+        its key is being stored.
         """
-        batches = []
-        for key, queue in list(self._queues.items()):
-            if now < queue.hold_time or now < queue.retry_time:
-                continue
-            while len(queue.updates) >= self._max_batch_size:
-                batches += self._take_batches(key, queue)
-            if (
-                queue.updates
-                and key not in self._storing_counts
-                and not (now < queue.flush_time and should_wait(key, queue.flush_time))
-            ):
-                batches += self._take_batches(key, queue)
-            if not queue.updates:
-                del self._queues[key]
+        queue, batches = self._queues.get(key), []
+        if queue is None or now < queue.retry_time:
+            return []
+        while len(queue.updates) >= self._max_batch_size:
+            batches += self._take_batches(key, queue)
+        is_due = is_full or now >= queue.flush_time
+        if queue.updates and is_due and key not in self._storing_counts:
+            batches += self._take_batches(key, queue)
+        if not queue.updates:
+            del self._queues[key]
         return batches
 
     def record_stored(self, batch: Batch[Key], blob: Blob, origin: SumOrigin) -> SumStored:

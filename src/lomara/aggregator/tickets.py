@@ -33,6 +33,7 @@ class Ticket(Record):
     max_update_norm: float
     max_sample_count: int
     task_ids: tuple[str, ...] = ()
+    due_time: float = 0.0
 
     @property
     def sum_key(self) -> SumKey:
@@ -56,6 +57,7 @@ def create_ticket(terms: LeaseTerms, lease: LeaseOrder, site: str) -> Ticket:
         max_update_norm=terms.max_update_norm,
         max_sample_count=terms.max_sample_count,
         task_ids=terms.task_ids,
+        due_time=terms.due_time,
     )
 
 

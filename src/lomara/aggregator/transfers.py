@@ -5,14 +5,13 @@ from functools import partial
 
 from lomara.aggregator.access import Peer
 from lomara.aggregator.context import SUM_MEMORY_SHARE, WorkerContext
-from lomara.aggregator.forecast import ArrivalForecast
 from lomara.aggregator.subtotals import SubtotalStore
+from lomara.aggregator.sums import SumWriter
 from lomara.aggregator.tickets import Ticket
 from lomara.aggregator.uploads import UploadReceiver, is_ticket_expired
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.values import parse_lease_id
 from lomara.storage.blob_service import BlobService
-from lomara.storage.buffers import freeze_buffer
 from lomara.transport.connection import Connection
 from lomara.transport.messages import (
     AddSums,
@@ -28,9 +27,6 @@ from lomara.transport.stream import NODE_STREAM_WEIGHT
 
 # A lease may start this many transfers a second on one worker.
 MAX_REQUESTS_PER_SECOND = 50
-# Without TLS, a larger model is sent without a copy. Its buffer is then not reused, and a fresh one
-# is cheap only in huge pages.
-MIN_FROZEN_MODEL_BYTES = 3 * 2**20
 
 
 class TransferService:
@@ -38,12 +34,12 @@ class TransferService:
         self,
         context: WorkerContext,
         uploads: UploadReceiver,
-        forecast: ArrivalForecast,
+        sums: SumWriter,
         subtotals: SubtotalStore,
     ) -> None:
         self._context = context
         self._uploads = uploads
-        self._forecast = forecast
+        self._sums = sums
         self._blob_service = BlobService(
             context.blobs, context.buffers, context.get_memory_share(SUM_MEMORY_SHARE)
         )
@@ -108,16 +104,8 @@ class TransferService:
             raise LomaraError("lease_ended", f"lease {ticket.lease} is past its deadline")
         if offset > ticket.model.size:
             raise LomaraError("invalid", f"{offset=} exceeds the model's {ticket.model.size} bytes")
-        self._forecast.record_download(ticket, time.monotonic(), is_finished=False)
-        try:
-            with send_pending_frames(connection):
-                model = await self._context.blobs.load(ticket.model, ticket.job, is_shared=True)
-            connection.send_header(Body(len(model) - offset))
-            is_frozen = (
-                self._context.config.cluster.insecure
-                and len(model) >= MIN_FROZEN_MODEL_BYTES
-                and freeze_buffer(model)
-            )
-            await connection.send_body(model[offset:], is_frozen=is_frozen)
-        finally:
-            self._forecast.record_download(ticket, time.monotonic(), is_finished=True)
+        self._sums.expect_update(ticket)
+        with send_pending_frames(connection):
+            model = await self._context.blobs.load(ticket.model, ticket.job, is_shared=True)
+        connection.send_header(Body(len(model) - offset))
+        await connection.send_body(model[offset:])

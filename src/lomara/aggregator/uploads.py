@@ -9,7 +9,6 @@ from typing import TypeVar
 from lomara.aggregation import UpdateScanner, get_max_update_size, validate_update
 from lomara.aggregation.integers import list_integer_tensors, measure_integer_changes
 from lomara.aggregator.context import WorkerContext
-from lomara.aggregator.forecast import ArrivalForecast
 from lomara.aggregator.sums import SumWriter
 from lomara.aggregator.tickets import Ticket
 from lomara.protocol.box import Receipt, Rejection
@@ -87,13 +86,10 @@ def _validate_upload(upload: _Upload, layout: Layout) -> float:
 class UploadReceiver:
     """Only the leader decides on an update: a Rejection, too, is sent after its commit."""
 
-    def __init__(
-        self, context: WorkerContext, spool: Spool, sums: SumWriter, forecast: ArrivalForecast
-    ) -> None:
+    def __init__(self, context: WorkerContext, spool: Spool, sums: SumWriter) -> None:
         self._context = context
         self._spool = spool
         self._sums = sums
-        self._forecast = forecast
         self._uploads: dict[str, _Upload] = {}  # By lease ID.
         self._recent_answers: OrderedDict[str, Answer] = OrderedDict()
         self._layouts: OrderedDict[str, Layout] = OrderedDict()  # By model ID.
@@ -175,14 +171,12 @@ class UploadReceiver:
     async def _receive_body(self, connection: Connection, upload: _Upload) -> None:
         upload.connection = connection
         upload.idle.clear()
-        self._forecast.record_upload(upload.ticket, time.monotonic(), upload.slot)
+        self._sums.expect_update(upload.ticket)
         connection.send_header(Continue(upload.slot.received_bytes))
         try:
             await upload.slot.receive(connection, upload.scanner.consume)
-        except OSError as error:
-            self._forecast.remove(upload.ticket)
-            if isinstance(error, SpoolError):
-                self._drop_upload(upload)
+        except SpoolError:
+            self._drop_upload(upload)
             raise
         finally:
             upload.connection, upload.idle_time = None, time.monotonic()
@@ -195,17 +189,14 @@ class UploadReceiver:
     async def _commit(self, upload: _Upload, request: Upload, layout: Layout) -> Answer | Failure:
         context, ticket = self._context, upload.ticket
         try:
-            try:
-                norm = upload.scanner.compute_accepted_norm(upload.digest, ticket.max_update_norm)
-                if norm is None:
-                    norm = await context.compute_threads.run(_validate_upload, upload, layout)
-                integer_changes = None
-                if list_integer_tensors(layout):
-                    integer_changes = await context.compute_threads.run(
-                        lambda: measure_integer_changes(upload.slot.map_data(), layout)
-                    )
-            finally:
-                self._forecast.remove(ticket)
+            norm = upload.scanner.compute_accepted_norm(upload.digest, ticket.max_update_norm)
+            if norm is None:
+                norm = await context.compute_threads.run(_validate_upload, upload, layout)
+            integer_changes = None
+            if list_integer_tensors(layout):
+                integer_changes = await context.compute_threads.run(
+                    lambda: measure_integer_changes(upload.slot.map_data(), layout)
+                )
             weight = float(min(request.sample_count, ticket.max_sample_count))
             update = Update(
                 ticket.lease,
@@ -233,7 +224,6 @@ class UploadReceiver:
             self._drop_upload(upload)
 
     async def _reject_update(self, ticket: Ticket, error: LomaraError) -> Answer:
-        self._forecast.remove(ticket)
         self._context.link.send_report(UpdateRejected(ticket.lease, error.code, error.message))
         answer = await asyncio.shield(self._context.resolver.resolve_lease(ticket.lease))
         if isinstance(answer, Rejection) and answer.code == error.code:

@@ -5,7 +5,6 @@ import asyncio
 import gc
 import math
 import resource
-import time
 import zlib
 from contextlib import AsyncExitStack
 from pathlib import Path
@@ -22,13 +21,13 @@ from lomara.aggregator.context import (
 )
 from lomara.aggregator.control import ControlService
 from lomara.aggregator.control_port import ControlPort
-from lomara.aggregator.forecast import ArrivalForecast
+from lomara.aggregator.flush import FlushRule
 from lomara.aggregator.link import LeaderLink
 from lomara.aggregator.merging import Merger
 from lomara.aggregator.resolver import Resolver
 from lomara.aggregator.statistics import WorkerStatistics
 from lomara.aggregator.subtotals import SubtotalStore
-from lomara.aggregator.sums import SumWriter
+from lomara.aggregator.sums import ReplicatedSumStore, SumWriter
 from lomara.aggregator.tickets import TicketSigner
 from lomara.aggregator.transfers import TransferService
 from lomara.aggregator.uploads import UploadReceiver
@@ -39,7 +38,7 @@ from lomara.config import (
     load_node_config,
 )
 from lomara.protocol import link
-from lomara.runtime.concurrency import BackgroundTasks, ThreadPool, run_paced_polling
+from lomara.runtime.concurrency import BackgroundTasks, ThreadPool
 from lomara.runtime.process import run_process
 from lomara.storage.buffers import BufferPool
 from lomara.storage.node_blobs import NodeBlobs
@@ -51,11 +50,7 @@ COMPUTE_THREAD_COUNT = 3
 # Shares of the descriptor limit.
 _CONTROL_DESCRIPTOR_SHARE = 0.35
 _BULK_DESCRIPTOR_SHARE = 0.55
-# A worker can serve this many boxes only if their updates are small, so that its cost is mostly
-# wake-ups. It then handles its events once per _POLL_INTERVAL_SECONDS.
-_MIN_PACED_BOX_COUNT = 1500
 # Real seconds.
-_POLL_INTERVAL_SECONDS = 0.05
 _SWEEP_SECONDS = 0.25
 _MAINTENANCE_SECONDS = 1.0
 _CERTIFICATE_CHECK_SECONDS = 60.0
@@ -100,11 +95,10 @@ class Worker:
             config.spec.worker_count,
         )
         self._reported_spool_bytes = self._spool.capacity_bytes
-        self._forecast = ArrivalForecast(context.time_scale)
-        self._sums = SumWriter(context, self._forecast)
-        self._uploads = UploadReceiver(context, self._spool, self._sums, self._forecast)
+        self._sums = SumWriter(context, FlushRule(context.time_scale), ReplicatedSumStore(context))
+        self._uploads = UploadReceiver(context, self._spool, self._sums)
         self._subtotals = SubtotalStore(context, self._get_info().name)
-        self._transfers = TransferService(context, self._uploads, self._forecast, self._subtotals)
+        self._transfers = TransferService(context, self._uploads, self._sums, self._subtotals)
         self._merger = Merger(context, self._subtotals)
         descriptor_limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
         self._control = ControlService(
@@ -130,7 +124,6 @@ class Worker:
                 group.create_task(self._run_sweeps())
                 group.create_task(self._run_maintenance())
                 group.create_task(self._run_certificate_checks())
-                group.create_task(run_paced_polling(_POLL_INTERVAL_SECONDS, self._has_many_boxes))
                 if self._index == 0:
                     group.create_task(context.blobs.run_scrub())
 
@@ -188,9 +181,6 @@ class Worker:
             if zlib.crc32(blob_id.encode()) % worker_count == self._index:
                 own_ids.append(blob_id)
         context.tasks.start(context.blobs.delete(own_ids))
-
-    def _has_many_boxes(self) -> bool:
-        return self._control.box_count >= _MIN_PACED_BOX_COUNT
 
     def _get_directory(self) -> link.Directory:
         return self._context.directory
@@ -250,7 +240,7 @@ class Worker:
         while True:
             await asyncio.sleep(_MAINTENANCE_SECONDS)
             self._uploads.drop_expired_uploads()
-            self._forecast.remove_expired(time.monotonic())
+            self._sums.forget_expired_leases()
             self._subtotals.drop_idle_rounds()
             context.blobs.memory_cache.evict_idle_blobs()
             if not context.buffers.has_space(0):

@@ -48,6 +48,7 @@ def _has_all_tasks(state: ClusterState, lease: Lease) -> bool:
 def _create_terms(state: ClusterState, lease: Lease) -> LeaseTerms:
     specs = [state.tasks[task].spec for task in lease.tasks]
     job = get_lease_jobs(state, lease)[0]
+    round_end_time = job.open_round.open_time + job.spec.round_seconds
     return LeaseTerms(
         job=lease.job,
         members=[_create_member(state, state.tasks[task]) for task in lease.tasks],
@@ -66,6 +67,7 @@ def _create_terms(state: ClusterState, lease: Lease) -> LeaseTerms:
         task_ids=tuple(state.tasks[task].id for task in lease.tasks),
         history_id=state.history_id,
         is_uplink_fixed=job.spec.uplink_mbps is not None,
+        due_time=0.0 if job.spec.target_updates else round_end_time,
     )
 
 

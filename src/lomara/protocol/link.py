@@ -18,6 +18,8 @@ FAILOVER_HEADER = "Lomara-Failover"
 # opens a new link to the same leader after LINK_TIMEOUT_SECONDS of silence.
 LINK_HEARTBEAT_SECONDS = 0.1
 LINK_TIMEOUT_SECONDS = 3.0
+# The part of a lease's duration for which a worker holds its update, so that others share its sum.
+HOLD_FRACTION = 0.2
 # A frame costs the leader as much as a lease does, so a larger cluster's links are paced.
 _MAX_UNPACED_WORKER_COUNT = 16
 _FRAME_INTERVAL_SECONDS_PER_WORKER = 0.002
@@ -200,6 +202,7 @@ class LeaseTerms(Record):
     is_uplink_fixed: bool = False
     task_ids: tuple[str, ...] = ()
     history_id: int = 0
+    due_time: float = 0.0  # Of the open round, in cluster time. 0: it can be due at any time.
 
 
 class LeaseOrder(Record):

@@ -22,19 +22,6 @@ def round_to_size_class(size: int) -> int:
     return max(1, -(-size // step)) * step
 
 
-class _Memory(mmap.mmap):
-    is_frozen = False
-
-
-def freeze_buffer(data: memoryview) -> bool:
-    """Keep a pool from ever reusing the memory of `data`. Return False if it is not a pool's."""
-    base = getattr(data.obj, "base", None)
-    if not (isinstance(base, memoryview) and isinstance(base.obj, _Memory)):
-        return False
-    base.obj.is_frozen = True
-    return True
-
-
 class BufferPool:
     """A thread-safe allocator that keeps freed buffers while its total is within budget_bytes.
 
@@ -49,9 +36,9 @@ class BufferPool:
         self._used_bytes = 0
         self._free_bytes = 0
         # (time freed, memory) by size, oldest first.
-        self._free: defaultdict[int, deque[tuple[float, _Memory]]] = defaultdict(deque)
+        self._free: defaultdict[int, deque[tuple[float, mmap.mmap]]] = defaultdict(deque)
         # Finalizers can run on any thread and inside `allocate`, so they take no lock.
-        self._finalized: deque[_Memory] = deque()
+        self._finalized: deque[mmap.mmap] = deque()
 
     @property
     def used_bytes(self) -> int:
@@ -78,7 +65,7 @@ class BufferPool:
                 self._free_bytes -= capacity
             else:
                 self._trim(idle_before=0.0)
-                memory = _Memory(-1, capacity, flags=mmap.MAP_PRIVATE)
+                memory = mmap.mmap(-1, capacity, flags=mmap.MAP_PRIVATE)
                 with contextlib.suppress(AttributeError, OSError):  # Linux only, and optional.
                     memory.madvise(mmap.MADV_HUGEPAGE)
         owner = np.frombuffer(memory, np.uint8, size)
@@ -94,9 +81,8 @@ class BufferPool:
         while self._finalized:
             memory = self._finalized.popleft()
             self._used_bytes -= len(memory)
-            if not memory.is_frozen:
-                self._free_bytes += len(memory)
-                self._free[len(memory)].append((time.monotonic(), memory))
+            self._free_bytes += len(memory)
+            self._free[len(memory)].append((time.monotonic(), memory))
 
     def _trim(self, idle_before: float) -> None:
         while self._free_bytes:

@@ -64,15 +64,11 @@ class Connection:
         encoded = _encode_json(header)
         self.stream.write(_LENGTH.pack(len(encoded)) + encoded)
 
-    async def send_body(
-        self, data: memoryview, pace: Pacer | None = None, *, is_frozen: bool = False
-    ) -> None:
-        """is_frozen says that the memory never changes again, even after it is freed."""
-        write = self.stream.write_frozen if is_frozen else self.stream.write
+    async def send_body(self, data: memoryview, pace: Pacer | None = None) -> None:
         while data:
             size = len(data) if pace is None else await pace(len(data))
             with count_transfer(size):
-                write(data[:size])
+                self.stream.write(data[:size])
                 has_waited = await self.stream.drain()
             data = data[size:]
             if has_waited:

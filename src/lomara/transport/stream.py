@@ -14,7 +14,6 @@ from collections.abc import Iterator
 from typing import Any
 
 from lomara.transport.turns import MAX_TURN_BYTES, MIN_TURN_BYTES, get_turn_bytes
-from lomara.transport.zero_copy import send_without_copy
 
 # A reader wakes up once a turn's bytes have arrived, instead of once per packet. The kernel holds
 # those bytes, so the mark is the minimum while the marks of all readers exceed the total.
@@ -57,7 +56,6 @@ class SocketStream(asyncio.Transport):
         self._error: OSError | None = None
         self._queued: deque[memoryview] = deque()  # Written, and not yet given to _encode.
         self._output: deque[memoryview] = deque()  # Encoded, and not yet taken by the kernel.
-        self._frozen_owner: object = None  # Of the queued memory that is sent without a copy.
         self._is_polling_writes = False
         self._low_water = 1
         self._is_polling_reads = False
@@ -128,12 +126,6 @@ class SocketStream(asyncio.Transport):
             if not self._is_polling_writes:
                 self._send_output()
 
-    def write_frozen(self, data: memoryview) -> None:
-        """Like `write`, for memory that never changes again, even after it is freed."""
-        if self._error is None:
-            self._frozen_owner = data.obj
-        self.write(data)
-
     async def drain(self) -> bool:
         """Wait until the kernel has taken all output, and return whether that took a wait."""
         is_blocked = self._is_polling_writes
@@ -160,8 +152,6 @@ class SocketStream(asyncio.Transport):
         except OSError as error:
             self._fail(error)
         has_output = bool(self._output or self._queued)
-        if not has_output:
-            self._frozen_owner = None
         if has_output and not self._is_polling_writes:
             self._loop.add_writer(self._descriptor, self._send_output)
         elif self._is_polling_writes and not has_output:
@@ -191,10 +181,7 @@ class SocketStream(asyncio.Transport):
         """Return whether the kernel took all of the encoded output."""
         while self._output:
             data = self._output[0]
-            if data.obj is self._frozen_owner:
-                byte_count = send_without_copy(self._socket, data)
-            else:
-                byte_count = self._socket.send(data)
+            byte_count = self._socket.send(data)
             if byte_count < len(data):
                 self._output[0] = data[byte_count:]
                 return False
@@ -225,7 +212,6 @@ class SocketStream(asyncio.Transport):
         self._socket.close()
         self._queued.clear()
         self._output.clear()
-        self._frozen_owner = None
         self._is_polling_writes = False
         self._cancel_check()
         _wake_waiter(self._read_waiter)

@@ -1,0 +1,79 @@
+"""When a worker stops waiting for more updates, and stores their sum."""
+
+from collections import Counter
+
+from lomara.aggregator.tickets import SumKey, Ticket
+from lomara.protocol.link import HOLD_FRACTION
+from lomara.protocol.values import BYTES_PER_MEGABIT
+
+MAX_HOLD_SECONDS = 15.0  # Cluster seconds.
+# Real time. A generous estimate of how long a sum takes to add up, and then to store and commit.
+_ADD_BYTES_PER_SECOND = 1e9
+_STORE_BYTES_PER_SECOND = 40e6
+_COMMIT_SECONDS = 0.4
+
+
+class FlushRule:
+    """A batch is stored when it is full or when its deadline has come.
+
+    It is full when this worker expects no further update for it. Its deadline is the earliest of
+    its updates'. An update waits for hold_fraction of its lease's duration, which adds that
+    fraction to the spool in use, and for max_hold_seconds at most. It stops waiting in time for
+    its round, and margin_seconds earlier. Times are cluster seconds. See journal/update-cost.md.
+    """
+
+    def __init__(
+        self,
+        time_scale: float,
+        max_hold_seconds: float = MAX_HOLD_SECONDS,
+        hold_fraction: float = HOLD_FRACTION,
+        margin_seconds: float = 0.0,
+    ) -> None:
+        self._time_scale = time_scale
+        self._max_hold_seconds = max_hold_seconds
+        self._hold_fraction = hold_fraction
+        self._margin_seconds = margin_seconds
+        self._expected: dict[str, tuple[SumKey, float]] = {}  # With the deadline, by lease ID.
+        self._expected_counts: Counter[SumKey] = Counter()
+        self._due_times: dict[str, float] = {}  # The latest that a ticket has named, by job.
+
+    def expect_update(self, ticket: Ticket) -> None:
+        """Call when a transfer of the lease starts."""
+        if ticket.due_time > self._due_times.get(ticket.job, 0.0):
+            self._due_times[ticket.job] = ticket.due_time
+        if ticket.train and ticket.lease not in self._expected:
+            self._expected[ticket.lease] = (key := ticket.sum_key, ticket.deadline)
+            self._expected_counts[key] += 1
+
+    def forget_update(self, lease_id: str) -> SumKey | None:
+        """The update has arrived or never will. Return its key, if it was expected."""
+        if lease_id not in self._expected:
+            return None
+        key, _ = self._expected.pop(lease_id)
+        self._expected_counts[key] -= 1
+        if not self._expected_counts[key]:
+            del self._expected_counts[key]
+        return key
+
+    def forget_expired(self, now: float) -> None:
+        for lease_id in [name for name, item in self._expected.items() if item[1] < now]:
+            self.forget_update(lease_id)
+        self._due_times = {job: time for job, time in self._due_times.items() if time > now}
+
+    def is_full(self, key: SumKey) -> bool:
+        return key not in self._expected_counts
+
+    def get_hold_seconds(self, ticket: Ticket, now: float, waiting_count: int) -> float:
+        """Return how long the lease's update may wait with waiting_count others, or less than 0."""
+        size = ticket.model.size
+        store_seconds = self._time_scale * (_COMMIT_SECONDS + size / _STORE_BYTES_PER_SECOND)
+        add_seconds = self._time_scale * waiting_count * size / _ADD_BYTES_PER_SECOND
+        end_time = now + store_seconds + self._margin_seconds
+        # A round without a due time ahead may be waiting for this update.
+        hold_seconds = store_seconds
+        if (spare_seconds := self._due_times.get(ticket.job, 0.0) - end_time) > 0:
+            lease_seconds = ticket.train_seconds + size / (ticket.uplink_mbps * BYTES_PER_MEGABIT)
+            hold_seconds = max(hold_seconds, self._hold_fraction * lease_seconds)
+            hold_seconds = min(hold_seconds, spare_seconds - add_seconds)
+        # The lease's deadline can be the instant at which the update becomes stale.
+        return min(hold_seconds, self._max_hold_seconds, ticket.deadline - end_time)

@@ -1,0 +1,65 @@
+import math
+from types import SimpleNamespace
+
+import pytest
+
+from lomara.aggregator.flush import FlushRule
+
+
+def create_ticket(lease: str = "box:1", size: int = 0, **fields: object) -> SimpleNamespace:
+    defaults = {"deadline": 1000.0, "due_time": 300.0, "train_seconds": 50.0, "train": True}
+    return SimpleNamespace(
+        lease=lease,
+        job="job",
+        sum_key=("model", ("job",)),
+        model=SimpleNamespace(size=size),
+        uplink_mbps=8.0,
+        **(defaults | fields),
+    )
+
+
+def test_batch_is_full_once_no_update_is_expected() -> None:
+    rule, key = FlushRule(1.0), create_ticket().sum_key
+    for ticket in (
+        create_ticket("arrives:1"),
+        create_ticket("arrives:1"),
+        create_ticket("vanishes:1", deadline=100.0),
+        create_ticket("evaluates:1", train=False),
+    ):
+        rule.expect_update(ticket)
+
+    assert rule.forget_update("arrives:1") == key
+    rule.forget_expired(99.0)
+    assert not rule.is_full(key)
+    rule.forget_expired(101.0)
+    assert rule.is_full(key)
+
+
+@pytest.mark.parametrize(
+    ("fields", "now", "expected_seconds"),
+    [
+        ({}, 100.0, 10.0),  # A fifth of the lease.
+        ({"size": 200 * 10**6}, 100.0, 15.0),  # The maximum.
+        ({}, 295.0, 4.6),  # In time for the round.
+        ({"size": 200 * 10**6}, 290.0, 4.6),
+        ({}, 310.0, 0.4),  # The round is overdue.
+        ({"due_time": 0.0}, 100.0, 0.4),
+        ({"deadline": 102.0}, 100.0, 1.6),
+    ],
+)
+def test_hold_time(fields: dict, now: float, expected_seconds: float) -> None:
+    rule, ticket = FlushRule(1.0), create_ticket(**fields)
+    rule.expect_update(ticket)
+
+    assert rule.get_hold_seconds(ticket, now, 0) == pytest.approx(expected_seconds)
+
+
+def test_stale_update_waits_for_the_round_that_a_newer_ticket_names() -> None:
+    rule = FlushRule(1.0, max_hold_seconds=120.0, hold_fraction=math.inf, margin_seconds=20.0)
+    stale = create_ticket("stale:1", size=40 * 10**6)
+    rule.expect_update(create_ticket(due_time=600.0))
+    rule.expect_update(stale)
+
+    assert rule.get_hold_seconds(stale, 400.0, 0) == 120.0
+    assert rule.get_hold_seconds(stale, 500.0, 0) == pytest.approx(78.6)
+    assert rule.get_hold_seconds(stale, 500.0, 50) == pytest.approx(76.6)
