@@ -24,6 +24,7 @@ CONTROL_PATH = "/v1/control"
 MAX_UNANSWERED_COUNT = 1024
 
 Names = Annotated[tuple[Name, ...], Meta(max_length=256)]
+WithdrawalKey = Annotated[str, Meta(pattern=r"^[\w.-]{1,64}/[\w.-]{1,64}\Z")]  # tenant/task
 SlotCount = Annotated[int, Meta(ge=1, le=64)]
 SuspendedCount = Annotated[int, Meta(ge=0, le=64)]
 # Uplink slices in Mbps, by lease ID. 0 suspends the lease, and any other value resumes it.
@@ -31,7 +32,7 @@ Slices = dict[str, float]
 LeaseOutcome = Literal["uploaded", "evaluated", "revoked", "expired", "failed", "refused"]
 
 
-class Capacity(Struct, frozen=True, forbid_unknown_fields=True):
+class Capacity(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     """What a box offers."""
 
     slot_count: SlotCount
@@ -44,6 +45,10 @@ class Capacity(Struct, frozen=True, forbid_unknown_fields=True):
     # How many leases it can keep suspended. With 0, it is never sent slices.
     max_suspended_leases: SuspendedCount = 0
     borrows_uplink: bool = False  # An upload may use the uplink that no other upload is using.
+    # The bundles that it may run, each as the first 12 digits of its digest. A box declares null
+    # for any that its site approves. The cluster keeps the approved ones, and adds `withdrawals`.
+    bundles: Names | None = ()
+    withdrawals: Annotated[tuple[WithdrawalKey, ...], Meta(max_length=256)] = ()
 
 
 class Message(Struct, tag_field="type", gc=False):
@@ -111,7 +116,7 @@ class Grant(Message, tag="grant"):
     base_versions: list[int]  # One per member.
     tenants: list[str]
     dataset: str
-    trainer: str
+    trainer: str  # An installed trainer's name, or BUNDLE_PREFIX and a bundle's digest.
     configs: list[TrainerConfig]  # One per member.
     scalars: tuple[str, ...]  # The scalar names that the box may report.
     encoding: Encoding

@@ -5,6 +5,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 
 from lomara.protocol.values import (
+    BundleDigest,
     Name,
     NonNegativeFloat,
     NonNegativeInt,
@@ -16,6 +17,7 @@ from lomara.protocol.values import (
 Encoding = Literal["native", "bfloat16", "int8"]
 TaskStatus = Literal["running", "paused", "cancelled", "finished"]
 TrainerConfig = dict[str, bool | int | float | str]
+BUNDLE_PREFIX = "bundle:"  # No name has a colon.
 STANDARD_SCALARS = ("loss", "accuracy")  # Every task accepts these.
 
 
@@ -37,7 +39,8 @@ class TaskSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     name: Name
     tenant: Name
     dataset: Name
-    trainer: Name  # The name under which sites installed the training code.
+    trainer: Name | None = None  # The name under which sites installed the training code.
+    bundle: BundleDigest | None = None  # Instead of `trainer`: code that the cluster distributes.
     train_seconds: NonNegativeFloat  # Local training time on a box of median speed.
     round_seconds: PositiveFloat
     min_updates: PositiveInt
@@ -71,6 +74,17 @@ class TaskSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     head_tensors: tuple[str, ...] = ()
     # The other tenants with which this task consents to share a trunk.
     merge_tenants: tuple[Name, ...] = ()
+
+    def __post_init__(self) -> None:
+        if self.trainer is None and self.bundle is None:
+            raise ValueError("missing key `trainer`: expected it or `bundle`")
+        if self.trainer is not None and self.bundle is not None:
+            raise ValueError("keys `trainer` and `bundle`: expected only one of them")
+
+    @property
+    def trainer_id(self) -> str:
+        """The training code as a grant names it."""
+        return self.trainer or f"{BUNDLE_PREFIX}{self.bundle}"
 
 
 class ModelInfo(Record):

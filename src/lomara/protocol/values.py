@@ -7,6 +7,10 @@ from msgspec import Meta, Struct
 Name = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,63}\Z")]
 LeaseId = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,63}:[1-9][0-9]{0,17}\Z")]
 Digest = Annotated[str, Meta(pattern=r"^[0-9a-f]{32}\Z")]  # XXH3-128, in hexadecimal.
+BundleDigest = Annotated[
+    str,
+    Meta(pattern=r"^[0-9a-f]{64}\Z", description="the 64 digits that `lomara bundle push` prints"),
+]
 
 BYTES_PER_MEGABIT = 125_000
 MAX_SCALAR_MAGNITUDE = 1e30
