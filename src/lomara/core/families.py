@@ -6,7 +6,7 @@ from lomara.protocol.tasks import ModelInfo, TaskSpec
 
 MAX_FAMILY_SIZE = 64
 # One lease and one merge serve every member, so these keys cannot differ.
-_SHARED_KEYS = ("dataset", "trainer", "optimizer", "encoding", "max_versions")
+_SHARED_KEYS = ("dataset", "trainer", "bundle", "optimizer", "encoding", "max_versions")
 
 
 def get_active_members(state: ClusterState, family: str) -> list[Task]:

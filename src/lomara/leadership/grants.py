@@ -55,7 +55,7 @@ def _create_terms(state: ClusterState, lease: Lease) -> LeaseTerms:
         base_versions=list(lease.base_versions),
         tenants=list(dict.fromkeys(spec.tenant for spec in specs)),
         dataset=job.spec.dataset,
-        trainer=job.spec.trainer,
+        trainer=job.spec.trainer_id,
         configs=[spec.config for spec in specs],
         scalars=job.scalars,
         encoding=job.spec.encoding,
