@@ -1,5 +1,7 @@
 """The pacer, on a virtual clock."""
 
+import asyncio
+from collections.abc import Callable
 from types import SimpleNamespace
 
 import pytest
@@ -15,15 +17,19 @@ class VirtualClock:
         self.time = 0.0
         self.lateness_seconds = 0.0
 
-    async def sleep(self, seconds: float) -> None:
+    def create_future(self) -> asyncio.Future[None]:
+        return asyncio.get_running_loop().create_future()
+
+    def call_later(self, seconds: float, callback: Callable[[], None]) -> asyncio.Handle:
         self.time += seconds + self.lateness_seconds
+        return asyncio.get_running_loop().call_soon(callback)
 
 
 @pytest.fixture
 def clock(monkeypatch: pytest.MonkeyPatch) -> VirtualClock:
     clock = VirtualClock()
     monkeypatch.setattr(pacing, "time", SimpleNamespace(monotonic=lambda: clock.time))
-    monkeypatch.setattr(pacing, "asyncio", clock)
+    monkeypatch.setattr(pacing, "asyncio", SimpleNamespace(get_running_loop=lambda: clock))
     return clock
 
 

@@ -15,6 +15,7 @@ from lomara.agent.connector import Connector, describe_error
 from lomara.agent.control import ControlConnection, encode_message
 from lomara.agent.lease import Lease, LeaseContext
 from lomara.agent.pacing import Link
+from lomara.agent.slices import exceeds_capacity
 from lomara.agent.work import BoxHost, Outcome
 from lomara.protocol.box import (
     MAX_UNANSWERED_COUNT,
@@ -29,9 +30,12 @@ from lomara.protocol.box import (
     Release,
     Resolve,
     Revoke,
+    SetSlices,
+    Slices,
     Welcome,
 )
 from lomara.protocol.errors import LomaraError
+from lomara.protocol.uplink import get_max_uplink
 from lomara.transport.box_client import CompletedUpload
 
 logger = logging.getLogger(__name__)
@@ -48,7 +52,6 @@ _RESOLVE_INTERVAL_SECONDS = 2.0
 _STABLE_CONNECTION_SECONDS = 10.0
 
 _RECENT_LEASE_COUNT = 16
-_CAPACITY_TOLERANCE = 1e-6  # Relative rounding error of a sum of slices.
 _CONNECTION_ERRORS = (OSError, aiohttp.ClientError, LomaraError)
 
 
@@ -70,6 +73,7 @@ class Box:
         self.connected = asyncio.Event()  # Set from a Welcome until its connection ends.
         self.disconnect_reason = ""
         self.uplink = Link(capacity.uplink_mbps)
+        self.uplink.borrowable_mbps = capacity.uplink_mbps * capacity.borrows_uplink
         self.downlink = Link(capacity.downlink_mbps)
         self.transfers = connector.create_transfer_client(capacity.slot_count)
         self._host = host
@@ -127,6 +131,7 @@ class Box:
         """Declare another capacity in a new Hello. The Welcome revokes leases that exceed it."""
         if capacity != self.capacity:
             self.capacity = capacity
+            self.uplink.borrowable_mbps = capacity.uplink_mbps * capacity.borrows_uplink
             self.uplink.mbps, self.downlink.mbps = capacity.uplink_mbps, capacity.downlink_mbps
             self.reconnect()
 
@@ -218,6 +223,8 @@ class Box:
             message = await connection.receive_message()
             if isinstance(message, Grant):
                 self._handle_grant(message)
+            elif isinstance(message, SetSlices):
+                self._set_slices(message.slices)
             elif isinstance(message, Revoke):
                 self._handle_revocation(message.lease)
             elif isinstance(message, Receipt | Rejection):
@@ -245,6 +252,8 @@ class Box:
 
     def _handle_grant(self, grant: Grant) -> None:
         lease_id = grant.lease
+        if grant.slices:
+            self._set_slices(grant.slices)
         if self._is_draining or self._is_lease_known(lease_id):
             return
         if reason := self._find_refusal(grant) or self._host.find_refusal(grant):
@@ -253,7 +262,33 @@ class Box:
             self._send_message(Release(lease_id, "refused", reason))
             return
         self._host.record_lease_start(grant)
-        self._leases[lease_id] = Lease(grant, self._context, self._release_lease)
+        max_uplink_mbps = get_max_uplink(self.capacity, grant.uplink_mbps, grant.is_uplink_fixed)
+        self._leases[lease_id] = Lease(grant, max_uplink_mbps, self._context, self._release_lease)
+
+    def _set_slices(self, slices: Slices) -> None:
+        changes = {}
+        for lease_id, uplink_mbps in slices.items():
+            if lease := self._leases.get(lease_id):
+                if uplink_mbps != lease.uplink_mbps:
+                    changes[lease_id] = max(0.0, uplink_mbps)
+            elif not uplink_mbps:
+                self._handle_revocation(lease_id)
+        if not changes:
+            return
+        if exceeds_capacity(self.capacity, self._list_slices(changes)):
+            for lease_id in changes:
+                self._host.record_refusal(self._leases[lease_id].grant, "capacity")
+                self._leases[lease_id].stop("revoked")
+            return
+        self._host.record_slices(changes)
+        for lease_id in sorted(changes, key=changes.__getitem__):  # Suspensions come first.
+            self._leases[lease_id].set_slice(changes[lease_id])
+        self.uplink.update_rates()
+        self.downlink.update_rates()
+
+    def _list_slices(self, changes: Slices) -> list[tuple[Grant, float]]:
+        leases = self._leases.items()
+        return [(lease.grant, changes.get(key, lease.uplink_mbps)) for key, lease in leases]
 
     def _handle_revocation(self, lease_id: str) -> None:
         if lease_id in self._leases:
@@ -281,13 +316,8 @@ class Box:
             return "tenant"
         if min(grant.slot_count, grant.compute_units, grant.uplink_mbps) <= 0:
             return "slice"
-        grants = [grant, *(lease.grant for lease in self._leases.values())]
-        utilization = max(
-            sum(other.slot_count for other in grants) / capacity.slot_count,
-            sum(other.compute_units for other in grants) / capacity.compute_units,
-            sum(other.uplink_mbps for other in grants) / capacity.uplink_mbps,
-        )
-        return "capacity" if utilization > 1 + _CAPACITY_TOLERANCE else None
+        slices = [(grant, grant.uplink_mbps), *self._list_slices({})]
+        return "capacity" if exceeds_capacity(capacity, slices) else None
 
     def _release_lease(self, lease: Lease) -> None:
         lease_id = lease.grant.lease

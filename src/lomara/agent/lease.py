@@ -11,14 +11,12 @@ from lomara.agent.work import BoxHost, Outcome, ScalarsByTask, Update, Work, Wor
 from lomara.protocol.box import Evaluation, Grant, Rejection
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tensors import create_hasher
+from lomara.protocol.uplink import MIN_UPDATE_FRACTIONS
 from lomara.protocol.values import BYTES_PER_MEGABIT, MAX_SCALAR_MAGNITUDE
 from lomara.transport.box_client import BoxTransferClient, CompletedUpload
 from lomara.transport.messages import Upload
 
 logger = logging.getLogger(__name__)
-
-# A lower bound on an update's size over its model's size.
-_MIN_UPDATE_FRACTIONS = {"native": 0.9, "bfloat16": 0.2, "int8": 0.1}
 
 
 @dataclass(slots=True)
@@ -50,22 +48,31 @@ class Lease:
     """Runs from construction, and calls on_end once its slice of the box is free again."""
 
     def __init__(
-        self, grant: Grant, context: LeaseContext, on_end: Callable[["Lease"], None]
+        self,
+        grant: Grant,
+        max_uplink_mbps: float,
+        context: LeaseContext,
+        on_end: Callable[["Lease"], None],
     ) -> None:
         self.grant = grant
+        self.uplink_mbps = grant.uplink_mbps  # Its present slice: 0 while it is suspended.
         self.outcome: Outcome = "failed"
         self.error_type: str | None = None
         self.work: Work | None = None
         self.upload: CompletedUpload | None = None
-        self.phase_seconds: list[float] = []  # Download, training and upload, in cluster seconds.
+        self.phase_seconds: list[float] = []  # Download, training and upload, without suspensions.
         self._context = context
         self._on_end = on_end
         self._is_stopping = False
         self._is_body_sent = False
-        self._phase_start_time = time.monotonic()
-        self._deadline = self._phase_start_time + grant.timeout_seconds / context.time_scale
-        min_upload_bytes = grant.model_size * _MIN_UPDATE_FRACTIONS[grant.encoding] * grant.train
-        uplink_rate = grant.uplink_mbps * BYTES_PER_MEGABIT * context.time_scale
+        self._max_uplink_mbps = max_uplink_mbps
+        self._download_pacer: Pacer | None = None
+        self._upload_pacer: Pacer | None = None
+        self._active_seconds = 0.0  # Cluster seconds of the present phase, until _active_time.
+        self._active_time = time.monotonic()
+        self._deadline = self._active_time + grant.timeout_seconds / context.time_scale
+        min_upload_bytes = grant.model_size * MIN_UPDATE_FRACTIONS[grant.encoding] * grant.train
+        uplink_rate = max_uplink_mbps * BYTES_PER_MEGABIT * context.time_scale
         self._work_deadline = self._deadline - (min_upload_bytes and min_upload_bytes / uplink_rate)
         self._timer = self._schedule_expiry(self._work_deadline)
         self.task = asyncio.create_task(self._run_phases())
@@ -76,6 +83,27 @@ class Lease:
         if not self._is_stopping and self.task.cancel():
             self._is_stopping = True
             self.outcome = outcome
+
+    def set_slice(self, uplink_mbps: float) -> None:
+        """0 suspends the lease. The caller then updates the rates of both links."""
+        self._count_active_time()
+        was_suspended, is_suspended = not self.uplink_mbps, not uplink_mbps
+        self.uplink_mbps = uplink_mbps
+        if self._upload_pacer is not None:
+            self._upload_pacer.slice_mbps = uplink_mbps
+        if self._download_pacer is not None:
+            self._download_pacer.slice_mbps = self._get_downlink_mbps()
+        if self.work is not None and is_suspended != was_suspended:
+            self.work.set_suspended(is_suspended)
+
+    def _get_downlink_mbps(self) -> float:
+        return self._context.downlink.mbps if self.uplink_mbps else 0.0
+
+    def _count_active_time(self) -> None:
+        now = time.monotonic()
+        if self.uplink_mbps:
+            self._active_seconds += (now - self._active_time) * self._context.time_scale
+        self._active_time = now
 
     def _schedule_expiry(self, deadline: float) -> asyncio.TimerHandle:
         delay = deadline - time.monotonic()
@@ -103,13 +131,15 @@ class Lease:
         self._on_end(self)
 
     def _end_phase(self) -> None:
-        now = time.monotonic()
-        self.phase_seconds.append((now - self._phase_start_time) * self._context.time_scale)
-        self._phase_start_time = now
+        self._count_active_time()
+        self.phase_seconds.append(self._active_seconds)
+        self._active_seconds = 0.0
 
     async def _run_phases(self) -> Outcome:
         grant = self.grant
         self.work = self._context.host.create_work(grant)
+        if not self.uplink_mbps:
+            self.work.set_suspended(True)
         await self._download_model(self.work)
         self._end_phase()
         result = await self.work.compute_result()
@@ -139,10 +169,15 @@ class Lease:
             hasher.update(part)
             work.consume_model(part)
 
-        link = context.downlink
-        with Pacer(
-            link, link.mbps, grant.model_size, self._work_deadline, context.time_scale
-        ) as pacer:
+        self._download_pacer = pacer = Pacer(
+            context.downlink,
+            self._get_downlink_mbps(),
+            grant.model_size,
+            self._work_deadline,
+            context.time_scale,
+            max_mbps=context.downlink.mbps,
+        )
+        with pacer:
             await context.transfers.download(
                 self._get_bulk_addresses, grant.ticket, consume_part, pacer.acquire
             )
@@ -159,7 +194,16 @@ class Lease:
             grant.ticket, size, update.digest, update.sample_count, update.scalars, update.affinity
         )
         context.host.record_upload_start(grant, update)
-        pacer = Pacer(context.uplink, grant.uplink_mbps, size, self._deadline, context.time_scale)
+        self._upload_pacer = pacer = Pacer(
+            context.uplink,
+            self.uplink_mbps,
+            size,
+            self._deadline,
+            context.time_scale,
+            max_mbps=self._max_uplink_mbps,
+            is_fixed=grant.is_uplink_fixed,
+            lease=grant.lease,
+        )
         try:
             with pacer:
                 upload = await context.transfers.upload(

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import Literal, Protocol
 
-from lomara.protocol.box import Grant, LeaseOutcome, Receipt, Rejection
+from lomara.protocol.box import Grant, LeaseOutcome, Receipt, Rejection, Slices
 
 ScalarsByTask = dict[str, dict[str, float]]
 # "vanished": the box stopped with the lease running, so no Release is sent.
@@ -54,6 +54,9 @@ class Work(Protocol):
     async def compute_result(self) -> WorkResult:
         """Train or evaluate. When cancelled, return only after the computation has stopped."""
 
+    def set_suspended(self, is_suspended: bool) -> None:
+        """Stop or continue the computation, in any phase. It may be cancelled while stopped."""
+
     def close(self, is_acknowledged: bool) -> None:
         """Free the lease's data. Called once, after the update's answer if there is one."""
 
@@ -75,6 +78,9 @@ class BoxHost:
 
     def record_lease_start(self, grant: Grant) -> None:
         pass
+
+    def record_slices(self, slices: Slices) -> None:
+        """Observe the slices that change at this instant, before they do."""
 
     def record_upload_start(self, grant: Grant, update: Update) -> None:
         pass

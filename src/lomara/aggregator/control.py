@@ -17,11 +17,20 @@ from lomara.protocol.box import (
     Hello,
     Resolve,
     Revoke,
+    SetSlices,
     Welcome,
     WorkerMessage,
 )
 from lomara.protocol.errors import RETRYABLE_CODES, LomaraError
-from lomara.protocol.link import BoxJoined, BoxLeft, BoxSent, Directory, GrantLeases, WelcomeBox
+from lomara.protocol.link import (
+    BoxJoined,
+    BoxLeft,
+    BoxSent,
+    Directory,
+    GrantLeases,
+    SendSlices,
+    WelcomeBox,
+)
 from lomara.protocol.values import parse_lease_id
 from lomara.transport.stream import SocketStream
 from lomara.transport.upgrade import Head, accept_upgrade
@@ -219,10 +228,17 @@ class ControlService:
                 bulk_address=addresses.get(lease.upload_worker, self._bulk_address),
                 ticket=context.tickets.encode_ticket(ticket),
                 buffer_tensors=terms.buffer_tensors,
+                slices=lease.slices,
+                is_uplink_fixed=terms.is_uplink_fixed,
                 task_ids=terms.task_ids,
                 history_id=terms.history_id,
             )
             connection.send(grant)
+
+    def send_slices(self, order: SendSlices) -> None:
+        for connection_id, slices in order.slices.items():
+            if connection := self._connections.get(connection_id):
+                connection.send(SetSlices(slices))
 
     def revoke_lease(self, lease_id: str) -> None:
         if connection := self._by_box.get(parse_lease_id(lease_id)[0]):

@@ -22,8 +22,6 @@ from lomara.transport.server import send_pending_frames
 
 # Real seconds past a lease's deadline for which its ticket starts transfers.
 TICKET_GRACE_SECONDS = 5.0
-# Real seconds for which an interrupted upload can be resumed.
-RESUME_SECONDS = 120.0
 # Real seconds between the Pending frames before an answer, which often takes seconds.
 _ANSWER_PENDING_SECONDS = 1.5
 _RECENT_ANSWER_COUNT = 50_000
@@ -128,14 +126,13 @@ class UploadReceiver:
             raise LomaraError("not_found", f"this worker has no complete update of {ticket.lease}")
 
     def drop_expired_uploads(self) -> None:
-        idle_before = time.monotonic() - RESUME_SECONDS
+        """An interrupted upload stays until its deadline, because its lease may be suspended."""
         for upload in list(self._uploads.values()):
-            if upload.outcome is not None:
+            if upload.outcome is not None or not is_ticket_expired(self._context, upload.ticket):
                 continue
-            is_expired = is_ticket_expired(self._context, upload.ticket)
-            if upload.connection is not None and is_expired:
+            if upload.connection is not None:
                 upload.connection.abort()
-            elif upload.connection is None and (is_expired or upload.idle_time < idle_before):
+            else:
                 self._drop_upload(upload)
 
     async def _get_layout(self, connection: Connection, ticket: Ticket) -> Layout:

@@ -142,7 +142,7 @@ class Worker:
             case link.GrantLeases():
                 self._control.grant_leases(order)
             case link.SendSlices():
-                pass  # No agent declares room for suspended leases yet.
+                self._control.send_slices(order)
             case link.SumVerdict():
                 self._sums.apply_verdict(order)
             case link.AccumulateSums() | link.CompactSums() | link.MergeRound() | link.ComposeJob():

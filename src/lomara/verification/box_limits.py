@@ -49,6 +49,7 @@ def _check_upload_rates(run: Run, leases: LeaseColumns) -> Iterator[str]:
     is_uploading = (rate_rows >= 0) & (rates.lease_indexes[rate_rows] == indexes)
     is_uploading &= keys.imag < leases.release_times[indexes]
     rate_mbps = rates.uplink_mbps[rate_rows]
+    is_uploading &= (rate_mbps > 0) | (rates.end_times[rate_rows] < np.inf)
     slice_mbps = slices.uplink_mbps[slice_keys.searchsorted(keys, "right") - 1]
     is_borrower = np.array([box.borrow_uplink for box in run.declarations] + [False])
     is_fixed = np.array([task.uplink_mbps is not None for task in run.tasks.values()])

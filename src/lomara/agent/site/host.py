@@ -14,7 +14,7 @@ from lomara.agent.site.pool import TrainerPool
 from lomara.agent.site.storage import StateDirectory
 from lomara.agent.site.work import TrainerWork
 from lomara.agent.work import BoxHost, Outcome, Update, Work
-from lomara.protocol.box import Capacity, Grant, Receipt, Rejection
+from lomara.protocol.box import Capacity, Grant, Receipt, Rejection, Slices
 from lomara.protocol.values import Name
 
 logger = logging.getLogger(__name__)
@@ -76,6 +76,11 @@ class SiteHost(BoxHost):
     def record_lease_start(self, grant: Grant) -> None:
         tasks = [member.task for member in grant.members]
         logger.info("lease started", extra={"lease": grant.lease, "tasks": tasks})
+
+    def record_slices(self, slices: Slices) -> None:
+        for lease_id, uplink_mbps in slices.items():
+            message = "lease has a new slice" if uplink_mbps else "lease suspended"
+            logger.info(message, extra={"lease": lease_id, "uplink_mbps": uplink_mbps})
 
     def record_upload_start(self, grant: Grant, update: Update) -> None:
         self.egress_log.record(

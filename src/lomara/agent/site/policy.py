@@ -8,7 +8,7 @@ from msgspec import Meta, Struct
 from msgspec.structs import replace
 from yarl import URL
 
-from lomara.protocol.box import Capacity, Grant, Names, SlotCount
+from lomara.protocol.box import Capacity, Grant, Names, SlotCount, SuspendedCount
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tasks import STANDARD_SCALARS, TrainerConfig
 from lomara.protocol.values import Name, PositiveFloat
@@ -29,6 +29,12 @@ class CapacityPolicy(_Table):
     compute_units: PositiveFloat  # CPU cores.
     uplink_mbps: PositiveFloat
     downlink_mbps: PositiveFloat
+    # A suspended lease's trainer is stopped, and keeps its memory. None: slot_count.
+    max_suspended_leases: SuspendedCount | None = None
+    # An upload may use the uplink that other leases' slices leave idle, which gives about a tenth
+    # more updates an hour. It is off because a site may count on fixed slices. Turn it on if the
+    # network can carry uplink_mbps all the time. See journal/suspension.md.
+    borrow_uplink: bool = False
 
 
 class DatasetPolicy(_Table):
@@ -72,6 +78,7 @@ class Policy(_Table):
         return is_allowed, entries, other_keys
 
     def get_capacity(self) -> Capacity:
+        suspended_count = self.capacity.max_suspended_leases
         return Capacity(
             slot_count=self.capacity.slot_count,
             compute_units=self.capacity.compute_units,
@@ -80,6 +87,10 @@ class Policy(_Table):
             datasets=tuple(self.datasets),
             trainers=tuple(self.trainers),
             tenants=None if self.tenants == "all" else self.tenants,
+            max_suspended_leases=(
+                self.capacity.slot_count if suspended_count is None else suspended_count
+            ),
+            borrows_uplink=self.capacity.borrow_uplink,
         )
 
 

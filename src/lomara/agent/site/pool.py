@@ -1,13 +1,11 @@
 """Trainer processes that are kept between leases, and the CPUs that leases run on."""
 
 import asyncio
-import contextlib
 import os
 import random
 import sys
 import time
 from collections import Counter
-from collections.abc import Iterator
 from pathlib import Path
 
 from lomara.agent.site.policy import TrainerPolicy
@@ -68,6 +66,7 @@ class TrainerPool:
 
     def release_process(self, process: TrainerProcess) -> None:
         """Take back a process in any state."""
+        process.set_stopped(False)
         self._idle.append(process)
         for other in [other for other in self._idle if not other.is_alive]:
             self._discard_process(other)  # Ends its children, before its ID can be reused.
@@ -81,16 +80,15 @@ class TrainerPool:
         for other in evictable[: max(0, len(evictable) - self.max_idle_count)]:
             self._discard_process(other)
 
-    @contextlib.contextmanager
-    def reserve_cpus(self, count: int) -> Iterator[list[int]]:
-        """Yield the `count` CPUs with the fewest leases."""
+    def reserve_cpus(self, count: int) -> list[int]:
+        """Return the `count` CPUs with the fewest leases."""
         counts = self._lease_counts
         cpus = sorted(counts, key=lambda cpu: (counts[cpu], random.random()))[:count]
         counts.update(cpus)
-        try:
-            yield cpus
-        finally:
-            counts.subtract(cpus)
+        return cpus
+
+    def release_cpus(self, cpus: list[int]) -> None:
+        self._lease_counts.subtract(cpus)
 
     async def close(self) -> None:
         processes, self._idle = self._idle, []

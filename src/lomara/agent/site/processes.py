@@ -16,7 +16,12 @@ from lomara.agent.site.policy import TrainerPolicy
 from lomara.agent.site.sources import SourceFiles
 from lomara.agent.training.messages import WorkReply, WorkRequest
 from lomara.agent.work import WorkError
-from lomara.runtime.process_trees import TREE_VARIABLE, signal_process_tree
+from lomara.runtime.process_trees import (
+    TREE_VARIABLE,
+    continue_on_close,
+    pin_process_tree,
+    signal_process_tree,
+)
 
 _THREAD_VARIABLES = ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS")
 _MAX_REPLY_BYTES = 16 << 20
@@ -43,7 +48,9 @@ class TrainerProcess:
         environment.update(dict.fromkeys(_THREAD_VARIABLES, str(thread_count)))
         environment[TREE_VARIABLE] = self._tree_id
         command = [policy.python, "-P", "-u", "-m", "lomara.agent.training", policy.entry]
-        with child_channel, log_path.open("ab") as log_file:
+        # This pair carries nothing. If the agent dies, it wakes a stopped trainer to exit.
+        self._parent_link, child_link = socket.socketpair()
+        with child_channel, child_link, log_path.open("ab") as log_file:
             try:
                 self._process = subprocess.Popen(
                     [*command, str(child_channel.fileno())],
@@ -52,14 +59,18 @@ class TrainerProcess:
                     stderr=log_file,
                     cwd=policy.directory,
                     env=environment,
-                    pass_fds=[child_channel.fileno()],
+                    pass_fds=[child_channel.fileno(), child_link.fileno()],
                     start_new_session=True,
                 )
             except OSError as error:
                 self._channel.close()
+                self._parent_link.close()
                 log_file.write(f"{error}\n".encode())
                 raise WorkError(type(error).__name__) from error
+            continue_on_close(child_link.fileno(), self._process.pid)
         self._is_killed = False
+        self._is_stopped = False
+        self._load_timeout: asyncio.Timeout | None = None
         self._loading = asyncio.create_task(self._load_trainer())
 
     @property
@@ -105,9 +116,21 @@ class TrainerProcess:
         if not self._is_killed:
             signal_process_tree(self._process.pid, self._tree_id, signal_number)
 
+    def set_stopped(self, is_stopped: bool) -> None:
+        """Stop or continue the trainer and its descendants. An import's timeout restarts."""
+        if is_stopped != self._is_stopped:
+            self._is_stopped = is_stopped
+            self.send_signal(signal.SIGSTOP if is_stopped else signal.SIGCONT)
+            self._restart_load_timeout()
+
+    def pin_threads(self, cpus: list[int]) -> None:
+        if not self._is_killed:
+            pin_process_tree(self._process.pid, self._tree_id, cpus)
+
     def kill(self) -> None:
         self.send_signal(signal.SIGKILL)
         self._is_killed = True
+        self._parent_link.close()
         self._loading.add_done_callback(lambda _: self._channel.close())
 
     async def stop(self) -> None:
@@ -115,10 +138,17 @@ class TrainerProcess:
         while self._process.poll() is None or not self._loading.done():
             await asyncio.sleep(_EXIT_POLL_SECONDS)
 
+    def _restart_load_timeout(self) -> None:
+        timeout = self._load_timeout
+        if timeout is not None and not timeout.expired() and not self.is_loaded:
+            deadline = asyncio.get_running_loop().time() + _LOAD_TIMEOUT_SECONDS
+            timeout.reschedule(None if self._is_stopped else deadline)
+
     async def _load_trainer(self) -> str | None:
         """Return the error type, or None once the trainer is loaded."""
         try:
-            async with asyncio.timeout(_LOAD_TIMEOUT_SECONDS):
+            async with asyncio.timeout(None) as self._load_timeout:
+                self._restart_load_timeout()
                 error_type = (await self._receive_reply()).error_type
         except WorkError as error:
             error_type = error.error_type

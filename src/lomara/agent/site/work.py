@@ -43,6 +43,8 @@ class TrainerWork:
         self._pool = pool
         self._scalar_names = [name for name in grant.scalars if name in policy.scalars]
         self._measure_affinity = grant.measure_affinity and AFFINITY_SCALAR in policy.scalars
+        self._is_suspended = False
+        self._cpus: list[int] | None = None  # Not None during a request; empty while suspended.
         self.process = self._acquire_process()
         try:
             self._files = state.create_lease_files(grant)
@@ -76,6 +78,16 @@ class TrainerWork:
         self._files.mark_upload_start()
         return result
 
+    def set_suspended(self, is_suspended: bool) -> None:
+        self._is_suspended = is_suspended
+        if not self._has_process:
+            return
+        if self._cpus is not None:
+            self._update_cpus()
+            if self._cpus:
+                self.process.pin_threads(self._cpus)
+        self.process.set_stopped(is_suspended)
+
     def close(self, is_acknowledged: bool) -> None:
         self._release_process()
         self._files.close(is_acknowledged)
@@ -85,6 +97,12 @@ class TrainerWork:
         trainer = self._policy.trainers[grant.trainer]
         tenants = frozenset(grant.tenants)
         return self._pool.acquire_process(grant.trainer, trainer, grant.compute_units, tenants)
+
+    def _update_cpus(self) -> list[int]:
+        """A suspended lease leaves its CPUs to others, and may resume on different ones."""
+        self._pool.release_cpus(self._cpus or [])
+        self._cpus = self._pool.reserve_cpus(0 if self._is_suspended else self.process.thread_count)
+        return self._cpus
 
     def _release_process(self) -> None:
         if self._has_process:
@@ -104,6 +122,7 @@ class TrainerWork:
             result.error_type = f"evaluate.{error.error_type}"[:64]
             if not self.process.is_alive:
                 self.process = self._acquire_process()
+                self.process.set_stopped(self._is_suspended)
                 await self._run_step(self.process.wait_until_loaded())
         self._unfinished_evaluations.discard(task)
 
@@ -113,9 +132,12 @@ class TrainerWork:
         return HeldOutMetrics(summary.sample_count, self._select_scalars(summary.scalars))
 
     async def _run_trainer(self, train: bool) -> WorkReply:
-        with self._pool.reserve_cpus(self.process.thread_count) as cpus:
-            request = self._create_request(train, cpus)
+        try:
+            request = self._create_request(train, self._update_cpus())
             return await self._run_step(self.process.execute_request(request))
+        finally:
+            self._pool.release_cpus(self._cpus or [])
+            self._cpus = None
 
     async def _run_step(self, step: Awaitable[_Result]) -> _Result:
         try:

@@ -4,7 +4,6 @@ It loads the trainer once, then serves one lease at a time over the socket DESCR
 which may quote patient data, goes to a local log file.
 """
 
-import contextlib
 import os
 import queue
 import re
@@ -21,7 +20,7 @@ from lomara.agent.training.execution import Execution
 from lomara.agent.training.loading import load_trainer
 from lomara.agent.training.messages import WorkReply, WorkRequest
 from lomara.agent.work import WorkError
-from lomara.runtime.process_trees import TREE_VARIABLE, signal_process_tree
+from lomara.runtime.process_trees import TREE_VARIABLE, pin_threads, signal_process_tree
 
 
 def _read_requests(channel: socket.socket, requests: queue.SimpleQueue[bytes]) -> None:
@@ -32,13 +31,6 @@ def _read_requests(channel: socket.socket, requests: queue.SimpleQueue[bytes]) -
             requests.put(line)
     finally:
         signal_process_tree(0, tree_id, signal.SIGKILL)
-
-
-def _pin_threads(cpus: list[int]) -> None:
-    if sys.platform == "linux":
-        for thread_id in os.listdir("/proc/self/task"):
-            with contextlib.suppress(ProcessLookupError):
-                os.sched_setaffinity(int(thread_id), cpus)
 
 
 def _report_error(error: BaseException) -> WorkReply:
@@ -82,7 +74,7 @@ def main() -> None:
         _send_reply(channel, reply, sent_paths)
         try:
             request = msgspec.json.decode(requests.get(), type=WorkRequest)
-            _pin_threads(request.cpus)
+            pin_threads(os.getpid(), request.cpus)
             reply = Execution(trainer, request).run()
         except BaseException as error:
             reply = _report_error(error)

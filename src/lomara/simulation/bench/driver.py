@@ -88,6 +88,11 @@ class WorkloadDriver:
                 *(self._read_versions(address, clock) for address in self._addresses),
             )
             self._record(history.End(self.workload.duration_seconds, **asdict(self._scale)))
+            # No further grant may suspend a lease that the last window needs.
+            running = [name for name in self._submitted_tasks if name not in self._stopped_tasks]
+            await asyncio.gather(
+                *(call_in_thread(self.client.pause_task, name) for name in running)
+            )
             await wait_for_fleet()
             await asyncio.gather(*(self._drain_task(name, clock) for name in self._submitted_tasks))
             await self.observer.wait_until_recorded()

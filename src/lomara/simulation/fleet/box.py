@@ -11,7 +11,7 @@ from lomara.agent.box import Box
 from lomara.agent.connector import Connector
 from lomara.agent.pacing import Link
 from lomara.agent.work import BoxHost, Outcome, Update, Work
-from lomara.protocol.box import Grant, Receipt, Rejection
+from lomara.protocol.box import Grant, Receipt, Rejection, Slices
 from lomara.protocol.values import BYTES_PER_MEGABIT
 from lomara.simulation.clock import WorkloadClock
 from lomara.simulation.fleet.work import SimulatedWork, SketchedUpdate
@@ -59,6 +59,10 @@ class FleetBox(BoxHost):
         _set_chunk_seconds(self.box.uplink, context.clock.time_scale, bool(spec.throttles))
         self._runner: asyncio.Task[None] | None = None
         self._uploads: dict[str, SketchedUpdate] = {}  # By lease.
+        self._upload_rates: dict[str, list[tuple[float, float]]] = {}  # By lease.
+        self._slice_time: float | None = None  # Of slices whose rates are about to change.
+        if spec.capacity.borrows_uplink:
+            self.box.uplink.on_limits_changed = self._record_upload_rates
 
     def start(self) -> None:
         self._context.record(self._spec.create_up_event(self._get_time()))
@@ -108,6 +112,15 @@ class FleetBox(BoxHost):
     def _get_time(self) -> float:
         return self._context.clock.get_time()
 
+    def _record_upload_rates(self) -> None:
+        time, self._slice_time = self._slice_time or self._get_time(), None
+        limits = dict.fromkeys(self._upload_rates, 0.0)
+        limits |= {pacer.lease: pacer.limit_mbps for pacer in self.box.uplink.pacers}
+        for lease_id, limit_mbps in limits.items():
+            rates = self._upload_rates.setdefault(lease_id, [])
+            if not rates or rates[-1][1] != limit_mbps:
+                rates.append((time, limit_mbps))
+
     # BoxHost
 
     def create_work(self, grant: Grant) -> Work:
@@ -135,6 +148,11 @@ class FleetBox(BoxHost):
             )
         )
 
+    def record_slices(self, slices: Slices) -> None:
+        self._slice_time = time = self._get_time()
+        for lease_id, uplink_mbps in slices.items():
+            self._context.record(history.create_slice_event(time, lease_id, uplink_mbps))
+
     def record_upload_start(self, grant: Grant, update: Update) -> None:
         assert isinstance(update, SketchedUpdate)
         self._uploads[grant.lease] = update
@@ -148,6 +166,7 @@ class FleetBox(BoxHost):
                 "failed" if outcome in ("evaluated", "refused") else outcome,
                 update.sample_count if update else None,
                 update.sketches if update else None,
+                self._upload_rates.pop(grant.lease, None),
             )
         )
 

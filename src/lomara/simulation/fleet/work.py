@@ -18,6 +18,35 @@ class SketchedUpdate(Update):
     sketches: dict[str, list[float]] = field(default_factory=dict)  # By task.
 
 
+class Countdown:
+    """A timer that stands still while it is suspended."""
+
+    def __init__(self) -> None:
+        self._end_time = 0.0
+        self._suspend_time: float | None = None
+        self._resumed = asyncio.Event()
+
+    def start(self, seconds: float) -> None:
+        self._end_time = (self._suspend_time or time.monotonic()) + seconds
+
+    def set_suspended(self, is_suspended: bool) -> None:
+        if is_suspended:
+            self._suspend_time = time.monotonic()
+            self._resumed.clear()
+        elif self._suspend_time is not None:
+            self._end_time += time.monotonic() - self._suspend_time
+            self._suspend_time = None
+            self._resumed.set()
+
+    async def wait(self) -> None:
+        end_time = None
+        while end_time != self._end_time or self._suspend_time is not None:
+            if self._suspend_time is not None:
+                await self._resumed.wait()
+            end_time = self._end_time
+            await asyncio.sleep(max(0.0, end_time - time.monotonic()))
+
+
 class SimulatedWork:
     """Keeps only the trained tensors of the base model. Its padding is hashed and discarded."""
 
@@ -29,6 +58,7 @@ class SimulatedWork:
         self._grant = grant
         self._duration_seconds = grant.train_seconds / box.speed / time_scale
         self._model_prefix = bytearray()
+        self._countdown = Countdown()
 
     def consume_model(self, part: memoryview) -> None:
         if (missing_size := self._job.prefix_size - len(self._model_prefix)) > 0:
@@ -36,7 +66,7 @@ class SimulatedWork:
 
     async def compute_result(self) -> WorkResult:
         grant, box, model = self._grant, self._box, self._model_prefix
-        end_time = time.monotonic() + self._duration_seconds
+        self._countdown.start(self._duration_seconds)
         if self._duration_seconds > 2 * _TRAINING_INTERVAL_SECONDS:
             await asyncio.sleep(-time.monotonic() % _TRAINING_INTERVAL_SECONDS)
         result = WorkResult()
@@ -60,8 +90,11 @@ class SimulatedWork:
                 update.affinity,
                 update.sketches,
             )
-        await asyncio.sleep(max(0.0, end_time - time.monotonic()))
+        await self._countdown.wait()
         return result
+
+    def set_suspended(self, is_suspended: bool) -> None:
+        self._countdown.set_suspended(is_suspended)
 
     def close(self, is_acknowledged: bool) -> None:
         pass

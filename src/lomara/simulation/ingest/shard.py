@@ -66,6 +66,9 @@ class _IngestWork:
         parts = host.model.get_update_parts(self._grant.lease)
         return WorkResult(Update(parts, compute_digest(*parts), host.sample_count))
 
+    def set_suspended(self, is_suspended: bool) -> None:
+        pass
+
     def close(self, is_acknowledged: bool) -> None:
         pass
 

@@ -1,0 +1,25 @@
+"""The box's own enforcement of its capacity, when leases start and when their slices change."""
+
+from collections.abc import Iterable
+
+from lomara.protocol.box import Capacity, Grant
+
+_CAPACITY_TOLERANCE = 1e-6  # Relative rounding error of a sum of slices.
+
+
+def exceeds_capacity(capacity: Capacity, slices: Iterable[tuple[Grant, float]]) -> bool:
+    """`slices` has each lease's uplink in Mbps, which is 0 if the lease is suspended."""
+    slot_count, compute_units, uplink_mbps, suspended_count = 0, 0.0, 0.0, 0
+    for grant, slice_mbps in slices:
+        if slice_mbps > 0:
+            slot_count += grant.slot_count
+            compute_units += grant.compute_units
+            uplink_mbps += slice_mbps
+        else:
+            suspended_count += 1
+    return (
+        slot_count > capacity.slot_count
+        or compute_units > capacity.compute_units * (1 + _CAPACITY_TOLERANCE)
+        or uplink_mbps > capacity.uplink_mbps * (1 + _CAPACITY_TOLERANCE)
+        or suspended_count > capacity.max_suspended_leases
+    )
