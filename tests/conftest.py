@@ -44,5 +44,5 @@ def start_cluster(tmp_path: Path) -> Iterator[Callable[..., FaultInjector]]:
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LocalCluster]:
     """Three ready nodes that a module's tests share. Tests that inject faults start their own."""
-    with LocalCluster.create(tmp_path_factory.mktemp("cluster")) as shared_cluster:
+    with LocalCluster.create(tmp_path_factory.mktemp("cluster"), with_fleet=True) as shared_cluster:
         yield shared_cluster

@@ -80,7 +80,7 @@ async def test_each_path_admits_only_its_roles(client: ControlClient) -> None:
 async def test_missing_or_foreign_certificate_fails_the_handshake(
     client: ControlClient, tmp_path: Path
 ) -> None:
-    foreign_cluster = LocalCluster.create(tmp_path)
+    foreign_cluster = LocalCluster.create(tmp_path, with_fleet=True)
     foreign_cluster.close()
     for profile in (None, foreign_cluster.directory.fleet_directory):
         with pytest.raises(aiohttp.ClientConnectionError):

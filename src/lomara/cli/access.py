@@ -87,7 +87,7 @@ def add_revocation(
     kind: KindArgument,
     name: str,
     force: Annotated[
-        bool, typer.Option("--force", help="Revoke a box or a site that the cluster does not know.")
+        bool, typer.Option("--force", help="Revoke a name that the cluster does not know.")
     ] = False,
     profile: ProfileOption = None,
     as_json: JsonOption = False,

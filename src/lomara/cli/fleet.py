@@ -12,6 +12,13 @@ from lomara.cli.options import DEFAULT_CLUSTER_DIRECTORY
 from lomara.cli.reporting import FleetScaleOption, SizeScaleOption, WorkloadArgument
 from lomara.protocol.errors import LomaraError
 
+FleetOption = Annotated[
+    bool,
+    typer.Option(
+        "--fleet",
+        help="Also create fleet/, a profile for simulated boxes. It can act for any site.",
+    ),
+]
 DrainOption = Annotated[
     float,
     typer.Option(min=0, help="Stop the leases that run this long after the workload's end."),
@@ -62,6 +69,12 @@ def run_fleet(
         drain_seconds=drain_seconds,
     )
     scaled_workload = load_workload(workload, Scale(fleet_scale, size_scale, time_scale))
+    if not profile.exists():
+        raise LomaraError(
+            "not_found",
+            f"no fleet profile in {profile}: create one with `lomara up --fleet`, "
+            "`lomara init --fleet` or `lomara user create NAME --role fleet`",
+        )
     fleet_profile = load_profile(profile)
     run_process(
         f"fleet/{options.index}", lambda: run_shard(scaled_workload, fleet_profile, options)

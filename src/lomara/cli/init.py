@@ -4,6 +4,7 @@ from typing import Annotated
 
 import typer
 
+from lomara.cli.fleet import FleetOption
 from lomara.cli.options import DEFAULT_CLUSTER_DIRECTORY, ClusterDirectoryOption
 from lomara.protocol.addresses import LOOPBACK_HOST, is_loopback
 from lomara.protocol.errors import LomaraError
@@ -27,6 +28,7 @@ def initialize_cluster(
     base_port: Annotated[int, typer.Option(help="The first port of a node's range.")] = 7400,
     etcd: Annotated[str | None, typer.Option(help="The etcd binary on each node.")] = None,
     time_scale: Annotated[float, typer.Option(help="Cluster seconds per real second.")] = 1.0,
+    fleet: FleetOption = False,
 ) -> None:
     """Create a cluster's authorities, its node directories and the operator's profile."""
     from lomara.config import NodeSettings
@@ -41,7 +43,9 @@ def initialize_cluster(
                 "pass --listen 0.0.0.0 to accept connections from other machines",
             )
     settings = NodeSettings(listen_host=listen, etcd_binary=etcd)
-    cluster = create_cluster(directory, nodes, time_scale=time_scale, settings=settings)
+    cluster = create_cluster(
+        directory, nodes, time_scale=time_scale, with_fleet=fleet, settings=settings
+    )
     for node in nodes:
         roles = ", ".join(node.roles)
         print(f"{node.get_public_address(0)} ({roles}): {cluster.get_node_directory(node.name)}")

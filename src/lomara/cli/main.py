@@ -19,6 +19,7 @@ from lomara.cli import (
     bench_grouping,
     bench_ingest,
     bench_workload,
+    certificate,
     cluster,
     dashboard,
     family,
@@ -64,6 +65,7 @@ app.add_typer(weight.app, name="weight")
 app.add_typer(access.token_app, name="token")
 app.add_typer(access.user_app, name="user")
 app.add_typer(access.revocation_app, name="revocation")
+app.add_typer(certificate.app, name="certificate")
 app.add_typer(cluster.app, name="cluster")
 bench_app.command("ingest")(bench_ingest.run_ingest_benchmark)
 bench_app.command("grouping")(bench_grouping.run_grouping)

@@ -5,6 +5,7 @@ from typing import Annotated
 
 import typer
 
+from lomara.cli.fleet import FleetOption
 from lomara.cli.options import DEFAULT_CLUSTER_DIRECTORY, ClusterDirectoryOption
 
 
@@ -29,12 +30,14 @@ def start_cluster(
     time_scale: Annotated[
         float | None, typer.Option(help="Cluster seconds per real second. Default: 1.")
     ] = None,
+    fleet: FleetOption = False,
 ) -> None:
     """Start a local cluster in the background, creating it on free ports if it is new."""
     from lomara.config import CLUSTER_FILE_NAME
     from lomara.deployment.initialize import ClusterDirectory
     from lomara.deployment.local import LocalCluster
     from lomara.protocol.errors import LomaraError
+    from lomara.security.identity import FLEET
 
     if (directory / CLUSTER_FILE_NAME).exists():
         cluster = LocalCluster(ClusterDirectory(directory.resolve()))
@@ -55,6 +58,8 @@ def start_cluster(
             workers or 1,
             time_scale=1.0 if time_scale is None else time_scale,
         )
+    if fleet and not cluster.directory.fleet_directory.exists():
+        cluster.directory.create_profile(cluster.directory.fleet_directory, FLEET)
     try:
         cluster.start(detach=True)
         status = cluster.wait_until_ready(is_starting=True)

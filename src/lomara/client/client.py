@@ -17,6 +17,7 @@ from lomara.protocol.tasks import TaskSpec
 from lomara.protocol.validation import convert_table
 from lomara.runtime.paths import expand_path
 from lomara.runtime.toml import load_toml
+from lomara.security.expiry import USER_REMEDY, list_expiry_warnings
 from lomara.security.profile import find_profile_directory, load_profile
 
 if TYPE_CHECKING:
@@ -52,6 +53,8 @@ class Client:
             self.profile.credentials, coordinators or self.profile.coordinators, retry_seconds
         )
         self.admin = Administration(self.session, self.profile)
+        for warning in list_expiry_warnings(self.profile.credentials, USER_REMEDY):
+            logger.warning("warning: %s", warning)
 
     def __enter__(self) -> Self:
         return self

@@ -7,6 +7,7 @@ from datetime import timedelta
 from pathlib import Path
 
 import msgspec
+from cryptography.hazmat.primitives.asymmetric import ec
 
 from lomara.config import (
     BOOTSTRAP_FILE_NAME,
@@ -36,7 +37,13 @@ from lomara.security.certificates import (
     encode_certificate,
 )
 from lomara.security.credentials import Credentials
-from lomara.security.identity import CLIENT_AUTHORITY_NAME, NODE_AUTHORITY_NAME, Identity
+from lomara.security.identity import (
+    CLIENT_AUTHORITY_NAME,
+    FLEET,
+    NODE_AUTHORITY_NAME,
+    OPERATOR,
+    Identity,
+)
 from lomara.security.profile import Profile
 
 _DEFAULT_SETTINGS = NodeSettings()
@@ -74,6 +81,26 @@ class ClusterDirectory:
     def load_config(self) -> ClusterConfig:
         return load_cluster_config(self.path)
 
+    def load_authority(self, identity: Identity) -> Authority:
+        """Return the authority that signs the identity's role."""
+        is_node = identity.role == "node"
+        return Authority.load(self.node_authority_path if is_node else self.client_authority_path)
+
+    def sign_public_key(
+        self,
+        identity: Identity,
+        public_key: ec.EllipticCurvePublicKey,
+        lifetime: timedelta,
+        hosts: Iterable[str] = (),
+    ) -> str:
+        """Return the content of an identity.crt."""
+        authority = self.load_authority(identity)
+        chain = [authority.issue_certificate(identity, public_key, lifetime, hosts)]
+        if identity.role == "node":
+            # Without an explicit chain, OpenSSL builds and verifies one in every handshake.
+            chain.append(authority.certificate)
+        return "".join(map(encode_certificate, chain))
+
     def issue_credentials(
         self,
         credentials: Credentials,
@@ -81,19 +108,10 @@ class ClusterDirectory:
         lifetime: timedelta,
         hosts: Iterable[str] = (),
     ) -> None:
-        """Save a new key and its certificate, signed by the authority of the identity's role."""
-        is_node = identity.role == "node"
-        authority = Authority.load(
-            self.node_authority_path if is_node else self.client_authority_path
-        )
+        """Save a new key and its certificate."""
         key = create_private_key()
-        certificate = authority.issue_certificate(identity, key.public_key(), lifetime, hosts)
-        authority_pem = self.node_authority_path.read_text()
-        chain_pem = encode_certificate(certificate)
-        if is_node:
-            # Without an explicit chain, OpenSSL builds and verifies one in every handshake.
-            chain_pem += authority_pem
-        credentials.save(authority_pem, chain_pem, key)
+        chain_pem = self.sign_public_key(identity, key.public_key(), lifetime, hosts)
+        credentials.save(self.node_authority_path.read_text(), chain_pem, key)
 
     def create_node_directory(self, name: str, settings: NodeSettings = _DEFAULT_SETTINGS) -> Path:
         """Write or rewrite the configuration and credentials of a node in cluster.toml."""
@@ -170,9 +188,13 @@ def create_cluster(
     time_scale: float = 1.0,
     insecure: bool = False,
     group_commit: bool = True,
+    with_fleet: bool = False,
     settings: NodeSettings = _DEFAULT_SETTINGS,
 ) -> ClusterDirectory:
-    """Create a cluster in an empty or new directory. Every node gets a copy of `settings`."""
+    """Create a cluster in an empty or new directory. Every node gets a copy of `settings`.
+
+    with_fleet adds a profile that can act as simulated boxes of any site.
+    """
     coordinator_count = sum(node.is_coordinator for node in nodes)
     if coordinator_count % 2 == 0:
         raise LomaraError(
@@ -208,6 +230,7 @@ def create_cluster(
             data_directory = expand_path(settings.data_directory, node_directory)
             data_directory.mkdir(parents=True)
             write_file_atomically(data_directory / BOOTSTRAP_FILE_NAME, b"")
-    directory.create_profile(directory.operator_directory, Identity("operator", "operator"))
-    directory.create_profile(directory.fleet_directory, Identity("fleet", "fleet"))
+    directory.create_profile(directory.operator_directory, OPERATOR)
+    if with_fleet:
+        directory.create_profile(directory.fleet_directory, FLEET)
     return directory

@@ -22,11 +22,13 @@ from lomara.protocol.errors import LomaraError
 from lomara.runtime.children import ChildProcess, start_child, stop_children
 from lomara.runtime.process import run_process
 from lomara.runtime.toml import save_toml
+from lomara.security.expiry import NODE_REMEDY, list_expiry_warnings
 
 logger = logging.getLogger("lomara.deployment.node")
 
 LOCK_FILE_NAME = "node.lock"
 CLUSTER_POLL_SECONDS = 1.0
+EXPIRY_CHECK_SECONDS = 86_400.0
 MIN_RESTART_DELAY_SECONDS = 0.1
 MAX_RESTART_DELAY_SECONDS = 10.0
 STOP_TIMEOUT_SECONDS = 3.0
@@ -62,6 +64,7 @@ async def serve_node(directory: Path) -> None:
         ports = map(config.get_listen_port, range(config.spec.port_count))
         if listen_error := find_listen_error(config.listen_host, ports):
             raise LomaraError("conflict", listen_error)
+        config.credentials.create_client_context()  # Names an expired certificate at once.
         supervisors, servers = [], []
         if config.spec.is_coordinator:
             await asyncio.to_thread(find_node_etcd, config)
@@ -73,12 +76,21 @@ async def serve_node(directory: Path) -> None:
         try:
             async with asyncio.TaskGroup() as group:
                 tasks = [group.create_task(item.keep_running()) for item in supervisors + servers]
+                tasks.append(group.create_task(_warn_of_expiry(config)))
                 await _follow_cluster(config, servers)
                 for task in tasks:
                     task.cancel()
         finally:
             for services in (servers, supervisors):
                 await stop_children([item.process for item in services], STOP_TIMEOUT_SECONDS)
+
+
+async def _warn_of_expiry(config: NodeConfig) -> None:
+    while True:
+        with contextlib.suppress(LomaraError):  # The file may be being replaced.
+            for warning in list_expiry_warnings(config.credentials, NODE_REMEDY):
+                logger.warning(warning)
+        await asyncio.sleep(EXPIRY_CHECK_SECONDS)
 
 
 async def _follow_cluster(config: NodeConfig, servers: list[Service]) -> None:

@@ -81,7 +81,8 @@ class Credentials:
         if (expiry := certificate.not_valid_after_utc) <= datetime.now(UTC):
             raise LomaraError(
                 "unauthenticated",
-                f"the certificate {self.certificate_path} expired at {expiry.isoformat()}",
+                f"the certificate {self.certificate_path} expired at {expiry.isoformat()}. "
+                f"An operator can replace it with `lomara certificate reissue {self.directory}`",
             )
         if get_cluster_id(certificate) != get_cluster_id(load_certificate(self.authority_path)):
             raise LomaraError(

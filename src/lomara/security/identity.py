@@ -40,6 +40,11 @@ class Identity(Struct, frozen=True):
         return self.name in revoked.get("box" if self.role == "box" else "user", ())
 
 
+# The profiles of a cluster directory, which are issued without the API.
+OPERATOR = Identity("operator", "operator")
+FLEET = Identity("fleet", "fleet")
+
+
 class Connection(Protocol):
     """An asyncio transport, or an aiohttp request."""
 

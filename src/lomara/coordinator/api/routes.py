@@ -65,6 +65,9 @@ _GET_ROOT = Route("get_root", "GET", "/", routes.USERS, str, "Redirect to the da
 _GET_ASSET = Route(
     "get_asset", "GET", DASHBOARD_PATH + "{name:[^/]*}", routes.USERS, str, "Get a dashboard file."
 )
+# Load balancers probe with any of these methods, and read only the status.
+_HEALTH_CHECKS = (routes.GET_HEALTH, routes.GET_READINESS)
+_HEALTH_CHECK_METHODS = (hdrs.METH_GET, hdrs.METH_HEAD, hdrs.METH_OPTIONS)
 SERVED_ROUTES: tuple[Route[object], ...] = (
     *routes.ROUTES,
     _FORWARD,
@@ -79,7 +82,9 @@ def add_routes(app: web.Application, driver: Driver, node_config: NodeConfig) ->
     """Call this in a running event loop, after adding every other route to `app`."""
     server = _ApiServer(driver, node_config)
     for route in SERVED_ROUTES:
-        app.router.add_route(route.method, route.path, server.create_endpoint(route))
+        endpoint = server.create_endpoint(route)
+        for method in _HEALTH_CHECK_METHODS if route in _HEALTH_CHECKS else [route.method]:
+            app.router.add_route(method, route.path, endpoint)
     app.router.add_route(hdrs.METH_ANY, "/{path:.*}", _refuse_unknown_route)
     app.on_response_prepare.append(server.add_headers)
     app.cleanup_ctx.append(server.run_background_tasks)

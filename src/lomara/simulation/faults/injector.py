@@ -26,11 +26,13 @@ def has_partitions(events: Iterable[WorkloadEvent]) -> bool:
 
 @contextlib.contextmanager
 def run_cluster(path: Path, *, partitionable: bool, **options: Any) -> Iterator["FaultInjector"]:
-    """Create and start a cluster; `options` go to LocalCluster.create.
+    """Create and start a cluster with a fleet profile; `options` go to LocalCluster.create.
 
     A partitionable cluster sends all traffic between nodes through a proxy, which costs CPU.
     """
-    cluster = LocalCluster.create(path, separate_peer_ports=partitionable, **options)
+    cluster = LocalCluster.create(
+        path, separate_peer_ports=partitionable, with_fleet=True, **options
+    )
     with contextlib.ExitStack() as stack:
         proxy = stack.enter_context(PartitionProxy(cluster.config.nodes)) if partitionable else None
         yield FaultInjector(stack.enter_context(cluster), proxy)

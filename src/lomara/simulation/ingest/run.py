@@ -129,6 +129,7 @@ def run_ingest(options: IngestOptions) -> IngestReport:
             options.worker_count,
             insecure=options.insecure,
             group_commit=options.group_commit,
+            with_fleet=True,
             settings=settings,
         ) as cluster,
     ):

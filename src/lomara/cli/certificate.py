@@ -1,0 +1,62 @@
+"""`lomara certificate`: works offline, on the cluster directory."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from lomara.cli.options import DEFAULT_CLUSTER_DIRECTORY, ClusterDirectoryOption, JsonOption
+from lomara.cli.output import print_json, print_table
+
+app = typer.Typer(no_args_is_help=True, help="List and reissue certificates, without a cluster.")
+
+
+def _print_certificates(paths: list[Path], as_json: bool) -> None:
+    from lomara.security.certificates import get_certificate_identity, load_certificate
+
+    headers, rows = ("role", "name", "expiry", "serial", "path"), []
+    for path in paths:
+        certificate = load_certificate(path)
+        identity = get_certificate_identity(certificate)
+        expiry = certificate.not_valid_after_utc.isoformat()
+        rows.append((identity.role or "ca", identity.name, expiry, identity.serial, str(path)))
+    if as_json:
+        print_json([dict(zip(headers, row, strict=True)) for row in rows])
+    else:
+        print_table(headers, rows)
+
+
+@app.command("list")
+def list_certificates(
+    directory: ClusterDirectoryOption = DEFAULT_CLUSTER_DIRECTORY, as_json: JsonOption = False
+) -> None:
+    """Show when each certificate of the cluster directory expires."""
+    from lomara.deployment.initialize import ClusterDirectory
+    from lomara.deployment.reissue import list_certificate_paths
+
+    cluster = ClusterDirectory(directory)
+    authorities = [cluster.node_authority_path, cluster.client_authority_path]
+    _print_certificates([*list_certificate_paths(cluster), *authorities], as_json)
+
+
+@app.command("reissue")
+def reissue_certificates(
+    paths: Annotated[
+        list[Path] | None,
+        typer.Argument(
+            help="Profile directories, node directories or identity.crt files. "
+            "Default: those of the cluster directory."
+        ),
+    ] = None,
+    directory: ClusterDirectoryOption = DEFAULT_CLUSTER_DIRECTORY,
+    as_json: JsonOption = False,
+) -> None:
+    """Replace certificates, also expired ones. Their keys and identities stay the same."""
+    from lomara.deployment import reissue
+    from lomara.deployment.initialize import ClusterDirectory
+
+    _print_certificates(
+        reissue.reissue_certificates(ClusterDirectory(directory), paths or []), as_json
+    )
+    if not as_json:
+        print("Copy each identity.crt to its owner. A node uses it after its next restart.")

@@ -1,0 +1,68 @@
+"""New certificates for existing users and nodes, from the cluster directory alone."""
+
+from pathlib import Path
+
+from cryptography import x509
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.asymmetric import ec
+
+from lomara.deployment.initialize import ClusterDirectory
+from lomara.protocol.errors import LomaraError
+from lomara.runtime.files import write_file_atomically
+from lomara.security.certificates import (
+    BOX_LIFETIME,
+    NODE_LIFETIME,
+    USER_LIFETIME,
+    get_certificate_identity,
+    load_certificate,
+)
+from lomara.security.credentials import Credentials
+from lomara.security.identity import OPERATOR
+
+_LIFETIME_BY_ROLE = {"node": NODE_LIFETIME, "box": BOX_LIFETIME}
+
+
+def list_certificate_paths(directory: ClusterDirectory) -> list[Path]:
+    """Return the certificates of the cluster directory's own profiles and current nodes."""
+    nodes = [directory.get_node_directory(node.name) for node in directory.load_config().nodes]
+    owners = [directory.operator_directory, directory.fleet_directory, *nodes]
+    return [path for owner in owners if (path := Credentials(owner).certificate_path).exists()]
+
+
+def reissue_certificates(directory: ClusterDirectory, paths: list[Path]) -> list[Path]:
+    """Replace each certificate, or none if one is refused, and return their paths.
+
+    A path names a certificate file or its directory. Without paths, those of the cluster directory
+    are replaced, and a lost operator profile is created.
+    """
+    if not paths:
+        if not Credentials(directory.operator_directory).key_path.exists():
+            directory.create_profile(directory.operator_directory, OPERATOR)
+        paths = list_certificate_paths(directory)
+    paths = [Credentials(path).certificate_path if path.is_dir() else path for path in paths]
+    chains = [_sign_again(directory, path) for path in paths]
+    for path, chain_pem in zip(paths, chains, strict=True):
+        write_file_atomically(path, chain_pem.encode())
+    return paths
+
+
+def _sign_again(directory: ClusterDirectory, path: Path) -> str:
+    """Keep the key, the identity and the hosts, so no private key has to travel."""
+    certificate = load_certificate(path)
+    identity, public_key = get_certificate_identity(certificate), certificate.public_key()
+    try:
+        # Otherwise a user could send a self-made certificate that names any role.
+        certificate.verify_directly_issued_by(directory.load_authority(identity).certificate)
+    except (InvalidSignature, TypeError, ValueError) as error:
+        raise LomaraError(
+            "forbidden", f"{path} was not issued by the cluster of {directory.path}"
+        ) from error
+    if not identity.role or not isinstance(public_key, ec.EllipticCurvePublicKey):
+        raise LomaraError("invalid", f"{path}: expected the identity.crt of a user or a node")
+    hosts = []
+    if identity.role == "node":
+        directory.load_config().get_node(identity.name)  # A removed node gets no certificate.
+        names = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
+        hosts = [str(name.value) for name in names]
+    lifetime = _LIFETIME_BY_ROLE.get(identity.role, USER_LIFETIME)
+    return directory.sign_public_key(identity, public_key, lifetime, hosts)
