@@ -7,6 +7,7 @@ from collections.abc import Iterator
 
 from lomara.deployment.local import LocalCluster
 from lomara.runtime.children import start_child
+from lomara.security.identity import FLEET
 from lomara.simulation.models import ModelCatalog
 from lomara.simulation.workload import create_task_spec, load_workload
 
@@ -60,6 +61,7 @@ def run_training(cluster: LocalCluster) -> Iterator[None]:
             model = ModelCatalog(workload).create_initial_model(TASK_NAME)
             client.submit_task(create_task_spec(workload, workload.tasks[0]), bytes(model))
     profile = str(cluster.directory.fleet_directory)
+    cluster.directory.create_profile(cluster.directory.fleet_directory, FLEET)
     command = [sys.executable, "-m", "lomara", "fleet", str(path), "--profile", profile]
     with start_child(command, stdout=subprocess.DEVNULL) as fleet:
         try:
