@@ -13,10 +13,10 @@ from lomara.core.leases import get_answer
 from lomara.core.machine import apply_command
 from lomara.core.observer import StateObserver
 from lomara.core.state import ClusterState
+from lomara.leadership.credits import CreditLedger
 from lomara.leadership.formats import decode_snapshot, encode_snapshot
 from lomara.leadership.grants import GrantWriter
 from lomara.leadership.merging import MergeDispatcher
-from lomara.leadership.overload import OverloadDetector
 from lomara.protocol import link
 from lomara.protocol.box import Capacity, Evaluation, Hello, Receipt, Release, Resolve
 from lomara.protocol.errors import LomaraError
@@ -345,7 +345,7 @@ def test_composition_and_first_merge_are_distinct_orders(scenario):
     for name in ("x", "y"):
         scenario.submit(name, **FAMILY)
     orders = defaultdict(list)
-    dispatcher = MergeDispatcher(scenario.state, orders, OverloadDetector(scenario.state))
+    dispatcher = MergeDispatcher(scenario.state, orders, CreditLedger(scenario.state))
     dispatcher.plan(scenario.state.workers, {WORKER})
     scenario.compose("x")
     scenario.upload(scenario.grant("a", "x"))

@@ -4,13 +4,9 @@ import msgspec
 import pytest
 from support.leader import Leader
 
-from lomara.leadership import sessions
-from lomara.leadership.merging import (
-    ORDER_TIMEOUT_SECONDS,
-    OVERLOAD_FACTOR,
-)
-from lomara.leadership.overload import OVERLOAD_WINDOW_SECONDS
+from lomara.leadership.merging import ORDER_TIMEOUT_SECONDS
 from lomara.leadership.sessions import (
+    DELAY_HISTORY_SECONDS,
     SESSION_TIMEOUT_SECONDS,
     UNRESPONSIVE_SECONDS,
 )
@@ -39,12 +35,10 @@ class Failover(Leader):
         deliveries = self.collect_during_silence(link.MergeRound, nodes, seconds)
         return [node for node, _ in deliveries]
 
-    def start_merge(self, *, is_overloaded):
+    def start_merge(self):
         for node in "abc":
             self.connect(node)
         assert self.collect_mergers(0.25) == [self.preferred]
-        slow_nodes = "abc" if is_overloaded else [self.second, self.third]
-        assert self.collect_mergers_during_silence(slow_nodes, UNRESPONSIVE_SECONDS + 0.5) == []
 
 
 @pytest.fixture
@@ -87,49 +81,60 @@ def test_round_moves_when_its_inherited_merger_fails(leader):
     assert leader.collect_mergers(0.5) == [leader.preferred]
 
 
-def test_new_leader_of_a_large_fleet_waits_for_the_first_link_of_a_merger(leader, monkeypatch):
-    monkeypatch.setattr(sessions, "FIRST_LINK_SECONDS_PER_BOX", 3.0)
-    leader.connect(leader.preferred)
-    assert leader.collect_mergers(UNRESPONSIVE_SECONDS + 2) == []
+def test_new_leader_waits_for_the_first_link_of_a_merger_while_other_links_arrive(leader):
+    for node in (leader.preferred, leader.third):
+        leader.connect(node)
+        assert leader.collect_mergers(UNRESPONSIVE_SECONDS - 0.25) == []
 
     leader.connect(leader.second, (leader.round_id,))
 
     assert leader.collect_mergers(10) == [leader.second]
 
 
-@pytest.mark.parametrize(("is_overloaded", "expected_count"), [(False, 1), (True, 0)])
-def test_silent_merger_keeps_its_round_only_in_an_overload(leader, is_overloaded, expected_count):
-    leader.start_merge(is_overloaded=is_overloaded)
+@pytest.mark.parametrize(
+    ("symptom", "expected_count"), [("none", 1), ("queue", 0), ("silence", 0), ("old silence", 1)]
+)
+def test_silent_merger_keeps_its_round_only_if_it_is_known_to_be_slow(
+    leader, symptom, expected_count
+):
+    leader.start_merge()
+    if symptom == "queue":
+        leader.credits = link.Credits(1.0, 1.0, 2, queue_seconds=1.5)
+    elif symptom != "none":
+        assert leader.collect_mergers_during_silence([leader.preferred], 1.25) == []
+    leader.collect_mergers(DELAY_HISTORY_SECONDS + 1 if symptom == "old silence" else 1)
 
     mergers = leader.collect_mergers_during_silence([leader.preferred], UNRESPONSIVE_SECONDS + 2)
 
     assert len(mergers) == expected_count
 
 
-def test_dead_merger_loses_its_round_in_an_overload(leader):
-    leader.start_merge(is_overloaded=True)
+def test_slow_merger_loses_its_round_when_it_dies(leader):
+    leader.credits = link.Credits(1.0, 1.0, 2, queue_seconds=100.0)
+    leader.start_merge()
     del leader.sessions[leader.preferred]
 
     assert len(leader.collect_mergers(SESSION_TIMEOUT_SECONDS + 1)) == 1
 
 
-def test_order_timeout_is_longer_in_an_overload(leader):
-    leader.start_merge(is_overloaded=True)
-    start_time = leader.controller.state.time
+def test_workers_wait_longer_for_each_other_while_one_is_slow(leader):
+    leader.start_merge()
 
-    while leader.controller.state.time < start_time + ORDER_TIMEOUT_SECONDS * OVERLOAD_FACTOR - 10:
-        assert leader.collect_mergers_during_silence("abc", UNRESPONSIVE_SECONDS + 0.5) == []
-        assert leader.collect_mergers(1) == []
+    leader.credits = link.Credits(1.0, 1.0, 2, queue_seconds=100.0)
+    slow_directories = leader.collect_orders(link.Directory, 1)
+    leader.credits = None
+    later_directories = leader.collect_orders(link.Directory, DELAY_HISTORY_SECONDS + 1)
 
-    assert len(leader.collect_mergers(20)) == 1
+    assert [item.peer_timeout_seconds for item in slow_directories] == [SESSION_TIMEOUT_SECONDS] * 3
+    assert {item.peer_timeout_seconds for item in later_directories} == {
+        link.MIN_PEER_TIMEOUT_SECONDS
+    }
 
 
-def test_order_times_out_when_the_overload_has_ended(leader):
-    leader.start_merge(is_overloaded=True)
+def test_order_times_out(leader):
+    leader.start_merge()
 
-    mergers = leader.collect_mergers(max(OVERLOAD_WINDOW_SECONDS, ORDER_TIMEOUT_SECONDS) + 1)
-
-    assert len(mergers) == 1
+    assert len(leader.collect_mergers(ORDER_TIMEOUT_SECONDS + 1)) == 1
 
 
 def test_hello_is_compatible_with_a_release_that_lists_no_merges():

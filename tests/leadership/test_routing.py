@@ -4,6 +4,7 @@ from types import SimpleNamespace
 import pytest
 
 from lomara.core.state import ClusterState, Worker
+from lomara.leadership.credits import CreditLedger
 from lomara.leadership.routing import UploadRouter, assign_mergers
 from lomara.protocol.link import WorkerInfo
 
@@ -22,7 +23,7 @@ class Fleet:
     def __init__(self, worker_count: int, spool_bytes: int = 10**15) -> None:
         self.state = create_state(worker_count, spool_bytes)
         self.names = list(self.state.workers)
-        self.router = UploadRouter(self.state)
+        self.router = UploadRouter(self.state, CreditLedger(self.state).has_credit)
 
     def add_job(self, name: str, upload_bytes: int, last_update_count: int = 0) -> None:
         self.state.jobs[name] = SimpleNamespace(
@@ -88,7 +89,7 @@ def test_heavy_jobs_rarely_share_a_worker_and_a_failover_overloads_none() -> Non
 
     pairs_by_term = []
     for _ in range(2):
-        fleet.router = UploadRouter(fleet.state)
+        fleet.router = UploadRouter(fleet.state, CreditLedger(fleet.state).has_credit)
         pairs_by_term.append(
             {(name, *fleet.route_leases(name, [None], 8.0)) for name in job_names * 300}
         )

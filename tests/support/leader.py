@@ -16,6 +16,7 @@ MODEL_ID = "0-model"
 class Leader:
     def __init__(self):
         self.controller = Controller(ClusterState(copy_count=2))
+        self.credits = None  # What every worker advertises.
         self._sequences = itertools.count(1)
         self.sessions = {}  # Of the workers that send heartbeats, by node.
         for node in "abc":
@@ -38,7 +39,7 @@ class Leader:
         self.sessions.clear()
 
     def report(self, node, *reports):
-        frame = link.ReportFrame(next(self._sequences), list(reports))
+        frame = link.ReportFrame(next(self._sequences), list(reports), self.credits)
         self.controller.receive(f"{node}/0", self.sessions[node], frame)
 
     def join_box(self, name):

@@ -33,6 +33,7 @@ def _print_status(status: ClusterStatus) -> None:
             "tasks": f"{status.task_count}, with {status.lease_count} running leases",
             "blobs": f"{status.blob_count}, {status.under_replicated_blob_count} with fewer than "
             f"{status.copy_count} copies",
+            "servers": _describe_servers(status),
         }
     )
     print()
@@ -52,6 +53,14 @@ def _print_status(status: ClusterStatus) -> None:
     )
     for advice in status.advice:
         print_warning(advice)
+
+
+def _describe_servers(status: ClusterStatus) -> str:
+    load = max((worker.load for worker in status.workers), default=0.0)
+    reserved = format_size(sum(worker.reserved_bytes for worker in status.workers))
+    spool = format_size(sum(worker.spool_bytes for worker in status.workers))
+    limit = f"; they limit the fleet by {status.server_limit}" if status.server_limit else ""
+    return f"busiest worker at {load:.0%}, {reserved} of {spool} spool reserved{limit}"
 
 
 def list_sites(profile: ProfileOption = None, as_json: JsonOption = False) -> None:

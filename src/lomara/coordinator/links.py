@@ -27,7 +27,12 @@ class WorkerLink:
         self.sender = asyncio.create_task(self._send_frames())
 
     def send_orders(
-        self, cluster_time: float, committed_sequence: int, orders: list[Order], interval: float
+        self,
+        cluster_time: float,
+        committed_sequence: int,
+        orders: list[Order],
+        interval: float,
+        wall_time: float | None = None,
     ) -> None:
         """Call after every commit. Orders within `interval` of a frame wait for a later call."""
         self._orders += orders
@@ -38,7 +43,9 @@ class WorkerLink:
             self.close()
         elif now - self._last_send_time >= interval:
             self._last_send_time = now
-            frame = OrderFrame(self.session, cluster_time, committed_sequence, self._orders)
+            frame = OrderFrame(
+                self.session, cluster_time, committed_sequence, self._orders, wall_time
+            )
             self._frames.put_nowait(_encoder.encode(frame))
             self._orders = []
 

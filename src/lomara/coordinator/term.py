@@ -227,12 +227,13 @@ class Term:
         batch = encode_batch(commands)
         self._batch_cpu_time = time.thread_time()
         self._batch_started.set()
+        wall_time = time.time()
 
         await self._append_while_planning(epoch, index, batch)
 
         interval = FRAME_INTERVAL_TOLERANCE * get_frame_interval(len(state.workers))
         for link, committed_sequence, link_orders in deliveries:
-            link.send_orders(batch_time, committed_sequence, link_orders, interval)
+            link.send_orders(batch_time, committed_sequence, link_orders, interval, wall_time)
         _resolve_waiters(self._commit_waiters[:waiter_count], committed=True)
         del self._commit_waiters[:waiter_count]
         if snapshot:

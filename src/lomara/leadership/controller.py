@@ -21,19 +21,22 @@ from lomara.core.commands import (
 )
 from lomara.core.context import Context
 from lomara.core.machine import apply_command
-from lomara.core.state import ClusterState, Lease
+from lomara.core.observer import ObserverPair
+from lomara.core.state import ClusterState, Job, Lease
 from lomara.grouping.decision import decide_split
+from lomara.leadership.credits import CreditLedger
 from lomara.leadership.expiry import ExpiryQueue
 from lomara.leadership.formats import decode_snapshot, encode_snapshot
 from lomara.leadership.grants import GrantWriter
 from lomara.leadership.merging import MergeDispatcher
-from lomara.leadership.overload import OverloadDetector
+from lomara.leadership.relocation import LeaseRelocator
 from lomara.leadership.repair import Repairer
 from lomara.leadership.retirement import BoxRetirement
 from lomara.leadership.routing import UploadRouter
 from lomara.leadership.scheduler_guard import SchedulerGuard
 from lomara.leadership.sessions import SessionMonitor, create_directory
-from lomara.protocol.api import ShareStatus
+from lomara.leadership.shortage import CreditAllocator
+from lomara.protocol.api import ServerResource, ShareStatus
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import (
     CopyLost,
@@ -78,7 +81,8 @@ class Controller:
     def __init__(self, state: ClusterState, saved_scheduler: bytes | None = None) -> None:
         self.state = state
         self.scheduler_guard = SchedulerGuard(state, saved_scheduler)
-        self._context = Context(state, self.scheduler_guard)
+        self.credits = CreditLedger(state)
+        self._context = Context(state, ObserverPair(self.scheduler_guard, self.credits))
         self._commands: list[Command] = []
         self._granted: list[Lease] = []
         self._directory: Directory | None = None
@@ -87,13 +91,13 @@ class Controller:
         self._expiry = ExpiryQueue(state)
         self._retirement = BoxRetirement(state)
         self._grants = GrantWriter(state)
-        self._router = UploadRouter(state)
-        self._overload = OverloadDetector(state)
-        self.sessions = SessionMonitor(state, self._overload)
-        self._merger = MergeDispatcher(state, self._context.orders, self._overload)
+        self._router = UploadRouter(state, self.credits.has_credit)
+        self._allocator = CreditAllocator(state, self.credits, self._explain_scheduled_share)
+        self._relocator = LeaseRelocator(state, self.credits, self._choose_successor)
+        self.sessions = SessionMonitor(state)
+        self._merger = MergeDispatcher(state, self._context.orders, self.credits)
         self._repairer = Repairer(self._context)
         self._deletion_time = 0.0
-        self._is_suspended = False
         self.has_more_decisions = False
         self.has_more_grants = False  # The last plan granted leases, and has more decisions.
 
@@ -112,7 +116,17 @@ class Controller:
     def scheduler(self) -> Scheduler:
         return self.scheduler_guard.get_scheduler()
 
+    def get_server_limit(self) -> ServerResource | None:
+        """Return the servers' resource that limits the fleet. Only a leader knows it."""
+        return self._allocator.resource or ("merges" if self._merger.waiting_count else None)
+
     def explain_share(self, task_name: str) -> ShareStatus:
+        share, allocator = self._explain_scheduled_share(task_name), self._allocator
+        if allocator.is_limited(job_name := self.state.tasks[task_name].job):
+            share.reason = allocator.describe_limit(job_name)
+        return share
+
+    def _explain_scheduled_share(self, task_name: str) -> ShareStatus:
         """Answer even without a scheduler, so that the task that breaks it can be cancelled."""
         try:
             return self.scheduler.explain(task_name)
@@ -173,7 +187,9 @@ class Controller:
         worker = self.state.workers.get(worker_name)
         if worker is None or worker.session != session:
             return
-        self.sessions.record_frame(worker_name)
+        if frame.credits is not None:
+            self.credits.accounts[worker_name].credits = frame.credits
+        self.sessions.record_frame(worker_name, frame.credits.queue_seconds if frame.credits else 0)
         if frame.sequence <= worker.last_sequence:
             return
         logged_reports = [report for report in frame.reports if type(report) is not Inventory]
@@ -198,23 +214,33 @@ class Controller:
         if box_names := self._retirement.find_retired_boxes():
             self.apply(RemoveBoxes(box_names))
         self._plan_splits()
-        merge_workers = self.sessions.get_merge_workers(responsive_workers)
-        self._merger.plan(merge_workers, self.sessions.linked_workers)
+        self._merger.plan(responsive_workers, self.sessions.linked_workers)
         self._repairer.plan(responsive_workers)
         self._router.plan(responsive_workers)
-        if self._check_suspension():
-            self.scheduler_guard.follow()
-        else:
-            self._plan_leases(should_stop)
+        self._allocator.plan(self._router.pool.values())
+        for move in self._relocator.generate_moves():
+            self.apply(move)
+            self._granted.append(self.credits.accounts[move.upload_worker].leases[move.lease])
+        self._plan_leases(should_stop)
 
-    def _check_suspension(self) -> bool:
-        """Return whether grants are suspended, and log each change."""
-        is_suspended = self._overload.should_suspend_grants()
-        if is_suspended != self._is_suspended:
-            self._is_suspended = is_suspended
-            change = "suspended: the workers are overloaded" if is_suspended else "resumed"
-            logger.warning("grants are %s", change)
-        return is_suspended
+    def _choose_successor(self, job: Job, lease: Lease) -> str | None:
+        """A running lease needs only spool: its work is lost if it waits for other credits."""
+        home_worker, pool = self.state.boxes[lease.box].worker, self._router.pool
+        candidates = (
+            name
+            for name in sorted(pool, key=lambda name: name != home_worker)
+            if self.credits.has_spool(name, lease.upload_bytes)
+        )
+        return next(candidates, None)
+
+    def _choose_upload_worker(self, job: Job, grant: GrantLease) -> str | None:
+        worker_name = None
+        if not self._allocator.is_at_limit(job.name):
+            home_worker = self.state.boxes[grant.box].worker
+            worker_name = self._router.choose_worker(job, grant.uplink_mbps, home_worker)
+        if worker_name is None:
+            self._allocator.record_refusal(job.name)
+        return worker_name
 
     def _plan_splits(self) -> None:
         for job in [job for job in self.state.jobs.values() if job.summaries]:
@@ -234,8 +260,7 @@ class Controller:
                 self.apply(decision)
                 continue
             job = state.jobs[decision.job]
-            home_worker = state.boxes[decision.box].worker
-            upload_worker = self._router.choose_worker(job, decision.uplink_mbps, home_worker)
+            upload_worker = self._choose_upload_worker(job, decision)
             if upload_worker is None:
                 scheduler.defer_job(job)
                 continue
@@ -262,7 +287,7 @@ class Controller:
             context.orders[worker_name].append(order)
         self._granted.clear()
         context.resliced_boxes.clear()
-        directory = create_directory(self.state)
+        directory = create_directory(self.state, self.sessions.get_peer_timeout_seconds())
         recipients = self._new_links if directory == self._directory else self.state.workers
         for worker_name in recipients:
             context.orders[worker_name].insert(0, directory)

@@ -1,7 +1,6 @@
 """Assigning each job's accumulation, compaction and merge to a worker."""
 
 import logging
-import math
 from collections import Counter, defaultdict
 from collections.abc import Collection, Set
 from dataclasses import dataclass, field
@@ -12,7 +11,7 @@ from lomara.core.blobs import get_blob
 from lomara.core.bounds import compute_integer_limits
 from lomara.core.jobs import get_optimizer
 from lomara.core.state import ClusterState, Job, Round, Worker
-from lomara.leadership.overload import OverloadDetector
+from lomara.leadership.credits import CreditLedger
 from lomara.leadership.routing import assign_mergers
 from lomara.protocol.link import (
     AccumulateSums,
@@ -40,10 +39,6 @@ HINT_INTERVAL_SECONDS = 2.0
 HINT_SECONDS_PER_SMALL_SUM = 0.015  # Such sums are quick to add at the seal, and many to list.
 RETRY_DELAY_SECONDS = 0.2
 ORDER_TIMEOUT_SECONDS = 60.0
-# Orders and their repetitions can sustain an overload by themselves. During one, a worker runs
-# few merges at once, and the factor applies to timeouts, hint intervals and compacted sum counts.
-MAX_OVERLOAD_MERGE_COUNT = 2
-OVERLOAD_FACTOR = 5
 
 logger = logging.getLogger(__name__)
 
@@ -67,12 +62,12 @@ class Assignment:
 
 class MergeDispatcher:
     def __init__(
-        self, state: ClusterState, orders: defaultdict[str, list[Order]], overload: OverloadDetector
+        self, state: ClusterState, orders: defaultdict[str, list[Order]], credits: CreditLedger
     ) -> None:
         self._state = state
         self._orders = orders
-        self._overload = overload
-        self._overload_factor = 1  # Of the current plan.
+        self._credits = credits
+        self.waiting_count = 0  # Of the merges that the last plan found no credit for.
         self._assignments: dict[str, Assignment] = {}
         self._preferred_workers: dict[str, str] = {}  # By job name.
         self._preference_worker_names: set[str] = set()
@@ -102,14 +97,12 @@ class MergeDispatcher:
             if assignment.worker == worker_name and report.round_id in round_ids:
                 logger.warning("job %s failed on %s: %s", job_name, worker_name, report.message)
                 assignment.failed_workers.add(worker_name)
-                self._overload.failed_jobs.record_symptom(job_name)
 
     def plan(self, workers: dict[str, Worker], linked_workers: Set[str]) -> None:
         """`workers` may have merges, and linked_workers have connected in this term."""
         state = self._state
         if not workers:
             return
-        self._overload_factor = OVERLOAD_FACTOR if self._overload.is_overloaded else 1
         for job_name in self._assignments.keys() - state.jobs.keys():
             del self._assignments[job_name]
         self._refresh_preferences(workers)
@@ -138,10 +131,12 @@ class MergeDispatcher:
         self, waiting: list[tuple[Job, Assignment]], merge_counts: Counter[str]
     ) -> None:
         """A round that failed goes behind the others, so that it cannot keep them waiting."""
-        max_count = MAX_OVERLOAD_MERGE_COUNT if self._overload.is_overloaded else math.inf
+        self.waiting_count = len(waiting)
         waiting.sort(key=lambda item: max(item[0].open_round.open_time, item[1].start_time))
         for job, assignment in waiting:
-            if merge_counts[assignment.worker] < max_count:
+            credits = self._credits.accounts[assignment.worker].credits
+            if merge_counts[assignment.worker] < credits.merge_count:
+                self.waiting_count -= 1
                 merge_counts[assignment.worker] += 1
                 assignment.final_round_id = (job.sealed_round or job.open_round).id
                 assignment.final_order_time = self._state.time
@@ -150,8 +145,7 @@ class MergeDispatcher:
                 )
 
     def _has_timed_out(self, order_time: float) -> bool:
-        timeout_seconds = ORDER_TIMEOUT_SECONDS * self._overload_factor
-        return self._state.time > order_time + timeout_seconds * self._state.time_scale
+        return self._state.time > order_time + ORDER_TIMEOUT_SECONDS * self._state.time_scale
 
     def _refresh_preferences(self, workers: dict[str, Worker]) -> None:
         state = self._state
@@ -198,10 +192,10 @@ class MergeDispatcher:
         return assignment
 
     def _create_hint(self, job: Job, assignment: Assignment) -> AccumulateSums | CompactSums | None:
-        state, current, factor = self._state, job.open_round, self._overload_factor
+        state, current = self._state, job.open_round
         position = (current.id, current.sums[-1].end_index)
         threshold = min(
-            MAX_COMPACTION_SUM_COUNT * factor,
+            MAX_COMPACTION_SUM_COUNT,
             max(MIN_COMPACTION_SUM_COUNT, COMPACTION_BYTES // job.download_bytes),
         )
         is_compacting = assignment.compacting > (current.id, current.sums[0].end_index) and (
@@ -220,7 +214,7 @@ class MergeDispatcher:
         assignment.hinted = position
         small_count = len(current.sums) if job.download_bytes < MIN_PROMPT_HINT_BYTES else 0
         interval = max(HINT_INTERVAL_SECONDS, HINT_SECONDS_PER_SMALL_SUM * small_count)
-        assignment.next_hint_time = state.time + interval * factor * state.time_scale
+        assignment.next_hint_time = state.time + interval * state.time_scale
         inputs = self._create_inputs(job, current)
         if len(inputs.sums) >= threshold:
             workers = [worker.info for worker in state.workers.values()]

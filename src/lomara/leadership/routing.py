@@ -46,24 +46,22 @@ class UploadRouter:
     has_credit(worker_name, size) says whether the worker can take an upload of `size` bytes.
     """
 
-    def __init__(
-        self, state: ClusterState, has_credit: Callable[[str, int], bool] | None = None
-    ) -> None:
+    def __init__(self, state: ClusterState, has_credit: Callable[[str, int], bool]) -> None:
         self._state = state
-        self._has_credit = has_credit or self._has_space
-        self._pool: dict[str, Worker] = {}
+        self._has_credit = has_credit
+        self.pool: dict[str, Worker] = {}
         self._reserved_bytes = 0  # Of the pool.
         self._routes: dict[str, list[str]] = {}  # The workers that each job fills, in order.
 
     def plan(self, pool: dict[str, Worker]) -> None:
         """Call before each pass of choose_worker, with the workers that it may choose."""
         state = self._state
-        self._pool = {
+        self.pool = {
             name: worker
             for name, worker in pool.items()
             if worker.info.node not in state.draining_nodes
         }
-        self._reserved_bytes = sum(worker.reserved_bytes for worker in self._pool.values())
+        self._reserved_bytes = sum(worker.reserved_bytes for worker in self.pool.values())
         for job_name in self._routes.keys() - state.jobs.keys():
             del self._routes[job_name]
 
@@ -71,7 +69,7 @@ class UploadRouter:
         self, job: Job, uplink_mbps: float, home_worker: str | None = None
     ) -> str | None:
         """Return None if no worker of the pool has credit for another upload of the job."""
-        pool = self._pool
+        pool = self.pool
         if not pool:
             return None
         size = job.upload_bytes if job.demand == "train" else 0
@@ -100,17 +98,13 @@ class UploadRouter:
         """Compare a handshake with one update's part of a sum, were all leases to stay home."""
         # A round's first grants find no lease, so the last round measures the job too.
         last_count = self._state.tasks[job.tasks[0]].versions[-1].update_count
-        sum_size = 1 + HOLD_FRACTION * max(len(job.leases), last_count) / len(self._pool)
+        sum_size = 1 + HOLD_FRACTION * max(len(job.leases), last_count) / len(self.pool)
         return (size + SUM_OVERHEAD_BYTES) / sum_size < HANDSHAKE_BYTES
 
     def _generate_candidates(self, job_name: str, home_worker: str | None) -> Iterator[str]:
         if home_worker is not None:
             yield home_worker
-        yield from self._routes[job_name] or rank_workers(job_name, self._pool)[:1]
+        yield from self._routes[job_name] or rank_workers(job_name, self.pool)[:1]
 
     def _sort_by_load(self) -> list[str]:
-        return sorted(self._pool, key=lambda name: self._pool[name].reserved_bytes)
-
-    def _has_space(self, worker_name: str, size: int) -> bool:
-        worker = self._pool[worker_name]
-        return worker.reserved_bytes + size <= worker.info.spool_bytes
+        return sorted(self.pool, key=lambda name: self.pool[name].reserved_bytes)

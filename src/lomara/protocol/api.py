@@ -39,6 +39,7 @@ HTTP_STATUS_BY_CODE: dict[ErrorCode, int] = {
 PageSize = Annotated[int, Meta(ge=1, le=MAX_PAGE_SIZE)]
 CertificateRequestPem = Annotated[str, Meta(max_length=16384)]
 UserRole = Literal["operator", "member", "site_admin", "monitor"]
+ServerResource = Literal["spool", "leases", "bytes", "merges"]
 RevocationKind = Literal["serial", "box", "site", "user"]
 
 
@@ -77,6 +78,13 @@ class WorkerStatus(Struct):
     box_count: int
     reserved_bytes: int  # Unfinished uploads that are routed to this worker.
     spool_bytes: int
+    # The worker's credits: what it measured that it can serve, if leases or bytes were its only
+    # work, per real second. None until the leader has heard them.
+    leases_per_second: float | None = None
+    bytes_per_second: float | None = None
+    merge_count: int | None = None
+    load: float = 0.0  # The fraction of its lease and byte credits that running leases consume.
+    queue_seconds: float = 0.0  # Real seconds for which new transfers and sums wait.
 
 
 class NodeStatus(Struct):
@@ -108,6 +116,7 @@ class ClusterStatus(Struct):
     blob_count: int
     under_replicated_blob_count: int
     advice: list[str]  # What only an operator can resolve, with the command to run.
+    server_limit: ServerResource | None = None  # The servers' resource that limits the fleet now.
 
 
 class SiteStatus(Struct):

@@ -20,6 +20,8 @@ LINK_HEARTBEAT_SECONDS = 0.1
 LINK_TIMEOUT_SECONDS = 3.0
 # The part of a lease's duration for which a worker holds its update, so that others share its sum.
 HOLD_FRACTION = 0.2
+# Real seconds without progress after which a worker gives up on another, unless some are slow.
+MIN_PEER_TIMEOUT_SECONDS = 2
 # A frame costs the leader as much as a lease does, so a larger cluster's links are paced.
 _MAX_UNPACED_WORKER_COUNT = 16
 _FRAME_INTERVAL_SECONDS_PER_WORKER = 0.002
@@ -42,6 +44,18 @@ class WorkerInfo(Record):
     bulk_address: str  # host:port, for boxes.
     peer_address: str  # host:port of the bulk port, for other nodes.
     spool_bytes: int
+
+
+class Credits(Record):
+    """What a worker has measured that it can serve. Durations are real seconds.
+
+    Leases and bytes share the worker's time: each rate holds if the other is zero.
+    """
+
+    leases_per_second: float
+    bytes_per_second: float  # Downloads and uploads together.
+    merge_count: int  # At once.
+    queue_seconds: float = 0.0  # How long new transfers and sums have recently waited.
 
 
 # Reports, from a worker to the leader.
@@ -180,6 +194,7 @@ class Directory(Tagged):
     revoked_serials: list[str]
     revoked_boxes: list[str]
     revoked_sites: list[str]
+    peer_timeout_seconds: int = MIN_PEER_TIMEOUT_SECONDS
 
 
 class LeaseTerms(Record):
@@ -375,6 +390,7 @@ class ReportFrame(Record):
 
     sequence: int  # From 1 in each session.
     reports: list[Report]
+    credits: Credits | None = None  # Not logged: a new leader hears them in the first frame.
 
 
 class OrderFrame(Record):
@@ -388,3 +404,4 @@ class OrderFrame(Record):
     time: float  # Cluster time.
     committed_sequence: int
     orders: list[Order]
+    wall_time: float | None = None  # Unix seconds at which the last batch was proposed.

@@ -16,6 +16,10 @@ class WorkloadClock:
         """Return workload seconds; 0 during the warm-up before start_time."""
         return max(0.0, (time.monotonic() - self._monotonic_start) * self.time_scale)
 
+    def convert_time(self, wall_time: float) -> float:
+        """Return the workload time of a Unix time."""
+        return (wall_time - self.start_time) * self.time_scale
+
     def get_delay(self, workload_time: float) -> float:
         """Return the real seconds until workload_time, or 0 if it has passed."""
         return max(0.0, self._monotonic_start + workload_time / self.time_scale - time.monotonic())

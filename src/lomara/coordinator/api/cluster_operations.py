@@ -6,14 +6,28 @@ from lomara.config import NodeConfig
 from lomara.coordinator.api.calls import Action, Call, Change, Query
 from lomara.coordinator.dashboard.history import ShareSample, create_sample
 from lomara.core.commands import SetDraining
-from lomara.core.state import ClusterState
+from lomara.core.state import ClusterState, Worker
+from lomara.leadership.controller import Controller
+from lomara.leadership.credits import UNLIMITED_CREDITS, Account
 from lomara.leadership.repair import find_under_replicated
 from lomara.protocol import api
 from lomara.protocol.errors import LomaraError
 
+_LIMIT_ADVICE: dict[api.ServerResource, str] = {
+    "spool": "the spool is fully reserved. Free or add disk space for spool_directory, raise "
+    "spool_budget_mb in node.toml if it is set, or add a node with `lomara cluster add`.",
+    "leases": "the workers serve all the leases per second that they can. Add workers, or add a "
+    "node with `lomara cluster add`.",
+    "bytes": "the workers move all the bytes per second that they can. Use a smaller `encoding`, "
+    "or add a node with `lomara cluster add`.",
+    "merges": "rounds wait for a worker to merge them. Add workers, or add a node with "
+    "`lomara cluster add`.",
+}
 
-def summarize_cluster(state: ClusterState, node: NodeConfig) -> api.ClusterStatus:
+
+def summarize_cluster(controller: Controller, node: NodeConfig) -> api.ClusterStatus:
     """Describe the state. The caller fills in the coordinators' roles and advice."""
+    state, server_limit = controller.state, controller.get_server_limit()
     blob_counts: Counter[str] = Counter()
     blob_bytes: Counter[str] = Counter()
     draining_nodes = set(state.draining_nodes)
@@ -24,6 +38,9 @@ def summarize_cluster(state: ClusterState, node: NodeConfig) -> api.ClusterStatu
     under_replicated = find_under_replicated(state)
     lost_count = sum(not blob.copies for blob in under_replicated)
     worker_counts = Counter(worker.info.node for worker in state.workers.values())
+    advice = _list_storage_advice(state, len(worker_counts.keys() - draining_nodes), lost_count)
+    if server_limit:
+        advice.append(f"The servers limit the fleet: {_LIMIT_ADVICE[server_limit]}")
     return api.ClusterStatus(
         node=node.name,
         leader=state.leader,
@@ -43,14 +60,7 @@ def summarize_cluster(state: ClusterState, node: NodeConfig) -> api.ClusterStatu
             for spec in node.cluster.nodes
         ],
         workers=[
-            api.WorkerStatus(
-                name=name,
-                node=worker.info.node,
-                control_address=worker.info.control_address,
-                box_count=len(worker.boxes),
-                reserved_bytes=worker.reserved_bytes,
-                spool_bytes=worker.info.spool_bytes,
-            )
+            _describe_worker(worker, controller.credits.accounts[name])
             for name, worker in sorted(state.workers.items())
         ],
         box_count=len(state.boxes),
@@ -59,8 +69,27 @@ def summarize_cluster(state: ClusterState, node: NodeConfig) -> api.ClusterStatu
         lease_count=sum(state.tasks[job.tasks[0]].running_count for job in state.jobs.values()),
         blob_count=len(state.blobs),
         under_replicated_blob_count=len(under_replicated),
-        advice=_list_storage_advice(state, len(worker_counts.keys() - draining_nodes), lost_count),
+        advice=advice,
+        server_limit=server_limit,
     )
+
+
+def _describe_worker(worker: Worker, account: Account) -> api.WorkerStatus:
+    info, credits = worker.info, account.credits
+    status = api.WorkerStatus(
+        name=info.name,
+        node=info.node,
+        control_address=info.control_address,
+        box_count=len(worker.boxes),
+        reserved_bytes=worker.reserved_bytes,
+        spool_bytes=info.spool_bytes,
+    )
+    if credits is not UNLIMITED_CREDITS:
+        status.leases_per_second = credits.leases_per_second
+        status.bytes_per_second = credits.bytes_per_second
+        status.merge_count = credits.merge_count
+        status.load, status.queue_seconds = max(0.0, account.load), credits.queue_seconds
+    return status
 
 
 def _list_storage_advice(
@@ -81,7 +110,7 @@ def _list_storage_advice(
 
 
 def get_status(call: Call) -> api.ClusterStatus:
-    return summarize_cluster(call.state, call.node)
+    return summarize_cluster(call.controller, call.node)
 
 
 def sample_shares(call: Call) -> ShareSample:

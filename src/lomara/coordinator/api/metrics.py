@@ -1,6 +1,7 @@
 """Prometheus metrics: this process's own, and the cluster's as its replica knows them."""
 
 from collections.abc import Iterator
+from typing import get_args
 
 from prometheus_client import CollectorRegistry, Counter, Histogram, ProcessCollector
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
@@ -69,10 +70,12 @@ class ApiMetrics(Collector):
         )
         # A replica without a quorum would contradict the others with stale values.
         if driver.leader is not None:
-            status = summarize_cluster(driver.controller.state, self._node)
+            status = summarize_cluster(driver.controller, self._node)
             yield from _collect_cluster_metrics(status)
             yield from _collect_node_metrics(status, self._node)
             yield from _collect_task_metrics(driver.controller, is_leader=driver.is_leader)
+            if driver.is_leader:
+                yield from _collect_credit_metrics(status)
 
 
 def _collect_cluster_metrics(status: api.ClusterStatus) -> Iterator[Metric]:
@@ -108,6 +111,24 @@ def _collect_node_metrics(status: api.ClusterStatus, config: NodeConfig) -> Iter
     ):
         values = {worker.name: getattr(worker, attribute) for worker in workers}
         yield _create_gauges(name, description, "worker", values)
+
+
+def _collect_credit_metrics(status: api.ClusterStatus) -> Iterator[Metric]:
+    yield _create_gauges(
+        "server_limit",
+        "1 while this resource of the servers limits the fleet.",
+        "resource",
+        {resource: resource == status.server_limit for resource in get_args(api.ServerResource)},
+    )
+    workers = [worker for worker in status.workers if worker.merge_count is not None]
+    for attribute, description in (
+        ("load", "The fraction of the lease and byte credits that is consumed."),
+        ("leases_per_second", "Lease credits."),
+        ("bytes_per_second", "Byte credits."),
+        ("queue_seconds", "Real seconds for which new transfers and sums wait."),
+    ):
+        values = {worker.name: getattr(worker, attribute) for worker in workers}
+        yield _create_gauges(f"worker_{attribute}", description, "worker", values)
 
 
 _TASK_GAUGES = {

@@ -1,0 +1,168 @@
+"""Measures a worker's load, derives its credits, and queues new transfers behind all other work.
+
+See journal/credits.md.
+"""
+
+import asyncio
+import contextlib
+import math
+import time
+from collections import deque
+from collections.abc import Iterator
+
+from lomara.protocol.link import Credits
+
+# The capacity that a worker assumes until it has been busy, if leases or bytes were its only work.
+# Measurements scale both by one factor.
+NOMINAL_LEASES_PER_SECOND = 1000.0
+NOMINAL_BYTES_PER_SECOND = 1e9
+# An upload is also validated, summed and stored, so it is this part of a lease's cost.
+UPLOAD_COST_FRACTION = 2 / 3
+
+# Real seconds.
+TICK_SECONDS = 0.05
+# A new transfer waits while the event loop is later than this.
+MAX_LAG_SECONDS = 0.1
+SAMPLE_SECONDS = 0.5
+COST_HISTORY_SECONDS = 10.0
+DELAY_HISTORY_SECONDS = 2.0
+# With a queue of this length the credits equal the measured capacity. They halve when it is
+# HALVING_DELAY_SECONDS longer.
+TARGET_DELAY_SECONDS = 1.0
+HALVING_DELAY_SECONDS = 10.0
+
+# The nominal capacity counts as much as a steady load of this fraction of it.
+_PRIOR_WORK = 0.02
+MIN_MERGE_COUNT = 2
+MAX_MERGE_COUNT = 32
+
+
+class CreditEstimator:
+    """Fits utilization = cost * work by least squares. Work is in units of nominal capacity.
+
+    A sample without transfers has no weight, so neither idle costs nor a mass reconnection shrink
+    the credits.
+    """
+
+    def __init__(self) -> None:
+        self._mean_product = 0.0  # Of work and utilization.
+        self._mean_square = 0.0  # Of work.
+        self._delay_seconds = 0.0
+
+    def add_sample(
+        self, seconds: float, work: float, utilization: float, delay_seconds: float
+    ) -> None:
+        step = -math.expm1(-seconds / COST_HISTORY_SECONDS)
+        self._mean_product += step * (work * utilization - self._mean_product)
+        self._mean_square += step * (work * work - self._mean_square)
+        step = -math.expm1(-seconds / DELAY_HISTORY_SECONDS)
+        self._delay_seconds += step * (delay_seconds - self._delay_seconds)
+
+    def compute_credits(self) -> Credits:
+        prior = _PRIOR_WORK**2
+        capacity = (self._mean_square + prior) / (self._mean_product + prior)
+        excess_seconds = self._delay_seconds - TARGET_DELAY_SECONDS
+        capacity /= 1 + excess_seconds / HALVING_DELAY_SECONDS
+        merge_count = MAX_MERGE_COUNT / (1 + self._delay_seconds / TARGET_DELAY_SECONDS)
+        return Credits(
+            capacity * NOMINAL_LEASES_PER_SECOND,
+            capacity * NOMINAL_BYTES_PER_SECOND,
+            max(MIN_MERGE_COUNT, round(merge_count)),
+            self._delay_seconds,
+        )
+
+
+class LoadMonitor:
+    """Heartbeats, commits and merges never wait here, so a queue delays only new transfers."""
+
+    def __init__(self) -> None:
+        self._estimator = CreditEstimator()
+        self.credits = self._estimator.compute_credits()
+        self._tick_time = time.monotonic()  # When the next tick is due.
+        self._work = 0.0  # In this sample.
+        # (arrival time, future) of the transfers that wait. Uploads go first.
+        self._uploads: deque[tuple[float, asyncio.Future[None]]] = deque()
+        self._downloads: deque[tuple[float, asyncio.Future[None]]] = deque()
+        self._has_queue = asyncio.Event()
+        self._commit_wait_times: dict[object, float] = {}  # In arrival order.
+
+    @property
+    def is_congested(self) -> bool:
+        """Whether a new transfer must call wait_for_admission."""
+        return self._has_queue.is_set() or self._get_lag_seconds() > MAX_LAG_SECONDS
+
+    async def wait_for_admission(self, *, is_upload: bool) -> None:
+        future = asyncio.get_running_loop().create_future()
+        (self._uploads if is_upload else self._downloads).append((time.monotonic(), future))
+        self._has_queue.set()
+        await future
+
+    def record_transfer(self, *, is_upload: bool) -> None:
+        fraction = UPLOAD_COST_FRACTION if is_upload else 1 - UPLOAD_COST_FRACTION
+        self._work += fraction / NOMINAL_LEASES_PER_SECOND
+
+    def record_bytes(self, byte_count: int, *, is_upload: bool) -> None:
+        """The leader charges a lease for its bytes in both directions, so the mean factor is 1."""
+        fraction = UPLOAD_COST_FRACTION if is_upload else 1 - UPLOAD_COST_FRACTION
+        self._work += 2 * fraction * byte_count / NOMINAL_BYTES_PER_SECOND
+
+    @contextlib.contextmanager
+    def measure_commit_wait(self) -> Iterator[None]:
+        """Enclose a sum's wait for earlier ones, which shows a saturated disk or network."""
+        key = object()
+        self._commit_wait_times[key] = time.monotonic()
+        try:
+            yield
+        finally:
+            del self._commit_wait_times[key]
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self._run_admissions())
+            while True:
+                await self._take_sample()
+
+    def _get_lag_seconds(self) -> float:
+        return time.monotonic() - self._tick_time
+
+    def _get_queue_seconds(self) -> float:
+        now = time.monotonic()
+        arrival_times = [queue[0][0] for queue in (self._uploads, self._downloads) if queue]
+        return now - min([next(iter(self._commit_wait_times.values()), now), *arrival_times])
+
+    async def _take_sample(self) -> None:
+        start_time, start_cpu_seconds = time.monotonic(), time.process_time()
+        saturated_seconds = 0.0
+        delays: list[float] = []
+        while (tick_start_time := time.monotonic()) < start_time + SAMPLE_SECONDS or not delays:
+            self._tick_time = tick_start_time + TICK_SECONDS
+            await asyncio.sleep(TICK_SECONDS)
+            lag_seconds, queue_seconds = self._get_lag_seconds(), self._get_queue_seconds()
+            # Other processes may take the core, so CPU time alone can understate the utilization.
+            saturated_seconds += lag_seconds + TICK_SECONDS * (queue_seconds > 0)
+            delays.append(max(lag_seconds, queue_seconds))
+        seconds = time.monotonic() - start_time
+        busy_seconds = max(time.process_time() - start_cpu_seconds, saturated_seconds)
+        work, self._work = self._work, 0.0
+        # The least delay is the standing queue. One stall, however long, counts as one sample.
+        self._estimator.add_sample(
+            SAMPLE_SECONDS, work / seconds, min(1.0, busy_seconds / seconds), min(delays)
+        )
+        self.credits = self._estimator.compute_credits()
+
+    async def _run_admissions(self) -> None:
+        """Admit a batch in each iteration of the event loop, and adapt its size to their time."""
+        while True:
+            await self._has_queue.wait()
+            batch_size = 1
+            while self._uploads or self._downloads:
+                for _ in range(batch_size):
+                    if queue := self._uploads or self._downloads:
+                        _, future = queue.popleft()
+                        if not future.done():
+                            future.set_result(None)
+                start_time = time.monotonic()
+                await asyncio.sleep(0)
+                is_late = time.monotonic() - start_time > MAX_LAG_SECONDS / 2
+                batch_size = max(1, batch_size // 2) if is_late else batch_size + 1
+            self._has_queue.clear()

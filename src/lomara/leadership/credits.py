@@ -1,0 +1,168 @@
+"""Each worker's credits, and the part that its running leases consume. See journal/credits.md."""
+
+import math
+from collections import Counter, defaultdict
+from dataclasses import dataclass, field
+
+from lomara.core.observer import StateObserver, StopReason
+from lomara.core.state import ClusterState, Job, Lease
+from lomara.protocol.box import Release
+from lomara.protocol.link import Credits
+from lomara.protocol.values import BYTES_PER_MEGABIT
+
+# The credits of a worker that has advertised none.
+UNLIMITED_CREDITS = Credits(math.inf, math.inf, 2**31)
+# Real seconds. A shorter lease counts as this long, which bounds a worker's queue by that time.
+MIN_LEASE_SECONDS = 2.0
+# The running means cover about this many of a job's leases.
+HISTORY_LENGTH = 100
+
+
+@dataclass(slots=True)
+class _JobUsage:
+    """Estimates the mean duration of a job's leases. Times are cluster seconds."""
+
+    job: Job
+    first_start_time: float
+    running_count: int = 0
+    start_count: int = 0
+    nominal_seconds: float = 0.0  # The mean over grants, from the declared speeds.
+    # Decaying totals over the finished leases.
+    finished_seconds: float = 0.0
+    finished_nominal_seconds: float = 0.0
+    # What one running lease consumes, per real second.
+    lease_rate: float = 0.0
+    byte_rate: float = 0.0
+
+    def update_rates(self, state: ClusterState) -> None:
+        if self.finished_nominal_seconds:
+            seconds = self.nominal_seconds * self.finished_seconds / self.finished_nominal_seconds
+        else:
+            seconds = max(self.nominal_seconds, state.time - self.first_start_time)
+        self.lease_rate = 1 / max(seconds / state.time_scale, MIN_LEASE_SECONDS)
+        self.byte_rate = self.lease_rate * (self.job.download_bytes + self.job.upload_bytes)
+
+
+@dataclass(slots=True)
+class Account:
+    """One worker's credits and running leases."""
+
+    credits: Credits = field(default_factory=lambda: UNLIMITED_CREDITS)
+    leases: dict[str, Lease] = field(default_factory=dict)
+    job_counts: Counter[str] = field(default_factory=Counter)
+    lease_rate: float = 0.0
+    byte_rate: float = 0.0
+
+    @property
+    def lease_load(self) -> float:
+        return self.lease_rate / self.credits.leases_per_second
+
+    @property
+    def byte_load(self) -> float:
+        return self.byte_rate / self.credits.bytes_per_second
+
+    @property
+    def load(self) -> float:
+        """Leases and bytes share the worker's time, so their fractions add up."""
+        return self.lease_load + self.byte_load
+
+
+class CreditLedger(StateObserver):
+    """A running lease consumes its cost divided by its job's mean lease duration (Little's law).
+
+    Credits thus bound the steady load and not a burst of grants, whose downloads queue at the
+    worker. Every replica counts the leases, and only the leader knows the credits.
+    """
+
+    def __init__(self, state: ClusterState) -> None:
+        self._state = state
+        self.accounts: defaultdict[str, Account] = defaultdict(Account)  # By worker name.
+        self._usages: dict[str, _JobUsage] = {}  # By job name.
+        for box in state.boxes.values():
+            for lease in box.leases.values():
+                if lease.running:
+                    self.on_lease_started(lease)
+
+    def has_credit(self, worker_name: str, upload_bytes: int) -> bool:
+        return self.accounts[worker_name].load < 1 and self.has_spool(worker_name, upload_bytes)
+
+    def has_spool(self, worker_name: str, upload_bytes: int) -> bool:
+        worker = self._state.workers[worker_name]
+        return worker.reserved_bytes + upload_bytes <= worker.info.spool_bytes
+
+    def get_load(self, worker_name: str) -> float:
+        """Return the fraction of the worker's lease and byte credits that is consumed."""
+        return self.accounts[worker_name].load
+
+    def get_running_count(self, job_name: str) -> int:
+        usage = self._usages.get(job_name)
+        return usage.running_count if usage else 0
+
+    def get_lease_rates(self, job: Job) -> tuple[float, float]:
+        """Return the leases and the bytes per real second that one running lease consumes."""
+        usage = self._usages.get(job.name)
+        if usage is None:
+            usage = _JobUsage(job, self._state.time, nominal_seconds=job.spec.train_seconds)
+            usage.update_rates(self._state)
+        return usage.lease_rate, usage.byte_rate
+
+    def refresh_rates(self) -> None:
+        """Charge the running leases by the latest estimates."""
+        state, usages = self._state, self._usages
+        for name, usage in list(usages.items()):
+            if usage.running_count or state.jobs.get(name) is usage.job:
+                usage.update_rates(state)
+            else:
+                del usages[name]
+        for account in self.accounts.values():
+            account.job_counts = counts = +account.job_counts
+            account.lease_rate = sum(usages[name].lease_rate * counts[name] for name in counts)
+            account.byte_rate = sum(usages[name].byte_rate * counts[name] for name in counts)
+
+    def on_lease_started(self, lease: Lease) -> None:
+        state = self._state
+        usage = self._usages.get(lease.job)
+        if usage is None:
+            if lease.job not in state.jobs:  # It was split: charge by a job that replaced it.
+                tasks = [state.tasks[name] for name in lease.tasks if name in state.tasks]
+                if not tasks:
+                    return
+            job = state.jobs.get(lease.job) or state.jobs[tasks[0].job]
+            usage = self._usages[lease.job] = _JobUsage(job, state.time)
+        usage.start_count += 1
+        error = self._compute_nominal_seconds(usage.job, lease) - usage.nominal_seconds
+        usage.nominal_seconds += error / min(usage.start_count, HISTORY_LENGTH)
+        if usage.start_count == 1:
+            usage.update_rates(state)
+        self.accounts[lease.upload_worker].leases[lease.id] = lease
+        self._charge(lease.upload_worker, lease.job, 1)
+
+    def on_lease_stopped(
+        self, lease: Lease, reason: StopReason, time: float, release: Release | None
+    ) -> None:
+        if self.accounts[lease.upload_worker].leases.pop(lease.id, None) is None:
+            return
+        self._charge(lease.upload_worker, lease.job, -1)
+        if reason == "uploaded":
+            usage, decay = self._usages[lease.job], 1 - 1 / HISTORY_LENGTH
+            usage.finished_seconds = decay * usage.finished_seconds + time - lease.start_time
+            usage.finished_nominal_seconds *= decay
+            usage.finished_nominal_seconds += self._compute_nominal_seconds(usage.job, lease)
+
+    def on_lease_moved(self, lease: Lease, previous_worker: str) -> None:
+        if self.accounts[previous_worker].leases.pop(lease.id, None) is not None:
+            self._charge(previous_worker, lease.job, -1)
+            self.accounts[lease.upload_worker].leases[lease.id] = lease
+            self._charge(lease.upload_worker, lease.job, 1)
+
+    def _charge(self, worker_name: str, job_name: str, lease_count: int) -> None:
+        account, usage = self.accounts[worker_name], self._usages[job_name]
+        usage.running_count += lease_count
+        account.job_counts[job_name] += lease_count
+        account.lease_rate += usage.lease_rate * lease_count
+        account.byte_rate += usage.byte_rate * lease_count
+
+    def _compute_nominal_seconds(self, job: Job, lease: Lease) -> float:
+        downlink_mbps = self._state.boxes[lease.box].capacity.downlink_mbps
+        transfer = job.download_bytes / downlink_mbps + lease.upload_bytes / lease.uplink_mbps
+        return job.spec.train_seconds * lease.work_fraction + transfer / BYTES_PER_MEGABIT

@@ -1,0 +1,158 @@
+"""Dividing the workers' credits among the jobs when they are short. See journal/credits.md."""
+
+import math
+from collections.abc import Callable, Collection
+
+import numpy as np
+from numpy.typing import NDArray
+
+from lomara.core.state import ClusterState, Job, Worker
+from lomara.leadership.credits import CreditLedger
+from lomara.protocol.api import ServerResource, ShareStatus
+
+FloatArray = NDArray[np.float64]
+
+# Real seconds. A job counts as limited for LIMITED_SECONDS after a grant was withheld from it.
+REFRESH_SECONDS = 0.5
+LIMITED_SECONDS = 3.0
+# A job may always use this part of its weighted share of the scarce resource itself. A job of
+# tiny updates thus keeps its boxes while the spool is short, at almost no cost to the others.
+EXEMPT_FRACTION = 0.05
+# A job that runs in bursts cannot hold its limit all the time. Its limit is therefore multiplied
+# by a power of the median window share over its own, within this factor.
+CORRECTION_EXPONENT = 3
+MAX_CORRECTION = 2.0
+_MAX_LEVEL = 64.0
+_BISECTION_COUNT = 24
+
+
+class CreditAllocator:
+    """Limits every job to the same fraction, the level, of its entitlement.
+
+    Entitlements follow the weights, so the shortfall does too. What a job leaves unused raises the
+    level. There is no limit until a grant finds no credit.
+    """
+
+    def __init__(
+        self, state: ClusterState, ledger: CreditLedger, get_share: Callable[[str], ShareStatus]
+    ) -> None:
+        """get_share takes a task's name."""
+        self._state = state
+        self._ledger = ledger
+        self._get_share = get_share
+        self._limited_times: dict[str, float] = {}  # The latest, by job name.
+        self._refresh_time = -math.inf
+        self.lease_limits: dict[str, int] = {}  # By job name.
+        self.resource: ServerResource | None = None  # The one that limits the fleet.
+
+    def is_limited(self, job_name: str) -> bool:
+        return self.resource is not None and job_name in self._limited_times
+
+    def describe_limit(self, job_name: str) -> str:
+        cause = f"the servers are short of credits for {self.resource}"
+        if job_name in self.lease_limits:
+            return f"{cause}, and its part by weight is {self.lease_limits[job_name]} leases"
+        size = self._state.jobs[job_name].upload_bytes
+        return f"{cause}: no worker can take an update of {size} bytes"
+
+    def is_at_limit(self, job_name: str) -> bool:
+        return self._ledger.get_running_count(job_name) >= self.lease_limits.get(job_name, math.inf)
+
+    def record_refusal(self, job_name: str) -> None:
+        """The job could have had a lease, but for the credits or its limit."""
+        self._limited_times[job_name] = self._state.time
+
+    def plan(self, workers: Collection[Worker]) -> None:
+        """`workers` are those that may get leases."""
+        state = self._state
+        if state.time < self._refresh_time:
+            return
+        self._refresh_time = state.time + REFRESH_SECONDS * state.time_scale
+        self._ledger.refresh_rates()
+        for job_name in filter(self.is_at_limit, self.lease_limits):
+            self.record_refusal(job_name)
+        min_time = state.time - LIMITED_SECONDS * state.time_scale
+        self._limited_times = {
+            name: time
+            for name, time in self._limited_times.items()
+            if time >= min_time and name in state.jobs and workers
+        }
+        self.lease_limits, self.resource = {}, None
+        if self._limited_times:
+            self._compute_limits(workers)
+
+    def _compute_limits(self, workers: Collection[Worker]) -> None:
+        self.resource = "spool"  # Unless another resource proves scarcer.
+        max_spool_bytes = max(worker.info.spool_bytes for worker in workers)
+        jobs = [
+            job
+            for job in self._state.jobs.values()
+            if job.upload_bytes <= max_spool_bytes
+            and self._state.tasks[job.tasks[0]].status == "running"
+        ]
+        counts = np.array([self._ledger.get_running_count(job.name) for job in jobs], dtype=float)
+        entitled_counts = self._compute_entitled_counts(jobs, counts)
+        is_limited = np.array([job.name in self._limited_times for job in jobs], dtype=bool)
+        if not entitled_counts[is_limited].any():
+            return
+        demands = np.where(is_limited, math.inf, counts)
+
+        accounts = [self._ledger.accounts[worker.info.name] for worker in workers]
+        lease_rates, byte_rates = np.array([self._ledger.get_lease_rates(job) for job in jobs]).T
+        lease_costs = lease_rates / sum(item.credits.leases_per_second for item in accounts)
+        byte_costs = byte_rates / sum(item.credits.bytes_per_second for item in accounts)
+        time_level, time_limits = _divide(lease_costs + byte_costs, entitled_counts, demands, 1.0)
+
+        spool_bytes = sum(worker.info.spool_bytes for worker in workers)
+        sizes = np.array([job.upload_bytes for job in jobs], dtype=float)
+        # Updates that await their receipts, and the leases of offline boxes, hold spool too.
+        other_bytes = max(0.0, sum(worker.reserved_bytes for worker in workers) - sizes @ counts)
+        spool_level, spool_limits = _divide(
+            sizes, entitled_counts, demands, max(0.0, spool_bytes - other_bytes)
+        )
+
+        if time_level < spool_level:
+            self.resource = "leases" if lease_costs @ counts >= byte_costs @ counts else "bytes"
+        limits = np.minimum(time_limits, spool_limits).tolist()
+        self.lease_limits = {
+            job.name: max(1, math.ceil(limit))
+            for job, limit in zip(jobs, limits, strict=True)
+            if limit < math.inf
+        }
+
+    def _compute_entitled_counts(self, jobs: list[Job], counts: FloatArray) -> FloatArray:
+        """Return each job's entitlement in leases, corrected by its recent share."""
+        entitled_counts, window_shares = np.zeros(len(jobs)), np.full(len(jobs), math.nan)
+        for index, job in enumerate(jobs):
+            shares = [self._get_share(task) for task in job.tasks]
+            running_slot_count = sum(share.running_slot_count for share in shares)
+            slots_per_lease = max(1.0, running_slot_count / max(counts[index], 1.0))
+            entitled_counts[index] = sum(x.entitled_slot_count for x in shares) / slots_per_lease
+            if shares[0].window_share:
+                window_shares[index] = shares[0].window_share
+        if np.isnan(window_shares).all():
+            return entitled_counts
+        ratios = np.nan_to_num(np.nanmedian(window_shares) / window_shares, nan=1.0)
+        corrections = np.clip(ratios**CORRECTION_EXPONENT, 1 / MAX_CORRECTION, MAX_CORRECTION)
+        return np.asarray(entitled_counts * corrections)
+
+
+def _divide(
+    costs: FloatArray, entitled_counts: FloatArray, demands: FloatArray, capacity: float
+) -> tuple[float, FloatArray]:
+    """Return the highest level at which the jobs' leases fit `capacity`, and their limits there.
+
+    costs are per lease. A job holds the lesser of its limit and its demand.
+    """
+    if not costs.all():
+        return math.inf, np.full(len(costs), math.inf)
+    exempt_counts = EXEMPT_FRACTION * capacity * entitled_counts / entitled_counts.sum() / costs
+    low_level, high_level = 0.0, _MAX_LEVEL
+    for _ in range(_BISECTION_COUNT):
+        level = (low_level + high_level) / 2
+        limits = np.maximum(level * entitled_counts, exempt_counts)
+        if costs @ np.minimum(limits, demands) > capacity:
+            high_level = level
+        else:
+            low_level = level
+    return low_level, np.maximum(low_level * entitled_counts, exempt_counts)

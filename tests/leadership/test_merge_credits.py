@@ -1,0 +1,84 @@
+"""A worker gets no more merges at once than its credits allow."""
+
+from collections import Counter
+from uuid import uuid4
+
+import pytest
+from msgspec.structs import replace
+from support.leader import Leader
+
+from lomara.core.commands import GrantLease, SubmitTask
+from lomara.protocol import link
+from lomara.protocol.values import Blob
+
+JOB_COUNT = 24
+MERGE_COUNT = 2
+
+
+class BusyLeader(Leader):
+    """Many jobs with an update each, whose rounds are due together."""
+
+    def __init__(self):
+        super().__init__()
+        self.credits = link.Credits(1e6, 1e12, MERGE_COUNT)
+        task = self.controller.state.tasks["task"]
+        for index in range(1, JOB_COUNT):
+            spec = replace(task.spec, name=f"task-{index}")
+            self.controller.apply(SubmitTask(spec, task.info, self.create_blob()))
+        for job_name in self.controller.state.jobs:
+            self.add_sum(job_name)
+
+    def create_blob(self):
+        return Blob(f"{self.controller.state.time:.0f}-{uuid4().hex}", "digest", 1000, ["a", "b"])
+
+    def add_sum(self, job_name):
+        box, deadline = uuid4().hex, self.controller.state.time + 10
+        self.join_box(box)
+        self.controller.apply(GrantLease(box, job_name, 1, 1.0, 1.0, deadline, 1.0, "c/0"))
+        update = link.Update(f"{box}:1", 1, 1.0, 1.0, {})
+        self.report("c", link.SumStored(self.create_blob(), [update]), link.BoxLeft(box, 1, 0.0))
+
+    def finish_merge(self, node, order):
+        inputs, model, manifest = order.inputs, self.create_blob(), self.create_blob()
+        report = link.RoundMerged(inputs.job, inputs.round_id, model, 1.0, [], manifest, None)
+        self.report(node, report)
+
+
+@pytest.fixture
+def leader():
+    return BusyLeader()
+
+
+def test_merges_start_a_few_at_a_time_until_all_publish(leader):
+    deliveries = leader.collect_deliveries(link.MergeRound, 61)
+    assert leader.controller.get_server_limit() == "merges"
+
+    while deliveries:
+        assert max(Counter(node for node, _ in deliveries).values()) <= MERGE_COUNT
+        for node, order in deliveries:
+            leader.finish_merge(node, order)
+        deliveries = leader.collect_deliveries(link.MergeRound, 1)
+
+    assert all(task.versions[-1].number == 1 for task in leader.controller.state.tasks.values())
+    assert leader.controller.get_server_limit() is None
+
+
+def test_rounds_that_always_fail_do_not_keep_the_others_waiting(leader):
+    deliveries = leader.collect_deliveries(link.MergeRound, 61)
+    ordered_jobs = set()
+
+    for _ in range(JOB_COUNT):
+        for node, order in deliveries:
+            ordered_jobs.add(order.inputs.job)
+            leader.report(node, link.OrderFailed(order.inputs.round_id, "a timeout"))
+        deliveries = leader.collect_deliveries(link.MergeRound, 1)
+
+    assert len(ordered_jobs) == JOB_COUNT
+
+
+def test_rounds_that_never_publish_do_not_stop_grants(leader):
+    leader.collect_orders(link.MergeRound, 200)
+
+    leader.join_box("new")
+
+    assert leader.collect_orders(link.GrantLeases, 3)
