@@ -142,7 +142,8 @@ def test_repeated_submission_does_not_recreate_a_deleted_task(client, monkeypatc
 def hold_request(cluster, send_request, retry_seconds=0):
     """Yield the future of a request that waits in a paused follower until the block ends."""
     leader = cluster.get_status().leader
-    node = next(node for node in cluster.config.coordinators if node.name != leader)
+    # Other clients try the first coordinator first.
+    node = next(node for node in cluster.config.coordinators[1:] if node.name != leader)
     [process] = [
         process
         for process in cluster.list_processes(node.name)
