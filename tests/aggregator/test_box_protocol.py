@@ -269,7 +269,7 @@ async def test_ticket_serves_only_its_own_box_until_revocation(
     address, ticket = box.grant.bulk_address, box.grant.ticket
     refused_requests = [
         messages.Download(other.grant.ticket),
-        messages.Download(ticket[:-8] + "A" * 8),
+        messages.Download("A" * 8 + ticket[8:]),
         messages.GetBlob("1-a", "0" * 32, 1),
     ]
     for request in refused_requests:

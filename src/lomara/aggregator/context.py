@@ -1,11 +1,12 @@
 """What the parts of one worker process share."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property
 
 from lomara.aggregator.access import AccessPolicy
 from lomara.aggregator.clock import ResponsiveClock
 from lomara.aggregator.link import LeaderLink
+from lomara.aggregator.load import LoadMonitor
 from lomara.aggregator.resolver import Resolver
 from lomara.aggregator.statistics import WorkerStatistics
 from lomara.aggregator.tickets import TicketSigner
@@ -37,6 +38,7 @@ class WorkerContext:
     compute_threads: ThreadPool
     tasks: BackgroundTasks
     statistics: WorkerStatistics
+    load: LoadMonitor = field(default_factory=LoadMonitor)
 
     @cached_property
     def time_scale(self) -> float:

@@ -228,6 +228,7 @@ class ControlService:
                 bulk_address=addresses.get(lease.upload_worker, self._bulk_address),
                 ticket=context.tickets.encode_ticket(ticket),
                 buffer_tensors=terms.buffer_tensors,
+                commit_wall_time=context.link.frame_wall_time,
                 slices=lease.slices,
                 is_uplink_fixed=terms.is_uplink_fixed,
                 task_ids=terms.task_ids,

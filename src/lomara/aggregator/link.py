@@ -19,6 +19,7 @@ from lomara.protocol.link import (
     LINK_HEARTBEAT_SECONDS,
     LINK_PATH,
     LINK_TIMEOUT_SECONDS,
+    Credits,
     Directory,
     LinkHello,
     Order,
@@ -67,6 +68,8 @@ class LinkListener(Protocol):
 
     def get_merging_round_ids(self) -> tuple[int, ...]: ...
 
+    def get_credits(self) -> Credits: ...
+
 
 class _SentFrame(NamedTuple):
     sequence: int
@@ -93,6 +96,7 @@ class LeaderLink:
         self._leader_address = ""
         self._session: str | None = None
         self._frame_cluster_time = 0.0
+        self.frame_wall_time: float | None = None  # Of the frame whose orders are being processed.
         self._frame_real_time = time.monotonic()
         self._frame_clock_time = self._quorum_clock_time = -NO_QUORUM_SECONDS
         self._queued: list[Report] = []
@@ -227,7 +231,7 @@ class LeaderLink:
         self._listener.on_link_opened(is_new_session)
 
     def _process_frame(self, frame: OrderFrame) -> None:
-        self._frame_cluster_time = frame.time
+        self._frame_cluster_time, self.frame_wall_time = frame.time, frame.wall_time
         self._frame_real_time = time.monotonic()
         self._frame_clock_time = self._quorum_clock_time = self._clock.get_time()
         while self._uncommitted and self._uncommitted[0].sequence <= frame.committed_sequence:
@@ -248,7 +252,7 @@ class LeaderLink:
                     await asyncio.sleep(LINK_HEARTBEAT_SECONDS)
                     continue
                 if len(self._uncommitted) >= MAX_UNCOMMITTED_FRAME_COUNT:
-                    await socket.send_bytes(_encode(ReportFrame(self._sequence, [])))
+                    await socket.send_bytes(self._encode_frame([]))
                     await asyncio.sleep(LINK_HEARTBEAT_SECONDS)
                     continue
                 self._is_collecting = bool(self._queued)
@@ -274,13 +278,16 @@ class LeaderLink:
         self._has_output.clear()
         timer.cancel()
 
+    def _encode_frame(self, reports: list[Report]) -> bytes:
+        return _encode(ReportFrame(self._sequence, reports, self._listener.get_credits()))
+
     def _create_frame(self) -> bytes:
         reports = self._queued[:MAX_REPORTS_PER_FRAME]
         if not reports:
-            return _encode(ReportFrame(self._sequence, []))
+            return self._encode_frame([])
         del self._queued[:MAX_REPORTS_PER_FRAME]
         self._sequence += 1
-        encoded = _encode(ReportFrame(self._sequence, reports))
+        encoded = self._encode_frame(reports)
         self._uncommitted.append(_SentFrame(self._sequence, len(reports), encoded))
         return encoded
 

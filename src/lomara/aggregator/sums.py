@@ -177,7 +177,7 @@ class SumWriter:
         members = [(self._members[update.lease], update.weight) for update in batch.updates]
         first = members[0][0]
         size = get_sum_layout(first.layout).size
-        async with self._limiter.reserve(size):
+        async with self._limiter.reserve(size, context.load.measure_commit_wait):
             total = context.buffers.allocate(size)
             await self._compute_sum(total, members)
             return await self._store.store_sum(total, first.ticket, batch.updates)

@@ -24,9 +24,12 @@ from lomara.transport.messages import (
 )
 from lomara.transport.server import RequestHandler, send_pending_frames
 from lomara.transport.stream import NODE_STREAM_WEIGHT
+from lomara.transport.turns import MAX_TURN_BYTES
 
 # A lease may start this many transfers a second on one worker.
 MAX_REQUESTS_PER_SECOND = 50
+# A download counts toward the load in parts of this size.
+_DOWNLOAD_PART_BYTES = MAX_TURN_BYTES
 
 
 class TransferService:
@@ -74,6 +77,9 @@ class TransferService:
         ticket = context.tickets.decode_ticket(request.ticket)
         self._check_access(peer, ticket)
         self._check_request_rate(ticket)
+        if context.load.is_congested and isinstance(request, Download | Upload):
+            with send_pending_frames(connection):
+                await context.load.wait_for_admission(is_upload=isinstance(request, Upload))
         context.link.check_quorum()
         self._box_requests[connection] = (peer, ticket)
         try:
@@ -108,4 +114,10 @@ class TransferService:
         with send_pending_frames(connection):
             model = await self._context.blobs.load(ticket.model, ticket.job, is_shared=True)
         connection.send_header(Body(len(model) - offset))
-        await connection.send_body(model[offset:])
+        self._context.load.record_transfer(is_upload=False)
+        await connection.send_body(model[offset:], self._count_download_part)
+
+    async def _count_download_part(self, remaining_bytes: int) -> int:
+        size = min(remaining_bytes, _DOWNLOAD_PART_BYTES)
+        self._context.load.record_bytes(size, is_upload=False)
+        return size

@@ -125,6 +125,12 @@ class UploadReceiver:
         if not await self._send_known_outcome(connection, ticket):
             raise LomaraError("not_found", f"this worker has no complete update of {ticket.lease}")
 
+    def interrupt_uploads(self) -> None:
+        """Make the boxes that are sending try another worker. They can still resume here."""
+        for upload in self._uploads.values():
+            if upload.connection is not None:
+                upload.connection.abort()
+
     def drop_expired_uploads(self) -> None:
         """An interrupted upload stays until its deadline, because its lease may be suspended."""
         for upload in list(self._uploads.values()):
@@ -170,8 +176,15 @@ class UploadReceiver:
         upload.idle.clear()
         self._sums.expect_update(upload.ticket)
         connection.send_header(Continue(upload.slot.received_bytes))
+        load = self._context.load
+
+        def consume_part(part: memoryview) -> None:
+            load.record_bytes(len(part), is_upload=True)
+            upload.scanner.consume(part)
+
         try:
-            await upload.slot.receive(connection, upload.scanner.consume)
+            await upload.slot.receive(connection, consume_part)
+            load.record_transfer(is_upload=True)
         except SpoolError:
             self._drop_upload(upload)
             raise

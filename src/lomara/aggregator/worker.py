@@ -120,6 +120,7 @@ class Worker:
             await self._listen(stack)
             async with asyncio.TaskGroup() as group:
                 group.create_task(context.clock.run())
+                group.create_task(context.load.run())
                 group.create_task(context.link.run())
                 group.create_task(self._run_sweeps())
                 group.create_task(self._run_maintenance())
@@ -135,6 +136,9 @@ class Worker:
 
     def get_merging_round_ids(self) -> tuple[int, ...]:
         return self._merger.get_merging_round_ids()
+
+    def get_credits(self) -> link.Credits:
+        return self._context.load.credits
 
     def on_order(self, order: link.Order) -> None:
         context = self._context
@@ -159,6 +163,7 @@ class Worker:
                 self._sums.withdraw_update(answer.lease)
             case link.Directory():
                 context.directory = order
+                context.blobs.peers.client.set_timeout(order.peer_timeout_seconds)
                 self._control.update_addresses(order)
                 if context.access.update_revocations(order):
                     self._close_revoked_connections()
@@ -229,6 +234,8 @@ class Worker:
         while True:
             await asyncio.sleep(_SWEEP_SECONDS)
             self._control.check_connections(_DRAIN_FRACTION_PER_SWEEP)
+            if not self._context.link.has_quorum:
+                self._uploads.interrupt_uploads()
 
     async def _run_certificate_checks(self) -> None:
         while True:

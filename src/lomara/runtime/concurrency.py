@@ -118,12 +118,19 @@ class ByteLimiter:
         self._released = asyncio.Event()
 
     @contextlib.asynccontextmanager
-    async def reserve(self, size: int) -> AsyncIterator[None]:
-        async with self._queue_lock:
-            while self._reserved_bytes and self._reserved_bytes + size > self._limit_bytes:
-                self._released.clear()
-                await self._released.wait()
-            self._reserved_bytes += size
+    async def reserve(
+        self,
+        size: int,
+        enclose_wait: Callable[
+            [], contextlib.AbstractContextManager[None]
+        ] = contextlib.nullcontext,
+    ) -> AsyncIterator[None]:
+        with enclose_wait():
+            async with self._queue_lock:
+                while self._reserved_bytes and self._reserved_bytes + size > self._limit_bytes:
+                    self._released.clear()
+                    await self._released.wait()
+                self._reserved_bytes += size
         try:
             yield
         finally:

@@ -21,7 +21,6 @@ from lomara.transport.messages import (
     Received,
     Stored,
 )
-from lomara.transport.node_client import PEER_TIMEOUT_SECONDS
 from lomara.transport.pool import expect_reply, receive_reply
 from lomara.transport.server import send_pending_frames
 
@@ -64,7 +63,7 @@ class BlobService:
             data = self._buffers.allocate(blob.size)
             connection.send_header(Continue(0))
             # A paused sender must not hold the memory that other copies wait for.
-            with connection.stream.override_timeout(PEER_TIMEOUT_SECONDS):
+            with connection.stream.override_timeout(self._blobs.peers.client.timeout_seconds):
                 if isinstance(request, PutStripedBlob):
                     await self._wait_for_stripes(connection, blob, data)
                 else:
@@ -87,6 +86,6 @@ class BlobService:
         if data is None or not request.start <= request.end <= len(data):
             raise LomaraError("not_found", f"no copy in progress has the range of {request}")
         connection.send_header(Continue(0))
-        with connection.stream.override_timeout(PEER_TIMEOUT_SECONDS):
+        with connection.stream.override_timeout(self._blobs.peers.client.timeout_seconds):
             await connection.receive_into(data[request.start : request.end])
         connection.send_header(Stored())

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from lomara.config import NodeConfig, get_bulk_offset
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.link import WorkerInfo
+from lomara.protocol.link import MIN_PEER_TIMEOUT_SECONDS, WorkerInfo
 from lomara.protocol.placement import rank_workers
 from lomara.protocol.tensors import create_hasher
 from lomara.protocol.values import Blob, create_blob_id
@@ -203,7 +203,11 @@ class BlobPeers:
                 other.node != worker.node and other.node not in nodes_without_copy
                 for other in candidates[index:]
             )
-            response_seconds = get_response_timeout(blob) if has_alternative else None
+            # While the leader finds some workers slow, all get as much more time.
+            extra_seconds = self.client.timeout_seconds - MIN_PEER_TIMEOUT_SECONDS
+            response_seconds = (
+                get_response_timeout(blob) + extra_seconds if has_alternative else None
+            )
             try:
                 async with (
                     asyncio.timeout(get_transfer_timeout(blob.size)),

@@ -7,6 +7,7 @@ from contextlib import asynccontextmanager
 from itertools import pairwise
 
 from lomara.protocol.errors import LomaraError
+from lomara.protocol.link import MIN_PEER_TIMEOUT_SECONDS
 from lomara.protocol.values import Blob
 from lomara.runtime.concurrency import run_together
 from lomara.transport.connection import Connection
@@ -27,9 +28,6 @@ from lomara.transport.pool import ConnectionPool, expect_reply, receive_reply
 from lomara.transport.server import send_pending_frames
 from lomara.transport.stream import NODE_STREAM_WEIGHT
 
-# A working server sends Pending several times within this many real seconds.
-PEER_TIMEOUT_SECONDS = 2.0
-
 
 class NodeTransferClient:
     """Each call is one attempt, which raises OSError or LomaraError. storage.peers retries."""
@@ -37,10 +35,18 @@ class NodeTransferClient:
     def __init__(self, ssl_context: ssl.SSLContext | None) -> None:
         self._pool = ConnectionPool(
             ssl_context,
-            timeout_seconds=PEER_TIMEOUT_SECONDS,
+            timeout_seconds=MIN_PEER_TIMEOUT_SECONDS,
             max_idle_count=256,
             stream_weight=NODE_STREAM_WEIGHT,
         )
+
+    @property
+    def timeout_seconds(self) -> float:
+        """Real seconds without progress. A working server sends Pending several times in them."""
+        return self._pool.timeout_seconds
+
+    def set_timeout(self, timeout_seconds: float) -> None:
+        self._pool.timeout_seconds = timeout_seconds
 
     def close(self) -> None:
         self._pool.close()

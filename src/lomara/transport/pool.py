@@ -54,7 +54,7 @@ class ConnectionPool:
         stream_weight: int = 1,
     ) -> None:
         self.ssl_context = ssl_context
-        self._timeout_seconds = timeout_seconds
+        self.timeout_seconds = timeout_seconds
         self._max_idle_count = max_idle_count
         self._proxy = parse_proxy(proxy, "proxy") if proxy else None
         self._local_host = local_host
@@ -113,14 +113,15 @@ class ConnectionPool:
 
     async def _exchange(self, connection: Connection, address: str, request: Request) -> AnyReply:
         self._active[connection] = address
+        connection.stream.timeout_seconds = self.timeout_seconds
         with self.abort_on_error(connection):
             connection.send_header(request)
             return await receive_reply(connection)
 
     async def _connect(self, address: str) -> Connection:
-        async with self._connect_limiter(), asyncio.timeout(self._timeout_seconds):
+        async with self._connect_limiter(), asyncio.timeout(self.timeout_seconds):
             stream = await open_stream(
-                address, self.ssl_context, self._timeout_seconds, self._proxy, self._local_host
+                address, self.ssl_context, self.timeout_seconds, self._proxy, self._local_host
             )
         stream.weight = self._stream_weight
         return Connection(stream)

@@ -51,7 +51,7 @@ class SocketStream(asyncio.Transport):
         self._socket = connected
         self._set_unsent_limit(_MAX_UNSENT_BYTES)
         self._descriptor = connected.fileno()
-        self._timeout_seconds = timeout_seconds
+        self.timeout_seconds = timeout_seconds
         self._loop = asyncio.get_running_loop()
         self._error: OSError | None = None
         self._queued: deque[memoryview] = deque()  # Written, and not yet given to _encode.
@@ -81,12 +81,12 @@ class SocketStream(asyncio.Transport):
 
     @contextlib.contextmanager
     def override_timeout(self, timeout_seconds: float) -> Iterator[None]:
-        previous_seconds, self._timeout_seconds = self._timeout_seconds, timeout_seconds
+        previous_seconds, self.timeout_seconds = self.timeout_seconds, timeout_seconds
         self._cancel_check()
         try:
             yield
         finally:
-            self._timeout_seconds = previous_seconds
+            self.timeout_seconds = previous_seconds
 
     def read_into(self, destination: memoryview) -> int:
         """Return how many bytes were read. Fewer than len(destination) means none is left."""
@@ -224,7 +224,7 @@ class SocketStream(asyncio.Transport):
         return self._loop.create_future()
 
     def _schedule_check(self) -> None:
-        delay = self._timeout_seconds / _CHECKS_PER_TIMEOUT
+        delay = self.timeout_seconds / _CHECKS_PER_TIMEOUT
         self._timer = self._loop.call_later(delay, self._check_progress)
 
     def _cancel_check(self) -> None:
@@ -250,7 +250,7 @@ class SocketStream(asyncio.Transport):
         if self._stalled_check_count < _CHECKS_PER_TIMEOUT:
             self._schedule_check()
         else:
-            self._fail(TimeoutError(f"the peer made no progress for {self._timeout_seconds} s"))
+            self._fail(TimeoutError(f"the peer made no progress for {self.timeout_seconds} s"))
 
 
 def _get_unacknowledged_size(descriptor: int) -> bytes | None:
