@@ -126,7 +126,7 @@ async def time_actions(timer, node):
     token = (await timer.call(routes.CREATE_SITE_TOKEN, {"site": name}))["token"]
     for route, body in [
         (routes.SET_TASK_WEIGHT, {"weight": 2}),
-        (routes.SET_TENANT_WEIGHT, {"weight": 2}),
+        (routes.SET_TENANT_WEIGHT, {"weight": 2, "force": True}),
         (routes.SPLIT_FAMILY, {"groups": [[name]]}),
         (routes.PAUSE_TASK, None),
         (routes.RESUME_TASK, None),

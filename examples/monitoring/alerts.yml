@@ -84,3 +84,21 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The certificate of {{ $labels.instance }} expires within 30 days.
+
+      - alert: LomaraAggregatorCertificateExpiring
+        expr: min by (node) (lomara_aggregator_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: The certificate of {{ $labels.node }} expires within 30 days.
+
+      - alert: LomaraUserCertificateExpiring
+        expr: max by (name) (lomara_user_certificate_expiry_timestamp_seconds) - time() < 30 * 86400 > 0
+        labels: { severity: warning }
+        annotations:
+          summary: The certificate of the user {{ $labels.name }} expires within 30 days.
+
+      - alert: LomaraAuthorityExpiring
+        expr: min(lomara_authority_certificate_expiry_timestamp_seconds) - time() < 365 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: The cluster's certificate authorities expire within a year.

@@ -29,6 +29,8 @@ CLIENTS = f"{USERS} box fleet"
 EVERYONE = f"{CLIENTS} coordinator aggregator anonymous"
 # Tasks belong to the tenant of `member`, and boxes and tokens to the site of `site_admin`. In this
 # order every permitted request succeeds.
+# The tests issue their certificates offline, so the cluster has no record of this user.
+MEMBER_REVOCATION = {"kind": "user", "name": MEMBER.name, "force": True}
 PERMITTED_CALLERS = {
     "get_health": EVERYONE,
     "get_readiness": EVERYONE,
@@ -150,7 +152,7 @@ async def test_revoked_user_is_refused_on_every_route(api_cluster):
     call_route = await prepare_requests(api_cluster)
     former = Identity("operator", "former")
     assert (await call_route("get_status", former, None)).code == "ok"
-    await api_cluster.call(routes.SET_REVOCATION, {"kind": "user", "name": "former"})
+    await api_cluster.call(routes.SET_REVOCATION, {"kind": "user", "name": "former", "force": True})
     await api_cluster.wait_for_replicas()
     for name, permitted in PERMITTED_CALLERS.items():
         if "operator" in permitted:
@@ -161,7 +163,7 @@ async def test_revocation_holds_on_a_follower_that_has_not_applied_it(api_cluste
     await api_cluster.submit()
     follower = api_cluster.follower
     api_cluster.logs[follower].is_paused = True
-    await api_cluster.call(routes.SET_REVOCATION, {"kind": "user", "name": MEMBER.name})
+    await api_cluster.call(routes.SET_REVOCATION, MEMBER_REVOCATION)
     assert api_cluster.drivers[follower].controller.state.revoked["user"] == []
     for route in (
         routes.PULL_MODEL,
@@ -174,7 +176,7 @@ async def test_revocation_holds_on_a_follower_that_has_not_applied_it(api_cluste
 
 
 async def test_reinstatement_holds_on_a_follower_that_has_not_applied_it(api_cluster):
-    revocation, follower = {"kind": "user", "name": MEMBER.name}, api_cluster.follower
+    revocation, follower = MEMBER_REVOCATION, api_cluster.follower
     await api_cluster.call(routes.SET_REVOCATION, revocation)
     await api_cluster.wait_for_replicas()
     api_cluster.logs[follower].is_paused = True
@@ -192,7 +194,9 @@ async def test_listings_omit_other_tenants_and_sites(api_cluster):
     await api_cluster.submit(create_spec(merge_family="chest", head_tensors=("head",)))
     api_cluster.join_boxes({"north-1": "north", "south-1": "south"})
     await api_cluster.publish_version()
-    await api_cluster.call(routes.SET_TENANT_WEIGHT, {"weight": 3}, tenant="radiology")
+    await api_cluster.call(
+        routes.SET_TENANT_WEIGHT, {"weight": 3, "force": True}, tenant="radiology"
+    )
     await api_cluster.wait_for_replicas()
     for route in (
         routes.LIST_TASKS,

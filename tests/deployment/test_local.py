@@ -9,6 +9,7 @@ from pathlib import Path
 
 import psutil
 import pytest
+from support.certificates import run_lomara
 from support.waiting import wait_until
 
 from lomara.deployment import ports as port_allocation
@@ -26,11 +27,6 @@ with LocalCluster.create(pathlib.Path(sys.argv[1]), 1) as cluster:
     print("ready", flush=True)
     time.sleep(600)
 """
-
-
-def run_lomara(*arguments: object) -> subprocess.CompletedProcess[str]:
-    command = [sys.executable, "-m", "lomara", *map(str, arguments)]
-    return subprocess.run(command, capture_output=True, text=True, check=False)
 
 
 def has_exited(process: psutil.Process) -> bool:

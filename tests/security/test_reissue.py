@@ -2,31 +2,19 @@
 
 import json
 import shutil
-import subprocess
-import sys
 from datetime import timedelta
 from pathlib import Path
 
 import pytest
+from support.certificates import run_lomara, set_lifetime
 
-from lomara.deployment.initialize import ClusterDirectory, create_cluster, plan_nodes
+from lomara.deployment.initialize import create_cluster, plan_nodes
 from lomara.deployment.local import LocalCluster
 from lomara.security.certificates import load_certificate
 from lomara.security.credentials import Credentials
 from lomara.security.identity import Identity
 
 EXPIRED = timedelta(hours=-1)
-SOON = timedelta(days=10)
-
-
-def run_lomara(*arguments: object) -> subprocess.CompletedProcess[str]:
-    command = [sys.executable, "-m", "lomara", *map(str, arguments)]
-    return subprocess.run(command, capture_output=True, text=True, timeout=120)
-
-
-def set_lifetime(cluster: ClusterDirectory, directory: Path, lifetime: timedelta) -> None:
-    credentials = Credentials(directory)
-    cluster.issue_credentials(credentials, credentials.load_identity(), lifetime, ["127.0.0.1"])
 
 
 def test_cluster_works_again_after_every_certificate_expired(tmp_path: Path) -> None:

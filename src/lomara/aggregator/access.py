@@ -28,16 +28,19 @@ class AccessPolicy:
         self._revoked_serials: set[str] = set()
         self._revoked_boxes: set[str] = set()
         self._revoked_sites: set[str] = set()
+        self._revoked_users: set[str] = set()
 
     def update_revocations(self, directory: Directory) -> bool:
         """Return whether the directory revokes anything new."""
         serials, boxes = set(directory.revoked_serials), set(directory.revoked_boxes)
-        sites = set(directory.revoked_sites)
+        sites, users = set(directory.revoked_sites), set(directory.revoked_users)
         is_known = (
             serials <= self._revoked_serials
             and boxes <= self._revoked_boxes
             and sites <= self._revoked_sites
+            and users <= self._revoked_users
         )
+        self._revoked_users = users
         self._revoked_serials, self._revoked_boxes, self._revoked_sites = serials, boxes, sites
         return not is_known
 
@@ -55,6 +58,8 @@ class AccessPolicy:
             )
         if peer.identity.serial in self._revoked_serials:
             raise LomaraError("forbidden", f"certificate {peer.identity.serial} is revoked")
+        if peer.identity.role == "fleet" and peer.identity.name in self._revoked_users:
+            raise LomaraError("forbidden", f"user {peer.identity.name} is revoked")
         if time.time() > peer.expiry_time:
             raise LomaraError("unauthenticated", f"certificate {peer.identity.serial} has expired")
 

@@ -40,6 +40,7 @@ from lomara.config import (
 from lomara.protocol import link
 from lomara.runtime.concurrency import BackgroundTasks, ThreadPool
 from lomara.runtime.process import run_process
+from lomara.security.expiry import read_expiry_time
 from lomara.storage.buffers import BufferPool
 from lomara.storage.node_blobs import NodeBlobs
 from lomara.storage.spool import Spool
@@ -63,6 +64,7 @@ class Worker:
 
     def __init__(self, config: NodeConfig, index: int) -> None:
         self._index = index
+        self._certificate_expiry_time = read_expiry_time(config.credentials.certificate_path)
         clock = ResponsiveClock()
         leader_link = LeaderLink(config, clock, self._get_info, self)
         memory_bytes = config.worker_memory_bytes
@@ -199,6 +201,7 @@ class Worker:
             bulk_address=spec.get_public_address(get_bulk_offset(index)),
             peer_address=spec.get_peer_address(get_bulk_offset(index)),
             spool_bytes=self._reported_spool_bytes,
+            certificate_expiry_time=self._certificate_expiry_time,
         )
 
     async def _listen(self, stack: AsyncExitStack) -> None:

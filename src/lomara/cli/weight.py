@@ -36,10 +36,13 @@ def set_task_weight(
 def set_tenant_weight(
     tenant: Annotated[str, typer.Argument()],
     weight: float,
+    force: Annotated[
+        bool, typer.Option("--force", help="Accept a tenant that has no task or member yet.")
+    ] = False,
     profile: ProfileOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Set a tenant's weight among the tenants."""
-    create_client(profile).admin.set_tenant_weight(tenant, weight)
+    create_client(profile).admin.set_tenant_weight(tenant, weight, force=force)
     result = {"tenant": tenant, "weight": weight}
     print_result(as_json, result, f"Tenant {tenant} has weight {weight:g}.")

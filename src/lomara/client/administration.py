@@ -31,8 +31,10 @@ class Administration:
     def set_task_weight(self, task: str, weight: float) -> None:
         self._session.call(routes.SET_TASK_WEIGHT, api.WeightRequest(weight), task=task)
 
-    def set_tenant_weight(self, tenant: str, weight: float) -> None:
-        self._session.call(routes.SET_TENANT_WEIGHT, api.WeightRequest(weight), tenant=tenant)
+    def set_tenant_weight(self, tenant: str, weight: float, *, force: bool = False) -> None:
+        """Without `force`, a tenant that has no task, member or weight yet is refused."""
+        request = api.TenantWeightRequest(weight, force)
+        self._session.call(routes.SET_TENANT_WEIGHT, request, tenant=tenant)
 
     def drain_node(self, node: str, draining: bool = True) -> None:
         self._session.call(routes.DRAIN_NODE, api.DrainRequest(draining), node=node)
@@ -76,7 +78,7 @@ class Administration:
     def set_revocation(
         self, kind: api.RevocationKind, name: str, revoked: bool = True, *, force: bool = False
     ) -> None:
-        """Without `force`, a box or a site of which the cluster has no record is refused."""
+        """Without `force`, a box, site or user of which the cluster has no record is refused."""
         self._session.call(routes.SET_REVOCATION, api.RevocationRequest(kind, name, revoked, force))
 
     def list_revocations(self) -> dict[str, list[str]]:

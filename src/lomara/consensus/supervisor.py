@@ -265,7 +265,8 @@ class Supervisor:
         statuses = await self._supervisors.get_statuses(nodes)
         if any(status.state == "voter" or status.is_prepared for status in statuses.values()):
             return
-        if len(statuses) < get_required_report_count(len(nodes)):
+        is_new = not any(status.has_log or not status.may_bootstrap for status in statuses.values())
+        if len(statuses) < (len(nodes) if is_new else get_required_report_count(len(nodes))):
             missing = [node.name for node in nodes if node.name not in statuses]
             self._set_advice(describe_missing_nodes(missing, statuses))
             return

@@ -95,5 +95,6 @@ def create_directory(
         revoked_serials=state.revoked["serial"],
         revoked_boxes=state.revoked["box"],
         revoked_sites=state.revoked["site"],
+        revoked_users=tuple(state.revoked["user"]),
         peer_timeout_seconds=peer_timeout_seconds,
     )

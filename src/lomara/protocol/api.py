@@ -38,7 +38,7 @@ HTTP_STATUS_BY_CODE: dict[ErrorCode, int] = {
 
 PageSize = Annotated[int, Meta(ge=1, le=MAX_PAGE_SIZE)]
 CertificateRequestPem = Annotated[str, Meta(max_length=16384)]
-UserRole = Literal["operator", "member", "site_admin", "monitor"]
+UserRole = Literal["operator", "member", "site_admin", "monitor", "fleet"]
 ServerResource = Literal["spool", "leases", "bytes", "merges"]
 RevocationKind = Literal["serial", "box", "site", "user"]
 
@@ -96,6 +96,7 @@ class NodeStatus(Struct):
     blob_count: int
     blob_bytes: int
     advice: str = ""  # From the node's etcd supervisor.
+    certificate_expiry_wall_time: float | None = None  # Null while the node is unreachable.
 
 
 class ClusterStatus(Struct):
@@ -232,6 +233,10 @@ class WeightRequest(Request):
     weight: PositiveFloat
 
 
+class TenantWeightRequest(WeightRequest, omit_defaults=True):
+    force: bool = False  # Accept a tenant of which the cluster has no record.
+
+
 class PendingLeases(Struct):
     task: str
     latest_version: int
@@ -352,7 +357,7 @@ class RevocationRequest(Request):
     kind: RevocationKind
     name: Name
     revoked: bool = True  # False reinstates it.
-    force: bool = False  # Revoke a box or a site of which the cluster has no record.
+    force: bool = False  # Revoke a box, a site or a user of which the cluster has no record.
 
 
 class RevocationList(Struct):

@@ -44,6 +44,7 @@ class WorkerInfo(Record):
     bulk_address: str  # host:port, for boxes.
     peer_address: str  # host:port of the bulk port, for other nodes.
     spool_bytes: int
+    certificate_expiry_time: float | None = None  # Unix seconds.
 
 
 class Credits(Record):
@@ -195,6 +196,7 @@ class Directory(Tagged):
     revoked_boxes: list[str]
     revoked_sites: list[str]
     peer_timeout_seconds: int = MIN_PEER_TIMEOUT_SECONDS
+    revoked_users: tuple[str, ...] = ()  # Of all users, only a fleet may connect to a worker.
 
 
 class LeaseTerms(Record):

@@ -91,7 +91,7 @@ SET_TASK_WEIGHT = Route(
     "Set a task's weight within its tenant.", api.WeightRequest)
 SET_TENANT_WEIGHT = Route(
     "set_tenant_weight", "PUT", "/v1/tenants/{tenant}/weight", OPERATORS, api.Empty,
-    "Set a tenant's weight.", api.WeightRequest)
+    "Set a tenant's weight.", api.TenantWeightRequest)
 LIST_PENDING_LEASES = Route(
     "list_pending_leases", "GET", "/v1/tasks/{task}/pending", RESEARCHERS, api.PendingLeases,
     "List the acknowledged updates that are in no version yet.")

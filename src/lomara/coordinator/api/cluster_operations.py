@@ -41,6 +41,7 @@ def summarize_cluster(controller: Controller, node: NodeConfig) -> api.ClusterSt
     advice = _list_storage_advice(state, len(worker_counts.keys() - draining_nodes), lost_count)
     if server_limit:
         advice.append(f"The servers limit the fleet: {_LIMIT_ADVICE[server_limit]}")
+    expiry_times = {w.info.node: w.info.certificate_expiry_time for w in state.workers.values()}
     return api.ClusterStatus(
         node=node.name,
         leader=state.leader,
@@ -56,6 +57,7 @@ def summarize_cluster(controller: Controller, node: NodeConfig) -> api.ClusterSt
                 worker_count=worker_counts[spec.name],
                 blob_count=blob_counts[spec.name],
                 blob_bytes=blob_bytes[spec.name],
+                certificate_expiry_wall_time=expiry_times.get(spec.name),
             )
             for spec in node.cluster.nodes
         ],

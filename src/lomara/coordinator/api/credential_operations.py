@@ -7,6 +7,7 @@ from datetime import timedelta
 from functools import cache
 
 from lomara.coordinator.api.calls import Action, Call, Change, Query
+from lomara.coordinator.api.known_names import check_user_exists, describe_user
 from lomara.core.commands import AddEnrolmentToken, Command, EnrolBox, SetRevoked
 from lomara.core.state import EnrolmentToken
 from lomara.protocol import api
@@ -111,7 +112,7 @@ def create_user(call: Call) -> Change:
     request = call.decode_body(api.UserRequest)
     identity = Identity(request.role, request.name, request.scope or "")
     issued = _sign_request(call, request.certificate_request, identity, USER_LIFETIME)
-    detail = f"role={identity.role} scope={identity.scope} serial={issued.serial}"
+    detail = f"{describe_user(identity)}serial={issued.serial}"
     return Change([], identity.name, detail, issued)
 
 
@@ -134,6 +135,8 @@ def set_revocation(call: Call) -> Change:
         advice = "nothing was revoked. Check the name, or pass --force"
         if kind == "site":
             _check_site_exists(call, name, advice)
+        elif kind == "user":
+            check_user_exists(call.state, name)
         elif kind == "box" and not (name in call.state.enrolled_boxes or name in call.state.boxes):
             raise LomaraError("not_found", f"box {name!r} has not enrolled; {advice}")
     return Change(

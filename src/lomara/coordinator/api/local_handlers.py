@@ -20,6 +20,7 @@ from lomara.coordinator.dashboard.sites import SiteCounter
 from lomara.coordinator.driver import Driver
 from lomara.protocol import api
 from lomara.protocol.errors import RETRYABLE_CODES, LomaraError
+from lomara.security.expiry import NODE_REMEDY, describe_expiry, read_expiry_time
 from lomara.security.identity import Identity
 
 PROBE_PATH = "/v1/internal/probe"
@@ -36,6 +37,7 @@ class Probe(msgspec.Struct):
 
     role: Literal["leader", "follower", "no_quorum"]
     advice: str
+    certificate_expiry_time: float | None = None
 
 
 class LocalHandlers:
@@ -43,6 +45,7 @@ class LocalHandlers:
         self._driver = driver
         self._node = node
         self._gateway = gateway
+        self._certificate_expiry_time = read_expiry_time(node.credentials.certificate_path)
         self._sites = SiteCounter()
         self._shares = ShareRecorder()
 
@@ -115,6 +118,9 @@ class LocalHandlers:
                 node.role, node.advice = probe.role, probe.advice
                 if probe.advice:
                     status.advice.append(f"{node.name}: {probe.advice}")
+                node.certificate_expiry_wall_time = probe.certificate_expiry_time
+            if expiry_time := node.certificate_expiry_wall_time:
+                status.advice += describe_expiry(f"of node {node.name}", expiry_time, NODE_REMEDY)
         if status.leader is None:
             unreachable = [name for name in names if probe_by_name[name] is None]
             status.advice.insert(0, _describe_missing_quorum(self._node.name, names, unreachable))
@@ -138,10 +144,10 @@ class LocalHandlers:
         return msgspec.structs.replace(status, leader=None, advice=[])
 
     def _create_probe(self) -> Probe:
-        advice = read_advice(self._node)
+        advice, expiry_time = read_advice(self._node), self._certificate_expiry_time
         if self._driver.leader is None:
-            return Probe("no_quorum", advice)
-        return Probe("leader" if self._driver.is_leader else "follower", advice)
+            return Probe("no_quorum", advice, expiry_time)
+        return Probe("leader" if self._driver.is_leader else "follower", advice, expiry_time)
 
     async def _probe_coordinator(self, name: str) -> Probe | None:
         if name == self._node.name:

@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 from typing import get_args
 
-from prometheus_client import CollectorRegistry, Counter, Histogram, ProcessCollector
+from prometheus_client import CollectorRegistry, Counter, Gauge, Histogram, ProcessCollector
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
@@ -13,7 +13,8 @@ from lomara.coordinator.api.cluster_operations import summarize_cluster
 from lomara.coordinator.driver import Driver
 from lomara.leadership.controller import Controller
 from lomara.protocol import api
-from lomara.security.certificates import load_certificate
+from lomara.security.expiry import read_expiry_time
+from lomara.security.identity import Identity
 
 _LATENCY_BUCKETS = (0.005, 0.025, 0.1, 0.25, 1.0, 5.0, 30.0)
 
@@ -33,7 +34,8 @@ class ApiMetrics(Collector):
     def __init__(self, driver: Driver, node: NodeConfig) -> None:
         self._driver = driver
         self._node = node
-        self._certificate = load_certificate(node.credentials.certificate_path)
+        self._expiry_time = read_expiry_time(node.credentials.certificate_path)
+        self._authority_expiry_time = read_expiry_time(node.credentials.authority_path)
         self.registry = CollectorRegistry()
         self.registry.register(self)
         ProcessCollector(registry=self.registry)
@@ -47,6 +49,15 @@ class ApiMetrics(Collector):
             buckets=_LATENCY_BUCKETS,
             registry=self.registry,
         )
+        self._user_expiry_times = Gauge(
+            "lomara_user_certificate_expiry_timestamp_seconds",
+            "When the certificate expires that a user last presented to this coordinator.",
+            ["role", "name"],
+            registry=self.registry,
+        )
+
+    def record_user(self, identity: Identity, expiry_time: float) -> None:
+        self._user_expiry_times.labels(identity.role, identity.name).set(expiry_time)
 
     def record_request(self, route_name: str, status: int, seconds: float) -> None:
         self._request_counts.labels(route_name, status).inc()
@@ -61,7 +72,12 @@ class ApiMetrics(Collector):
         yield _create_gauge(
             "certificate_expiry_timestamp_seconds",
             "When the node's certificate expires.",
-            self._certificate.not_valid_after_utc.timestamp(),
+            self._expiry_time,
+        )
+        yield _create_gauge(
+            "authority_certificate_expiry_timestamp_seconds",
+            "When the cluster's certificate authorities expire.",
+            self._authority_expiry_time,
         )
         yield CounterMetricFamily(
             "lomara_scheduler_failures",
@@ -100,6 +116,12 @@ def _collect_node_metrics(status: api.ClusterStatus, config: NodeConfig) -> Iter
             node.name: len(config.cluster.get_node(node.name).worker_indexes) - node.worker_count
             for node in nodes
         },
+    )
+    yield _create_gauges(
+        "aggregator_certificate_expiry_timestamp_seconds",
+        "When the certificate of a node with a live worker expires.",
+        "node",
+        {node.name: time for node in nodes if (time := node.certificate_expiry_wall_time)},
     )
     yield _create_gauges(
         "node_blob_bytes", "Stored bytes.", "node", {node.name: node.blob_bytes for node in nodes}

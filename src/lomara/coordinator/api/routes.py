@@ -37,7 +37,7 @@ from lomara.coordinator.responses import create_error_response
 from lomara.protocol import api, routes
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.routes import Route
-from lomara.security.identity import Identity
+from lomara.security.identity import Identity, get_peer_expiry_time
 
 Result = web.StreamResponse | msgspec.Struct | bytes
 Handler = Callable[[web.Request, Identity | None], Awaitable[Result]]
@@ -169,6 +169,8 @@ class _ApiServer:
                 check_coordinator(self._node.cluster, identity)
             self._limiter.admit_request(identity, request.remote or "", time.monotonic())
             await self._local.refuse_if_revoked(identity)
+            if identity and identity.role in routes.USERS:
+                self._metrics.record_user(identity, get_peer_expiry_time(request))
             result = await handler(request, identity)
         except LomaraError as error:
             return create_error_response(error.code, error.message)

@@ -7,6 +7,7 @@ from msgspec.structs import asdict
 
 from lomara.coordinator.api.access import can_access_tenant
 from lomara.coordinator.api.calls import Action, Call, Change, Query
+from lomara.coordinator.api.known_names import check_tenant_exists
 from lomara.coordinator.api.version_operations import describe_version
 from lomara.core.commands import ChangeTask, SetWeight, SplitJob, TaskAction
 from lomara.core.state import Job, ManifestEntry, Task
@@ -99,17 +100,20 @@ def delete_task(call: Call) -> Change:
     return _change_task(call, "delete")
 
 
-def _set_weight(call: Call, kind: Literal["task", "tenant"]) -> Change:
-    name, weight = call.parameters[kind], call.decode_body(api.WeightRequest).weight
+def _set_weight(call: Call, kind: Literal["task", "tenant"], weight: float) -> Change:
+    name = call.parameters[kind]
     return Change([SetWeight(kind, name, weight)], name, f"{weight=}")
 
 
 def set_task_weight(call: Call) -> Change:
-    return _set_weight(call, "task")
+    return _set_weight(call, "task", call.decode_body(api.WeightRequest).weight)
 
 
 def set_tenant_weight(call: Call) -> Change:
-    return _set_weight(call, "tenant")
+    request = call.decode_body(api.TenantWeightRequest)
+    if not request.force:
+        check_tenant_exists(call.state, call.parameters["tenant"])
+    return _set_weight(call, "tenant", request.weight)
 
 
 def list_families(call: Call) -> api.FamilyList:

@@ -73,7 +73,7 @@ class WorkloadDriver:
             if task.name in self._weights:
                 raise LomaraError("conflict", f"the cluster already has a task {task.name}")
         for tenant, weight in self._tenant_weights.items():
-            self.client.admin.set_tenant_weight(tenant, weight)
+            self.client.admin.set_tenant_weight(tenant, weight, force=True)
 
     async def run(
         self, clock: WorkloadClock, wait_for_fleet: Callable[[], Awaitable[None]]

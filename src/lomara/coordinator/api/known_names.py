@@ -1,0 +1,44 @@
+"""Refuses a mistyped user or tenant, with which an action would only seem to succeed."""
+
+import difflib
+from collections.abc import Collection
+
+from lomara.core.machine import MAX_AUDIT_ENTRY_COUNT
+from lomara.core.state import ClusterState
+from lomara.protocol.errors import LomaraError
+from lomara.security.identity import FLEET, OPERATOR, Identity
+
+
+def describe_user(identity: Identity) -> str:
+    """Return the start of the audit detail of create_user, the only record of a user."""
+    return f"role={identity.role} scope={identity.scope} "
+
+
+def check_tenant_exists(state: ClusterState, tenant: str) -> None:
+    member_prefix = describe_user(Identity("member", "")).rstrip()
+    tenants = {task.spec.tenant for task in state.tasks.values()} | state.tenant_weights.keys()
+    tenants.update(
+        entry.detail.removeprefix(member_prefix).partition(" ")[0]
+        for entry in state.audit_log
+        if entry.detail.startswith(member_prefix)
+    )
+    _check_name(tenant, tenants, f"tenant {tenant!r} has no task and no member; nothing was set")
+
+
+def check_user_exists(state: ClusterState, user: str) -> None:
+    if len(state.audit_log) >= MAX_AUDIT_ENTRY_COUNT:
+        return  # The entry that created the user may have been dropped.
+    users = {OPERATOR.name, FLEET.name, *state.revoked["user"]}
+    users.update(
+        entry.target
+        for entry in state.audit_log
+        if entry.action in ("create_user", "renew_certificate")
+    )
+    _check_name(user, users, f"user {user!r} was never created; nothing was revoked")
+
+
+def _check_name(name: str, known_names: Collection[str], problem: str) -> None:
+    if name not in known_names:
+        matches = difflib.get_close_matches(name, known_names, n=1)
+        hint = f" (the closest is {matches[0]!r})" if matches else ""
+        raise LomaraError("not_found", f"{problem}. Check the name{hint}, or pass --force")
