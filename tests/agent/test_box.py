@@ -111,6 +111,33 @@ async def test_slot_is_released_before_the_receipt(worker, host):
     assert (hello.running, hello.uploaded, work.close_calls) == ([], ["box:1"], [])
 
 
+async def test_update_without_an_answer_is_sent_again_to_the_home_worker(worker, host):
+    async with ScriptedWorker().serve() as failing_worker:
+        failing_worker.upload_reply = "disconnect"
+        await worker.send_grant("box:1", bulk_address=failing_worker.bulk_address)
+        work = await host.wait_for_work()
+        work.may_finish.set()
+
+        await wait_until(lambda: work.close_calls)
+
+    assert work.close_calls == [True]
+    assert worker.uploads == failing_worker.uploads
+
+
+async def test_repeated_grant_moves_a_lease_off_a_silent_worker(worker, host):
+    with socket.create_server(("127.0.0.1", 0)) as silent_worker:
+        silent_worker.setblocking(False)
+        await worker.send_grant("box:1", bulk_address=f"127.0.0.1:{silent_worker.getsockname()[1]}")
+        connection, _ = await asyncio.get_running_loop().sock_accept(silent_worker)
+        async with ScriptedWorker().serve() as successor:
+            with connection:
+                await worker.send_grant("box:1", bulk_address=successor.bulk_address)
+                (await host.wait_for_work()).may_finish.set()
+                await expect_release(worker, "box:1", "uploaded")
+
+    assert (list(successor.uploads), worker.uploads, len(host.works)) == (["box:1"], {}, 1)
+
+
 @pytest.mark.parametrize("answer", [Receipt("box:1"), Rejection("box:1", "stale", "")])
 async def test_lost_answer_is_resolved_again_after_reconnection(worker, host, answer):
     worker.upload_reply = "disconnect"

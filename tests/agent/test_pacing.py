@@ -69,3 +69,14 @@ async def test_throttled_transfer_is_abandoned_long_before_its_deadline(clock):
         await transfer_bytes(pacer)
 
     assert clock.time < 40
+
+
+def test_recovery_takes_only_the_uplink_that_the_slices_leave_idle():
+    link, deadline = Link(10.0), 1e12
+    with Pacer(link, 0.0, 1000, deadline, 1.0) as resent:
+        resent.start_recovery()
+        assert resent.limit_mbps == 10
+        with Pacer(link, 4.0, 1000, deadline, 1.0) as leased:
+            assert (leased.limit_mbps, resent.limit_mbps) == (4, 6)
+            with Pacer(link, 6.0, 1000, deadline, 1.0):
+                assert (leased.limit_mbps, resent.limit_mbps) == (4, 0)

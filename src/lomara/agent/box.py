@@ -36,7 +36,6 @@ from lomara.protocol.box import (
 )
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.uplink import get_max_uplink
-from lomara.transport.box_client import CompletedUpload
 
 logger = logging.getLogger(__name__)
 
@@ -254,6 +253,8 @@ class Box:
         lease_id = grant.lease
         if grant.slices:
             self._set_slices(grant.slices)
+        if lease := self._leases.get(lease_id):
+            lease.move(grant.bulk_address)
         if self._is_draining or self._is_lease_known(lease_id):
             return
         if reason := self._find_refusal(grant) or self._host.find_refusal(grant):
@@ -335,7 +336,7 @@ class Box:
             return
         self._unanswered[lease_id] = _UnansweredUpdate(lease.work.close)
         if self._is_running:
-            self._start_waiter(lease_id, lease.upload)
+            self._start_waiter(lease_id, lease)
 
     async def _stop_leases(self, lease_ids: list[str], outcome: Outcome) -> None:
         if leases := [self._leases[key] for key in lease_ids if key in self._leases]:
@@ -345,13 +346,13 @@ class Box:
 
     # Answers to updates.
 
-    def _start_waiter(self, lease_id: str, upload: CompletedUpload | None) -> None:
+    def _start_waiter(self, lease_id: str, lease: Lease | None) -> None:
         self._unanswered[lease_id].waiter = asyncio.create_task(
-            self._wait_for_answer(lease_id, upload)
+            self._wait_for_answer(lease_id, lease)
         )
 
-    async def _wait_for_answer(self, lease_id: str, upload: CompletedUpload | None) -> None:
-        if upload is not None and (answer := await upload.wait_for_answer()) is not None:
+    async def _wait_for_answer(self, lease_id: str, lease: Lease | None) -> None:
+        if lease is not None and (answer := await lease.wait_for_answer()) is not None:
             self._unanswered[lease_id].waiter = None
             self._handle_answer(answer)
             return

@@ -1,6 +1,7 @@
 """One lease on a box: download, local work and upload, within the lease's deadline."""
 
 import asyncio
+import contextlib
 import logging
 import time
 from collections.abc import Awaitable, Callable, Collection
@@ -8,7 +9,7 @@ from dataclasses import dataclass
 
 from lomara.agent.pacing import DeadlineUnreachableError, Link, Pacer
 from lomara.agent.work import BoxHost, Outcome, ScalarsByTask, Update, Work, WorkError
-from lomara.protocol.box import Evaluation, Grant, Rejection
+from lomara.protocol.box import Evaluation, Grant, Receipt, Rejection
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tensors import create_hasher
 from lomara.protocol.uplink import MIN_UPDATE_FRACTIONS
@@ -17,6 +18,9 @@ from lomara.transport.box_client import BoxTransferClient, CompletedUpload
 from lomara.transport.messages import Upload
 
 logger = logging.getLogger(__name__)
+
+# An update is sent again at most this often, in case it is what makes the workers fail.
+MAX_RESEND_COUNT = 3
 
 
 @dataclass(slots=True)
@@ -59,7 +63,8 @@ class Lease:
         self.outcome: Outcome = "failed"
         self.error_type: str | None = None
         self.work: Work | None = None
-        self.upload: CompletedUpload | None = None
+        self._upload: tuple[Upload, Update, CompletedUpload] | None = None
+        self._bulk_address = grant.bulk_address
         self.phase_seconds: list[float] = []  # Download, training and upload, without suspensions.
         self._context = context
         self._on_end = on_end
@@ -91,10 +96,52 @@ class Lease:
         self.uplink_mbps = uplink_mbps
         if self._upload_pacer is not None:
             self._upload_pacer.slice_mbps = uplink_mbps
+            self._upload_pacer.is_recovering &= not is_suspended
         if self._download_pacer is not None:
             self._download_pacer.slice_mbps = self._get_downlink_mbps()
         if self.work is not None and is_suspended != was_suspended:
             self.work.set_suspended(is_suspended)
+
+    def move(self, bulk_address: str) -> None:
+        """Leave the lease's worker, which the leader has found to have failed."""
+        previous_address, self._bulk_address = self._bulk_address, bulk_address
+        if previous_address != bulk_address:
+            self._context.transfers.interrupt_transfers(previous_address)
+
+    @property
+    def can_resend(self) -> bool:
+        """Whether the update may go to another worker, and could still count."""
+        return time.monotonic() < self._deadline
+
+    async def wait_for_answer(self) -> Receipt | Rejection | None:
+        """Return a worker's answer to the uploaded update, or None if none can give one."""
+        if self._upload is None:
+            return None
+        request, update, upload = self._upload
+        answer = await upload.wait_for_answer()
+        with contextlib.suppress(DeadlineUnreachableError, LomaraError, TimeoutError):
+            for _ in range(MAX_RESEND_COUNT):
+                if answer is not None or not self.can_resend:
+                    break
+                upload = await self._resend_update(request, update, upload.address)
+                answer = await upload.wait_for_answer()
+        return answer
+
+    async def _resend_update(
+        self, request: Upload, update: Update, failed_address: str
+    ) -> CompletedUpload:
+        """The lease's slice has been released, so this uses only the uplink that is idle."""
+        context, link = self._context, self._context.uplink
+
+        def get_addresses() -> list[str]:
+            return sorted(self._get_bulk_addresses(), key=lambda item: item == failed_address)
+
+        with Pacer(link, 0.0, update.size, self._deadline, context.time_scale) as pacer:
+            pacer.start_recovery()
+            async with asyncio.timeout(self._deadline - time.monotonic()):
+                return await context.transfers.upload(
+                    get_addresses, request, update.body, pacer.acquire
+                )
 
     def _get_downlink_mbps(self) -> float:
         return self._context.downlink.mbps if self.uplink_mbps else 0.0
@@ -159,7 +206,7 @@ class Lease:
         return "uploaded"
 
     def _get_bulk_addresses(self) -> tuple[str, str]:
-        return self.grant.bulk_address, self._context.home_bulk_address
+        return self._bulk_address, self._context.home_bulk_address
 
     async def _download_model(self, work: Work) -> None:
         grant, context = self.grant, self._context
@@ -204,15 +251,20 @@ class Lease:
             is_fixed=grant.is_uplink_fixed,
             lease=grant.lease,
         )
+
+        def recover_upload() -> None:
+            if self.uplink_mbps and not grant.is_uplink_fixed:
+                pacer.start_recovery()
+
         try:
             with pacer:
                 upload = await context.transfers.upload(
-                    self._get_bulk_addresses, request, update.body, pacer.acquire
+                    self._get_bulk_addresses, request, update.body, pacer.acquire, recover_upload
                 )
         finally:
             self._is_body_sent = pacer.moved_bytes >= size
         if self._is_body_sent:
-            self.upload = upload
+            self._upload = (request, update, upload)
             return
         answer = await upload.wait_for_answer()  # The worker answered before the body.
         raise WorkError(answer.code if isinstance(answer, Rejection) else "conflict")

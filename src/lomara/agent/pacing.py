@@ -46,7 +46,10 @@ class Link:
     def update_rates(self) -> None:
         """Call after any change of a slice. It also applies to the chunks being waited for."""
         limits = [pacer.slice_mbps for pacer in self.pacers]
-        if self.borrowable_mbps:
+        if recovering_count := sum([pacer.is_recovering for pacer in self.pacers]):
+            idle_mbps = max(0.0, self._mbps - sum(limits)) / recovering_count
+            limits = [pacer.slice_mbps + idle_mbps * pacer.is_recovering for pacer in self.pacers]
+        elif self.borrowable_mbps:
             is_fixed = [pacer.is_fixed for pacer in self.pacers]
             limits = divide_uplink(self.borrowable_mbps, limits, is_fixed)
         scale = self._mbps / max(self._mbps, sum(limits))
@@ -80,6 +83,7 @@ class Pacer:
         self.limit_mbps = 0.0
         self.is_fixed = is_fixed  # It never borrows.
         self.lease = lease
+        self.is_recovering = False
         self._link = link
         self._size = size
         self._deadline = deadline
@@ -101,6 +105,12 @@ class Pacer:
 
     def __exit__(self, *exception_info: object) -> None:
         self._link.pacers.remove(self)
+        self._link.update_rates()
+
+    def start_recovery(self) -> None:
+        """Add what the link's slices leave idle, to repeat the bytes that a failed worker lost."""
+        self.is_recovering = True
+        self._max_rate = max(self._max_rate, self._link.mbps * self._bytes_per_megabit)
         self._link.update_rates()
 
     def set_rate(self, limit_mbps: float, mbps: float) -> None:

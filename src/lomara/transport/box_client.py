@@ -26,6 +26,26 @@ _Result = TypeVar("_Result")
 AddressSource = Callable[[], Sequence[str]]
 
 
+class _Attempts:
+    """The requests in progress, which can be interrupted also while they connect."""
+
+    def __init__(self) -> None:
+        self._addresses: dict[asyncio.Timeout, str] = {}
+
+    async def run(self, address: str, request: Awaitable[_Result]) -> _Result:
+        async with asyncio.timeout(None) as timeout:
+            self._addresses[timeout] = address
+            try:
+                return await request
+            finally:
+                del self._addresses[timeout]
+
+    def interrupt(self, address: str) -> None:
+        for timeout, other_address in self._addresses.items():
+            if other_address == address and not timeout.expired():
+                timeout.reschedule(0)
+
+
 class CompletedUpload:
     """An update whose last byte is in. It holds its connection until wait_for_answer ends."""
 
@@ -38,7 +58,7 @@ class CompletedUpload:
         reply: AnyReply,
     ) -> None:
         self._pool = pool
-        self._address = address
+        self.address = address
         self._ticket = ticket
         self._connection = connection
         self._reply = reply
@@ -49,7 +69,7 @@ class CompletedUpload:
             try:
                 if query_count:
                     self._connection, self._reply = await self._pool.send_request(
-                        self._address, Query(self._ticket)
+                        self.address, Query(self._ticket)
                     )
                 with self._pool.use(self._connection):
                     if isinstance(self._reply, Received):
@@ -58,7 +78,7 @@ class CompletedUpload:
                         return self._reply
                     return expect_reply(self._reply, Receipt)
             except (OSError, LomaraError) as error:
-                logger.debug("no answer from %s: %r", self._address, error)
+                logger.debug("no answer from %s: %r", self.address, error)
                 if isinstance(error, LomaraError | TimeoutError):
                     break
         return None
@@ -91,6 +111,11 @@ class BoxTransferClient:
             local_host=local_host,
             connect_limiter=connect_limiter,
         )
+        self._attempts = _Attempts()
+
+    def interrupt_transfers(self, address: str) -> None:
+        """End the attempts at a failed worker now, as their timeout would."""
+        self._attempts.interrupt(address)
 
     def set_ssl_context(self, ssl_context: ssl.SSLContext) -> None:
         """Use a renewed certificate for new connections."""
@@ -132,7 +157,7 @@ class BoxTransferClient:
                     size = end - offset if pace is None else await pace(end - offset)
                     await connection.receive_stream(size, consume_part)
 
-        await _retry_transfer(get_addresses, attempt, lambda: offset)
+        await _retry_transfer(self._attempts, get_addresses, attempt, lambda: offset)
 
     async def upload(
         self,
@@ -140,8 +165,12 @@ class BoxTransferClient:
         request: Upload,
         body: Sequence[bytes | memoryview],
         pace: Pacer | None = None,
+        on_restart: Callable[[], None] = lambda: None,
     ) -> CompletedUpload:
-        """Send the concatenation of `body`; return once a worker has it or has answered."""
+        """Send the concatenation of `body`; return once a worker has it or has answered.
+
+        on_restart is called when the bytes of an earlier attempt are lost.
+        """
         parts = [memoryview(part).cast("B") for part in body]
         body_count = 0
 
@@ -150,6 +179,8 @@ class BoxTransferClient:
             connection, reply = await self._pool.send_request(address, request)
             with self._pool.abort_on_error(connection):
                 if isinstance(reply, Continue):
+                    if body_count and not reply.offset:
+                        on_restart()
                     body_count += 1
                     skipped = reply.offset
                     for part in parts:
@@ -158,10 +189,11 @@ class BoxTransferClient:
                     reply = await receive_reply(connection)
             return CompletedUpload(self._pool, address, request.ticket, connection, reply)
 
-        return await _retry_transfer(get_addresses, attempt, lambda: body_count)
+        return await _retry_transfer(self._attempts, get_addresses, attempt, lambda: body_count)
 
 
 async def _retry_transfer(
+    attempts: _Attempts,
     get_addresses: AddressSource,
     attempt: Callable[[str], Awaitable[_Result]],
     get_progress: Callable[[], int],
@@ -174,7 +206,7 @@ async def _retry_transfer(
         address = addresses[address_index % len(addresses)]
         progress = get_progress()
         try:
-            return await attempt(address)
+            return await attempts.run(address, attempt(address))
         except (OSError, LomaraError) as error:
             if isinstance(error, LomaraError) and error.code not in RETRYABLE_CODES:
                 raise

@@ -115,7 +115,7 @@ class FleetBox(BoxHost):
     def _record_upload_rates(self) -> None:
         time, self._slice_time = self._slice_time or self._get_time(), None
         limits = dict.fromkeys(self._upload_rates, 0.0)
-        limits |= {pacer.lease: pacer.limit_mbps for pacer in self.box.uplink.pacers}
+        limits |= {pacer.lease: pacer.limit_mbps for pacer in self.box.uplink.pacers if pacer.lease}
         for lease_id, limit_mbps in limits.items():
             rates = self._upload_rates.setdefault(lease_id, [])
             if not rates or rates[-1][1] != limit_mbps:
