@@ -13,6 +13,7 @@ from lomara.client.administration import Administration
 from lomara.client.session import Response, Session, decode_reply
 from lomara.protocol import api, routes
 from lomara.protocol.errors import LomaraError
+from lomara.protocol.spec_encoding import convert_to_table
 from lomara.protocol.tasks import TaskSpec
 from lomara.protocol.validation import convert_table
 from lomara.runtime.paths import expand_path
@@ -81,7 +82,8 @@ class Client:
 
         spec = _load_spec(spec)
         route = routes.SUBMIT_TASK
-        body: list[bytes | memoryview] = [msgspec.json.encode(spec) + b"\n", encode_model(model)]
+        spec_line = msgspec.json.encode(convert_to_table(spec)) + b"\n"
+        body: list[bytes | memoryview] = [spec_line, encode_model(model)]
         return self.session.send(
             route.method,
             route.path,

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import math
+import time
 from collections.abc import Callable
 from functools import partial
 from typing import TypeVar
@@ -14,7 +15,7 @@ from lomara.coordinator.term import Term
 from lomara.core.commands import Command
 from lomara.core.state import ClusterState
 from lomara.leadership.controller import Controller
-from lomara.leadership.formats import decode_batch
+from lomara.leadership.formats import decode_batch, is_from_earlier_release
 from lomara.protocol.errors import LomaraError
 
 # Real seconds.
@@ -30,6 +31,10 @@ QUORUM_RECOVERY_SECONDS = 0.2
 # for this many takeover timeouts afterwards, in which the workers link to the new leader.
 STALLED_LOG_SECONDS = 0.4
 FAILOVER_TIMEOUT_COUNT = 2
+# Coordinators of an earlier release cannot read this one's batches or snapshots. While one of them
+# leads, they get this long to take over first, and to be upgraded before such a snapshot exists.
+UPGRADE_TAKEOVER_DELAY_SECONDS = 1.5
+UPGRADE_SNAPSHOT_DELAY_SECONDS = 600.0
 
 Result = TypeVar("Result")
 logger = logging.getLogger(__name__)
@@ -43,6 +48,8 @@ class Driver:
         self._index = 0  # Of the last applied batch.
         self._term: Term | None = None
         self._failover_end_time = -math.inf
+        self._is_log_outdated = False  # An earlier release wrote the last applied batch.
+        self._start_time = time.monotonic()
         self.controller = self._create_controller()
         self.leader: str | None = None  # None while there is no quorum.
 
@@ -137,6 +144,8 @@ class Driver:
                 box_count = self.controller.state.online_box_count
                 timeout = TAKEOVER_SECONDS + TAKEOVER_SECONDS_PER_BOX * box_count
                 takeover_time = max(progress_time + timeout, quorum_time + QUORUM_RECOVERY_SECONDS)
+                if self._is_log_outdated:
+                    takeover_time += UPGRADE_TAKEOVER_DELAY_SECONDS
                 if read_time > progress_time + STALLED_LOG_SECONDS:
                     self._failover_end_time = read_time + FAILOVER_TIMEOUT_COUNT * timeout
                 if progress_time >= read_time:
@@ -158,8 +167,13 @@ class Driver:
             except LomaraError as error:
                 raise RuntimeError(f"cannot replay batch {self._index + 1}: {error}") from error
             self._index += 1
+            self._is_log_outdated = is_from_earlier_release(batch)
             await asyncio.sleep(0)
-        if tail.batches and self._index == tail.head_index:
+        is_snapshot_delayed = (
+            self._is_log_outdated
+            and time.monotonic() < self._start_time + UPGRADE_SNAPSHOT_DELAY_SECONDS
+        )
+        if tail.batches and self._index == tail.head_index and not is_snapshot_delayed:
             snapshot = self._snapshots.encode_if_due(self.controller)
             if snapshot:
                 self._snapshots.start_saving(self._index, snapshot)

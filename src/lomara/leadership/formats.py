@@ -6,7 +6,9 @@ from lomara.core.commands import Command
 from lomara.core.state import ClusterState
 from lomara.protocol.errors import LomaraError
 
-FORMAT_VERSION = 1
+# A replica must not apply a later release's commands by its own rules, so this rises with any new
+# command or rule. Every earlier version is readable, because fields are only ever appended.
+FORMAT_VERSION = 2
 
 _encoder = msgspec.msgpack.Encoder()
 _batch_decoder = msgspec.msgpack.Decoder(list[Command])
@@ -18,12 +20,17 @@ def _encode_versioned(value: object) -> bytes:
 
 
 def _get_payload(data: bytes) -> memoryview:
-    if data[0] != FORMAT_VERSION:
+    if not 1 <= data[0] <= FORMAT_VERSION:
         raise LomaraError(
             "invalid",
-            f"the stored state has format version {data[0]}; this release reads {FORMAT_VERSION}",
+            f"the stored state has format version {data[0]}; "
+            f"this release reads 1 to {FORMAT_VERSION}",
         )
     return memoryview(data)[1:]
+
+
+def is_from_earlier_release(data: bytes) -> bool:
+    return data[0] < FORMAT_VERSION
 
 
 def encode_batch(commands: list[Command]) -> bytes:

@@ -34,6 +34,7 @@ from lomara.core.commands import SubmitTask
 from lomara.protocol import api
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.routes import Route
+from lomara.protocol.spec_encoding import convert_to_table
 from lomara.protocol.tasks import TaskSpec
 from lomara.protocol.tensors import MAX_MODEL_BYTES, compute_digest, create_hasher, describe_model
 from lomara.security.identity import Identity
@@ -89,7 +90,8 @@ class BlobTransfers:
                 # Freeing the file can wait for the disk. If a view remains, its release does that.
                 with suppress(BufferError):
                     await asyncio.to_thread(model.close)
-        operation, body = blob_operations.submit_task.__name__, msgspec.json.encode(command)
+        operation = blob_operations.submit_task.__name__
+        body = msgspec.json.encode(msgspec.structs.replace(command, spec=convert_to_table(spec)))
         # Each attempt stores the model under another blob ID, so the body does not identify it.
         request_id = compute_request_id(request, identity, operation, spec, command.model.digest)
         envelope = Envelope(operation, identity, {"task": spec.name}, body, request_id)
@@ -111,7 +113,7 @@ class BlobTransfers:
 
     async def _list_targets(self, identity: Identity | None, spec: TaskSpec) -> StorageTargets:
         operation = blob_operations.list_storage_targets.__name__
-        envelope = Envelope(operation, identity, body=msgspec.json.encode(spec))
+        envelope = Envelope(operation, identity, body=msgspec.json.encode(convert_to_table(spec)))
         return msgspec.json.decode(await self._gateway.call_leader(envelope), type=StorageTargets)
 
     async def _receive_model(self, request: web.Request) -> mmap.mmap:
