@@ -27,6 +27,7 @@ from support.stateful_trainer import VERSIONS_FILE_NAME
 from lomara.config import CLUSTER_FILE_NAME, NODE_FILE_NAME
 from lomara.deployment.backup import restore_backup
 from lomara.deployment.local import LocalCluster
+from lomara.protocol import routes
 from lomara.protocol.tensors import compute_digest
 from lomara.security.credentials import Credentials
 from lomara.security.identity import Identity
@@ -86,6 +87,9 @@ def assert_state_is_whole(client, expected):
         "audit": client.admin.get_audit_log()[: len(expected["audit"])],
     }
     assert_contains(msgspec.to_builtins(actual), {key: expected[key] for key in actual})
+    for task, detail in expected["tasks"].items():  # The release's client refuses other keys.
+        path = routes.GET_TASK.format_path(task=task)
+        assert client.session.send("GET", path, lambda x: x.json())["spec"] == detail["spec"]
     assert client.admin.list_revocations()["user"] == ["leaver"]
     for task, versions in expected["versions"].items():
         for version in versions:

@@ -13,6 +13,7 @@ from lomara.core.commands import ChangeTask, SetWeight, SplitJob, TaskAction
 from lomara.core.state import Job, ManifestEntry, Task
 from lomara.protocol import api
 from lomara.protocol.errors import LomaraError
+from lomara.protocol.spec_encoding import convert_to_table
 
 
 def _summarize_task(call: Call, task: Task) -> api.TaskSummary:
@@ -51,7 +52,7 @@ def get_task(call: Call) -> api.TaskDetail:
     return api.TaskDetail(
         **asdict(_summarize_task(call, task)),
         cluster_time=call.state.time,
-        spec=task.spec,
+        spec=convert_to_table(task.spec),
         info=api.ModelSummary(task.info.parameter_count, task.info.update_bytes),
         submit_time=task.submit_time,
         open_round=api.RoundStatus(
