@@ -1,14 +1,13 @@
 """`lomara token`, `lomara user`, `lomara revocation` and `lomara audit`."""
 
 import sys
-from datetime import UTC, datetime
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
 from lomara.cli.options import JsonOption, ProfileOption
-from lomara.cli.output import create_client, print_json, print_result, print_table
+from lomara.cli.output import create_client, format_wall_time, print_json, print_result, print_table
 from lomara.protocol.api import MAX_PAGE_SIZE, RevocationKind, UserRole
 from lomara.protocol.errors import LomaraError
 
@@ -17,10 +16,6 @@ user_app = typer.Typer(no_args_is_help=True, help="Create and renew user profile
 revocation_app = typer.Typer(no_args_is_help=True, help="Revoke and reinstate access.")
 
 KindArgument = Annotated[RevocationKind, typer.Argument(metavar="box|site|user|serial")]
-
-
-def _format_wall_time(wall_time: float) -> str:
-    return datetime.fromtimestamp(wall_time, UTC).isoformat(timespec="seconds")
 
 
 @token_app.command("create")
@@ -34,7 +29,7 @@ def create_token(
     response = create_client(profile).admin.create_site_token(site, hours * 3600)
     print_result(as_json, response, response.token)
     if not as_json:
-        print(f"Valid until {_format_wall_time(response.expiry_wall_time)}.", file=sys.stderr)
+        print(f"Valid until {format_wall_time(response.expiry_wall_time)}.", file=sys.stderr)
 
 
 @token_app.command("delete")
@@ -71,7 +66,7 @@ def create_user(
         "serial": issued.serial,
         "expiry_wall_time": issued.expiry_wall_time,
     }
-    expiry = _format_wall_time(issued.expiry_wall_time)
+    expiry = format_wall_time(issued.expiry_wall_time)
     print_result(as_json, result, f"Wrote the profile {directory}, valid until {expiry}.")
 
 
@@ -79,7 +74,7 @@ def create_user(
 def renew_certificate(profile: ProfileOption = None, as_json: JsonOption = False) -> None:
     """Replace your profile's certificate before it expires."""
     issued = create_client(profile).admin.renew_certificate()
-    print_result(as_json, issued, f"Valid until {_format_wall_time(issued.expiry_wall_time)}.")
+    print_result(as_json, issued, f"Valid until {format_wall_time(issued.expiry_wall_time)}.")
 
 
 @revocation_app.command("add")

@@ -33,3 +33,4 @@ ProfileOption = Annotated[
 ]
 JsonOption = Annotated[bool, typer.Option("--json", help="Print JSON.")]
 TaskArgument = Annotated[str, typer.Argument(help="The task's name.")]
+SiteOption = Annotated[str | None, typer.Option(help="Default: a site administrator's own site.")]

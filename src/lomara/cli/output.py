@@ -2,6 +2,7 @@
 
 import sys
 from collections.abc import Iterable, Mapping, Sequence
+from datetime import UTC, datetime
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -57,6 +58,12 @@ def format_value(value: object) -> str:
     if isinstance(value, list | tuple):
         return " ".join(map(format_value, value)) or "-"
     return "-" if value is None or value == "" else escape_controls(str(value))
+
+
+def format_wall_time(wall_time: float | None) -> str:
+    if wall_time is None:
+        return "-"
+    return datetime.fromtimestamp(wall_time, UTC).isoformat(timespec="seconds")
 
 
 def format_size(byte_count: int) -> str:

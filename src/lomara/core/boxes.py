@@ -9,6 +9,7 @@ from lomara.core.leases import (
     start_lease,
     stop_lease,
 )
+from lomara.core.sites import set_declared_capacity
 from lomara.core.state import Box, Lease, Worker
 from lomara.protocol.box import Release
 from lomara.protocol.link import BoxJoined, BoxLeft, DisconnectBox, WelcomeBox, WorkerInfo
@@ -56,7 +57,8 @@ def join_box(context: Context, worker: Worker, report: BoxJoined) -> None:
         elif lease.holding and not lease.running:
             start_lease(context, lease)
 
-    box.site, box.capacity = hello.site, hello.capacity
+    box.site = hello.site
+    set_declared_capacity(state, box, hello.capacity)
     recompute_free_capacity(box)
     for lease in reversed(list(box.leases.values())):
         if lease.holding and _exceeds_declaration(box, lease):

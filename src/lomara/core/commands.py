@@ -6,6 +6,7 @@ from lomara.core.state import AuditEntry, EnrolmentToken
 from lomara.protocol.api import RevocationKind
 from lomara.protocol.identifiers import UNASSIGNED_TASK_ID
 from lomara.protocol.link import Report, Tagged, WorkerInfo
+from lomara.protocol.site_api import SiteRules
 from lomara.protocol.tasks import ModelInfo, TaskSpec
 from lomara.protocol.values import Blob
 
@@ -149,6 +150,30 @@ class SetRevoked(Tagged):
     revoked: bool = True
 
 
+class SetWallTime(Tagged):
+    wall_time: float
+
+
+class SetSiteRules(Tagged):
+    site: str
+    rules: SiteRules
+
+
+class AddBundle(Tagged):
+    """Adding a digest again only adds the tenant."""
+
+    tenant: str
+    digest: str
+    archive: Blob
+    file_count: int
+    entry: str
+
+
+class DeleteBundle(Tagged):
+    tenant: str
+    digest: str
+
+
 class RecordAudit(Tagged):
     entry: AuditEntry
 
@@ -182,6 +207,10 @@ Command = (
     | AddEnrolmentToken
     | EnrolBox
     | SetRevoked
+    | SetWallTime
+    | SetSiteRules
+    | AddBundle
+    | DeleteBundle
     | RecordAudit
     | RestoreBackup
 )

@@ -13,7 +13,9 @@ from lomara.core.demand import get_latest_version, refresh_demand
 from lomara.core.error_counts import record_error
 from lomara.core.observer import StopReason
 from lomara.core.state import CAPACITY_TOLERANCE, Box, ClusterState, Job, Lease, Task
+from lomara.core.task_records import record_lease
 from lomara.protocol.box import Receipt, Rejection, Release
+from lomara.protocol.eligibility import is_job_offered
 from lomara.protocol.errors import ErrorCode, LomaraError
 from lomara.protocol.link import DisconnectBox, RevokeLease
 from lomara.protocol.values import create_lease_id, parse_lease_id
@@ -92,6 +94,7 @@ def grant_lease(context: Context, grant: GrantLease) -> Lease:
         measure_affinity=train and job.measure_affinity and len(job.tasks) > 1,
     )
     lease.task_ids = job.task_ids
+    lease.record_indexes = tuple([record_lease(state, state.tasks[x], box.site) for x in job.tasks])
     box.next_sequence += 1
     box.leases[lease.id] = lease
     box.free_slot_count -= lease.slot_count
@@ -115,12 +118,8 @@ def _validate_grant(box: Box, job: Job, grant: GrantLease) -> None:
         reason = "the job accepts no lease"
     elif box.name in job.leases or box.name in job.contributors:
         reason = "the box holds a lease of this job or has contributed to its latest version"
-    elif (
-        job.spec.dataset not in capacity.datasets
-        or job.spec.trainer not in capacity.trainers
-        or not (capacity.tenants is None or all(name in capacity.tenants for name in job.tenants))
-    ):
-        reason = "the box lacks the dataset or the trainer, or excludes the tenant"
+    elif not is_job_offered(capacity, job.spec, job.tenants, job.tasks):
+        reason = "the box lacks the dataset or the trainer, or excludes the tenant or the task"
     elif not has_free_capacity(box, grant.slot_count, grant.compute_units, grant.uplink_mbps):
         reason = "the slice exceeds the box's free capacity"
     else:

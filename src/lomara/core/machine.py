@@ -7,12 +7,14 @@ from msgspec.structs import replace
 from lomara.core import (
     blobs,
     boxes,
+    bundles,
     commands,
     history,
     jobs,
     leases,
     publication,
     rounds,
+    sites,
     slices,
     tasks,
     updates,
@@ -86,6 +88,14 @@ def apply_command(context: Context, command: commands.Command) -> None:
         case commands.EnrolBox(box, site):
             if state.enrolled_boxes.setdefault(box, site) != site:
                 raise LomaraError("conflict", f"box name {box!r} belongs to another site")
+        case commands.SetWallTime(wall_time):
+            state.wall_time_origin += wall_time - state.wall_time
+        case commands.SetSiteRules(site, rules):
+            sites.set_site_rules(context, site, rules)
+        case commands.AddBundle():
+            bundles.add_bundle(context, command)
+        case commands.DeleteBundle():
+            bundles.delete_bundle(context, command)
         case commands.RecordAudit(entry):
             state.audit_log.append(entry)
             del state.audit_log[:-MAX_AUDIT_ENTRY_COUNT]

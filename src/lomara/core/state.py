@@ -4,11 +4,13 @@ from typing import Literal
 
 from msgspec import Struct, field
 
+from lomara.core.site_state import Bundle, SiteUse, TaskRecord, get_record_key
 from lomara.protocol.api import ErrorSource
 from lomara.protocol.box import Capacity
 from lomara.protocol.errors import ErrorCode
 from lomara.protocol.identifiers import FIRST_HISTORY_ID, UNASSIGNED_TASK_ID
 from lomara.protocol.link import WorkerInfo
+from lomara.protocol.site_api import SiteRules
 from lomara.protocol.tasks import Member, ModelInfo, TaskSpec, TaskStatus
 from lomara.protocol.values import IntegerChanges, Record
 
@@ -47,6 +49,7 @@ class Lease(Record):
     suspended_seconds: float = 0.0  # In the suspensions that have ended.
     change_time: float | None = None  # When it was last suspended or given another slice.
     task_ids: tuple[str, ...] = ()  # One per task. Empty in a lease stored without them.
+    record_indexes: tuple[int, ...] = ()  # Likewise, into each task's list in task_records.
 
 
 class Box(Record):
@@ -64,6 +67,8 @@ class Box(Record):
     rejections: dict[int, ErrorCode] = field(default_factory=dict)
     receipt_floor: int = 0
     offline_time: float = -1.0  # When it last went offline. Negative: not yet.
+    # What the box declared, if its site's rules make `capacity` differ from that.
+    declared_capacity: Capacity | None = None
 
 
 class ManifestEntry(Struct, gc=False, omit_defaults=True):
@@ -74,6 +79,7 @@ class ManifestEntry(Struct, gc=False, omit_defaults=True):
     staleness: int
     weight: float
     is_outlier: bool = False  # Its weight is reduced.
+    bundle: str | None = None  # The digest of the code that trained it.
 
 
 class Sum(Record):
@@ -272,11 +278,27 @@ class ClusterState(Struct):
     )
     audit_log: list[AuditEntry] = []
     history_id: int = FIRST_HISTORY_ID
+    wall_time_origin: float = 0.0  # The Unix time of cluster time 0, had it never stood still.
+    site_rules: dict[str, SiteRules] = {}
+    bundles: dict[str, Bundle] = {}  # By digest.
+    task_records: dict[str, list[TaskRecord]] = {}  # By get_record_key. Never deleted.
 
     def __post_init__(self) -> None:
         for box in self.boxes.values():
             if box.worker is None and box.offline_time < 0:  # Release 0.1 stored no such time.
                 box.offline_time = self.time
+        for name, task in self.tasks.items():  # Nor did it store records.
+            key, counts = get_record_key(name, task.id), task.site_update_counts
+            if key not in self.task_records and (counts or self.jobs[task.job].leases):
+                sites = {site: SiteUse(count, count, None, None) for site, count in counts.items()}
+                self.task_records[key] = [TaskRecord(task.spec, sites)]
+
+    @property
+    def wall_time(self) -> float:
+        return self.get_wall_time(self.time)
+
+    def get_wall_time(self, cluster_time: float) -> float:
+        return self.wall_time_origin + cluster_time / self.time_scale
 
     @property
     def online_box_count(self) -> int:

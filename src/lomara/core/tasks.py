@@ -3,6 +3,7 @@
 from msgspec.structs import replace
 
 from lomara.core.blobs import add_blob, discard_blobs, is_referenceable
+from lomara.core.bundles import check_bundle
 from lomara.core.commands import ChangeTask, SetWeight, SubmitTask
 from lomara.core.context import Context
 from lomara.core.demand import refresh_demand
@@ -53,6 +54,7 @@ def submit_task(context: Context, command: SubmitTask) -> None:
         raise LomaraError(
             "unavailable", f"the initial model was not stored on {state.copy_count} nodes in time"
         )
+    check_bundle(state, spec)
     validate_family_member(state, spec, command.info)
 
     incumbent = find_joinable_job(state, spec)

@@ -16,6 +16,7 @@ from lomara.core.leases import (
 from lomara.core.outliers import add_sum
 from lomara.core.rounds import advance_round
 from lomara.core.state import ClusterState, Job, Lease, ManifestEntry, Mean, Round, Sum
+from lomara.core.task_records import get_lease_record, record_update
 from lomara.protocol.box import Evaluation, Receipt, Rejection
 from lomara.protocol.identifiers import UNASSIGNED_TASK_ID
 from lomara.protocol.link import SumOrigin, SumStored, SumVerdict, Update, UpdateRejected
@@ -95,9 +96,11 @@ def _add_sum(state: ClusterState, job: Job, report: SumStored, leases: list[Leas
     current.boxes.update(box_names)
     if base_version == get_latest_version(state, job):
         job.contributors.update(box_names)
+    first_task = state.tasks[job.tasks[0]]
     has_affinity = job.measure_affinity and leases[0].tasks == job.tasks
-    for update, box_name in zip(report.updates, box_names, strict=True):
+    for update, lease, box_name in zip(report.updates, leases, box_names, strict=True):
         entry = ManifestEntry(update.lease, update.sample_count, staleness, update.weight * scale)
+        entry.bundle = get_lease_record(state, lease, first_task).spec.bundle
         current.entries.append(entry)
         if update.integer_changes is not None:
             record_integer_changes(current, box_name, update.integer_changes)
@@ -107,7 +110,8 @@ def _add_sum(state: ClusterState, job: Job, report: SumStored, leases: list[Leas
     for name in job.tasks:
         task = state.tasks[name]
         task.acknowledged_count += len(leases)
-        for site in sites:
+        for lease, site in zip(leases, sites, strict=True):
+            record_update(get_lease_record(state, lease, task), site)
             task.site_update_counts[site] = task.site_update_counts.get(site, 0) + 1
         for update in report.updates:
             if scalars := update.scalars.get(name):

@@ -3,6 +3,7 @@
 import mmap
 import os
 import tempfile
+from collections.abc import Mapping
 from pathlib import Path
 
 
@@ -20,6 +21,19 @@ def write_file_atomically(path: Path, content: bytes | memoryview, mode: int = 0
         Path(temporary_path).unlink(missing_ok=True)
         raise
     sync_directory(path.parent)
+
+
+def write_directory_atomically(directory: Path, files: Mapping[str, bytes]) -> None:
+    """Create `directory`, or replace an empty one, with all of `files` or none of them."""
+    directory.parent.mkdir(parents=True, exist_ok=True)
+    with tempfile.TemporaryDirectory(dir=directory.parent, prefix=".incomplete-") as temporary:
+        root = Path(temporary, "files")
+        for name, content in files.items():
+            (root / name).parent.mkdir(parents=True, exist_ok=True)
+            write_file_atomically(root / name, content)
+        for subdirectory, _, _ in os.walk(root):
+            sync_directory(Path(subdirectory))
+        root.replace(directory)
 
 
 def sync_directory(directory: Path) -> None:

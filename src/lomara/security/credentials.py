@@ -52,6 +52,17 @@ class Credentials:
     def load_identity(self) -> Identity:
         return get_certificate_identity(load_certificate(self.certificate_path))
 
+    def select_scope(self, role: str, scope: str | None, noun: str) -> str:
+        """Return `scope`, or else this identity's own tenant or site if it has the role."""
+        if scope is not None:
+            return scope
+        identity = self.load_identity()
+        if identity.role != role:
+            raise LomaraError(
+                "invalid", f"the role {identity.role} has no {noun} of its own; pass --{noun}"
+            )
+        return identity.scope
+
     def create_client_context(self) -> ssl.SSLContext:
         """Return a context that presents this certificate and accepts only nodes."""
         context = create_anonymous_context(self.authority_path)

@@ -24,6 +24,10 @@ _DISTINCTIVE_TASK_KEYS = frozenset(TaskSpec.__struct_fields__) - {
 }
 
 
+class _TenantRequest(msgspec.Struct):
+    tenant: str
+
+
 class BlobLocation(msgspec.Struct):
     blob: Blob
     workers: list[WorkerInfo]  # The live workers that may serve it.
@@ -40,7 +44,7 @@ class StorageTargets(msgspec.Struct):
     workers: list[WorkerInfo]
 
 
-def _locate_blob(call: Call, blob: Blob, version: int | None = None) -> BlobLocation:
+def locate_blob(call: Call, blob: Blob, version: int | None = None) -> BlobLocation:
     workers = [worker.info for worker in call.state.workers.values()]
     return BlobLocation(blob, [info for info in workers if info.node in blob.nodes], version)
 
@@ -57,7 +61,7 @@ def _locate_version_blob(call: Call, *, is_manifest: bool) -> BlobLocation:
             f"version {version.number} of task {task.spec.name!r} was deleted: "
             f"retain_versions={task.spec.retain_versions}",
         )
-    return _locate_blob(call, get_blob(call.state, blob_id), version.number)
+    return locate_blob(call, get_blob(call.state, blob_id), version.number)
 
 
 def pull_model(call: Call) -> BlobLocation:
@@ -72,10 +76,10 @@ def download_blob(call: Call) -> BlobLocation:
     call.controller.hold_deletions(BACKUP_HOLD_SECONDS)
     blob_id, query = call.parameters["blob"], call.decode_body(api.BlobQuery)
     if blob_id in call.state.blobs:
-        return _locate_blob(call, get_blob(call.state, blob_id))
+        return locate_blob(call, get_blob(call.state, blob_id))
     # Released since the snapshot: its copies remain, but the state no longer says where.
     nodes = [node.name for node in call.node.cluster.aggregators]
-    return _locate_blob(call, Blob(blob_id, query.digest, query.size, nodes))
+    return locate_blob(call, Blob(blob_id, query.digest, query.size, nodes))
 
 
 def create_snapshot(call: Call) -> Change:
@@ -85,7 +89,7 @@ def create_snapshot(call: Call) -> Change:
 
 def list_storage_targets(call: Call) -> StorageTargets:
     state = call.state
-    call.check_tenant(call.decode_body(TaskSpec).tenant)
+    call.check_tenant(call.decode_body(_TenantRequest).tenant)
     workers = [worker.info for worker in state.workers.values()]
     return StorageTargets(
         state.time,

@@ -1,0 +1,74 @@
+"""Commands on bundles. Each validates first, so a refusal changes nothing."""
+
+from msgspec.structs import replace
+
+from lomara.core.blobs import add_blob, discard_blobs, is_referenceable, release_blob
+from lomara.core.commands import AddBundle, DeleteBundle
+from lomara.core.context import Context
+from lomara.core.site_state import Bundle
+from lomara.core.sites import set_site_rules
+from lomara.core.state import ClusterState
+from lomara.protocol.eligibility import get_bundle_key
+from lomara.protocol.errors import LomaraError
+from lomara.protocol.tasks import TaskSpec
+
+MAX_TENANT_BUNDLE_COUNT = 1000
+
+
+def get_tenant_bundle(state: ClusterState, tenant: str, digest: str) -> Bundle:
+    bundle = state.bundles.get(digest)
+    if bundle is None or tenant not in bundle.tenants:
+        raise LomaraError(
+            "not_found", f"tenant {tenant!r} has no bundle {digest}; see `lomara bundle push`"
+        )
+    return bundle
+
+
+def check_bundle(state: ClusterState, spec: TaskSpec) -> None:
+    if spec.bundle is not None:
+        get_tenant_bundle(state, spec.tenant, spec.bundle)
+
+
+def add_bundle(context: Context, command: AddBundle) -> None:
+    state, digest, tenant = context.state, command.digest, command.tenant
+    others = [bundle for other, bundle in state.bundles.items() if other != digest]
+    if sum(tenant in bundle.tenants for bundle in others) >= MAX_TENANT_BUNDLE_COUNT:
+        raise LomaraError("too_large", f"tenant {tenant!r} has {MAX_TENANT_BUNDLE_COUNT} bundles")
+    if bundle := state.bundles.get(digest):
+        bundle.tenants = sorted({*bundle.tenants, tenant})
+        discard_blobs(context, [command.archive])
+        return
+    if get_bundle_key(digest) in map(get_bundle_key, state.bundles):
+        raise LomaraError(
+            "conflict", f"another digest starts with {get_bundle_key(digest)}; change any file"
+        )
+    if not is_referenceable(state, command.archive):
+        raise LomaraError(
+            "unavailable", f"the bundle was not stored on {state.copy_count} nodes in time"
+        )
+    blob_id = add_blob(state, command.archive)
+    state.bundles[digest] = Bundle(
+        blob_id, command.file_count, command.entry, [tenant], state.wall_time
+    )
+
+
+def delete_bundle(context: Context, command: DeleteBundle) -> None:
+    state, digest, tenant = context.state, command.digest, command.tenant
+    bundle = get_tenant_bundle(state, tenant, digest)
+    for spec in (task.spec for task in state.tasks.values()):
+        if (spec.tenant, spec.bundle) == (tenant, digest):
+            raise LomaraError("conflict", f"task {spec.name!r} names bundle {digest}")
+    for spec in (record.spec for records in state.task_records.values() for record in records):
+        if (spec.tenant, spec.bundle) == (tenant, digest):
+            raise LomaraError(
+                "conflict", f"bundle {digest} has run at a site, and is kept for that site's record"
+            )
+    bundle.tenants.remove(tenant)
+    if bundle.tenants:
+        return
+    del state.bundles[digest]
+    release_blob(context, bundle.blob_id)
+    for site, rules in list(state.site_rules.items()):
+        if digest in rules.approvals:
+            approvals = {key: value for key, value in rules.approvals.items() if key != digest}
+            set_site_rules(context, site, replace(rules, approvals=approvals))

@@ -1,0 +1,32 @@
+"""The part of the replicated state that holds bundles and the sites' records."""
+
+from msgspec import Struct
+
+from lomara.protocol.tasks import TaskSpec
+from lomara.protocol.values import Record
+
+
+class Bundle(Struct):
+    blob_id: str
+    file_count: int
+    entry: str
+    tenants: list[str]
+    wall_time: float
+
+
+class SiteUse(Record):
+    lease_count: int
+    update_count: int
+    first_wall_time: float | None  # None for the leases that preceded the records.
+    last_wall_time: float | None
+
+
+class TaskRecord(Struct):
+    """Where one spec of a task has been leased. It outlives the task."""
+
+    spec: TaskSpec
+    sites: dict[str, SiteUse] = {}
+
+
+def get_record_key(task_name: str, task_id: str) -> str:
+    return f"{task_name}/{task_id}"
