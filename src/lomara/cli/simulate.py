@@ -3,7 +3,11 @@
 import gc
 import os
 from functools import partial
+from typing import Annotated
 
+import typer
+
+from lomara.cli.output import print_warning
 from lomara.cli.reporting import (
     FleetScaleOption,
     HistoryOption,
@@ -21,6 +25,15 @@ def simulate_workload(
     fleet_scale: FleetScaleOption = 1.0,
     size_scale: SizeScaleOption = 1.0,
     time_scale: TimeScaleOption = 1.0,
+    server_spool_gb: Annotated[
+        float | None, typer.Option(help="The spool of all servers together. Default: no limit.")
+    ] = None,
+    server_mbps: Annotated[
+        float | None, typer.Option(help="What all servers carry each way. Default: no limit.")
+    ] = None,
+    server_leases_per_second: Annotated[
+        float | None, typer.Option(help="The small leases that all serve. Default: no limit.")
+    ] = None,
     report_path: ReportOption = None,
     history_path: HistoryOption = None,
 ) -> None:
@@ -30,6 +43,7 @@ def simulate_workload(
     miss is self-limited or a conflict. Exits with status 1 if a promise is broken.
     """
     from lomara.runtime.huge_pages import use_huge_pages
+    from lomara.simulation.virtual.servers import ServerCapacity
     from lomara.simulation.virtual.simulator import Simulator
     from lomara.simulation.virtual.solo import simulate_alone
     from lomara.simulation.workload import Scale, load_workload
@@ -38,10 +52,14 @@ def simulate_workload(
 
     scale = Scale(fleet_scale, size_scale, time_scale)
     workload = load_workload(workload_name, scale)
+    servers = ServerCapacity(server_spool_gb, server_mbps, server_leases_per_second)
     require_writable(report_path, history_path)
     gc.disable()  # The history is millions of objects without cycles.
     with use_huge_pages():
-        events = Simulator(workload, scale).run()
+        simulator = Simulator(workload, scale, servers=servers)
+        events = simulator.run()
+    for resource, seconds in simulator.limited_seconds.items():
+        print_warning(f"The servers limited the fleet by {resource} for {seconds:.0f} s.")
     gc.freeze()  # Otherwise the interpreter's last collection frees them one by one.
     if history_path is not None:
         write_history(history_path, events)

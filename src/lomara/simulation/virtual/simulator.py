@@ -1,5 +1,6 @@
 """Runs a workload against the production controller, and returns the history."""
 
+from collections import defaultdict
 from collections.abc import Callable
 
 from msgspec.structs import asdict, replace
@@ -11,6 +12,7 @@ from lomara.protocol import link
 from lomara.protocol.tasks import ModelInfo
 from lomara.simulation.population import Population
 from lomara.simulation.virtual.boxes import VirtualFleet
+from lomara.simulation.virtual.servers import ServerCapacity
 from lomara.simulation.virtual.timeline import Subject, Timeline
 from lomara.simulation.virtual.worker import COPY_COUNT, NODE_NAMES, WORKER_INFO, VirtualWorker
 from lomara.simulation.workload import (
@@ -32,9 +34,16 @@ IDLE_PLAN_SECONDS = 1.0
 
 class Simulator:
     def __init__(
-        self, workload: Workload, scale: Scale | None = None, solo_task: str | None = None
+        self,
+        workload: Workload,
+        scale: Scale | None = None,
+        solo_task: str | None = None,
+        *,
+        servers: ServerCapacity | None = None,
     ) -> None:
-        """`workload` is already scaled; `scale` is only recorded. Only solo_task is submitted."""
+        """`workload` is already scaled; `scale` is for the record and the servers.
+
+        Only solo_task is submitted."""
         weight_changes = list_weight_changes(workload)
         if solo_task is not None:
             tasks = tuple(task for task in workload.tasks if task.name == solo_task)
@@ -48,7 +57,12 @@ class Simulator:
         self._fleet = VirtualFleet(Population(workload), timeline, self._worker, self._record)
         self.controller = Controller(ClusterState(COPY_COUNT))
         self.controller.start_epoch(1, NODE_NAMES[0])
-        self._session = self.controller.connect(link.LinkHello(WORKER_INFO, None, 0.0))
+        servers = servers or ServerCapacity()
+        self._credits = servers.create_credits(self._scale.time_scale)
+        # By the resource that limited the fleet.
+        self.limited_seconds: defaultdict[str, float] = defaultdict(float)
+        info = replace(WORKER_INFO, spool_bytes=servers.get_spool_bytes())
+        self._session = self.controller.connect(link.LinkHello(info, None, 0.0))
         self._sequence = 0
         self._outage_end_time = 0.0
         self._tenant_weights = workload.tenant_weights
@@ -102,11 +116,15 @@ class Simulator:
         controller, worker = self.controller, self._worker
         if not worker.reports and self.timeline.now % IDLE_PLAN_SECONDS:
             return
+        if resource := controller.get_server_limit():
+            self.limited_seconds[resource] += self.timeline.now - controller.state.time
         controller.advance(self.timeline.now)
         reports, worker.reports = worker.reports, []
         self._sequence += bool(reports)
         controller.receive(
-            WORKER_INFO.name, self._session, link.ReportFrame(self._sequence, reports)
+            WORKER_INFO.name,
+            self._session,
+            link.ReportFrame(self._sequence, reports, self._credits),
         )
         if self._sealed_rounds:
             self._record_versions()
