@@ -11,6 +11,7 @@ from typing import TypeVar
 from lomara.config import NodeConfig
 from lomara.consensus.log import LeadershipLost, LogCompacted, LogTail, ReplicatedLog
 from lomara.coordinator.snapshots import SnapshotWriter
+from lomara.coordinator.takeover import TakeoverTimeout
 from lomara.coordinator.term import Term
 from lomara.core.commands import Command
 from lomara.core.state import ClusterState
@@ -22,9 +23,6 @@ from lomara.protocol.errors import LomaraError
 POLL_INTERVAL_SECONDS = 0.08
 # After a read that showed progress. Each read costs the cluster about 7 ms of CPU.
 PROGRESS_POLL_INTERVAL_SECONDS = 0.2
-TAKEOVER_SECONDS = 0.5
-# A larger state makes a healthy leader's longest step, and a needless takeover, more costly.
-TAKEOVER_SECONDS_PER_BOX = 1e-5
 # After an etcd election, a healthy leader needs this long to append again.
 QUORUM_RECOVERY_SECONDS = 0.2
 # A failover is in progress when a quorum answers but the log has stood still for this long, and
@@ -45,6 +43,7 @@ class Driver:
         self._config = config
         self._log = log
         self._snapshots = SnapshotWriter(config, log)
+        self._takeover = TakeoverTimeout()
         self._index = 0  # Of the last applied batch.
         self._term: Term | None = None
         self._failover_end_time = -math.inf
@@ -141,8 +140,7 @@ class Driver:
                 await self._apply_tail(tail)
                 if self._index < tail.head_index:
                     continue
-                box_count = self.controller.state.online_box_count
-                timeout = TAKEOVER_SECONDS + TAKEOVER_SECONDS_PER_BOX * box_count
+                timeout = self._takeover.get_seconds(time.monotonic())
                 takeover_time = max(progress_time + timeout, quorum_time + QUORUM_RECOVERY_SECONDS)
                 if self._is_log_outdated:
                     takeover_time += UPGRADE_TAKEOVER_DELAY_SECONDS
@@ -161,11 +159,15 @@ class Driver:
             await asyncio.sleep(delay_seconds)
 
     async def _apply_tail(self, tail: LogTail) -> None:
+        state = self.controller.state
         for batch in tail.batches:
+            previous_time = state.time
             try:
                 self.controller.replay(decode_batch(batch))
             except LomaraError as error:
                 raise RuntimeError(f"cannot replay batch {self._index + 1}: {error}") from error
+            interval_seconds = (state.time - previous_time) / state.time_scale
+            self._takeover.record_interval(interval_seconds, time.monotonic())
             self._index += 1
             self._is_log_outdated = is_from_earlier_release(batch)
             await asyncio.sleep(0)
@@ -174,6 +176,8 @@ class Driver:
             and time.monotonic() < self._start_time + UPGRADE_SNAPSHOT_DELAY_SECONDS
         )
         if tail.batches and self._index == tail.head_index and not is_snapshot_delayed:
+            start_cpu_seconds = time.thread_time()
             snapshot = self._snapshots.encode_if_due(self.controller)
             if snapshot:
+                self._takeover.snapshot_cpu_seconds = time.thread_time() - start_cpu_seconds
                 self._snapshots.start_saving(self._index, snapshot)

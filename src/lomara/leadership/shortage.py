@@ -82,8 +82,11 @@ class CreditAllocator:
             self._compute_limits(workers)
 
     def _compute_limits(self, workers: Collection[Worker]) -> None:
-        self.resource = "spool"  # Unless another resource proves scarcer.
         max_spool_bytes = max(worker.info.spool_bytes for worker in workers)
+        if any(
+            self._state.jobs[name].upload_bytes > max_spool_bytes for name in self._limited_times
+        ):
+            self.resource = "spool"
         jobs = [
             job
             for job in self._state.jobs.values()
@@ -111,7 +114,9 @@ class CreditAllocator:
             sizes, entitled_counts, demands, max(0.0, spool_bytes - other_bytes)
         )
 
-        if time_level < spool_level:
+        if spool_level < time_level:
+            self.resource = "spool"
+        elif self.resource is None:
             self.resource = "leases" if lease_costs @ counts >= byte_costs @ counts else "bytes"
         limits = np.minimum(time_limits, spool_limits).tolist()
         self.lease_limits = {
