@@ -3,7 +3,7 @@
 Fields named `*_time` are cluster seconds, and fields named `*_wall_time` are Unix seconds.
 """
 
-from typing import Annotated, Literal
+from typing import Annotated, Any, Literal
 
 from msgspec import Meta, Struct
 
@@ -161,6 +161,7 @@ class RoundStatus(Struct):
     box_count: int  # Distinct contributors, which min_updates counts.
     merging: bool  # The previous round is sealed and not yet published.
     abort_count: int
+    min_box_count: int = 0  # The task's min_updates, or more if a contributor's site requires it.
 
 
 class VersionInfo(Struct):
@@ -177,6 +178,8 @@ class VersionInfo(Struct):
     metrics: dict[str, float]  # Weighted means over the training of its updates.
     evaluation: dict[str, float]  # Weighted means over held-out data.
     evaluation_count: int
+    pinned: bool = False
+    epsilon: float | None = None  # Of a private task: what all versions up to this one have spent.
 
 
 class TaskSummary(Struct, kw_only=True):
@@ -209,6 +212,18 @@ class ErrorSource(Struct):
     time: float
 
 
+class TaskChange(Struct):
+    from_version: int  # The first version that the changed spec makes.
+    changes: dict[str, Any]  # A JSON merge patch of the spec.
+    request_time: float
+
+
+class PrivacyStatus(Struct):
+    epsilon: float  # Spent so far, at the spec's delta.
+    noise_multiplier: float
+    last_version: int  # The last one within the budget.
+
+
 class TaskDetail(TaskSummary):
     cluster_time: float
     spec: TaskSpec
@@ -221,12 +236,33 @@ class TaskDetail(TaskSummary):
     last_rejection: str
     site_error_counts: dict[str, dict[str, int]] = {}  # By site, then as in error_counts.
     last_errors: dict[str, ErrorSource] = {}  # The latest lease of each key of error_counts.
+    changes: list[TaskChange] = []  # The latest ones that `spec` includes.
+    pending_changes: list[TaskChange] = []
+    best_version: int | None = None
+    privacy: PrivacyStatus | None = None
 
 
 class SubmitResponse(Struct):
     task: str
     digest: str  # Of version 0.
     warnings: list[str]  # Why the fleet may be unable to run the task, and misplaced keys.
+
+
+class UpdateRequest(Request):
+    """`changes` is a JSON merge patch of the spec: tables merge, and null restores a default."""
+
+    changes: dict[str, Any]
+    from_version: Annotated[int, Meta(ge=1, le=10**15)] | None = None  # None: the first possible.
+
+
+class UpdateResponse(Struct):
+    task: str
+    from_version: int
+    warnings: list[str]
+
+
+class PinRequest(Request):
+    pinned: bool = True
 
 
 class WeightRequest(Request):
@@ -314,6 +350,7 @@ class Manifest(Struct):
     total_weight: float  # The mean delta is the sum of weight * delta over this.
     updates: list[ManifestUpdate]
     integer_limits: IntegerChanges | None = None  # On the mean delta, if one box was an outlier.
+    noise_deviation: float = 0.0  # Of the noise on each element of that sum, in a private task.
 
 
 # Credentials.

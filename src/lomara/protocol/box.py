@@ -9,7 +9,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 
 from lomara.protocol.errors import ErrorCode
-from lomara.protocol.tasks import Encoding, Member, TrainerConfig
+from lomara.protocol.tasks import Encoding, Member, PrivacySpec, TrainerConfig
 from lomara.protocol.values import (
     LeaseId,
     Name,
@@ -32,6 +32,31 @@ Slices = dict[str, float]
 LeaseOutcome = Literal["uploaded", "evaluated", "revoked", "expired", "failed", "refused"]
 
 
+# What a task may need that the agents of earlier releases lack.
+CONFIG_LISTS_FEATURE = "config_lists"
+CLIPPING_FEATURE = "clipping"
+
+
+class PrivacyRules(Struct, frozen=True, forbid_unknown_fields=True):
+    """What a site requires of every task that uses its data."""
+
+    max_epsilon: PositiveFloat | None = None  # None: a task needs no differential privacy.
+    max_delta: Annotated[float, Meta(gt=0, lt=1)] | None = None  # None: 1e-5 with max_epsilon.
+    min_boxes: PositiveInt = 1  # In each version that has an update of the box.
+
+    def __post_init__(self) -> None:
+        if self.max_delta is not None and self.max_epsilon is None:
+            raise ValueError("max_delta needs max_epsilon")
+
+    def find_violation(self, privacy: PrivacySpec | None, min_updates: int) -> str | None:
+        max_delta = self.max_delta or 1e-5
+        if self.max_epsilon is not None and (
+            privacy is None or privacy.max_epsilon > self.max_epsilon or privacy.delta > max_delta
+        ):
+            return f"[privacy] with max_epsilon <= {self.max_epsilon:g} and delta <= {max_delta:g}"
+        return f"min_updates >= {self.min_boxes}" if min_updates < self.min_boxes else None
+
+
 class Capacity(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     """What a box offers."""
 
@@ -49,6 +74,8 @@ class Capacity(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=Tr
     # for any that its site approves. The cluster keeps the approved ones, and adds `withdrawals`.
     bundles: Names | None = ()
     withdrawals: Annotated[tuple[WithdrawalKey, ...], Meta(max_length=256)] = ()
+    features: Names = ()
+    privacy: PrivacyRules | None = None
 
 
 class Message(Struct, tag_field="type", gc=False):
@@ -140,6 +167,8 @@ class Grant(Message, tag="grant"):
     history_id: int = 0
     # Unix seconds on `node` when it proposed the log batch whose commit released this grant.
     commit_wall_time: float | None = None
+    privacy: PrivacySpec | None = None  # The box clips its update, and reports no sample count.
+    min_updates: int = 1
 
 
 class SetSlices(Message, tag="set_slices"):

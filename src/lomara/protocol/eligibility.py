@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 
-from lomara.protocol.box import Capacity
+from lomara.protocol.box import CLIPPING_FEATURE, CONFIG_LISTS_FEATURE, Capacity
 from lomara.protocol.tasks import TaskSpec
 
 # Every box's capacity lists its site's approvals, so they are abbreviated. The cluster stores no
@@ -32,7 +32,21 @@ def is_job_offered(
         and has_code(capacity, spec)
         and (capacity.tenants is None or all(name in capacity.tenants for name in tenants))
         and not (capacity.withdrawals and is_withdrawn(capacity, tenants, tasks))
+        and find_unmet_condition(capacity, spec) is None
     )
+
+
+def find_unmet_condition(capacity: Capacity, spec: TaskSpec) -> str | None:
+    """Return what the box's site requires of the task, or the task of the box's agent."""
+    if capacity.privacy and (
+        rule := capacity.privacy.find_violation(spec.privacy, spec.min_updates)
+    ):
+        return f"their site requires {rule}"
+    if spec.privacy and CLIPPING_FEATURE not in capacity.features:
+        return "their agent is too old for [privacy]"
+    if CONFIG_LISTS_FEATURE not in capacity.features and list in map(type, spec.config.values()):
+        return "their agent is too old for an array in [config]"
+    return None
 
 
 def is_withdrawn(capacity: Capacity, tenants: Sequence[str], tasks: Sequence[str]) -> bool:

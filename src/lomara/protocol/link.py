@@ -8,7 +8,7 @@ grants, slices, revocations and merge orders; the worker repeats each SumStored 
 
 from lomara.protocol.box import Evaluation, Hello, Receipt, Rejection, Release, Resolve, Slices
 from lomara.protocol.errors import ErrorCode
-from lomara.protocol.tasks import Encoding, Member, OptimizerSpec, TrainerConfig
+from lomara.protocol.tasks import Encoding, Member, OptimizerSpec, PrivacySpec, TrainerConfig
 from lomara.protocol.values import Blob, IntegerChanges, Record
 
 LINK_PATH = "/v1/internal/link"
@@ -128,6 +128,7 @@ class RoundMerged(Tagged):
     member_models: list[Blob]  # One per member; empty when the job has one member.
     manifest: Blob
     optimizer_state: Blob | None
+    has_noise: bool = False  # A worker of an earlier release ignores noise_deviation.
 
 
 class JobComposed(Tagged):
@@ -220,6 +221,8 @@ class LeaseTerms(Record):
     task_ids: tuple[str, ...] = ()
     history_id: int = 0
     due_time: float = 0.0  # Of the open round, in cluster time. 0: it can be due at any time.
+    privacy: PrivacySpec | None = None
+    min_updates: int = 1
 
 
 class LeaseOrder(Record):
@@ -327,6 +330,7 @@ class MergeRound(Tagged):
     manifest: bytes  # Stored as it is.
     integer_limits: IntegerChanges | None = None  # The mean delta is clipped to them.
     variance_tensors: tuple[str, ...] = ()  # Patterns, among the optimizer's buffer_tensors.
+    noise_deviation: float = 0.0  # Of the Gaussian noise to add to each element of the total.
 
 
 class ComposeJob(Tagged):

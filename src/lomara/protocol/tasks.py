@@ -1,5 +1,6 @@
 """What a researcher declares about a task."""
 
+from bisect import bisect_left
 from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
@@ -16,7 +17,8 @@ from lomara.protocol.values import (
 
 Encoding = Literal["native", "bfloat16", "int8"]
 TaskStatus = Literal["running", "paused", "cancelled", "finished"]
-TrainerConfig = dict[str, bool | int | float | str]
+ConfigScalar = bool | int | float | str
+TrainerConfig = dict[str, ConfigScalar | list[ConfigScalar | list[ConfigScalar]]]
 BUNDLE_PREFIX = "bundle:"  # No name has a colon.
 STANDARD_SCALARS = ("loss", "accuracy")  # Every task accepts these.
 
@@ -31,6 +33,16 @@ class OptimizerSpec(Struct, frozen=True, forbid_unknown_fields=True):
     epsilon: PositiveFloat = 1e-3
     # fnmatch patterns of tensors that take the plain mean delta, as normalization statistics do.
     buffer_tensors: tuple[str, ...] = ()
+
+
+class PrivacySpec(Struct, frozen=True, forbid_unknown_fields=True):
+    """The (epsilon, delta) differential privacy that all versions together give each box's data."""
+
+    clip_norm: PositiveFloat
+    max_epsilon: Annotated[float, Meta(ge=1e-3, le=1e4)]
+    delta: Annotated[float, Meta(ge=1e-15, le=0.01)] = 1e-6
+    # The noise's standard deviation over clip_norm. None: the least that lasts for max_versions.
+    noise_multiplier: Annotated[float, Meta(ge=1e-3, le=1e9)] | None = None
 
 
 class TaskSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -53,16 +65,18 @@ class TaskSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     target_updates: PositiveInt | None = None
     # A round still under min_updates this long after it opened is aborted. None: it is delayed.
     abort_seconds: PositiveFloat | None = None
-    max_versions: PositiveInt | None = None
+    max_versions: NonNegativeInt | None = None  # 0: the task only evaluates its initial model.
     retain_versions: Annotated[int, Meta(ge=1, le=1000)] = 10
+    best_metric: Name | None = None  # The version with its best value is also retained.
+    best_mode: Literal["min", "max"] | None = None  # None: min for loss, and max for accuracy.
     # Below 1, a slow box may be leased as little as this fraction of the local work.
     min_work_fraction: Annotated[float, Meta(gt=0, le=1)] = 1.0
     # How many boxes evaluate each published version on their held-out data.
     evaluation_box_count: NonNegativeInt = 0
     optimizer: OptimizerSpec = OptimizerSpec()
     encoding: Encoding = "native"
-    max_update_norm: PositiveFloat | None = None  # None: derived from recent updates.
-    max_sample_count: PositiveInt | None = None  # None: derived from recent updates.
+    max_update_norm: PositiveFloat | None = None  # None: compared with other boxes.
+    max_sample_count: PositiveInt | None = None  # None: compared with other boxes.
     # The scalars that boxes may report besides `loss` and `accuracy`.
     scalars: Annotated[tuple[Name, ...], Meta(max_length=30)] = ()
     config: TrainerConfig = {}  # Passed to the trainer.
@@ -74,12 +88,44 @@ class TaskSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     head_tensors: tuple[str, ...] = ()
     # The other tenants with which this task consents to share a trunk.
     merge_tenants: tuple[Name, ...] = ()
+    privacy: PrivacySpec | None = None
 
     def __post_init__(self) -> None:
         if self.trainer is None and self.bundle is None:
             raise ValueError("missing key `trainer`: expected it or `bundle`")
         if self.trainer is not None and self.bundle is not None:
             raise ValueError("keys `trainer` and `bundle`: expected only one of them")
+        if self.privacy is not None:
+            self._check_privacy(self.privacy)
+        if self.max_versions == 0 and (self.evaluation_box_count == 0 or self.merge_family):
+            raise ValueError(
+                "key `max_versions`: 0 makes a task that only evaluates; expected an "
+                "evaluation_box_count of at least 1, and no merge_family"
+            )
+        if self.best_metric not in (None, *STANDARD_SCALARS, *self.scalars):
+            raise ValueError("key `best_metric`: expected loss, accuracy or a name in `scalars`")
+        if self.best_metric not in (None, *STANDARD_SCALARS) and self.best_mode is None:
+            raise ValueError("missing key `best_mode`: expected 'min' or 'max' for best_metric")
+
+    def _check_privacy(self, privacy: PrivacySpec) -> None:
+        for key in ("evaluation_box_count", "scalars", "best_metric", "merge_family"):
+            if getattr(self, key):
+                raise ValueError(
+                    f"key `{key}`: a task with [privacy] publishes nothing without noise, so it "
+                    "has no metrics and shares no trunk"
+                )
+        for key in ("max_update_norm", "max_sample_count"):
+            if getattr(self, key):
+                raise ValueError(
+                    f"key `{key}`: a task with [privacy] clips every update to clip_norm, and "
+                    "weights all equally"
+                )
+        if privacy.noise_multiplier is None and self.max_versions is None:
+            raise ValueError("missing key `privacy.noise_multiplier`: expected it or max_versions")
+
+    @property
+    def is_best_maximal(self) -> bool:
+        return self.best_mode == "max" if self.best_mode else self.best_metric == "accuracy"
 
     @property
     def trainer_id(self) -> str:
@@ -87,8 +133,19 @@ class TaskSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
         return self.trainer or f"{BUNDLE_PREFIX}{self.bundle}"
 
 
+class PrivacyBudget(Record):
+    """What the accountant derived from a PrivacySpec."""
+
+    noise_multiplier: float
+    epsilons: list[tuple[int, float]]  # (version, epsilon of all versions up to it), in order.
+    last_version: int  # That of the last epsilon, unless a restore has ended the task earlier.
+
+    def get_epsilon(self, version: int) -> float:
+        return self.epsilons[bisect_left(self.epsilons, (version,))][1] if version else 0.0
+
+
 class ModelInfo(Record):
-    """Facts about an initial model, computed once at submission."""
+    """Facts about an initial model and its task, computed once at submission."""
 
     update_bytes: int  # One encoded update on the wire.
     parameter_count: int
@@ -98,6 +155,7 @@ class ModelInfo(Record):
     # fnmatch patterns of the normalization statistics that lack the usual names.
     mean_tensors: tuple[str, ...] = ()
     variance_tensors: tuple[str, ...] = ()
+    privacy: PrivacyBudget | None = None
 
 
 class Member(Struct, frozen=True):
