@@ -7,6 +7,7 @@ import inspect
 import secrets
 import time
 from collections.abc import Callable, Mapping
+from typing import cast
 
 import msgspec
 import numpy as np
@@ -20,6 +21,7 @@ from flwr.app import (
     MessageType,
     Metadata,
     RecordDict,
+    UserConfig,
 )
 from flwr.client import Client, NumPyClient
 from flwr.clientapp import ClientApp
@@ -187,7 +189,7 @@ def _send_model(
     context: TaskContext,
 ) -> tuple[RecordDict, bytes]:
     arrays = ArrayRecord({name: Array(model[name]) for name in names or model})
-    content = RecordDict({"arrays": arrays, "config": ConfigRecord({**_get_config(context)})})
+    content = RecordDict({"arrays": arrays, "config": _create_config_record(context)})
     try:
         return _call_app(handler, message_type, content, context)
     except Exception as error:
@@ -224,9 +226,9 @@ def _call_app(
     flower_context = Context(
         run_id=1,
         node_id=node_id,
-        node_config={**data_path, **context.data_options},
+        node_config=cast(UserConfig, data_path | context.data_options),
         state=recorddict_from_proto(RecordDictProto.FromString(_load_state(context))),
-        run_config=dict(context.config),
+        run_config=cast(UserConfig, dict(context.config)),
     )
     metadata = Metadata(
         run_id=1,
@@ -248,7 +250,24 @@ def _call_app(
 
 
 def _get_config(context: TaskContext) -> Config:
-    return {"server-round": context.base_version + 1, **context.config}
+    """A NumPyClient's config has only scalars, so an array arrives as JSON."""
+    config: Config = {"server-round": context.base_version + 1}
+    for key, value in context.config.items():
+        config[key] = msgspec.json.encode(value).decode() if isinstance(value, list) else value
+    return config
+
+
+def _create_config_record(context: TaskContext) -> ConfigRecord:
+    """A record's array is flat and has one type. Any other stays JSON."""
+    record = ConfigRecord({**_get_config(context)})
+    for key, value in context.config.items():
+        if isinstance(value, list):
+            types, items = set(map(type, value)), cast(list[float], value)
+            if types == {int, float}:
+                record[key] = list(map(float, items))
+            elif len(types) <= 1 and list not in types:
+                record[key] = items
+    return record
 
 
 def _list_arrays(model: Model) -> NDArrays:
