@@ -21,7 +21,7 @@ async def test_follower_leaves_takeovers_and_snapshots_to_an_earlier_release(
     format_version, monkeypatch
 ):
     monkeypatch.setattr(driver, "UPGRADE_TAKEOVER_DELAY_SECONDS", 3600)
-    monkeypatch.setattr(driver, "TAKEOVER_SECONDS", 0)
+    monkeypatch.setattr(driver.TakeoverTimeout, "get_seconds", lambda *_: 0.0)
     batch = bytes([format_version]) + encode_batch([AdvanceTime(SNAPSHOT_INTERVAL_SECONDS)])[1:]
     log = mock.AsyncMock()
     log.load.return_value, log.acquire.return_value = (None, 0), False
