@@ -6,7 +6,7 @@ from collections.abc import Iterator
 
 import pytest
 
-from lomara.runtime.concurrency import StepRunner, run_paced_polling
+from lomara.runtime.concurrency import StepRunner
 
 
 async def test_computations_interleave_and_a_failure_ends_only_its_own() -> None:
@@ -26,19 +26,3 @@ async def test_computations_interleave_and_a_failure_ends_only_its_own() -> None
     await running
 
     assert events == ["failing", "long", "failing", "long", "long"]
-
-
-@pytest.mark.parametrize("is_enabled", [True, False])
-async def test_paced_loop_pauses_only_when_enabled_and_still_runs_its_tasks(
-    monkeypatch: pytest.MonkeyPatch, is_enabled: bool
-) -> None:
-    pauses: list[float] = []
-    monkeypatch.setattr(time, "sleep", pauses.append)
-    pacer = asyncio.create_task(run_paced_polling(3600.0, lambda: is_enabled))
-
-    for _ in range(100):
-        await asyncio.sleep(0)
-    pacer.cancel()
-
-    assert bool(pauses) == is_enabled
-    assert len(pauses) < 20

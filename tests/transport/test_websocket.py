@@ -7,7 +7,7 @@ from collections.abc import AsyncIterator
 import pytest
 from support.scripted_worker import wait_until
 
-from lomara.transport import upgrade, websocket
+from lomara.transport import polling, upgrade, websocket
 from lomara.transport.stream import SocketStream
 from lomara.transport.websocket import WebSocket
 
@@ -135,22 +135,43 @@ async def test_peer_that_never_pauses_gets_a_bounded_part_of_each_iteration(stre
     assert 0 < max(message_counts) * len(frame) <= 3 * websocket._READ_BYTES
 
 
+async def test_batched_connections_deliver_messages_and_closes(monkeypatch: pytest.MonkeyPatch):
+    monkeypatch.setattr(polling, "MIN_READER_COUNT", 2)
+    monkeypatch.setattr(polling, "_MAX_BATCH_SIZE", 4)
+    pairs = [create_stream_pair() for _ in range(20)]
+    clients = [Endpoint(client, is_client=True) for client, _ in pairs]
+    servers = [Endpoint(server, is_client=False) for _, server in pairs]
+    poller = polling.get_batch_poller()
+
+    for count in (1, 2):  # The second burst finds the poller idle.
+        for client in clients:
+            client.socket.send_text(b"message")
+        await wait_until(lambda count=count: all(len(item.messages) == count for item in servers))
+        await wait_until(lambda: poller._is_idle)
+    assert len(poller._callbacks) == 38
+    for client in clients:
+        client.socket.abort()
+
+    await wait_until(lambda: all(server.close_reasons for server in servers))
+    assert not poller._callbacks and not poller._loop_descriptors
+
+
 async def test_upgrade_is_accepted_with_the_key_of_the_standard(streams):
     streams[0].write(
-        b"GET /chat HTTP/1.1\r\nUpgrade: WebSocket\r\nsec-websocket-version: 13\r\n"
+        b"GET /chat HTTP/1.1\r\nHost: a\r\nUpgrade: WebSocket\r\nsec-websocket-version: 13\r\n"
         b"Sec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\n\r\nframe"
     )
 
-    request = await upgrade.receive_head(streams[1])
+    request = await upgrade.receive_request(streams[1])
     upgrade.accept_upgrade(streams[1], request)
 
-    response = await upgrade.receive_head(streams[0])
+    response = await read_bytes(streams[0], 129)
     assert request.following_bytes == b"frame"
-    assert response.headers["sec-websocket-accept"] == "s3pPLMBiTxaQ9kYGzzhZRbK+xOo="
+    assert response.endswith(b"Sec-WebSocket-Accept: s3pPLMBiTxaQ9kYGzzhZRbK+xOo=\r\n\r\n")
 
 
 async def test_endless_head_is_refused(streams):
-    streams[0].write(bytes(2 * upgrade.MAX_HEAD_BYTES))
+    streams[0].write(b"GET /" + b"a" * 2 * upgrade.MAX_HEAD_BYTES)
 
-    with pytest.raises(ConnectionError, match="exceeds"):
-        await upgrade.receive_head(streams[1])
+    with pytest.raises(ConnectionError, match="too long"):
+        await upgrade.receive_request(streams[1])

@@ -130,11 +130,11 @@ class Connector:
                 address, ssl_context, timeout_seconds, self._proxy, self._local_host
             )
             try:
-                response = await request_upgrade(stream, address, CONTROL_PATH)
+                received_bytes = await request_upgrade(stream, address, CONTROL_PATH)
             except BaseException:
                 stream.abort()
                 raise
-        return ControlConnection(address, stream, response.following_bytes, self._heartbeat_timers)
+        return ControlConnection(address, stream, received_bytes, self._heartbeat_timers)
 
     async def refresh_control_addresses(self) -> None:
         """Ask a coordinator for the live workers. Concurrent callers share one request."""

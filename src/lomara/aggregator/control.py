@@ -33,7 +33,7 @@ from lomara.protocol.link import (
 )
 from lomara.protocol.values import parse_lease_id
 from lomara.transport.stream import SocketStream
-from lomara.transport.upgrade import Head, accept_upgrade
+from lomara.transport.upgrade import Request, accept_upgrade
 from lomara.transport.websocket import POLICY_VIOLATION, TRY_AGAIN_LATER, WebSocket
 
 MAX_MESSAGE_BYTES = 256 * 1024
@@ -83,7 +83,7 @@ class _Connection:
         service: "ControlService",
         connection_id: int,
         stream: SocketStream,
-        request: Head,
+        request: Request,
         peer: Peer,
         now: float,
     ) -> None:
@@ -153,7 +153,7 @@ class ControlService:
     def box_count(self) -> int:
         return len(self._by_box)
 
-    def accept_box(self, stream: SocketStream, request: Head, peer: Peer) -> None:
+    def accept_box(self, stream: SocketStream, request: Request, peer: Peer) -> None:
         """Take over `stream`, or raise LomaraError."""
         context = self._context
         context.access.check_role(peer, "box", "fleet")

@@ -14,7 +14,7 @@ from lomara.protocol.api import HTTP_STATUS_BY_CODE, ErrorResponse
 from lomara.protocol.box import CONTROL_PATH
 from lomara.protocol.errors import RETRYABLE_CODES, LomaraError
 from lomara.transport.tls import accept_stream
-from lomara.transport.upgrade import receive_head, send_json_response
+from lomara.transport.upgrade import receive_request, send_json_response
 
 
 class ControlPort:
@@ -35,9 +35,8 @@ class ControlPort:
         stream = await accept_stream(accepted, HELLO_TIMEOUT_SECONDS, self._ssl_context)
         with contextlib.ExitStack() as stack:
             stack.callback(stream.abort)
-            request = await receive_head(stream)
-            method, _, target = request.start_line.rpartition(" ")[0].partition(" ")
-            route = (method, target.partition("?")[0])
+            request = await receive_request(stream)
+            route = (request.method, request.path)
             body: msgspec.Struct
             try:
                 peer = self._access.identify_peer(stream)
@@ -54,4 +53,4 @@ class ControlPort:
             except LomaraError as error:
                 status = 503 if error.code in RETRYABLE_CODES else HTTP_STATUS_BY_CODE[error.code]
                 body = ErrorResponse(error.code, error.message)
-            await send_json_response(stream, status, msgspec.json.encode(body))
+            await send_json_response(stream, request, status, msgspec.json.encode(body))

@@ -74,6 +74,7 @@ class TransferService:
             else:
                 await self._subtotals.handle_request(connection, request)
             return
+        connection.stream.batch_input()
         ticket = context.tickets.decode_ticket(request.ticket)
         self._check_access(peer, ticket)
         self._check_request_rate(ticket)
@@ -111,11 +112,14 @@ class TransferService:
         if offset > ticket.model.size:
             raise LomaraError("invalid", f"{offset=} exceeds the model's {ticket.model.size} bytes")
         self._sums.expect_update(ticket)
-        with send_pending_frames(connection):
-            model = await self._context.blobs.load(ticket.model, ticket.job, is_shared=True)
-        connection.send_header(Body(len(model) - offset))
+        blobs = self._context.blobs
+        if (model := blobs.memory_cache.get(ticket.model.id)) is None:
+            with send_pending_frames(connection):
+                model = await blobs.load(ticket.model, ticket.job, is_shared=True)
         self._context.load.record_transfer(is_upload=False)
-        await connection.send_body(model[offset:], self._count_download_part)
+        await connection.send_header_and_body(
+            Body(len(model) - offset), model[offset:], self._count_download_part
+        )
 
     async def _count_download_part(self, remaining_bytes: int) -> int:
         size = min(remaining_bytes, _DOWNLOAD_PART_BYTES)

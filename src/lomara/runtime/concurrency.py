@@ -17,9 +17,6 @@ _Result = TypeVar("_Result")
 # The real seconds for which a StepRunner holds the event loop at a time.
 _MIN_TURN_SECONDS = 0.002
 _MAX_TURN_SECONDS = 0.02
-# Iterations of the event loop that take a read through its tasks to the reply.
-_ITERATIONS_PER_POLL = 8
-_PACING_CHECK_SECONDS = 1.0
 
 
 class ThreadPool:
@@ -136,23 +133,6 @@ class ByteLimiter:
         finally:
             self._reserved_bytes -= size
             self._released.set()
-
-
-async def run_paced_polling(interval_seconds: float, is_enabled: Callable[[], bool]) -> None:
-    """While is_enabled(), make the event loop handle its events in batches, one per interval.
-
-    A process with thousands of quiet connections otherwise wakes up for each event, with a cold
-    CPU cache. A loop that is busy for the whole interval is not delayed. See journal/scale.md.
-    """
-    while True:
-        if not is_enabled():
-            await asyncio.sleep(_PACING_CHECK_SECONDS)
-            continue
-        end_time = time.monotonic() + interval_seconds
-        for _ in range(_ITERATIONS_PER_POLL):
-            await asyncio.sleep(0)
-        if (delay := end_time - time.monotonic()) > 0:
-            time.sleep(delay)
 
 
 async def call_in_thread(

@@ -10,10 +10,11 @@ import msgspec
 
 from lomara.protocol.errors import LomaraError
 from lomara.transport.messages import MAX_HEADER_BYTES
-from lomara.transport.stream import READ_BYTES, SocketStream, get_read_bytes
+from lomara.transport.stream import READ_BYTES, SMALL_WRITE_BYTES, SocketStream, get_read_bytes
 from lomara.transport.turns import count_transfer
 
 _LENGTH = struct.Struct("!I")
+_HEADER_READ_BYTES = 4096  # One read takes a whole ordinary header.
 # A transfer of weight 1 that never has to wait yields to the event loop after this many reads or
 # writes. Each READ_BYTES of a read count as that many: an upload to memory would otherwise outrun
 # one that also waits for a file.
@@ -48,6 +49,7 @@ class Connection:
     def __init__(self, stream: SocketStream) -> None:
         self.stream = stream
         self._operation_count = 0
+        self._read_ahead = b""  # Received with a header, and after it.
 
     @property
     def is_open(self) -> bool:
@@ -59,10 +61,18 @@ class Connection:
     async def drain(self) -> None:
         await self.stream.drain()
 
-    def send_header(self, header: msgspec.Struct) -> None:
+    def send_header(self, header: msgspec.Struct, body: bytes | memoryview = b"") -> None:
         """Queue a header. On a closed connection, the next read or write reports the error."""
         encoded = _encode_json(header)
-        self.stream.write(_LENGTH.pack(len(encoded)) + encoded)
+        self.stream.write(b"".join((_LENGTH.pack(len(encoded)), encoded, body)))
+
+    async def send_header_and_body(
+        self, header: msgspec.Struct, data: memoryview, pace: Pacer
+    ) -> None:
+        """A small body shares its header's write."""
+        size = await pace(len(data)) if len(data) <= SMALL_WRITE_BYTES - _HEADER_READ_BYTES else 0
+        self.send_header(header, data[:size])
+        await self.send_body(data[size:], pace)
 
     async def send_body(self, data: memoryview, pace: Pacer | None = None) -> None:
         while data:
@@ -77,13 +87,16 @@ class Connection:
                 await self._yield_if_due(1)
 
     async def receive_header(self, decoder: msgspec.json.Decoder[_Header]) -> _Header:
-        prefix = memoryview(bytearray(_LENGTH.size))
-        await self._receive(len(prefix), prefix, None)
-        (size,) = _LENGTH.unpack(prefix)
+        if len(self._read_ahead) < _LENGTH.size:
+            await self._read_ahead_of(_LENGTH.size)
+        else:  # A peer that sends ahead must not keep the event loop.
+            await self._yield_if_due(1)
+        (size,) = _LENGTH.unpack_from(self._read_ahead)
         if size > MAX_HEADER_BYTES:
             raise LomaraError("too_large", f"a header of {size} bytes exceeds {MAX_HEADER_BYTES}")
-        encoded = bytearray()
-        await self.receive_stream(size, encoded.extend)
+        if len(self._read_ahead) < (end := _LENGTH.size + size):
+            await self._read_ahead_of(end)
+        encoded, self._read_ahead = self._read_ahead[_LENGTH.size : end], self._read_ahead[end:]
         try:
             return decoder.decode(encoded)
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
@@ -98,6 +111,16 @@ class Connection:
         """Pass the next `size` bytes to `consume`, without keeping them."""
         await self._receive(size, None, consume)
 
+    async def _read_ahead_of(self, size: int) -> None:
+        """Read until `size` bytes are buffered, and perhaps some more."""
+        while (missing_size := size - len(self._read_ahead)) > 0:
+            target = _scratch.view[: max(missing_size, _HEADER_READ_BYTES)]
+            if byte_count := self.stream.read_into(target):
+                self._read_ahead += target[:byte_count]
+            else:
+                await self.stream.wait_until_readable(missing_size)
+                self._operation_count = 0
+
     async def _receive(
         self, remaining: int, destination: memoryview | None, consume: Consumer | None
     ) -> None:
@@ -107,7 +130,11 @@ class Connection:
                 target = _scratch.view[:remaining]
             else:
                 target = destination[-remaining:][: get_read_bytes()]
-            byte_count = stream.read_into(target)
+            if buffered := self._read_ahead[: len(target)]:
+                target, byte_count = target[: len(buffered)], len(buffered)
+                target[:], self._read_ahead = buffered, self._read_ahead[byte_count:]
+            else:
+                byte_count = stream.read_into(target)
             if byte_count and consume is not None:
                 consume(target[:byte_count])
             remaining -= byte_count

@@ -124,4 +124,6 @@ class ConnectionPool:
                 address, self.ssl_context, self.timeout_seconds, self._proxy, self._local_host
             )
         stream.weight = self._stream_weight
+        if stream.weight == 1:
+            stream.batch_input()
         return Connection(stream)

@@ -10,9 +10,10 @@ import fcntl
 import socket
 import termios
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any
 
+from lomara.transport.polling import BatchPoller, get_batch_poller
 from lomara.transport.turns import MAX_TURN_BYTES, MIN_TURN_BYTES, get_turn_bytes
 
 # A reader wakes up once a turn's bytes have arrived, instead of once per packet. The kernel holds
@@ -20,12 +21,14 @@ from lomara.transport.turns import MAX_TURN_BYTES, MIN_TURN_BYTES, get_turn_byte
 _MAX_LOW_WATER_BYTES = 2 * MIN_TURN_BYTES
 _MIN_LOW_WATER_BYTES = 256 * 1024
 _TOTAL_LOW_WATER_BYTES = 768 * 1024 * 1024
+_MIN_EXPECTED_BYTES = 4096  # Fewer are not worth the two system calls that set and reset a mark.
 # One read exceeds its turn by this much, so that it takes all that has arrived by then.
 _READ_MARGIN_BYTES = 256 * 1024
 READ_BYTES = MIN_TURN_BYTES + _READ_MARGIN_BYTES
 # The kernel takes output while it holds fewer unsent bytes, and wakes a writer at half as many.
 # Without a limit, each slow download pins megabytes. A turn exceeds it by its own size.
 _MAX_UNSENT_BYTES = 512 * 1024
+SMALL_WRITE_BYTES = _MAX_UNSENT_BYTES // 2
 # The weight of a stream between nodes. Many boxes wait for the model or the sum that it carries.
 NODE_STREAM_WEIGHT = 8
 _CHECKS_PER_TIMEOUT = 4
@@ -59,6 +62,9 @@ class SocketStream(asyncio.Transport):
         self._is_polling_writes = False
         self._low_water = 1
         self._is_polling_reads = False
+        self._is_readable = True  # False from a read that took all input until the next event.
+        self._poller: BatchPoller | None = None
+        self._on_input: Callable[[], None] | None = None
         self._read_waiter: asyncio.Future[None] | None = None
         self._write_waiter: asyncio.Future[None] | None = None
         # The stall detector.
@@ -88,13 +94,29 @@ class SocketStream(asyncio.Transport):
         finally:
             self.timeout_seconds = previous_seconds
 
+    def batch_input(self) -> None:
+        """Let input wait for a batch while the process has many such streams."""
+        if self._poller is None and self._error is None:
+            self._stop_polling_reads()
+            self._poller = get_batch_poller()
+
+    def watch_input(self, on_input: Callable[[], None]) -> None:
+        """Call on_input whenever the socket is readable, instead of waking a waiting task."""
+        if self._error is None:
+            self._on_input = on_input
+            self._start_polling_reads()
+
     def read_into(self, destination: memoryview) -> int:
         """Return how many bytes were read. Fewer than len(destination) means none is left."""
         self._check_open()
+        if not self._is_readable:
+            return 0
         try:
             byte_count = self._socket.recv_into(destination)
         except BlockingIOError:
+            self._is_readable = False
             return 0
+        self._is_readable = byte_count == len(destination)
         if byte_count == 0:
             raise ConnectionResetError("the peer closed the connection")
         return byte_count
@@ -102,15 +124,15 @@ class SocketStream(asyncio.Transport):
     async def wait_until_readable(self, expected_bytes: int) -> None:
         """Wait for input, of which the peer is to send at least expected_bytes unprompted."""
         self._check_open()
-        has_space = SocketStream._waiting_bytes < _TOTAL_LOW_WATER_BYTES
-        max_low_water = _MAX_LOW_WATER_BYTES if has_space else _MIN_LOW_WATER_BYTES
-        low_water = max(1, min(expected_bytes, max_low_water, get_turn_bytes()))
+        low_water = 1
+        if expected_bytes > _MIN_EXPECTED_BYTES:
+            has_space = SocketStream._waiting_bytes < _TOTAL_LOW_WATER_BYTES
+            max_low_water = _MAX_LOW_WATER_BYTES if has_space else _MIN_LOW_WATER_BYTES
+            low_water = min(expected_bytes, max_low_water, get_turn_bytes())
         if low_water != self._low_water:
             self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, low_water)
             self._low_water = low_water
-        if not self._is_polling_reads:
-            self._is_polling_reads = True
-            self._loop.add_reader(self._descriptor, self._on_readable)
+        self._start_polling_reads()
         self._read_waiter = self._create_waiter()
         SocketStream._waiting_bytes += low_water
         try:
@@ -121,10 +143,24 @@ class SocketStream(asyncio.Transport):
 
     def write(self, data: bytes | bytearray | memoryview) -> None:
         """Send `data`, which must not change until `drain` returns or raises a failure."""
-        if self._error is None:
+        if self._error is not None:
+            return
+        if self._is_polling_writes or len(data) > SMALL_WRITE_BYTES:
             self._queued.append(memoryview(data))
-            if not self._is_polling_writes:
-                self._send_output()
+        else:  # Most writes are small, and the kernel takes them whole.
+            byte_count, encoded = 0, memoryview(b"")
+            try:
+                encoded = self._encode(memoryview(data))
+                byte_count = self._socket.send(encoded)
+            except BlockingIOError:
+                pass
+            except OSError as error:
+                self._fail(error)
+            if byte_count == len(encoded) or self._error is not None:
+                return
+            self._output.append(encoded[byte_count:])
+        if not self._is_polling_writes:
+            self._send_output()
 
     async def drain(self) -> bool:
         """Wait until the kernel has taken all output, and return whether that took a wait."""
@@ -163,7 +199,7 @@ class SocketStream(asyncio.Transport):
         """Raise the limit meanwhile, so that a slow download wakes the loop once for each turn."""
         turn_bytes = self.weight * get_turn_bytes()
         next_parts = self._queued or self._output
-        is_large = next_parts and len(next_parts[0]) > _MAX_UNSENT_BYTES // 2
+        is_large = next_parts and len(next_parts[0]) > SMALL_WRITE_BYTES
         if is_large:
             self._set_unsent_limit(_MAX_UNSENT_BYTES + turn_bytes)
         try:
@@ -191,12 +227,26 @@ class SocketStream(asyncio.Transport):
     def _set_unsent_limit(self, size: int) -> None:
         self._socket.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, size)
 
-    def _on_readable(self) -> None:
-        # Polling continues between consecutive waits, which saves two system calls for each.
-        if self._read_waiter is None:
-            self._is_polling_reads = False
+    def _start_polling_reads(self) -> None:
+        if not self._is_polling_reads:
+            self._is_polling_reads = True
+            (self._poller or self._loop).add_reader(self._descriptor, self._on_readable)
+
+    def _stop_polling_reads(self) -> None:
+        if self._is_polling_reads and self._poller is not None:
+            self._poller.remove_reader(self._loop, self._descriptor)
+        elif self._is_polling_reads:
             self._loop.remove_reader(self._descriptor)
-        _wake_waiter(self._read_waiter)
+        self._is_polling_reads = False
+
+    def _on_readable(self) -> None:
+        self._is_readable = True
+        if self._on_input is not None:
+            self._on_input()
+        elif self._read_waiter is not None:
+            _wake_waiter(self._read_waiter)
+        else:  # Polling continues between consecutive waits, which saves two system calls each.
+            self._stop_polling_reads()
 
     def _check_open(self) -> None:
         if self._error is not None:
@@ -207,7 +257,8 @@ class SocketStream(asyncio.Transport):
         if self._error is not None:
             return
         self._error = error.with_traceback(None)
-        self._loop.remove_reader(self._descriptor)
+        self._on_input = None
+        self._stop_polling_reads()
         self._loop.remove_writer(self._descriptor)
         self._socket.close()
         self._queued.clear()

@@ -72,6 +72,8 @@ class TlsStream(SocketStream):
 
     def read_into(self, destination: memoryview) -> int:
         self._check_open()
+        if not (self._is_readable or self._unread or self._tls.pending()):
+            return 0
         try:
             self._incoming.write(self._unread)
             return self._receive_records(destination)
@@ -116,8 +118,9 @@ class TlsStream(SocketStream):
     def _decrypt_into(self, destination: memoryview, offset: int) -> int:
         """Decrypt the buffered records to destination[offset:], and return the new offset."""
         read_record, end = self._tls.read, len(destination)
+        incoming, count_decrypted = self._incoming, self._tls.pending
         try:
-            while offset < end:
+            while offset < end and (incoming.pending or count_decrypted()):
                 byte_count: Any = read_record(end - offset, destination[offset:])
                 if byte_count == 0:  # close_notify
                     self._fail(ConnectionResetError("the peer closed the connection"))

@@ -15,18 +15,22 @@ _MAX_TURN_TRANSFER_COUNT = 32
 _DOUBLE_TURN_TRANSFER_COUNT = 384
 
 _transfer_count = 0
+_UNCOUNTED = contextlib.nullcontext()
+
+
+def count_transfer(size: int) -> contextlib.AbstractContextManager[None]:
+    """Count a transfer of `size` bytes during the block, unless it fits in any turn."""
+    return _count_large_transfer() if size > MIN_TURN_BYTES else _UNCOUNTED
 
 
 @contextlib.contextmanager
-def count_transfer(size: int) -> Iterator[None]:
-    """Count a transfer of `size` bytes during the block, unless it fits in any turn."""
+def _count_large_transfer() -> Iterator[None]:
     global _transfer_count
-    is_large = size > MIN_TURN_BYTES
-    _transfer_count += is_large
+    _transfer_count += 1
     try:
         yield
     finally:
-        _transfer_count -= is_large
+        _transfer_count -= 1
 
 
 def get_turn_bytes() -> int:

@@ -1,10 +1,10 @@
 """The HTTP exchanges that turn a SocketStream into a WebSocket (RFC 6455) or a proxy's tunnel."""
 
-import base64
-import hashlib
-import secrets
 from http import HTTPStatus
 from typing import NamedTuple
+
+import h11
+from websockets.utils import accept_key, generate_key
 
 from lomara.protocol.errors import LomaraError
 from lomara.transport.proxies import Proxy
@@ -12,93 +12,112 @@ from lomara.transport.stream import SocketStream
 
 MAX_HEAD_BYTES = 16 * 1024
 _READ_BYTES = 1024
-_ACCEPT_SUFFIX = "258EAFA5-E914-47DA-95CA-C5AB0DC85B11"
 _VERSION = "13"
 _UPGRADE_HEADERS = {"Upgrade": "websocket", "Connection": "Upgrade"}
 
+_Response = h11.InformationalResponse | h11.Response
 
-class Head(NamedTuple):
-    """The part of a request or a response that precedes its body."""
 
-    start_line: str
+class Request(NamedTuple):
+    """The head of a request, and the means to answer it."""
+
+    method: str
+    path: str
     headers: dict[str, str]  # By lowercase name.
     following_bytes: bytes  # Read beyond the head.
+    connection: h11.Connection
 
 
-async def receive_head(stream: SocketStream) -> Head:
-    received, buffer = b"", memoryview(bytearray(_READ_BYTES))
-    while True:
-        byte_count = stream.read_into(buffer)
-        received += buffer[:byte_count]
-        head, separator, following_bytes = received.partition(b"\r\n\r\n")
-        if separator:
-            break
-        if len(received) > MAX_HEAD_BYTES:
-            raise ConnectionError(f"the HTTP head exceeds {MAX_HEAD_BYTES} bytes")
-        if byte_count < _READ_BYTES:
-            await stream.wait_until_readable(1)
-    start_line, *lines = head.decode("latin-1").split("\r\n")
-    fields = (line.partition(":") for line in lines)
-    headers = {name.lower(): value.strip() for name, _, value in fields}
-    return Head(start_line, headers, following_bytes)
+async def receive_request(stream: SocketStream) -> Request:
+    connection = h11.Connection(h11.SERVER, MAX_HEAD_BYTES)
+    head = await _receive_head(stream, connection)
+    assert isinstance(head, h11.Request)
+    if not {b"content-length", b"transfer-encoding"} & dict(head.headers).keys():
+        connection.next_event()  # The end of a request without a body.
+    path = head.target.decode("latin-1").partition("?")[0]
+    following_bytes = connection.trailing_data[0]
+    return Request(head.method.decode(), path, _decode_headers(head), following_bytes, connection)
 
 
 async def request_tunnel(stream: SocketStream, proxy: Proxy, address: str) -> None:
     """Return once the proxy relays to `address`, whose server must not send first."""
-    headers = {"Host": address} | proxy.headers
-    stream.write(_encode_head(f"CONNECT {address} HTTP/1.1", headers))
-    status_line = (await receive_head(stream)).start_line
-    if not status_line.partition(" ")[2].startswith("2"):
+    response, _ = await _send_request(stream, "CONNECT", address, {"Host": address} | proxy.headers)
+    if response.status_code // 100 != 2:
         raise ConnectionRefusedError(
-            f"proxy {proxy.url.host} answered CONNECT {address} with {status_line[:100]!r}"
+            f"proxy {proxy.url.host} answered CONNECT {address} with {_describe_status(response)}"
         )
 
 
-async def request_upgrade(stream: SocketStream, address: str, path: str) -> Head:
-    """Return the server's acceptance, or raise ConnectionError."""
-    key = base64.b64encode(secrets.token_bytes(16)).decode()
+async def request_upgrade(stream: SocketStream, address: str, path: str) -> bytes:
+    """Return the bytes that follow the server's acceptance, or raise ConnectionError."""
+    key = generate_key()
     headers = {"Host": address, "Sec-WebSocket-Key": key, "Sec-WebSocket-Version": _VERSION}
-    stream.write(_encode_head(f"GET {path} HTTP/1.1", headers | _UPGRADE_HEADERS))
-    response = await receive_head(stream)
-    status = response.start_line.partition(" ")[2]
-    if not status.startswith("101"):
-        raise ConnectionRefusedError(f"{address} answered the upgrade with {status[:100]!r}")
-    if response.headers.get("sec-websocket-accept") != _compute_acceptance(key):
+    response, following_bytes = await _send_request(stream, "GET", path, headers | _UPGRADE_HEADERS)
+    if response.status_code != HTTPStatus.SWITCHING_PROTOCOLS:
+        status = _describe_status(response)
+        raise ConnectionRefusedError(f"{address} answered the upgrade with {status}")
+    if _decode_headers(response).get("sec-websocket-accept") != accept_key(key):
         raise ConnectionError(f"{address} sent a wrong Sec-WebSocket-Accept header")
-    return response
+    return following_bytes
 
 
-def accept_upgrade(stream: SocketStream, request: Head) -> None:
+def accept_upgrade(stream: SocketStream, request: Request) -> None:
     """Raise LomaraError, and send nothing, if `request` does not ask for a WebSocket."""
     headers = request.headers
     key = headers.get("sec-websocket-key")
     is_upgrade = headers.get("upgrade", "").lower() == "websocket"
     if not (key and is_upgrade and headers.get("sec-websocket-version") == _VERSION):
         raise LomaraError("invalid", f"expected an upgrade to WebSocket version {_VERSION}")
-    response_headers = _UPGRADE_HEADERS | {"Sec-WebSocket-Accept": _compute_acceptance(key)}
-    stream.write(_encode_head(_format_status(HTTPStatus.SWITCHING_PROTOCOLS), response_headers))
+    status = HTTPStatus.SWITCHING_PROTOCOLS
+    fields = [*_UPGRADE_HEADERS.items(), ("Sec-WebSocket-Accept", accept_key(key))]
+    response = h11.InformationalResponse(status_code=status, reason=status.phrase, headers=fields)
+    stream.write(request.connection.send(response))
 
 
-async def send_json_response(stream: SocketStream, status: int, body: bytes) -> None:
+async def send_json_response(
+    stream: SocketStream, request: Request, status: int, body: bytes
+) -> None:
     """Send the connection's only response. The caller then closes the stream."""
-    headers = {
-        "Content-Type": "application/json",
-        "Content-Length": str(len(body)),
-        "Connection": "close",
-    }
-    stream.write(_encode_head(_format_status(HTTPStatus(status)), headers) + body)
+    fields = [
+        ("Content-Type", "application/json"),
+        ("Content-Length", str(len(body))),
+        ("Connection", "close"),
+    ]
+    head = h11.Response(status_code=status, reason=HTTPStatus(status).phrase, headers=fields)
+    stream.write(request.connection.send(head) + (b"" if request.method == "HEAD" else body))
     await stream.drain()
 
 
-def _format_status(status: HTTPStatus) -> str:
-    return f"HTTP/1.1 {status.value} {status.phrase}"
+async def _send_request(
+    stream: SocketStream, method: str, target: str, headers: dict[str, str]
+) -> tuple[_Response, bytes]:
+    """Return the response's head, and the bytes that were read beyond it."""
+    connection = h11.Connection(h11.CLIENT, MAX_HEAD_BYTES)
+    try:
+        request = h11.Request(method=method, target=target, headers=list(headers.items()))
+    except (h11.LocalProtocolError, UnicodeError) as error:
+        raise ConnectionError(f"cannot request {target!r}: {error}") from None
+    stream.write(connection.send(request) + connection.send(h11.EndOfMessage()))
+    response = await _receive_head(stream, connection)
+    assert isinstance(response, _Response)
+    return response, connection.trailing_data[0]
 
 
-def _encode_head(start_line: str, headers: dict[str, str]) -> bytes:
-    lines = [start_line, *(f"{name}: {value}" for name, value in headers.items()), "", ""]
-    return "\r\n".join(lines).encode()
+async def _receive_head(stream: SocketStream, connection: h11.Connection) -> object:
+    buffer = memoryview(bytearray(_READ_BYTES))
+    try:
+        while (event := connection.next_event()) is h11.NEED_DATA:
+            while not (byte_count := stream.read_into(buffer)):
+                await stream.wait_until_readable(1)
+            connection.receive_data(bytes(buffer[:byte_count]))
+    except h11.RemoteProtocolError as error:
+        raise ConnectionError(f"malformed HTTP head: {str(error)[:100]}") from None
+    return event
 
 
-def _compute_acceptance(key: str) -> str:
-    digest = hashlib.sha1((key + _ACCEPT_SUFFIX).encode("latin-1"), usedforsecurity=False).digest()
-    return base64.b64encode(digest).decode()
+def _decode_headers(head: h11.Request | _Response) -> dict[str, str]:
+    return {name.decode(): value.decode("latin-1") for name, value in head.headers}
+
+
+def _describe_status(response: _Response) -> str:
+    return f"{response.status_code} {response.reason[:100].decode('latin-1')!r}"

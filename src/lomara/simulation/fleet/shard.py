@@ -13,7 +13,6 @@ from pathlib import Path
 
 from lomara.agent.connector import Connector
 from lomara.protocol.errors import LomaraError
-from lomara.runtime.concurrency import run_paced_polling, run_with_background
 from lomara.security.profile import Profile
 from lomara.simulation.clock import WorkloadClock
 from lomara.simulation.fleet.box import FleetBox, ShardContext
@@ -27,9 +26,6 @@ READY_LINE = "ready"
 # Real seconds.
 _ANSWER_TIMEOUT_SECONDS = 15.0
 _CONNECT_TIMEOUT_SECONDS = 60.0
-# A large shard handles its sockets and timers this often, which adds to every reported latency.
-_POLL_INTERVAL_SECONDS = 0.08
-_MIN_PACED_BOX_COUNT = 1000
 _MAX_CONNECTING_COUNT = 64  # During start-up only: a later reconnection is not coordinated.
 
 
@@ -73,11 +69,7 @@ async def run_shard(workload: Workload, profile: Profile, options: ShardOptions)
         print(READY_LINE, flush=True)
         start_time = await _get_start_time(options.start_time)
         context.clock = WorkloadClock(start_time, options.time_scale)
-        run = _run_boxes(boxes, context.clock, workload.duration_seconds, options.drain_seconds)
-        interval_seconds = _POLL_INTERVAL_SECONDS / max(1.0, options.time_scale)
-        await run_with_background(
-            run, run_paced_polling(interval_seconds, lambda: len(boxes) >= _MIN_PACED_BOX_COUNT)
-        )
+        await _run_boxes(boxes, context.clock, workload.duration_seconds, options.drain_seconds)
 
 
 async def _run_boxes(

@@ -1,0 +1,73 @@
+"""Handling the input of many quiet connections in batches. See journal/update-cost.md."""
+
+import asyncio
+import select
+import weakref
+from collections.abc import Callable
+
+# With fewer readers, the event loop polls them itself.
+MIN_READER_COUNT = 256
+# Real seconds between two batches.
+_INTERVAL_SECONDS_PER_READER = 10e-6
+_MAX_INTERVAL_SECONDS = 0.05
+_MAX_BATCH_SIZE = 256  # Bounds one iteration of the event loop.
+
+
+class BatchPoller:
+    """Like the event loop's add_reader, but a callback may wait for the next batch.
+
+    A process that wakes up for each message runs it with a cold CPU cache. The event loop itself
+    is never delayed, so timers and the streams between nodes go first.
+    """
+
+    def __init__(self) -> None:
+        self._loop_descriptors: set[int] = set()
+        self._callbacks: dict[int, Callable[[], object]] = {}
+        self._epoll: select.epoll | None = None
+        self._is_idle = True  # The event loop polls `_epoll`, and no batch is scheduled.
+
+    def add_reader(self, descriptor: int, callback: Callable[[], object]) -> None:
+        loop = asyncio.get_running_loop()
+        if len(self._loop_descriptors) < MIN_READER_COUNT and not self._callbacks:
+            self._loop_descriptors.add(descriptor)
+            loop.add_reader(descriptor, callback)
+            return
+        if self._epoll is None:
+            self._epoll = select.epoll()
+            loop.add_reader(self._epoll.fileno(), self._run_batch, self._epoll)
+        self._epoll.register(descriptor, select.EPOLLIN)
+        self._callbacks[descriptor] = callback
+
+    def remove_reader(self, loop: asyncio.AbstractEventLoop, descriptor: int) -> None:
+        if self._epoll is not None and descriptor in self._callbacks:
+            del self._callbacks[descriptor]
+            self._epoll.unregister(descriptor)
+        else:
+            self._loop_descriptors.discard(descriptor)
+            loop.remove_reader(descriptor)
+
+    def _run_batch(self, epoll: select.epoll) -> None:
+        loop, events = asyncio.get_running_loop(), epoll.poll(0, _MAX_BATCH_SIZE)
+        if self._is_idle and events:
+            loop.remove_reader(epoll.fileno())
+        elif not (self._is_idle or events):
+            loop.add_reader(epoll.fileno(), self._run_batch, epoll)
+        self._is_idle = not events
+        if len(events) == _MAX_BATCH_SIZE:
+            loop.call_soon(self._run_batch, epoll)
+        elif events:
+            interval = _INTERVAL_SECONDS_PER_READER * len(self._callbacks)
+            loop.call_later(min(interval, _MAX_INTERVAL_SECONDS), self._run_batch, epoll)
+        for descriptor, _ in events:
+            if callback := self._callbacks.get(descriptor):
+                callback()
+
+
+_pollers: weakref.WeakKeyDictionary[asyncio.AbstractEventLoop, BatchPoller] = (
+    weakref.WeakKeyDictionary()
+)
+
+
+def get_batch_poller() -> BatchPoller:
+    """Return the running event loop's poller."""
+    return _pollers.setdefault(asyncio.get_running_loop(), BatchPoller())
