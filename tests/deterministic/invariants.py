@@ -42,7 +42,9 @@ def _validate_jobs(state: ClusterState) -> None:
         assert name in state.jobs[task.job].tasks
         numbers = [version.number for version in task.versions]
         assert numbers == list(range(numbers[0], numbers[-1] + 1))
-        assert all(v.update_count >= task.spec.min_updates for v in task.versions if v.number)
+        first_number = task.changes[-1].from_version if task.changes else 1
+        versions = [version for version in task.versions if version.number >= first_number]
+        assert all(version.update_count >= task.spec.min_updates for version in versions)
         assert task.versions[-1].model_id is not None
     for job in state.jobs.values():
         assert job.demand == compute_demand(state, job)
@@ -64,7 +66,7 @@ def _validate_references(state: ClusterState) -> None:
     for box in state.boxes.values():
         expected.update(lease.model_id for lease in box.leases.values())
     for task in state.tasks.values():
-        for version in task.versions:
+        for version in task.kept_versions + task.versions:
             expected.update((version.model_id, version.manifest_id))
     for job in state.jobs.values():
         expected.update((job.model_id, job.optimizer_state_id))

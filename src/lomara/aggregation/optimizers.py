@@ -34,6 +34,8 @@ _MOMENT_NAMES = {"fedavg": (), "fedavgm": ("momentum",), "fedadam": ("momentum",
 _DEFAULT_LEARNING_RATES = {"fedavg": 1.0, "fedavgm": 1.0, "fedadam": 0.01}
 _PLAIN_AVERAGE = OptimizerSpec()
 
+_Noise = Callable[[Array], Array]
+
 
 class MergeResult(NamedTuple):
     model: Buffer  # It has the header of the previous model.
@@ -65,6 +67,7 @@ def merge_round(
     optimizer_members: Sequence[Member] = (),
     integer_limits: IntegerChanges | None = None,
     variance_tensors: tuple[str, ...] = (),
+    add_noise: _Noise | None = None,
     allocate: Callable[[int], memoryview] = allocate_buffer,
     thread_count: int = 1,
 ) -> MergeResult:
@@ -72,7 +75,8 @@ def merge_round(
 
     optimizer_state uses the tensor names of optimizer_members (default: `members`). `allocate`
     supplies the memory of the model and then of the state, given their sizes. variance_tensors
-    has the patterns of the variances among the optimizer's buffer_tensors.
+    has the patterns of the variances among the optimizer's buffer_tensors. add_noise maps each
+    floating-point block of `total` to a noisy copy, and with it integer tensors do not change.
     """
     if not 0 < total_weight < math.inf:
         raise ValueError(f"{total_weight=} must be positive and finite")
@@ -83,6 +87,8 @@ def merge_round(
         name: _choose_optimizer(parse_job_name(name, members)[1], entry.dtype, optimizer)
         for name, entry in layout.tensors.items()
     }
+    if add_noise:
+        integer_limits = IntegerChanges(0, 0)
     output = allocate_file(layout, allocate)
     output_state = None
     if _MOMENT_NAMES[optimizer.name]:
@@ -107,7 +113,7 @@ def merge_round(
         )
         starts = range(0, step.current.size, BLOCK_SIZE)
         blocks.extend((step, slice(start, start + BLOCK_SIZE)) for start in starts)
-    squares = map_ranges(partial(_merge_blocks, total_weight), blocks, thread_count)
+    squares = map_ranges(partial(_merge_blocks, total_weight, add_noise), blocks, thread_count)
     return MergeResult(output, math.sqrt(min(sum(squares), sys.float_info.max)), output_state)
 
 
@@ -150,7 +156,9 @@ def _view_moments(state: Buffer | None, optimizer: OptimizerSpec) -> dict[str, A
     return {name: view_components(state, entry) for name, entry in layout.tensors.items()}
 
 
-def _merge_blocks(total_weight: float, blocks: Sequence[tuple[_TensorStep, slice]]) -> float:
+def _merge_blocks(
+    total_weight: float, add_noise: _Noise | None, blocks: Sequence[tuple[_TensorStep, slice]]
+) -> float:
     """Write the blocks, and return the sum of squares of the floating-point ones."""
     squares = 0.0
     with np.errstate(all="ignore"):
@@ -160,9 +168,12 @@ def _merge_blocks(total_weight: float, blocks: Sequence[tuple[_TensorStep, slice
                 mean, limit = step.total[indices] / total_weight, step.max_integer_change
                 output[:] = _add_rounded(current, mean.clip(-limit, limit))
                 continue
+            total = step.total[indices]
+            if add_noise:
+                total = add_noise(total)
             change = _compute_change(
                 step.optimizer,
-                step.total[indices] * (1 / total_weight),
+                total * (1 / total_weight),
                 [None if moment is None else moment[indices] for moment in step.moments],
                 [moment[indices] for moment in step.output_moments],
             )

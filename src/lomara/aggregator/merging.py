@@ -5,10 +5,12 @@ import contextlib
 import logging
 import time
 from dataclasses import dataclass
+from functools import partial
 from itertools import pairwise
 
 from lomara.aggregation import compose_model, extract_member, merge_round
 from lomara.aggregator.context import THREADS_PER_OPERATION, WorkerContext
+from lomara.aggregator.noise import add_gaussian_noise
 from lomara.aggregator.reduction import RoundReducer
 from lomara.aggregator.subtotals import SubtotalStore
 from lomara.protocol.errors import LomaraError
@@ -122,6 +124,7 @@ class Merger:
 
     async def _merge_round(self, order: MergeRound) -> RoundMerged:
         context, inputs, state = self._context, order.inputs, order.optimizer_state
+        deviation = order.noise_deviation
         phase_times = [time.monotonic()]
         total, base_model, *base_states = await asyncio.gather(
             self._reducer.compute_total(inputs),
@@ -140,6 +143,7 @@ class Merger:
             optimizer_members=order.optimizer_members,
             integer_limits=order.integer_limits,
             variance_tensors=order.variance_tensors,
+            add_noise=partial(add_gaussian_noise, deviation=deviation) if deviation else None,
             allocate=context.buffers.allocate,
             thread_count=THREADS_PER_OPERATION,
         )
@@ -170,6 +174,7 @@ class Merger:
             member_models=member_models,
             manifest=manifest,
             optimizer_state=states[0] if states else None,
+            has_noise=deviation > 0,
         )
 
     async def _store_member_model(self, model: Buffer, member: Member, inputs: RoundInputs) -> Blob:

@@ -55,9 +55,10 @@ def add_bundle(context: Context, command: AddBundle) -> None:
 def delete_bundle(context: Context, command: DeleteBundle) -> None:
     state, digest, tenant = context.state, command.digest, command.tenant
     bundle = get_tenant_bundle(state, tenant, digest)
-    for spec in (task.spec for task in state.tasks.values()):
-        if (spec.tenant, spec.bundle) == (tenant, digest):
-            raise LomaraError("conflict", f"task {spec.name!r} names bundle {digest}")
+    for name, task in state.tasks.items():
+        digests = [task.spec.bundle, *(item.changes.get("bundle") for item in task.pending_changes)]
+        if task.spec.tenant == tenant and digest in digests:
+            raise LomaraError("conflict", f"task {name!r} names bundle {digest}")
     for spec in (record.spec for records in state.task_records.values() for record in records):
         if (spec.tenant, spec.bundle) == (tenant, digest):
             raise LomaraError(

@@ -1,6 +1,6 @@
 """The commands of the replicated log."""
 
-from typing import Literal
+from typing import Any, Literal
 
 from lomara.core.state import AuditEntry, EnrolmentToken
 from lomara.protocol.api import RevocationKind
@@ -116,6 +116,18 @@ class ChangeTask(Tagged):
     action: TaskAction
 
 
+class UpdateTask(Tagged):
+    task: str
+    changes: dict[str, Any]  # A JSON merge patch of the spec.
+    from_version: int | None = None  # None: the version of the open round.
+
+
+class PinVersion(Tagged):
+    task: str
+    version: int
+    is_pinned: bool
+
+
 class SetWeight(Tagged):
     kind: Literal["task", "tenant"]
     name: str
@@ -201,6 +213,8 @@ Command = (
     | ReconcileCopies
     | SubmitTask
     | ChangeTask
+    | UpdateTask
+    | PinVersion
     | SetWeight
     | SplitJob
     | SetDraining

@@ -1,7 +1,7 @@
 """A job's version numbers, and the kind of lease that it accepts now."""
 
 from lomara.core.context import Context
-from lomara.core.state import ClusterState, Job, JobDemand
+from lomara.core.state import ClusterState, Job, JobDemand, Task
 
 
 def get_latest_version(state: ClusterState, job: Job) -> int:
@@ -19,11 +19,19 @@ def can_publish(state: ClusterState, job: Job) -> bool:
     return job.spec.max_versions is None or get_open_version(state, job) <= job.spec.max_versions
 
 
+def is_complete(task: Task, job: Job) -> bool:
+    """Whether the task has its last version, or all evaluations if it only evaluates."""
+    latest = task.versions[-1]
+    return latest.number == job.spec.max_versions and (
+        latest.number > 0 or latest.evaluation_count >= job.spec.evaluation_box_count
+    )
+
+
 def compute_demand(state: ClusterState, job: Job) -> JobDemand:
     statuses = {state.tasks[task].status for task in job.tasks}
     if job.model_id is None:
         return "none"
-    if statuses == {"finished"}:
+    if statuses == {"finished"} or (statuses == {"running"} and job.spec.max_versions == 0):
         return "evaluate" if job.evaluation_count < job.spec.evaluation_box_count else "none"
     if statuses != {"running"} or not can_publish(state, job):
         return "none"

@@ -6,7 +6,7 @@ from lomara.protocol.tasks import ModelInfo, TaskSpec
 
 MAX_FAMILY_SIZE = 64
 # One lease and one merge serve every member, so these keys cannot differ.
-_SHARED_KEYS = ("dataset", "trainer", "bundle", "optimizer", "encoding", "max_versions")
+SHARED_KEYS = ("dataset", "trainer", "bundle", "optimizer", "encoding", "max_versions")
 
 
 def get_active_members(state: ClusterState, family: str) -> list[Task]:
@@ -42,7 +42,7 @@ def _find_incompatibility(member: Task, spec: TaskSpec, info: ModelInfo) -> str 
                 f"a shared trunk carries information between tenants, and tenant "
                 f"{sharer.tenant!r} has not listed {recipient.tenant!r} in merge_tenants"
             )
-    for key in _SHARED_KEYS:
+    for key in SHARED_KEYS:
         value, expected = getattr(spec, key), getattr(other, key)
         if value != expected:
             return f"its {key} is {value!r}, but task {other.name!r} has {expected!r}"
@@ -71,6 +71,9 @@ def find_joinable_job(state: ClusterState, spec: TaskSpec) -> Job | None:
         return None
     for task in get_active_members(state, spec.merge_family):
         job = state.jobs[task.job]
-        if task.status == "running" and task.acknowledged_count == 0 and job.measure_affinity:
+        # A pending change of a shared key would not reach the new member.
+        is_changing = any(state.tasks[name].pending_changes for name in job.tasks)
+        is_unstarted = task.acknowledged_count == 0 and job.measure_affinity
+        if task.status == "running" and is_unstarted and not is_changing:
             return job
     return None

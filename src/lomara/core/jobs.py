@@ -12,7 +12,7 @@ from lomara.core.context import Context
 from lomara.core.demand import refresh_demand
 from lomara.core.leases import get_job_leases
 from lomara.core.rounds import advance_round, create_round, list_sum_ids, revoke_unusable_leases
-from lomara.core.state import ClusterState, Job
+from lomara.core.state import ClusterState, Job, Task
 from lomara.protocol.link import JobComposed
 from lomara.protocol.tasks import STANDARD_SCALARS, Member, OptimizerSpec, TaskSpec
 
@@ -49,21 +49,37 @@ def combine_specs(specs: Sequence[TaskSpec]) -> TaskSpec:
     )
 
 
+def get_last_version(task: Task, spec: TaskSpec) -> int | None:
+    """Return the version at which the task ends under `spec`, by max_versions or its budget."""
+    budget = task.info.privacy
+    return _get_least_limit([spec.max_versions, budget.last_version if budget else None])
+
+
+def create_job_spec(tasks: Sequence[Task]) -> TaskSpec:
+    spec = combine_specs([task.spec for task in tasks])
+    return replace(spec, max_versions=get_last_version(tasks[0], spec))
+
+
+def list_scalars(tasks: Sequence[Task]) -> tuple[str, ...]:
+    if tasks[0].spec.privacy is not None:
+        return ()
+    return tuple(dict.fromkeys(chain(STANDARD_SCALARS, *(task.spec.scalars for task in tasks))))
+
+
 def create_job(state: ClusterState, task_names: Sequence[str]) -> Job:
     """Register a job of these tasks. The caller completes it, then calls refresh_demand."""
     tasks = [state.tasks[name] for name in task_names]
-    spec = combine_specs([task.spec for task in tasks])
+    spec = create_job_spec(tasks)
     shared_bytes = (len(tasks) - 1) * tasks[0].info.trunk_update_bytes
     upload_bytes = sum(task.info.update_bytes for task in tasks) - shared_bytes
     model_bytes_per_update_byte = tasks[0].versions[-1].size / tasks[0].info.update_bytes
-    scalars = chain(STANDARD_SCALARS, *(task.spec.scalars for task in tasks))
     job = Job(
         name="+".join(task_names),
         members=[Member(task.spec.name, task.spec.head_tensors) for task in tasks],
         tasks=tuple(task_names),
         tenants=tuple(dict.fromkeys(task.spec.tenant for task in tasks)),
         spec=spec,
-        scalars=tuple(dict.fromkeys(scalars)),
+        scalars=list_scalars(tasks),
         download_bytes=round(upload_bytes * model_bytes_per_update_byte),
         upload_bytes=upload_bytes,
         model_id=tasks[0].versions[-1].model_id if len(tasks) == 1 else None,

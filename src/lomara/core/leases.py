@@ -266,7 +266,9 @@ def _remove_lease(context: Context, lease: Lease) -> None:
     release_blob(context, lease.model_id)
     for job in jobs:
         del job.leases[lease.box]
-        if not lease.train:
+        # A task that only evaluates has no other boxes to spare, so it repeats a failed lease.
+        is_repeated = job.demand == "train" or (lease.evaluate and job.spec.max_versions == 0)
+        if not lease.train and not is_repeated:
             job.contributors.add(lease.box)
         # lease.evaluate is still set when no evaluation arrived.
         if lease.evaluate and get_base_version(lease, job) == get_latest_version(state, job):

@@ -8,11 +8,14 @@ from lomara.core import (
     blobs,
     boxes,
     bundles,
+    changes,
     commands,
     history,
     jobs,
     leases,
+    privacy,
     publication,
+    retention,
     rounds,
     sites,
     slices,
@@ -71,6 +74,10 @@ def apply_command(context: Context, command: commands.Command) -> None:
             tasks.submit_task(context, command)
         case commands.ChangeTask():
             tasks.change_task(context, command)
+        case commands.UpdateTask(name, patch, from_version):
+            changes.update_task(context, tasks.get_task(state, name), patch, from_version)
+        case commands.PinVersion(name, number, is_pinned):
+            retention.pin_version(context, tasks.get_task(state, name), number, is_pinned)
         case commands.SetWeight():
             tasks.set_weight(context, command)
         case commands.SplitJob(groups):
@@ -101,6 +108,7 @@ def apply_command(context: Context, command: commands.Command) -> None:
             del state.audit_log[:-MAX_AUDIT_ENTRY_COUNT]
         case commands.RestoreBackup(history_id):
             history.start_history(context, history_id)
+            privacy.exhaust_budgets(context)
         case _:
             assert_never(command)
 
@@ -126,7 +134,7 @@ def _apply_report(context: Context, worker: Worker, report: link.Report) -> None
                 if lease := leases.find_lease(state, message.lease):
                     leases.release_lease(context, lease, message)
             elif isinstance(message, Evaluation):
-                updates.record_evaluation(state, message)
+                updates.record_evaluation(context, message)
             else:
                 answer = updates.resolve_update(context, message.lease)
                 context.orders[worker.info.name].append(link.AnswerBox(answer))

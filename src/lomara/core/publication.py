@@ -1,14 +1,15 @@
 """Publication of a sealed round as the next version of each member task."""
 
 from lomara.core.blobs import add_blob, discard_blobs, is_referenceable, release_blob
+from lomara.core.changes import apply_due_changes
 from lomara.core.context import Context
-from lomara.core.demand import refresh_demand
+from lomara.core.demand import is_complete, refresh_demand
 from lomara.core.jobs import split_job
+from lomara.core.retention import apply_retention
 from lomara.core.rounds import advance_round
-from lomara.core.state import ClusterState, Family, Job, Round, RoundSummary, Task, Version
+from lomara.core.state import ClusterState, Family, Job, Round, RoundSummary, Version
 from lomara.protocol.link import RoundMerged
 
-MAX_VERSION_RECORD_COUNT = 1000
 MAX_SUMMARY_COUNT = 200
 
 
@@ -24,6 +25,7 @@ def publish_round(context: Context, report: RoundMerged) -> None:
         job is None
         or sealed is None
         or sealed.id != report.round_id
+        or (job.spec.privacy is not None and not report.has_noise)
         or not all(is_referenceable(state, blob) for blob in blobs)
     ):
         discard_blobs(context, blobs)
@@ -46,8 +48,8 @@ def publish_round(context: Context, report: RoundMerged) -> None:
             metrics=sealed.metrics.get(name, {}),
         )
         task.versions.append(version)
-        _apply_retention(context, task)
-        if version.number == task.spec.max_versions and task.status != "cancelled":
+        apply_retention(context, task)
+        if is_complete(task, job) and task.status != "cancelled":
             task.status = "finished"
 
     replaced_ids = [job.model_id, job.optimizer_state_id, *(item.blob_id for item in sealed.sums)]
@@ -63,23 +65,12 @@ def publish_round(context: Context, report: RoundMerged) -> None:
     if job.measure_affinity and len(job.tasks) > 1:
         _record_summary(state, job, sealed)
 
+    apply_due_changes(context, job)
     if job.pending_split:
         split_job(context, job, job.pending_split)
     else:
         refresh_demand(context, job, changed=True)
         advance_round(context, job)
-
-
-def release_version(context: Context, version: Version) -> None:
-    release_blob(context, version.model_id)
-    release_blob(context, version.manifest_id)
-    version.model_id = version.manifest_id = None
-
-
-def _apply_retention(context: Context, task: Task) -> None:
-    if len(task.versions) > task.spec.retain_versions:
-        release_version(context, task.versions[-task.spec.retain_versions - 1])
-    del task.versions[:-MAX_VERSION_RECORD_COUNT]
 
 
 def _record_summary(state: ClusterState, job: Job, sealed: Round) -> None:

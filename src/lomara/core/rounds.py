@@ -22,7 +22,7 @@ def advance_round(context: Context, job: Job) -> None:
     """Seal the open round if it is due, or abort it after abort_seconds under min_updates."""
     state, spec, current = context.state, job.spec, job.open_round
     box_count = len(current.boxes)
-    if box_count < spec.min_updates:
+    if box_count < spec.min_updates or box_count < current.min_box_count:
         if spec.abort_seconds and state.time >= current.open_time + spec.abort_seconds:
             _abort_round(context, job)
         return

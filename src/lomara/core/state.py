@@ -5,7 +5,7 @@ from typing import Literal
 from msgspec import Struct, field
 
 from lomara.core.site_state import Bundle, SiteUse, TaskRecord, get_record_key
-from lomara.protocol.api import ErrorSource
+from lomara.protocol.api import ErrorSource, TaskChange
 from lomara.protocol.box import Capacity
 from lomara.protocol.errors import ErrorCode
 from lomara.protocol.identifiers import FIRST_HISTORY_ID, UNASSIGNED_TASK_ID
@@ -133,6 +133,7 @@ class Round(Struct):
     affinity_total: list[list[float]] = []
     affinity_count: int = 0
     integer_changes: dict[str, IntegerChanges] = {}  # The largest of each box.
+    min_box_count: int = 0  # The most that a contributor's site requires.
 
 
 class RoundSummary(Struct):
@@ -187,6 +188,7 @@ class Version(Struct):
     metrics: dict[str, Mean] = {}  # From the training of the updates in this version.
     evaluation: dict[str, Mean] = {}  # From held-out data.
     evaluation_count: int = 0
+    is_pinned: bool = False
 
 
 class Task(Struct):
@@ -204,6 +206,9 @@ class Task(Struct):
     id: str = UNASSIGNED_TASK_ID
     site_error_counts: dict[str, dict[str, int]] = {}  # By site, then as in error_counts.
     last_errors: dict[str, ErrorSource] = {}
+    kept_versions: list[Version] = []  # Those before `versions` that still have their model.
+    changes: list[TaskChange] = []  # The latest ones that `spec` includes.
+    pending_changes: list[TaskChange] = []  # In order of from_version.
 
 
 class Family(Struct):

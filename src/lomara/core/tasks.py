@@ -4,6 +4,7 @@ from msgspec.structs import replace
 
 from lomara.core.blobs import add_blob, discard_blobs, is_referenceable
 from lomara.core.bundles import check_bundle
+from lomara.core.changes import reopen_round
 from lomara.core.commands import ChangeTask, SetWeight, SubmitTask
 from lomara.core.context import Context
 from lomara.core.demand import refresh_demand
@@ -15,7 +16,7 @@ from lomara.core.families import (
 )
 from lomara.core.jobs import create_job, remove_job, split_job
 from lomara.core.leases import get_job_leases, get_lease_jobs, revoke_lease
-from lomara.core.publication import release_version
+from lomara.core.retention import list_versions, release_version
 from lomara.core.rounds import advance_round
 from lomara.core.state import ClusterState, Job, Task, Version
 from lomara.protocol.errors import LomaraError
@@ -44,7 +45,7 @@ def submit_task(context: Context, command: SubmitTask) -> None:
             raise LomaraError(
                 "conflict",
                 f"task {spec.name!r} exists and is {existing.status}; "
-                "choose another name, or cancel and delete it",
+                "choose another name, change it with `lomara task update`, or delete it",
             )
         discard_blobs(context, [model])
         return
@@ -112,17 +113,31 @@ def change_task(context: Context, command: ChangeTask) -> None:
     status = _STATUS_BY_ACTION[command.action]
     if task.status == status:
         return
-    if task.status in ("cancelled", "finished"):
-        raise LomaraError(
-            "conflict", f"cannot {command.action} task {command.task!r}: it is {task.status}"
-        )
-    task.status = status
     job = context.state.jobs[task.job]
+    if task.status in ("cancelled", "finished"):
+        _check_resumable(task, job, command.action)
+        reopen_round(context.state, job)
+    task.status = status
     if len(job.tasks) > 1 and status != "running":
         split_job(context, job, _isolate_task(job.pending_split or [list(job.tasks)], command.task))
     else:
         refresh_demand(context, job, changed=True)
         advance_round(context, job)
+
+
+def _check_resumable(task: Task, job: Job, action: str) -> None:
+    name, latest = task.spec.name, task.versions[-1].number
+    message = f"cannot {action} task {name!r}: it is {task.status}"
+    if action != "resume":
+        raise LomaraError("conflict", message)
+    if task.info.privacy and task.info.privacy.last_version == latest:
+        raise LomaraError("conflict", f"{message}, and has spent its privacy budget")
+    if task.status == "finished" or 0 < latest == job.spec.max_versions:
+        raise LomaraError(
+            "conflict",
+            f"{message} at max_versions={latest}; "
+            f"extend it with `lomara task update {name} max_versions=NUMBER`",
+        )
 
 
 def _isolate_task(groups: list[list[str]], name: str) -> list[list[str]]:
@@ -144,7 +159,7 @@ def _delete_task(context: Context, task: Task) -> None:
         if len(get_lease_jobs(state, lease)) == 1:
             revoke_lease(context, lease)
     remove_job(context, job)
-    for version in task.versions:
+    for version in list_versions(task):
         release_version(context, version)
     del state.tasks[name]
     family = task.spec.merge_family

@@ -3,7 +3,7 @@
 from lomara.core.blobs import add_blob, discard_blobs, is_referenceable
 from lomara.core.bounds import record_integer_changes
 from lomara.core.context import Context
-from lomara.core.demand import get_latest_version, get_open_version
+from lomara.core.demand import get_latest_version, get_open_version, is_complete, refresh_demand
 from lomara.core.leases import (
     count_error,
     decide_lease,
@@ -91,7 +91,8 @@ def _add_sum(state: ClusterState, job: Job, report: SumStored, leases: list[Leas
     scale = (1.0 + staleness) ** -STALENESS_EXPONENT
     item = Sum(add_blob(state, report.blob), 0, 0, scale, _get_source_members(job, leases[0]))
     # Workers that report no origin did not keep outliers in separate sums.
-    add_sum(state, job, item, base_version, report.updates, may_hold=report.origin is not None)
+    may_hold = report.origin is not None and job.spec.privacy is None
+    add_sum(state, job, item, base_version, report.updates, may_hold=may_hold)
     box_names = [lease.box for lease in leases]
     current.boxes.update(box_names)
     if base_version == get_latest_version(state, job):
@@ -99,10 +100,14 @@ def _add_sum(state: ClusterState, job: Job, report: SumStored, leases: list[Leas
     first_task = state.tasks[job.tasks[0]]
     has_affinity = job.measure_affinity and leases[0].tasks == job.tasks
     for update, lease, box_name in zip(report.updates, leases, box_names, strict=True):
-        entry = ManifestEntry(update.lease, update.sample_count, staleness, update.weight * scale)
+        if rules := state.boxes[box_name].capacity.privacy:
+            # The task may have lowered min_updates since the grant.
+            current.min_box_count = max(current.min_box_count, rules.min_boxes)
+        sample_count = 1 if job.spec.privacy else update.sample_count
+        entry = ManifestEntry(update.lease, sample_count, staleness, update.weight * scale)
         entry.bundle = get_lease_record(state, lease, first_task).spec.bundle
         current.entries.append(entry)
-        if update.integer_changes is not None:
+        if update.integer_changes is not None and job.spec.privacy is None:
             record_integer_changes(current, box_name, update.integer_changes)
         if has_affinity:
             _add_affinity(current, update, len(job.tasks))
@@ -154,7 +159,10 @@ def reject_update(context: Context, report: UpdateRejected) -> None:
     lease = find_lease(context.state, report.lease)
     if lease is None or lease.decision != "open":
         return
-    count_error(context.state, lease, report.code, report.message)
+    # The message may have the update's norm.
+    is_private = any(job.spec.privacy for job in get_lease_jobs(context.state, lease))
+    message = "the update of a private task is invalid" if is_private else report.message
+    count_error(context.state, lease, report.code, message)
     decide_lease(context, lease, report.code)
 
 
@@ -167,7 +175,8 @@ def resolve_update(context: Context, lease_id: str) -> Receipt | Rejection:
     return answer
 
 
-def record_evaluation(state: ClusterState, evaluation: Evaluation) -> None:
+def record_evaluation(context: Context, evaluation: Evaluation) -> None:
+    state = context.state
     lease = find_lease(state, evaluation.lease)
     if lease is None or not lease.evaluate:
         return
@@ -180,3 +189,7 @@ def record_evaluation(state: ClusterState, evaluation: Evaluation) -> None:
             if index >= 0 and name in evaluation.scalars:
                 _add_scalars(job, versions[index].evaluation, evaluation.scalars[name], weight)
                 versions[index].evaluation_count += 1
+        task = state.tasks[job.tasks[0]]
+        if task.status in ("running", "paused") and is_complete(task, job):
+            task.status = "finished"
+            refresh_demand(context, job, changed=True)

@@ -8,6 +8,7 @@ from lomara.core.jobs import get_optimizer
 from lomara.core.leases import get_lease_jobs
 from lomara.core.slices import list_changed_slices
 from lomara.core.state import ClusterState, Lease, Task, Worker
+from lomara.core.task_records import get_lease_record
 from lomara.protocol.identifiers import FIRST_HISTORY_ID, UNASSIGNED_TASK_ID
 from lomara.protocol.link import (
     DisconnectBox,
@@ -18,7 +19,7 @@ from lomara.protocol.link import (
     RevokeLease,
     SendSlices,
 )
-from lomara.protocol.tasks import Member
+from lomara.protocol.tasks import Member, TaskSpec
 
 # The largest max_update_norm and max_sample_count, which apply to a task that sets none.
 MAX_BOUND = 10**15
@@ -46,8 +47,10 @@ def _has_all_tasks(state: ClusterState, lease: Lease) -> bool:
 
 
 def _create_terms(state: ClusterState, lease: Lease) -> LeaseTerms:
-    specs = [state.tasks[task].spec for task in lease.tasks]
+    # A task's spec may have changed since the grant.
+    specs = [get_lease_record(state, lease, state.tasks[task]).spec for task in lease.tasks]
     job = get_lease_jobs(state, lease)[0]
+    privacy = job.spec.privacy
     round_end_time = job.open_round.open_time + job.spec.round_seconds
     return LeaseTerms(
         job=lease.job,
@@ -55,26 +58,29 @@ def _create_terms(state: ClusterState, lease: Lease) -> LeaseTerms:
         base_versions=list(lease.base_versions),
         tenants=list(dict.fromkeys(spec.tenant for spec in specs)),
         dataset=job.spec.dataset,
-        trainer=job.spec.trainer_id,
+        trainer=specs[0].trainer_id,
         configs=[spec.config for spec in specs],
         scalars=job.scalars,
         encoding=job.spec.encoding,
         train_seconds=job.spec.train_seconds,
         model=get_blob(state, lease.model_id),
-        max_update_norm=job.spec.max_update_norm or MAX_BOUND,
-        max_sample_count=job.spec.max_sample_count or MAX_BOUND,
+        # Workers enforce the sensitivity to which a private task's noise is calibrated.
+        max_update_norm=privacy.clip_norm if privacy else job.spec.max_update_norm or MAX_BOUND,
+        max_sample_count=1 if privacy else job.spec.max_sample_count or MAX_BOUND,
         buffer_tensors=get_optimizer(state, job)[0].buffer_tensors,
         task_ids=tuple(state.tasks[task].id for task in lease.tasks),
         history_id=state.history_id,
         is_uplink_fixed=job.spec.uplink_mbps is not None,
         due_time=0.0 if job.spec.target_updates else round_end_time,
+        privacy=privacy,
+        min_updates=job.spec.min_updates,
     )
 
 
 class GrantWriter:
     def __init__(self, state: ClusterState) -> None:
         self._state = state
-        self._terms: dict[str, LeaseTerms] = {}  # The last used, by job name.
+        self._terms: dict[str, tuple[TaskSpec, LeaseTerms]] = {}  # The last used, by job name.
 
     def create_orders(
         self, leases: Iterable[Lease], resliced_boxes: Iterable[str] = ()
@@ -140,11 +146,17 @@ class GrantWriter:
         ]
 
     def _get_terms(self, lease: Lease) -> LeaseTerms:
-        """Between two versions of a job, its terms change only with the model's copies."""
+        """Between two versions, a job's terms change only with its spec and the model's copies."""
         state = self._state
-        terms = self._terms.get(lease.job)
-        if terms is None or terms.model != get_blob(state, lease.model_id):
+        spec = get_lease_jobs(state, lease)[0].spec
+        cached_spec, terms = self._terms.get(lease.job, (None, None))
+        if (
+            terms is None
+            or cached_spec is not spec
+            or terms.model != get_blob(state, lease.model_id)
+        ):
             if len(self._terms) > len(state.jobs):
                 self._terms.clear()
-            terms = self._terms[lease.job] = _create_terms(state, lease)
+            terms = _create_terms(state, lease)
+            self._terms[lease.job] = spec, terms
         return terms

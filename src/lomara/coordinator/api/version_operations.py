@@ -1,8 +1,12 @@
-"""Queries of published versions."""
+"""Operations on published versions."""
 
 from bisect import bisect_left
 
-from lomara.coordinator.api.calls import Call, Query
+from msgspec.structs import replace
+
+from lomara.coordinator.api.calls import Action, Call, Change, Query
+from lomara.core import retention
+from lomara.core.commands import PinVersion
 from lomara.core.state import Mean, Task, Version
 from lomara.protocol import api
 from lomara.protocol.errors import LomaraError
@@ -30,21 +34,34 @@ def describe_version(task: Task, version: Version) -> api.VersionInfo:
         metrics=_compute_means(version.metrics),
         evaluation=_compute_means(version.evaluation),
         evaluation_count=version.evaluation_count,
+        pinned=version.is_pinned,
+        epsilon=task.info.privacy.get_epsilon(version.number) if task.info.privacy else None,
     )
 
 
 def select_version(task: Task, selector: str) -> Version:
-    """Return the version that `selector`, a number or "latest", names."""
+    """Return the version that `selector`, a number, "latest" or "best", names."""
     if selector == "latest":
         return task.versions[-1]
-    number, first, last = int(selector), task.versions[0].number, task.versions[-1].number
-    if not first <= number <= last:
-        raise LomaraError(
-            "not_found",
-            f"task {task.spec.name!r} has no record of version {number}; "
-            f"it has versions {first} to {last}",
-        )
-    return task.versions[number - first]
+    if selector != "best":
+        return retention.get_version(task, int(selector))
+    if (best := retention.find_best_version(task)) is None:
+        metric = task.spec.best_metric
+        reason = f"no version has metric {metric!r} yet" if metric else "it sets no best_metric"
+        raise LomaraError("not_found", f"task {task.spec.name!r} has no best version: {reason}")
+    return best
+
+
+def pin_version(call: Call) -> Change:
+    task, is_pinned = call.get_task(), call.decode_body(api.PinRequest).pinned
+    version = select_version(task, call.parameters["version"])
+    return Change(
+        [PinVersion(task.spec.name, version.number, is_pinned)],
+        task.spec.name,
+        f"version={version.number} pinned={is_pinned}",
+        replace(describe_version(task, version), pinned=is_pinned),
+        is_response_stored=True,
+    )
 
 
 def get_version(call: Call) -> api.VersionInfo:
@@ -54,11 +71,12 @@ def get_version(call: Call) -> api.VersionInfo:
 
 def list_versions(call: Call) -> api.VersionList:
     task, query = call.get_task(), call.decode_body(api.VersionQuery)
+    versions = retention.list_versions(task)
     if query.since is None:
-        versions = task.versions[-query.limit :]
+        versions = versions[-query.limit :]
     else:
-        start_index = max(0, query.since + 1 - task.versions[0].number)
-        versions = task.versions[start_index : start_index + query.limit]
+        start_index = bisect_left(versions, query.since + 1, key=lambda item: item.number)
+        versions = versions[start_index : start_index + query.limit]
     return api.VersionList(call.state.time, [describe_version(task, item) for item in versions])
 
 
@@ -81,3 +99,4 @@ def list_recent_versions(call: Call) -> api.VersionList:
 
 
 QUERIES: tuple[Query, ...] = (get_version, list_versions, list_recent_versions)
+ACTIONS: tuple[Action, ...] = (pin_version,)

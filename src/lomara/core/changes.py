@@ -1,0 +1,170 @@
+"""Changes to the spec of a task that exists.
+
+A change from version n applies when version n - 1 is the latest: to every later lease, and to the
+round that publishes n. So no merge and no repetition of one sees two specs.
+"""
+
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from lomara.core.bundles import check_bundle
+from lomara.core.context import Context
+from lomara.core.demand import get_latest_version, get_open_version, is_complete, refresh_demand
+from lomara.core.families import SHARED_KEYS
+from lomara.core.jobs import create_job_spec, get_last_version, list_scalars
+from lomara.core.leases import get_base_version, get_job_leases, revoke_lease
+from lomara.core.retention import apply_retention
+from lomara.core.rounds import advance_round, revoke_unusable_leases
+from lomara.core.state import ClusterState, Job, Task
+from lomara.protocol.api import TaskChange
+from lomara.protocol.errors import LomaraError
+from lomara.protocol.patches import Patch, apply_patch
+from lomara.protocol.tasks import TaskSpec
+from lomara.protocol.values import parse_lease_id
+
+MAX_PENDING_CHANGE_COUNT = 100
+MAX_APPLIED_CHANGE_COUNT = 100
+# What a lease's update depends on, besides its base version.
+_LEASE_KEYS = ("config", "trainer", "bundle", "max_update_norm", "max_sample_count")
+
+
+class ChangePlan(NamedTuple):
+    from_version: int
+    patches: dict[str, Patch]  # By task. The members of a merged job change a shared key together.
+    spec: TaskSpec  # Of the named task, from that version on.
+    earlier_update_count: int  # Acknowledged for from_version, and made with the previous spec.
+
+
+def plan_change(
+    state: ClusterState, task: Task, patch: Patch, from_version: int | None
+) -> ChangePlan:
+    """Validate a change. Without from_version, it applies to the first version that it can."""
+    job, name = state.jobs[task.job], task.spec.name
+    open_version = get_open_version(state, job)
+    number = open_version if from_version is None else from_version
+    if number < open_version:
+        raise LomaraError(
+            "conflict",
+            f"version {number} of task {name!r} is published or being merged; "
+            f"from_version must be at least {open_version}",
+        )
+    patches = {name: patch}
+    if shared := {key: value for key, value in patch.items() if key in SHARED_KEYS}:
+        patches = dict.fromkeys(job.tasks, shared) | patches
+    specs = {
+        member: _validate_changes(state, state.tasks[member], TaskChange(number, item, state.time))
+        for member, item in patches.items()
+    }
+    is_immediate = number == open_version and job.sealed_round is None
+    earlier_count = 0
+    if is_immediate and _is_lease_changed(task.spec, specs[name]):
+        earlier_count = sum(entry.staleness == 0 for entry in job.open_round.entries)
+    if earlier_count and from_version is not None:
+        raise LomaraError(
+            "conflict",
+            f"version {number} of task {name!r} already has {earlier_count} updates made with the "
+            f"current settings; use from_version={number + 1}, or omit it to keep them",
+        )
+    return ChangePlan(number, patches, specs[name], earlier_count)
+
+
+def _validate_changes(state: ClusterState, task: Task, added: TaskChange) -> TaskSpec:
+    """Check each spec that the task will have, and return the one that `added` makes."""
+    spec = result = task.spec
+    if len(task.pending_changes) >= MAX_PENDING_CHANGE_COUNT:
+        raise LomaraError(
+            "too_large", f"task {spec.name!r} has {MAX_PENDING_CHANGE_COUNT} pending changes"
+        )
+    budget = task.info.privacy
+    for change in _insert_change(task.pending_changes, added):
+        previous_version = change.from_version - 1
+        last_version = get_last_version(task, spec)
+        if change is added and last_version is not None and previous_version > last_version:
+            raise LomaraError(
+                "conflict",
+                f"task {spec.name!r} ends at version {last_version}, before "
+                f"from_version={change.from_version}; raise max_versions first",
+            )
+        previous, spec = spec, apply_patch(spec, change.changes)
+        if spec.max_versions is not None and spec.max_versions < previous_version:
+            raise LomaraError(
+                "conflict",
+                f"max_versions={spec.max_versions} is below version {previous_version}, which task "
+                f"{spec.name!r} has when the change from version {change.from_version} applies",
+            )
+        is_extended = spec.max_versions != previous.max_versions
+        if budget and is_extended and (spec.max_versions or 10**15) > budget.last_version:
+            raise LomaraError(
+                "conflict",
+                f"the privacy budget of task {spec.name!r} ends at version {budget.last_version}; "
+                f"max_versions={spec.max_versions} is beyond it",
+            )
+        if change is added:
+            check_bundle(state, spec)
+            result = spec
+    return result
+
+
+def _insert_change(changes: list[TaskChange], added: TaskChange) -> list[TaskChange]:
+    return sorted([*changes, added], key=lambda change: change.from_version)
+
+
+def _is_lease_changed(previous: TaskSpec, spec: TaskSpec) -> bool:
+    return any(getattr(previous, key) != getattr(spec, key) for key in _LEASE_KEYS)
+
+
+def update_task(context: Context, task: Task, patch: Patch, from_version: int | None) -> None:
+    state = context.state
+    plan = plan_change(state, task, patch, from_version)
+    for name, changes in plan.patches.items():
+        member, change = state.tasks[name], TaskChange(plan.from_version, changes, state.time)
+        member.pending_changes = _insert_change(member.pending_changes, change)
+    job = state.jobs[task.job]
+    if job.sealed_round is None:
+        apply_due_changes(context, job)
+        advance_round(context, job)
+
+
+def apply_due_changes(context: Context, job: Job) -> None:
+    """Apply the changes from the version of the open round. No round is sealed."""
+    state = context.state
+    latest_version = get_latest_version(state, job)
+    tasks = [state.tasks[name] for name in job.tasks]
+    previous_specs = [task.spec for task in tasks]
+    for task in tasks:
+        while task.pending_changes and task.pending_changes[0].from_version <= latest_version + 1:
+            change = task.pending_changes.pop(0)
+            task.spec = apply_patch(task.spec, change.changes)
+            task.changes = [*task.changes, change][-MAX_APPLIED_CHANGE_COUNT:]
+    if all(task.spec is spec for task, spec in zip(tasks, previous_specs, strict=True)):
+        return
+    job.spec = replace(create_job_spec(tasks), merge_size=job.spec.merge_size)
+    job.scalars = list_scalars(tasks)
+    job.open_round.due_time = None
+    if len(job.open_round.boxes) < job.spec.min_updates:
+        job.open_round.minimum_time = None
+    for task in tasks:
+        apply_retention(context, task)
+        if task.status == "finished" and job.spec.max_versions != latest_version:
+            task.status = "running"
+            reopen_round(state, job)
+        elif task.status != "cancelled" and is_complete(task, job):
+            task.status = "finished"
+    if any(map(_is_lease_changed, previous_specs, (task.spec for task in tasks))):
+        for lease in get_job_leases(state, job):
+            if lease.holding and get_base_version(lease, job) == latest_version:
+                revoke_lease(context, lease)
+    revoke_unusable_leases(context, job)
+    # An observer derives what it knows of a job from the spec that the job had at first.
+    context.observer.on_job_removed(job)
+    refresh_demand(context, job, changed=True)
+
+
+def reopen_round(state: ClusterState, job: Job) -> None:
+    """Start the round's time now, and let the boxes that only evaluated the model train it."""
+    current = job.open_round
+    current.open_time, current.due_time = state.time, None
+    if job.sealed_round is None:
+        fresh_entries = (entry for entry in current.entries if entry.staleness == 0)
+        job.contributors = {parse_lease_id(entry.lease)[0] for entry in fresh_entries}

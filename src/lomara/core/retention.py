@@ -1,0 +1,87 @@
+"""Which versions of a task keep their model: the recent ones, the pinned ones and the best one."""
+
+from lomara.core.blobs import release_blob
+from lomara.core.context import Context
+from lomara.core.state import Task, Version
+from lomara.protocol.errors import LomaraError
+
+MAX_VERSION_RECORD_COUNT = 1000
+MAX_PINNED_COUNT = 100
+
+
+def list_versions(task: Task) -> list[Version]:
+    """Return every record, in order."""
+    return task.kept_versions + task.versions
+
+
+def get_version(task: Task, number: int) -> Version:
+    first, last = task.versions[0].number, task.versions[-1].number
+    if first <= number <= last:
+        return task.versions[number - first]
+    for version in task.kept_versions:
+        if version.number == number:
+            return version
+    raise LomaraError(
+        "not_found",
+        f"task {task.spec.name!r} has no record of version {number}; "
+        f"it has versions {first} to {last}",
+    )
+
+
+def get_retained_version(task: Task, number: int) -> Version:
+    version = get_version(task, number)
+    if version.model_id is None:
+        raise LomaraError(
+            "not_found",
+            f"version {number} of task {task.spec.name!r} was deleted: "
+            f"retain_versions={task.spec.retain_versions}",
+        )
+    return version
+
+
+def find_best_version(task: Task) -> Version | None:
+    """Return the earliest retained version with the best value of best_metric."""
+    spec = task.spec
+    if spec.best_metric is None:
+        return None
+    sign = -1 if spec.is_best_maximal else 1
+    best, best_score = None, 0.0
+    for version in list_versions(task):
+        means = version.evaluation if spec.evaluation_box_count else version.metrics
+        if version.model_id and (mean := means.get(spec.best_metric)) and mean.weight > 0:
+            score = sign * mean.total / mean.weight
+            if best is None or score < best_score:
+                best, best_score = version, score
+    return best
+
+
+def release_version(context: Context, version: Version) -> None:
+    release_blob(context, version.model_id)
+    release_blob(context, version.manifest_id)
+    version.model_id = version.manifest_id = None
+
+
+def apply_retention(context: Context, task: Task) -> None:
+    spec, best = task.spec, find_best_version(task)
+    recent_count = spec.retain_versions
+    if spec.best_metric and spec.evaluation_box_count:
+        # A version's evaluations arrive with the leases on it, which outlive later versions.
+        recent_count = max(recent_count, spec.max_staleness + 2)
+    for version in task.kept_versions + task.versions[:-recent_count]:
+        if version.model_id and not version.is_pinned and version is not best:
+            release_version(context, version)
+    old_versions = task.kept_versions + task.versions[:-MAX_VERSION_RECORD_COUNT]
+    task.kept_versions = [version for version in old_versions if version.model_id]
+    del task.versions[:-MAX_VERSION_RECORD_COUNT]
+
+
+def pin_version(context: Context, task: Task, number: int, is_pinned: bool) -> None:
+    version = get_retained_version(task, number) if is_pinned else get_version(task, number)
+    pinned_count = sum(other.is_pinned for other in list_versions(task))
+    if is_pinned and not version.is_pinned and pinned_count >= MAX_PINNED_COUNT:
+        raise LomaraError(
+            "too_large",
+            f"task {task.spec.name!r} has {MAX_PINNED_COUNT} pinned versions; unpin some",
+        )
+    version.is_pinned = is_pinned
+    apply_retention(context, task)
