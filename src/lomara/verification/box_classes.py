@@ -1,14 +1,12 @@
 """Groups of boxes that the linear programs treat as interchangeable."""
 
-from collections.abc import Iterator
 from dataclasses import dataclass
-from itertools import islice
-from typing import NamedTuple
 
 import numpy as np
 from scipy.sparse import csr_array
 
 from lomara.verification.eligibility import Eligibility, FloatArray, IntArray
+from lomara.verification.packings import Packings, list_packings
 from lomara.verification.safety import ROUNDING_TOLERANCE
 
 TARGET_CLASS_COUNT = 300
@@ -17,15 +15,6 @@ TARGET_CLASS_COUNT = 300
 _UPLINK_RESOLUTIONS = (12, 6, 4, 2)
 # Boxes whose tasks cannot fill them must not lend their spare slots to busier boxes.
 _DEMAND_BIN_EDGES = (1.0, 1.5)
-MAX_PACKING_COUNT = 2000
-
-
-class Slice(NamedTuple):
-    """The fractions of a box's slots, compute and uplink that one lease takes."""
-
-    slots: float
-    compute: float
-    uplink: float
 
 
 class Partition:
@@ -56,10 +45,9 @@ class BoxClass:
     task_indexes: IntArray  # The tasks that can run here.
     lease_slot_counts: IntArray  # Per entry of task_indexes.
     slice_indexes: IntArray  # Per entry of task_indexes: its row in `slices`.
-    slices: FloatArray  # One Slice per row.
-    # Each row counts the slices of one maximal set that fits a box. None if only slots limit
-    # the box, or if there are more than MAX_PACKING_COUNT sets: then resources are divisible.
-    packings: IntArray | None
+    slices: FloatArray  # Columns: the fractions of a box's slots, compute and uplink.
+    # None if only slots limit the box, or if there are too many sets: then resources are divisible.
+    packings: Packings | None
 
 
 def classify_boxes(
@@ -102,7 +90,7 @@ def classify_boxes(
             return_inverse=True,
             return_counts=True,
         )
-        packings = _list_packings(slices, task_counts) if slices[:, 1:].any() else None
+        packings = list_packings(slices, task_counts) if slices[:, 1:].any() else None
         classes.append(BoxClass(tasks, lease_slot_counts, slice_indexes.ravel(), slices, packings))
     return partition, classes
 
@@ -112,27 +100,3 @@ def _drop_unless_binding(fractions: FloatArray, slot_counts: IntArray) -> FloatA
     descending = -np.sort(-fractions, axis=1)
     largest_total = (descending * (np.arange(fractions.shape[1]) < slot_counts[:, None])).sum(1)
     return np.asarray(fractions * (largest_total > 1 + ROUNDING_TOLERANCE)[:, None])
-
-
-def _list_packings(slices: FloatArray, task_counts: IntArray) -> IntArray | None:
-    """Return the maximal multisets of slices that fit one box, one lease per task at most."""
-    sizes = [Slice(*row) for row in slices.tolist()]
-    counts = [0] * len(sizes)
-
-    def extend_packing(first_index: int, free: Slice) -> Iterator[list[int] | None]:
-        """Yield each maximal extension of `counts`, and None for each other one."""
-        is_maximal = True
-        for index, size in enumerate(sizes):
-            rest = Slice(*(a - b for a, b in zip(free, size, strict=True)))
-            if counts[index] < task_counts[index] and min(rest) >= -ROUNDING_TOLERANCE:
-                is_maximal = False
-                if index >= first_index:
-                    counts[index] += 1
-                    yield from extend_packing(index, rest)
-                    counts[index] -= 1
-        yield counts.copy() if is_maximal else None
-
-    visited = list(islice(extend_packing(0, Slice(1, 1, 1)), MAX_PACKING_COUNT + 1))
-    if len(visited) > MAX_PACKING_COUNT:
-        return None
-    return np.array([packing for packing in visited if packing is not None], np.int64)

@@ -8,12 +8,12 @@ it more, and its part of the tenant's weight passes to the tenant's other tasks.
 from typing import NamedTuple
 
 import numpy as np
-from scipy.sparse import csr_array, hstack
 
 from lomara.verification.box_classes import classify_boxes
 from lomara.verification.eligibility import BoolArray, Eligibility, FloatArray, IntArray
-from lomara.verification.linear_program import ConstraintMatrix, solve_program
+from lomara.verification.linear_program import ConstraintMatrix
 from lomara.verification.run import Phase, Run
+from lomara.verification.step_program import StepProgram
 
 _RELATIVE_SLACK = 1e-7  # Keeps a level that the solver has just reached feasible.
 _LEAST_DUAL = 1e-7
@@ -51,6 +51,7 @@ class EntitlementOracle:
         self._lease_rows = matrix.add_rows(len(tasks))
         matrix.add_entries(self._lease_rows[self._column_tasks], columns, 1)
         box_rows: list[IntArray] = []  # Per class: the rows whose limit is its online box count.
+        ordered_columns = [np.empty((0, 2), np.int64)]
         for label, box_class in enumerate(classes):
             own_columns = columns[self._column_classes == label]
             if box_class.packings is None:
@@ -59,13 +60,17 @@ class EntitlementOracle:
                 box_rows.append(matrix.add_rows(sizes.shape[1]))
                 matrix.add_entries(box_rows[-1], own_columns[:, None], sizes)
             else:
-                box_rows.append(
-                    _add_packings(matrix, own_columns, box_class.slice_indexes, box_class.packings)
-                )
+                kinds, packings = box_class.packings
+                own_kinds = kinds[box_class.slice_indexes]
+                box_row, pairs = _add_packings(matrix, own_columns, own_kinds, packings)
+                box_rows.append(box_row)
+                ordered_columns.append(pairs)
         self._box_rows = np.concatenate(box_rows)
         self._box_row_classes = np.repeat(np.arange(len(classes)), list(map(len, box_rows)))
-        self._matrix = matrix.build()
-        self._matrix.eliminate_zeros()
+        self._row_count = matrix.row_count
+        coefficients = matrix.build()
+        coefficients.eliminate_zeros()
+        self._program = StepProgram(coefficients, np.concatenate(ordered_columns))
 
     def divide_slots(self, phase: Phase, start_time: float, end_time: float) -> FloatArray:
         """Return each task's entitled slots, for the mean online fleet of the interval."""
@@ -77,7 +82,7 @@ class EntitlementOracle:
         fractions = np.array([phase.lease_fractions.get(task.task, 1.0) for task in self._tasks])
         max_leases = self._max_leases * fractions
         upper_bounds = (occupancies * fractions)[self._column_classes, self._column_tasks]
-        limits = np.zeros(self._matrix.shape[0])
+        limits = np.zeros(self._row_count)
         limits[self._box_rows] = box_counts[self._box_row_classes]
         limits[self._lease_rows] = np.minimum(max_leases, box_counts.sum())
         widest_slots = np.ones(task_count)
@@ -90,10 +95,11 @@ class EntitlementOracle:
         tenant_weights = np.array([phase.tenant_weights.get(t.tenant, 0.0) for t in self._tasks])
         levels = np.zeros(task_count)
         is_rising = (task_weights > 0) & (own_limits > 0)
+        self._program.set_upper_bounds(upper_bounds * is_rising[self._column_tasks])
         while is_rising.any():
             levels = levels * (1 - _RELATIVE_SLACK)  # So that the path starts strictly feasible.
             path = self._trace_path(levels, is_rising, own_limits, task_weights, tenant_weights)
-            levels, is_rising = self._follow_path(path, limits, upper_bounds)
+            levels, is_rising = self._follow_path(path, limits)
         return levels
 
     def _trace_path(
@@ -119,14 +125,14 @@ class EntitlementOracle:
         return path
 
     def _follow_path(
-        self, path: list[_Step], limits: FloatArray, upper_bounds: FloatArray
+        self, path: list[_Step], limits: FloatArray
     ) -> tuple[FloatArray, BoolArray]:
         """Return the last feasible levels on the path, and the tasks that can still rise."""
         low, high = 0, len(path)
         index = 0  # Competition for boxes usually ends the first step.
         while low < high:
             step = path[index]
-            fraction, is_blocked = self._solve_step(step, limits, upper_bounds)
+            fraction, is_blocked = self._solve_step(step, limits)
             if fraction >= 1:
                 low = index + 1
             elif fraction == -np.inf and index == 0:
@@ -143,24 +149,16 @@ class EntitlementOracle:
         return path[-1].levels + path[-1].increments, np.zeros_like(path[-1].is_rising)
 
     def _solve_step(
-        self, step: _Step, limits: FloatArray, upper_bounds: FloatArray
+        self, step: _Step, limits: FloatArray
     ) -> tuple[float, BoolArray]:
         """Return the feasible fraction of the step, and the tasks that stop it there."""
-        row_count, column_count = self._matrix.shape
         length = step.increments.sum()
         if length == 0:
             return 1.0, step.is_rising
-        direction = np.zeros((row_count, 1))
-        direction[self._level_rows, 0] = step.increments / length
+        direction = np.zeros(self._row_count)
+        direction[self._level_rows] = step.increments / length
         limits[self._level_rows] = -step.levels * (1 - _RELATIVE_SLACK)
-        bounds = np.zeros((column_count + 1, 2))
-        bounds[:, 1] = np.inf
-        bounds[: len(upper_bounds), 1] = upper_bounds
-        bounds[-1] = (-np.inf, length)
-        costs = np.append(np.zeros(column_count), -1)
-        solution = solve_program(
-            costs, hstack([self._matrix, csr_array(direction)]), limits, bounds
-        )
+        solution = self._program.maximize_step(direction, limits, length)
         if solution is None:
             return -np.inf, np.zeros_like(step.is_rising)
         duals = solution.duals[self._level_rows] * step.is_rising
@@ -171,19 +169,22 @@ class EntitlementOracle:
 
 def _add_packings(
     matrix: ConstraintMatrix, lease_columns: IntArray, slice_indexes: IntArray, packings: IntArray
-) -> IntArray:
-    """Limit a class's leases to a mixture of packings. Return the row that sums its boxes."""
+) -> tuple[IntArray, IntArray]:
+    """Limit a class's leases to a mixture of packings.
+
+    Return the row that sums its boxes, and pairs of columns whose first may not exceed its second.
+    """
     packing_columns = matrix.add_columns(len(packings))
     slice_rows = matrix.add_rows(packings.shape[1])
     matrix.add_entries(slice_rows[slice_indexes], lease_columns, 1)
     matrix.add_entries(slice_rows, packing_columns[:, None], -packings)
     # A task has one lease on a box, even if the packing there has two slices of its size.
     is_repeated = (packings.max(0) > 1)[slice_indexes]
-    task_rows = matrix.add_rows(int(is_repeated.sum()))
-    matrix.add_entries(task_rows, lease_columns[is_repeated], 1)
-    matrix.add_entries(
-        task_rows, packing_columns[:, None], -packings[:, slice_indexes[is_repeated]].clip(0, 1)
-    )
+    repeated, positions = np.unique(slice_indexes[is_repeated], return_inverse=True)
+    holder_columns = matrix.add_columns(len(repeated))  # The boxes that have the slice.
+    holder_rows = matrix.add_rows(len(repeated))
+    matrix.add_entries(holder_rows, holder_columns, 1)
+    matrix.add_entries(holder_rows, packing_columns[:, None], -packings[:, repeated].clip(0, 1))
     box_row = matrix.add_rows(1)
     matrix.add_entries(box_row, packing_columns, 1)
-    return box_row
+    return box_row, np.column_stack([lease_columns[is_repeated], holder_columns[positions]])
