@@ -4,7 +4,7 @@ import asyncio
 from dataclasses import dataclass
 
 from deterministic.environment import Machine, Socket
-from lomara.protocol.box import Evaluation, Hello, Receipt, Rejection, Release, Resolve
+from lomara.protocol.box import Evaluation, Hello, Receipt, Rejection, Release, Resolve, SetSlices
 from lomara.protocol.link import LeaseOrder, LeaseTerms, RevokeLease, WelcomeBox
 
 
@@ -13,6 +13,7 @@ class RunningLease:
     order: LeaseOrder
     tasks: list[str]
     task: asyncio.Task
+    uplink_mbps: float  # 0 while it is suspended.
 
 
 class Box:
@@ -24,6 +25,7 @@ class Box:
         self.running = {}
         self.uploaded = set()
         self.seen = set()
+        self.suspension_count = 0
         self.socket = None
 
     def send(self, message):
@@ -65,7 +67,10 @@ class Box:
                     for lease_id in revoked:
                         self._stop(lease_id)
                 case (LeaseTerms() as terms, LeaseOrder() as order) if is_welcomed:
+                    self._set_slices(order.slices or {})
                     self._start(terms, order)
+                case SetSlices(slices) if is_welcomed:
+                    self._set_slices(slices)
                 case RevokeLease(lease_id):
                     self._stop(lease_id)
                     self.send(Release(lease_id, "revoked"))
@@ -77,6 +82,17 @@ class Box:
         if lease := self.running.pop(lease_id, None):
             lease.task.cancel()
 
+    def _set_slices(self, slices):
+        assert self.capacity.max_suspended_leases or not slices
+        for lease_id, uplink_mbps in slices.items():
+            if lease := self.running.get(lease_id):
+                self.suspension_count += lease.uplink_mbps > uplink_mbps == 0
+                lease.uplink_mbps = uplink_mbps
+            elif not uplink_mbps and lease_id not in self.seen:
+                self._stop(lease_id)
+                self.send(Release(lease_id, "revoked"))
+        self._check_capacity()
+
     def _start(self, terms, order):
         if order.lease in self.seen:
             return
@@ -84,9 +100,17 @@ class Box:
         tasks = [member.task for member in terms.members]
         self.cluster.auditor.record_grant(order.lease, terms)
         task = self.cluster.start_task(self._run_lease(terms, order))
-        self.running[order.lease] = RunningLease(order, tasks, task)
-        for resource in ("slot_count", "compute_units", "uplink_mbps"):
-            used = sum(getattr(lease.order, resource) for lease in self.running.values())
+        self.running[order.lease] = RunningLease(order, tasks, task, order.uplink_mbps)
+        self._check_capacity()
+
+    def _check_capacity(self):
+        active = [lease for lease in self.running.values() if lease.uplink_mbps]
+        for resource, used in {
+            "slot_count": sum(lease.order.slot_count for lease in active),
+            "compute_units": sum(lease.order.compute_units for lease in active),
+            "uplink_mbps": sum(lease.uplink_mbps for lease in active),
+            "max_suspended_leases": len(self.running) - len(active),
+        }.items():
             assert used <= getattr(self.capacity, resource) * (1 + 1e-8), f"{resource} exceeded"
         held_tasks = [task for lease in self.running.values() for task in lease.tasks]
         assert len(held_tasks) == len(set(held_tasks)), "two leases of one task"
@@ -94,6 +118,8 @@ class Box:
     async def _run_lease(self, terms, order):
         generator, lease_id = self.cluster.generator, order.lease
         await asyncio.sleep(terms.train_seconds * generator.lognormvariate(0, 0.6))
+        while not self.running[lease_id].uplink_mbps:
+            await asyncio.sleep(0.2)
         del self.running[lease_id]
         if order.evaluate:
             scalars = {member.task: {"loss": 1.0} for member in terms.members}

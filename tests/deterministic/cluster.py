@@ -12,13 +12,15 @@ from concurrent.futures import ProcessPoolExecutor
 from types import SimpleNamespace
 from unittest import mock
 
+from msgspec.structs import replace
+
 from deterministic.auditor import Auditor
 from deterministic.box import Box
 from deterministic.environment import Log, LogStore, Machine, VirtualLoop
 from deterministic.worker import Worker
 from lomara.coordinator import term
 from lomara.coordinator.driver import Driver
-from lomara.core.commands import ChangeTask, SetWeight, SplitJob, SubmitTask
+from lomara.core.commands import ChangeSlices, ChangeTask, SetWeight, SplitJob, SubmitTask
 from lomara.leadership import merging, scheduler_guard
 from lomara.leadership.repair import find_under_replicated
 from lomara.protocol.box import Capacity
@@ -32,7 +34,7 @@ FAMILY = ("x", "y", "z")
 
 
 class Cluster:
-    def __init__(self, seed):
+    def __init__(self, seed, has_room=False):
         self.generator = generator = random.Random(seed)
         node_count = generator.choice((3, 3, 5))
         self.copy_count = node_count // 2 + 1
@@ -44,6 +46,9 @@ class Cluster:
             Box(self, f"box{index}", Capacity(slots, 4.0, 10.0, 50.0, ("data",), ("trainer",)))
             for index, slots in enumerate(generator.choices((1, 2, 2), k=6))
         ]
+        self._has_room = has_room
+        for box in self.boxes[1:] if has_room else ():
+            box.capacity = replace(box.capacity, max_suspended_leases=generator.randint(1, 2))
         self.fault_count = 0
         self._blob_numbers = itertools.count()
         self._tasks = asyncio.TaskGroup()
@@ -183,6 +188,20 @@ class Cluster:
             elif box.socket:
                 box.socket.close()
 
+    async def _change_slices(self):
+        """Suspend, resume and reslice at random, on top of what the scheduler does."""
+        generator = self.generator
+
+        async def execute(driver):
+            for box in list(driver.controller.state.boxes.values()):
+                slices = {key: generator.choice((0.0, 0.0, 1.0, 3.0, 8.0)) for key in box.leases}
+                if slices and generator.random() < 0.5:
+                    with contextlib.suppress(LomaraError):
+                        await driver.execute(ChangeSlices(box.name, slices))
+
+        while asyncio.get_running_loop().time() < FAULT_SECONDS:
+            await self._call_leader(execute)
+
     async def run(self):
         loop = asyncio.get_running_loop()
         async with self._tasks:
@@ -193,6 +212,8 @@ class Cluster:
             for _ in range(2):
                 self.start_task(self._read_versions())
             self.start_task(self._administer())
+            if self._has_room:
+                self.start_task(self._change_slices())
             disturbance = self.start_task(self._disturb_boxes())
             while loop.time() < FAULT_SECONDS:
                 await asyncio.sleep(self.generator.uniform(1, 5))
@@ -225,8 +246,8 @@ class Cluster:
         raise AssertionError(f"no recovery: {stalled=}, {under_replicated=}")
 
 
-def run_seed(seed: int) -> Cluster:
-    cluster = Cluster(seed)
+def run_seed(seed: int, has_room: bool = False) -> Cluster:
+    cluster = Cluster(seed, has_room)
     # Rounds of six boxes would never reach the production threshold for compaction.
     with (
         mock.patch.object(merging, "MAX_COMPACTION_SUM_COUNT", 2),
@@ -243,13 +264,14 @@ def run_seed(seed: int) -> Cluster:
 def _summarize_seed(seed: int) -> Counter:
     logging.disable(logging.WARNING)
     try:
-        cluster = run_seed(seed)
+        cluster = run_seed(seed, has_room=seed % 2 == 1)
     except Exception as error:
         print(f"seed {seed} failed: {getattr(error, 'exceptions', error)!r}", flush=True)
         return Counter(failed=1)
     return Counter(
         passed=1,
         faults=cluster.fault_count,
+        suspensions=sum(box.suspension_count for box in cluster.boxes),
         epochs=cluster.store.epoch,
         receipts=sum(cluster.auditor.answers.values()),
         versions=sum(len(digests) - 1 for digests in cluster.auditor.digests.values()),

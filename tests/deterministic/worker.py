@@ -11,7 +11,7 @@ from deterministic.environment import Socket, draw_delay
 from lomara.aggregator.commit import SumCommitter
 from lomara.coordinator.link_handler import serve_link
 from lomara.protocol import link
-from lomara.protocol.box import Heartbeat
+from lomara.protocol.box import Heartbeat, SetSlices
 from lomara.protocol.errors import LomaraError
 
 
@@ -124,6 +124,9 @@ class Worker:
             case link.GrantLeases(terms=terms, leases=leases):
                 for lease in leases:
                     self._send_to_box(lease.lease, (terms, lease), lease.connection)
+            case link.SendSlices(slices):
+                for connection, box_slices in slices.items():
+                    self._send_to_box(next(iter(box_slices)), SetSlices(box_slices), connection)
             case link.WelcomeBox():
                 self._send_to_box(order.box, order, order.connection)
             case link.DisconnectBox(box, connection):

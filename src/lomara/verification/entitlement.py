@@ -124,9 +124,7 @@ class EntitlementOracle:
             is_rising = is_rising & (distances > distances.min() * (1 + 1e-9))
         return path
 
-    def _follow_path(
-        self, path: list[_Step], limits: FloatArray
-    ) -> tuple[FloatArray, BoolArray]:
+    def _follow_path(self, path: list[_Step], limits: FloatArray) -> tuple[FloatArray, BoolArray]:
         """Return the last feasible levels on the path, and the tasks that can still rise."""
         low, high = 0, len(path)
         index = 0  # Competition for boxes usually ends the first step.
@@ -148,9 +146,7 @@ class EntitlementOracle:
             return path[low].levels, path[low].is_rising
         return path[-1].levels + path[-1].increments, np.zeros_like(path[-1].is_rising)
 
-    def _solve_step(
-        self, step: _Step, limits: FloatArray
-    ) -> tuple[float, BoolArray]:
+    def _solve_step(self, step: _Step, limits: FloatArray) -> tuple[float, BoolArray]:
         """Return the feasible fraction of the step, and the tasks that stop it there."""
         length = step.increments.sum()
         if length == 0:
