@@ -178,9 +178,11 @@ def _add_packings(
     is_repeated = (packings.max(0) > 1)[slice_indexes]
     repeated, positions = np.unique(slice_indexes[is_repeated], return_inverse=True)
     holder_columns = matrix.add_columns(len(repeated))  # The boxes that have the slice.
-    holder_rows = matrix.add_rows(len(repeated))
-    matrix.add_entries(holder_rows, holder_columns, 1)
-    matrix.add_entries(holder_rows, packing_columns[:, None], -packings[:, repeated].clip(0, 1))
+    is_held = packings[:, repeated].clip(0, 1)
+    for sign in (1, -1):  # An equation.
+        holder_rows = matrix.add_rows(len(repeated))
+        matrix.add_entries(holder_rows, holder_columns, sign)
+        matrix.add_entries(holder_rows, packing_columns[:, None], -sign * is_held)
     box_row = matrix.add_rows(1)
     matrix.add_entries(box_row, packing_columns, 1)
     return box_row, np.column_stack([lease_columns[is_repeated], holder_columns[positions]])
