@@ -124,7 +124,7 @@ def test_entitlement_equals_manual_division(case):
 
 
 def test_failure_of_the_solver_is_an_error_and_not_a_lower_entitlement(monkeypatch):
-    monkeypatch.setattr(entitlement, "solve_program", lambda *arguments: None)
+    monkeypatch.setattr(entitlement.StepProgram, "maximize_step", lambda *arguments: None)
 
     with pytest.raises(RuntimeError, match="linear program failed"):
         get_entitled_slots(create_boxes(10), create_tasks("abc"))
