@@ -315,6 +315,8 @@ class Box:
             grant.tenants and set(grant.tenants).issubset(capacity.tenants)
         ):
             return "tenant"
+        if capacity.privacy and capacity.privacy.find_violation(grant.privacy, grant.min_updates):
+            return "privacy"
         if min(grant.slot_count, grant.compute_units, grant.uplink_mbps) <= 0:
             return "slice"
         slices = [(grant, grant.uplink_mbps), *self._list_slices({})]

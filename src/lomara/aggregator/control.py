@@ -209,6 +209,8 @@ class ControlService:
                 members=terms.members,
                 base_versions=terms.base_versions,
                 tenants=terms.tenants,
+                privacy=terms.privacy,
+                min_updates=terms.min_updates,
                 dataset=terms.dataset,
                 trainer=terms.trainer,
                 configs=terms.configs,

@@ -8,7 +8,16 @@ from msgspec import Meta, Struct
 from msgspec.structs import replace
 from yarl import URL
 
-from lomara.protocol.box import Capacity, Grant, Names, SlotCount, SuspendedCount
+from lomara.protocol.box import (
+    CLIPPING_FEATURE,
+    CONFIG_LISTS_FEATURE,
+    Capacity,
+    Grant,
+    Names,
+    PrivacyRules,
+    SlotCount,
+    SuspendedCount,
+)
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tasks import STANDARD_SCALARS, TrainerConfig
 from lomara.protocol.values import Name, PositiveFloat
@@ -56,6 +65,7 @@ class Policy(_Table):
     datasets: Annotated[dict[Name, DatasetPolicy], Meta(min_length=1, max_length=256)]
     trainers: Annotated[dict[Name, TrainerPolicy], Meta(min_length=1, max_length=256)]
     scalars: Names = (*STANDARD_SCALARS, AFFINITY_SCALAR, TIMINGS_SCALAR)
+    privacy: PrivacyRules | None = None
     state_directory: str = "lomara-agent"
     proxy: str | None = None
     format_version: Literal[1] = 1
@@ -91,6 +101,8 @@ class Policy(_Table):
                 self.capacity.slot_count if suspended_count is None else suspended_count
             ),
             borrows_uplink=self.capacity.borrow_uplink,
+            features=(CONFIG_LISTS_FEATURE, CLIPPING_FEATURE),
+            privacy=self.privacy,
         )
 
 

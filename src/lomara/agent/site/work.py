@@ -1,5 +1,6 @@
 """The local work of a real lease, and the agent's own check of the trainer's output."""
 
+import asyncio
 import logging
 from collections.abc import Awaitable
 from typing import TypeVar
@@ -18,8 +19,10 @@ from lomara.agent.training.messages import (
 )
 from lomara.agent.work import HeldOutMetrics, ScalarsByTask, Update, WorkError, WorkResult
 from lomara.protocol.box import Grant
-from lomara.protocol.tensors import get_update_layout, parse_layout
-from lomara.runtime.files import map_file
+from lomara.protocol.errors import LomaraError
+from lomara.protocol.tensors import compute_digest, get_update_layout, parse_layout
+from lomara.protocol.tensors.clipping import clip_update
+from lomara.runtime.files import map_file, write_file_atomically
 
 logger = logging.getLogger(__name__)
 
@@ -59,6 +62,28 @@ class TrainerWork:
             file.write(part)
 
     async def compute_result(self) -> WorkResult:
+        if self._grant.privacy is None:
+            return await self._compute_exact_result()
+        try:
+            update = (await self._compute_exact_result()).update
+            if update is None or update.sample_count == 0:
+                raise WorkError("no_samples")
+            clip_norm = self._grant.privacy.clip_norm
+            return WorkResult(update=await asyncio.to_thread(self._clip_update, clip_norm))
+        except (WorkError, LomaraError) as error:
+            # The trainer chooses an exception's class, and may do so from the data.
+            logger.warning("a private lease failed: %r", error, extra={"lease": self._grant.lease})
+            raise WorkError("trainer_failed") from error
+
+    def _clip_update(self, clip_norm: float) -> Update:
+        """The agent clips, because the trainer may be the tenant's code."""
+        path = self._files.directory / UPDATE_FILE_NAME
+        content = bytearray(map_file(path))
+        clip_update(content, parse_layout(map_file(self._model_path)), clip_norm)
+        write_file_atomically(path, content)
+        return Update([memoryview(content)], compute_digest(content), 1, {}, None)
+
+    async def _compute_exact_result(self) -> WorkResult:
         result = WorkResult()
         try:
             await self._run_step(self.process.wait_until_loaded())

@@ -19,7 +19,7 @@ from lomara.security.identity import Identity
 # Real seconds for which a client may send or receive nothing in the middle of a body.
 CLIENT_TIMEOUT_SECONDS = 30.0
 
-_VersionSelector = Annotated[str, msgspec.Meta(pattern=r"^(latest|[0-9]{1,15})\Z")]
+_VersionSelector = Annotated[str, msgspec.Meta(pattern=r"^(latest|best|[0-9]{1,15})\Z")]
 _Body = TypeVar("_Body")
 
 

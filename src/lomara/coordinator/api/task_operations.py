@@ -9,7 +9,9 @@ from lomara.coordinator.api.access import can_access_tenant
 from lomara.coordinator.api.calls import Action, Call, Change, Query
 from lomara.coordinator.api.known_names import check_tenant_exists
 from lomara.coordinator.api.version_operations import describe_version
-from lomara.core.commands import ChangeTask, SetWeight, SplitJob, TaskAction
+from lomara.core.changes import plan_change
+from lomara.core.commands import ChangeTask, SetWeight, SplitJob, TaskAction, UpdateTask
+from lomara.core.retention import find_best_version
 from lomara.core.state import Job, ManifestEntry, Task
 from lomara.protocol import api
 from lomara.protocol.errors import LomaraError
@@ -46,6 +48,16 @@ def list_tasks(call: Call) -> api.TaskList:
     return api.TaskList(state.time, [_summarize_task(call, task) for task in tasks], tenant_weights)
 
 
+def _describe_privacy(task: Task) -> api.PrivacyStatus | None:
+    if (budget := task.info.privacy) is None:
+        return None
+    latest = task.versions[-1].number
+    # A restore ends the task early, and the lost versions may have spent the rest.
+    spent_version = budget.epsilons[-1][0] if latest == budget.last_version else latest
+    epsilon = budget.get_epsilon(spent_version)
+    return api.PrivacyStatus(epsilon, budget.noise_multiplier, budget.last_version)
+
+
 def get_task(call: Call) -> api.TaskDetail:
     task = call.get_task()
     job = call.state.jobs[task.job]
@@ -62,6 +74,7 @@ def get_task(call: Call) -> api.TaskDetail:
             box_count=len(job.open_round.boxes),
             merging=job.sealed_round is not None,
             abort_count=job.abort_count,
+            min_box_count=max(job.spec.min_updates, job.open_round.min_box_count),
         ),
         pending_count=len(_get_pending_entries(job)),
         site_update_counts=task.site_update_counts,
@@ -69,6 +82,10 @@ def get_task(call: Call) -> api.TaskDetail:
         last_rejection=task.last_rejection,
         site_error_counts=task.site_error_counts,
         last_errors=task.last_errors,
+        changes=task.changes,
+        pending_changes=task.pending_changes,
+        best_version=best.number if (best := find_best_version(task)) else None,
+        privacy=_describe_privacy(task),
     )
 
 
@@ -77,6 +94,33 @@ def list_pending_leases(call: Call) -> api.PendingLeases:
     entries = _get_pending_entries(call.state.jobs[task.job])
     return api.PendingLeases(
         task.spec.name, task.versions[-1].number, [entry.lease for entry in entries]
+    )
+
+
+def update_task(call: Call) -> Change:
+    task, request = call.get_task(), call.decode_body(api.UpdateRequest)
+    name, job = task.spec.name, call.state.jobs[task.job]
+    if not request.changes:
+        raise LomaraError("invalid", "`changes` is empty; expected at least one key of the spec")
+    plan = plan_change(call.state, task, request.changes, request.from_version)
+    others = [call.get_task(member).spec.name for member in plan.patches if member != name]
+    scheduler = call.controller.scheduler
+    warnings = scheduler.check_feasibility(plan.spec, job.download_bytes, job.upload_bytes)
+    if others:
+        warnings.append(f"the keys that merged tasks share also change in {', '.join(others)}")
+    if plan.earlier_update_count:
+        warnings.append(
+            f"version {plan.from_version} keeps {plan.earlier_update_count} updates that were made "
+            "with the previous settings"
+        )
+    if task.status == "cancelled":
+        warnings.append(f"the task is cancelled; continue it with `lomara task resume {name}`")
+    return Change(
+        [UpdateTask(name, request.changes, request.from_version)],
+        name,
+        f"from_version={plan.from_version} keys={sorted(request.changes)}",
+        api.UpdateResponse(name, plan.from_version, warnings),
+        is_response_stored=True,
     )
 
 
@@ -160,6 +204,7 @@ QUERIES: tuple[Query, ...] = (list_tasks, get_task, list_pending_leases, list_fa
 ACTIONS: tuple[Action, ...] = (
     pause_task,
     resume_task,
+    update_task,
     cancel_task,
     delete_task,
     set_task_weight,

@@ -1,0 +1,47 @@
+"""KEY=VALUE arguments, as a patch of a task's spec."""
+
+import re
+import tomllib
+from collections.abc import Sequence
+
+from lomara.protocol.errors import LomaraError
+from lomara.protocol.patches import Patch
+
+_TABLE_KEYS = ("config", "optimizer", "privacy")
+_NAME_KEYS = ("trainer", "bundle", "best_metric")  # A digest may look like a number.
+# A word needs no quotes, unless another language spells a Boolean or a missing value that way.
+_WORD = re.compile(r"(?!(true|false|none|null|nan|inf)\Z)[^\W\d][\w./-]*\Z", re.IGNORECASE)
+
+
+def parse_assignments(assignments: Sequence[str], unset_keys: Sequence[str]) -> Patch:
+    items: list[tuple[str, object]] = [(key, None) for key in unset_keys]
+    for assignment in assignments:
+        key, separator, text = map(str.strip, assignment.partition("="))
+        if not (key and separator):
+            raise LomaraError(
+                "invalid", f"{assignment!r}: expected KEY=VALUE, such as config.learning_rate=0.01"
+            )
+        items.append((key, _parse_value(key, text)))
+    patch: Patch = {}
+    for key, value in items:
+        table_key, _, name = key.partition(".")
+        is_nested = bool(name) and table_key in _TABLE_KEYS
+        table = patch.setdefault(table_key, {}) if is_nested else patch
+        if not isinstance(table, dict) or (name if is_nested else key) in table:
+            raise LomaraError("invalid", f"key `{key}` is given twice")
+        table[name if is_nested else key] = value
+    return patch
+
+
+def _parse_value(key: str, text: str) -> object:
+    if _WORD.match(text) or (key in _NAME_KEYS and text.isalnum()):
+        return text
+    try:
+        (value,) = tomllib.loads(f"value = {text}").values()
+    except ValueError:
+        raise LomaraError(
+            "invalid",
+            f"key `{key}`: {text!r} is not a TOML value; write it like 0.5, true, [1, 2] or "
+            f"'\"some text\"', or remove the key with --unset {key}",
+        ) from None
+    return value

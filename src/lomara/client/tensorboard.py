@@ -1,0 +1,40 @@
+"""A task's metrics as a TensorBoard event file. Requires the extra `lomara[tensorboard]`."""
+
+from collections.abc import Callable, Sequence
+from pathlib import Path
+
+from lomara.protocol.api import VersionInfo
+from lomara.protocol.errors import LomaraError
+
+_FILE_SUFFIX = ".lomara"
+
+
+def write_events(
+    directory: Path, versions: Sequence[VersionInfo], get_wall_time: Callable[[float], float]
+) -> None:
+    """Replace the earlier export in `directory`. Each version is one step."""
+    try:
+        from tensorboardX import SummaryWriter  # type: ignore[import-untyped]
+    except ImportError as error:
+        message = "the export needs tensorboardX: install the extra `lomara[tensorboard]`"
+        raise LomaraError("invalid", message) from error
+    try:
+        for path in directory.glob(f"events.out.tfevents.*{_FILE_SUFFIX}"):
+            path.unlink()
+        with SummaryWriter(str(directory), filename_suffix=_FILE_SUFFIX) as writer:
+            for version in versions:
+                wall_time = get_wall_time(version.publish_time)
+                for tag, value in _list_scalars(version).items():
+                    writer.add_scalar(tag, value, version.number, wall_time)
+    except OSError as error:
+        raise LomaraError("invalid", f"cannot write {directory}: {error.strerror}") from error
+
+
+def _list_scalars(version: VersionInfo) -> dict[str, float]:
+    scalars = {f"training/{name}": value for name, value in version.metrics.items()}
+    scalars |= {f"evaluation/{name}": value for name, value in version.evaluation.items()}
+    if version.number:
+        scalars["round/update_count"] = version.update_count
+    if version.epsilon is not None:
+        scalars["privacy/epsilon"] = version.epsilon
+    return scalars
