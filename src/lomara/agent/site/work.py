@@ -22,7 +22,7 @@ from lomara.protocol.box import Grant
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tensors import compute_digest, get_update_layout, parse_layout
 from lomara.protocol.tensors.clipping import clip_update
-from lomara.runtime.files import map_file, write_file_atomically
+from lomara.runtime.files import map_file
 
 logger = logging.getLogger(__name__)
 
@@ -62,28 +62,16 @@ class TrainerWork:
             file.write(part)
 
     async def compute_result(self) -> WorkResult:
-        if self._grant.privacy is None:
-            return await self._compute_exact_result()
         try:
-            update = (await self._compute_exact_result()).update
-            if update is None or update.sample_count == 0:
-                raise WorkError("no_samples")
-            clip_norm = self._grant.privacy.clip_norm
-            return WorkResult(update=await asyncio.to_thread(self._clip_update, clip_norm))
+            return await self._compute_result()
         except (WorkError, LomaraError) as error:
+            if self._grant.privacy is None:
+                raise
             # The trainer chooses an exception's class, and may do so from the data.
             logger.warning("a private lease failed: %r", error, extra={"lease": self._grant.lease})
             raise WorkError("trainer_failed") from error
 
-    def _clip_update(self, clip_norm: float) -> Update:
-        """The agent clips, because the trainer may be the tenant's code."""
-        path = self._files.directory / UPDATE_FILE_NAME
-        content = bytearray(map_file(path))
-        clip_update(content, parse_layout(map_file(self._model_path)), clip_norm)
-        write_file_atomically(path, content)
-        return Update([memoryview(content)], compute_digest(content), 1, {}, None)
-
-    async def _compute_exact_result(self) -> WorkResult:
+    async def _compute_result(self) -> WorkResult:
         result = WorkResult()
         try:
             await self._run_step(self.process.wait_until_loaded())
@@ -100,6 +88,9 @@ class TrainerWork:
         if summary is None:
             raise WorkError("invalid_result")
         result.update = self._load_update(summary)
+        if (privacy := self._grant.privacy) is not None:
+            result = WorkResult()
+            result.update = await asyncio.to_thread(self._clip_update, summary, privacy.clip_norm)
         self._files.mark_upload_start()
         return result
 
@@ -211,6 +202,16 @@ class TrainerWork:
             raise WorkError("invalid_affinity")
         scalars = self._select_scalars(summary.scalars)
         return Update([content], summary.digest, summary.sample_count, scalars, affinity)
+
+    def _clip_update(self, summary: UpdateSummary, clip_norm: float) -> Update:
+        """The agent clips, because the trainer may be the tenant's code. Nothing else is sent."""
+        if summary.sample_count == 0:
+            raise WorkError("no_samples")
+        path = self._files.directory / UPDATE_FILE_NAME
+        content = memoryview(bytearray(map_file(path)))
+        clip_update(content, parse_layout(map_file(self._model_path)), clip_norm)
+        path.unlink()  # The trainer may still have it open.
+        return Update([content], compute_digest(content), 1, {}, None)
 
     def _select_scalars(self, scalars: ScalarsByTask) -> ScalarsByTask:
         by_task = {member.task: scalars.get(member.task, {}) for member in self._grant.members}
