@@ -7,6 +7,7 @@ from api.cluster import BOX, MEMBER, OPERATOR, OTHER_MEMBER, SITE_ADMIN, create_
 from lomara.coordinator.api.calls import Envelope
 from lomara.coordinator.api.routes import SERVED_ROUTES
 from lomara.protocol import routes
+from lomara.protocol.bundles import compute_bundle_digest, pack_bundle
 from lomara.protocol.enrolment import decode_site_token
 from lomara.security.certificates import create_private_key, create_signing_request
 from lomara.security.identity import Identity
@@ -64,6 +65,20 @@ PERMITTED_CALLERS = {
     "create_site_token": "operator site_admin",
     "delete_site_tokens": "operator site_admin",
     "set_revocation": "operator site_admin",
+    "push_bundle": "operator member",
+    "list_bundles": USERS,
+    "approve_bundle": "site_admin",
+    "pull_bundle": "operator member site_admin other_site_admin box",
+    "revoke_approval": "operator site_admin",
+    "delete_bundle": "operator member",
+    "get_site": "operator site_admin monitor",
+    "list_site_boxes": "operator site_admin monitor",
+    "list_site_tasks": "operator site_admin",
+    "pause_site": "operator site_admin",
+    "resume_site": "operator site_admin",
+    "set_site_hours": "operator site_admin",
+    "withdraw_site": "operator site_admin",
+    "rejoin_site": "operator site_admin",
     "submit_task": "operator member",
     "split_family": "operator member",
     "pause_task": "operator member",
@@ -74,6 +89,7 @@ PERMITTED_CALLERS = {
     "save_replica": "coordinator",
     "forward": "coordinator",
 }
+ARCHIVE = pack_bundle({"trainer.py": b""})
 ROUTES_BY_NAME = {route.name: route for route in SERVED_ROUTES}
 
 
@@ -105,11 +121,16 @@ async def prepare_requests(cluster):
     }
     parameters = {"task": "xray", "version": 1, "tenant": "radiology", "family": "chest"}
     parameters |= {"site": "north", "blob": blob.id, "node": "store2"}
+    parameters["bundle"] = compute_bundle_digest(ARCHIVE)
+    push_path = routes.PUSH_BUNDLE.format_path(**parameters)
+    await cluster.send("POST", push_path, OPERATOR, data=ARCHIVE)
 
     async def call_route(name, identity, node):
         route = ROUTES_BY_NAME[name]
         if name == "submit_task":
             return await cluster.submit(create_spec("mri"), identity=identity, node=node)
+        if name == "push_bundle":
+            return await cluster.send("POST", push_path, identity, node, data=ARCHIVE)
         if name == "forward":
             data = msgspec.msgpack.encode(Envelope("get_audit_log", OPERATOR, body=b"{}"))
             return await cluster.send("POST", route.path, identity, cluster.leader, data=data)
@@ -136,6 +157,8 @@ async def test_each_route_admits_exactly_its_callers(api_cluster, node_role):
             if name == "delete_task":  # The previous caller may have deleted it.
                 await api_cluster.submit()
                 await api_cluster.call(routes.CANCEL_TASK, task="xray")
+            if name == "delete_bundle":
+                await call_route("push_bundle", OPERATOR, node)
             reply = await call_route(name, CALLERS[caller], node)
             assert reply.code == "ok", (name, caller, reply.body)
             route = ROUTES_BY_NAME[name]

@@ -19,6 +19,7 @@ from lomara.cli import (
     bench_grouping,
     bench_ingest,
     bench_workload,
+    bundle,
     certificate,
     cluster,
     dashboard,
@@ -28,6 +29,7 @@ from lomara.cli import (
     model,
     nodes,
     simulate,
+    site,
     status,
     task,
     verify,
@@ -60,6 +62,8 @@ app.command("dashboard")(dashboard.run_dashboard)
 app.command("audit")(access.show_audit_log)
 app.add_typer(task.app, name="task")
 app.add_typer(model.app, name="model")
+app.add_typer(bundle.app, name="bundle")
+app.add_typer(site.app, name="site")
 app.add_typer(family.app, name="family")
 app.add_typer(weight.app, name="weight")
 app.add_typer(access.token_app, name="token")

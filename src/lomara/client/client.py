@@ -10,7 +10,9 @@ from typing import TYPE_CHECKING, Literal, Self
 import msgspec
 
 from lomara.client.administration import Administration
+from lomara.client.bundles import Bundles
 from lomara.client.session import Response, Session, decode_reply
+from lomara.client.sites import Site
 from lomara.protocol import api, routes
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.spec_encoding import convert_to_table
@@ -54,6 +56,7 @@ class Client:
             self.profile.credentials, coordinators or self.profile.coordinators, retry_seconds
         )
         self.admin = Administration(self.session, self.profile)
+        self.bundles = Bundles(self.session, self.profile.credentials)
         for warning in list_expiry_warnings(self.profile.credentials, USER_REMEDY):
             logger.warning("warning: %s", warning)
 
@@ -71,6 +74,10 @@ class Client:
 
     def list_sites(self) -> list[api.SiteStatus]:
         return self.session.call(routes.LIST_SITES).sites
+
+    def get_site(self, name: str | None = None) -> Site:
+        """Return the controls of a site, by default the site administrator's own."""
+        return Site(self.session, self.profile.credentials.select_scope("site_admin", name, "site"))
 
     def submit_task(self, spec: SpecSource, model: "ModelSource") -> api.SubmitResponse:
         """Submit a spec, or a task file, with `model` as version 0.

@@ -343,6 +343,7 @@ class ManifestUpdate(Struct):
     staleness: int
     weight: float
     is_outlier: bool = False  # Its weight is reduced: no other box sent a comparable update.
+    bundle: str | None = None  # The digest of the code that trained it.
 
 
 class Manifest(Struct):

@@ -4,7 +4,7 @@ from dataclasses import dataclass
 from typing import Generic, Literal, TypeVar
 from urllib.parse import quote
 
-from lomara.protocol import api
+from lomara.protocol import api, site_api
 from lomara.protocol.tasks import TaskSpec
 
 ResponseT_co = TypeVar("ResponseT_co", covariant=True)
@@ -120,6 +120,50 @@ GET_MANIFEST = Route(
 PULL_MODEL = Route(
     "pull_model", "GET", "/v1/tasks/{task}/versions/{version}/model", RESEARCHERS, bytes,
     "Download a version in safetensors format.")
+
+PUSH_BUNDLE = Route(
+    "push_bundle", "POST", "/v1/tenants/{tenant}/bundles", RESEARCHERS, site_api.BundleInfo,
+    "Store trainer code. The body is a zip archive, which is repacked to give its digest.")
+DELETE_BUNDLE = Route(
+    "delete_bundle", "DELETE", "/v1/tenants/{tenant}/bundles/{bundle}", RESEARCHERS, api.Empty,
+    "Delete a bundle that no task names and that has never run.")
+LIST_BUNDLES = Route(
+    "list_bundles", "GET", "/v1/bundles", USERS, site_api.BundleList,
+    "List the bundles with their tasks and approvals.")
+PULL_BUNDLE = Route(
+    "pull_bundle", "GET", "/v1/bundles/{bundle}", RESEARCHERS | SITE_ADMINS | {"box"}, bytes,
+    "Download a bundle's zip archive. A box may do so once its site has approved it.")
+
+GET_SITE = Route(
+    "get_site", "GET", "/v1/sites/{site}", SITE_ADMINS | MONITORS, site_api.SiteRules,
+    "Get a site's pause, hours, withdrawals and approvals.")
+LIST_SITE_BOXES = Route(
+    "list_site_boxes", "GET", "/v1/sites/{site}/boxes", SITE_ADMINS | MONITORS, site_api.BoxList,
+    "List a site's boxes, online or not.")
+LIST_SITE_TASKS = Route(
+    "list_site_tasks", "GET", "/v1/sites/{site}/tasks", SITE_ADMINS, site_api.SiteTaskList,
+    "List every spec that has run at a site, deleted tasks' too, and those that ask for its data.")
+PAUSE_SITE = Route(
+    "pause_site", "POST", "/v1/sites/{site}/pause", SITE_ADMINS, api.Empty,
+    "Revoke a site's leases, and grant it no others.")
+RESUME_SITE = Route(
+    "resume_site", "POST", "/v1/sites/{site}/resume", SITE_ADMINS, api.Empty,
+    "End a site's pause.")
+SET_SITE_HOURS = Route(
+    "set_site_hours", "PUT", "/v1/sites/{site}/hours", SITE_ADMINS, api.Empty,
+    "Set the hours in which a site's boxes may hold leases.", site_api.AllowedHours)
+WITHDRAW_SITE = Route(
+    "withdraw_site", "PUT", "/v1/sites/{site}/withdrawals/{task}", SITE_ADMINS, api.Empty,
+    "Withdraw a site from a task, and from its tenant's later tasks of that name.")
+REJOIN_SITE = Route(
+    "rejoin_site", "DELETE", "/v1/sites/{site}/withdrawals/{task}", SITE_ADMINS, api.Empty,
+    "End a withdrawal.")
+APPROVE_BUNDLE = Route(
+    "approve_bundle", "PUT", "/v1/sites/{site}/approvals/{bundle}", SITE_ADMINS - OPERATORS,
+    api.Empty, "Let a site's boxes fetch and run a bundle.")
+REVOKE_APPROVAL = Route(
+    "revoke_approval", "DELETE", "/v1/sites/{site}/approvals/{bundle}", SITE_ADMINS, api.Empty,
+    "Revoke an approval, and the bundle's leases at the site.")
 
 CREATE_SITE_TOKEN = Route(
     "create_site_token", "POST", "/v1/tokens", SITE_ADMINS, api.SiteTokenResponse,

@@ -6,9 +6,13 @@ import time
 from datetime import timedelta
 from functools import cache
 
+from msgspec.structs import replace
+
 from lomara.coordinator.api.calls import Action, Call, Change, Query
 from lomara.coordinator.api.known_names import check_user_exists, describe_user
-from lomara.core.commands import AddEnrolmentToken, Command, EnrolBox, SetRevoked
+from lomara.coordinator.api.site_operations import check_site_exists
+from lomara.core.commands import AddEnrolmentToken, Command, EnrolBox, SetRevoked, SetSiteRules
+from lomara.core.sites import get_site_rules
 from lomara.core.state import EnrolmentToken
 from lomara.protocol import api
 from lomara.protocol.enrolment import SiteToken, encode_site_token
@@ -74,7 +78,7 @@ def create_site_token(call: Call) -> Change:
 def delete_site_tokens(call: Call) -> Change:
     site, now = call.parameters["site"], time.time()
     call.check_site(site)
-    _check_site_exists(call, site, "no token was deleted")
+    check_site_exists(call.state, site, "no token was deleted")
     expired = EnrolmentToken(site, expiry_wall_time=0.0)
     commands: list[Command] = [
         AddEnrolmentToken(digest, expired, now) for digest in _list_token_digests(call, site, now)
@@ -120,8 +124,8 @@ def set_revocation(call: Call) -> Change:
     identity, request = call.identity, call.decode_body(api.RevocationRequest)
     kind, name = request.kind, request.name
     if identity.role == "site_admin":
-        if kind != "box" or not request.revoked:
-            raise LomaraError("forbidden", "a site administrator may only revoke boxes")
+        if kind != "box":
+            raise LomaraError("forbidden", "a site administrator may act only on boxes")
         call.check_site(call.state.enrolled_boxes.get(name, ""))
     if kind == "serial":
         # Other tools print serials in upper case or with leading zeros, which would never match.
@@ -134,25 +138,29 @@ def set_revocation(call: Call) -> Change:
     if request.revoked and not request.force:
         advice = "nothing was revoked. Check the name, or pass --force"
         if kind == "site":
-            _check_site_exists(call, name, advice)
+            check_site_exists(call.state, name, advice)
         elif kind == "user":
             check_user_exists(call.state, name)
         elif kind == "box" and not (name in call.state.enrolled_boxes or name in call.state.boxes):
             raise LomaraError("not_found", f"box {name!r} has not enrolled; {advice}")
-    return Change(
-        [SetRevoked(kind, name, request.revoked)], name, f"kind={kind} revoked={request.revoked}"
-    )
+    commands = _record_revoking_site(call, name, request.revoked) if kind == "box" else []
+    commands.append(SetRevoked(kind, name, request.revoked))
+    return Change(commands, name, f"kind={kind} revoked={request.revoked}")
 
 
-def _check_site_exists(call: Call, site: str, advice: str) -> None:
-    """Refuse a mistyped name, with which withdrawing access would only seem to succeed."""
-    state = call.state
-    if not (
-        site in state.enrolled_boxes.values()
-        or any(token.site == site for token in state.enrolment_tokens.values())
-        or any(box.site == site for box in state.boxes.values())
-    ):
-        raise LomaraError("not_found", f"site {site!r} has no boxes and no tokens; {advice}")
+def _record_revoking_site(call: Call, box: str, revoked: bool) -> list[Command]:
+    """A site's administrator may reinstate only the boxes that the site revoked itself."""
+    state, site = call.state, call.state.enrolled_boxes.get(box, "")
+    rules = get_site_rules(state, site)
+    names = tuple(name for name in rules.revoked_boxes if name != box)
+    if call.identity.role == "site_admin":
+        if box in state.revoked["box"] and box not in rules.revoked_boxes:
+            if not revoked:
+                raise LomaraError("forbidden", f"an operator revoked box {box!r}; ask an operator")
+        elif revoked:
+            names += (box,)
+    is_changed = names != rules.revoked_boxes
+    return [SetSiteRules(site, replace(rules, revoked_boxes=names))] if is_changed else []
 
 
 def list_revocations(call: Call) -> api.RevocationList:

@@ -11,7 +11,7 @@ from aiohttp import web
 from lomara.config import NodeConfig
 from lomara.consensus.peers import read_advice
 from lomara.coordinator.api import cluster_operations
-from lomara.coordinator.api.access import can_access_site, check_revocation
+from lomara.coordinator.api.access import can_access_site, can_access_tenant, check_revocation
 from lomara.coordinator.api.calls import Envelope, list_accessible_tasks
 from lomara.coordinator.api.gateway import LeaderGateway
 from lomara.coordinator.api.requests import decode_query
@@ -89,7 +89,13 @@ class LocalHandlers:
         assert identity is not None
         await self._confirm_access(identity)
         state = self._driver.controller.state
-        sites = await self._sites.list_sites(state, list_accessible_tasks(state, identity))
+        records = (
+            record
+            for task_records in state.task_records.values()
+            for record in task_records
+            if can_access_tenant(identity, record.spec.tenant)
+        )
+        sites = await self._sites.list_sites(state, records)
         return api.SiteList([site for site in sites if can_access_site(identity, site.name)])
 
     async def get_share_history(

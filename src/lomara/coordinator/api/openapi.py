@@ -7,7 +7,7 @@ from typing import Any
 import msgspec
 
 from lomara.protocol import api
-from lomara.protocol.routes import ANONYMOUS, ROUTES, SUBMIT_TASK, Route
+from lomara.protocol.routes import ANONYMOUS, PUSH_BUNDLE, ROUTES, SUBMIT_TASK, Route
 
 JsonObject = dict[str, Any]
 
@@ -71,7 +71,7 @@ def _describe_route(
         parameters += [
             {"name": name, "in": "query", "schema": schema} for name, schema in properties.items()
         ]
-    elif route.request:
-        body_type = bytes if route.name == SUBMIT_TASK.name else route.request
+    elif route.request or route is PUSH_BUNDLE:
+        body_type = bytes if route is SUBMIT_TASK else route.request or bytes
         operation["requestBody"] = {"required": True, "content": content_by_type[body_type]}
     return operation

@@ -12,8 +12,10 @@ from aiohttp import hdrs, web
 from lomara.config import NodeConfig
 from lomara.coordinator.api import (
     blob_operations,
+    bundle_operations,
     cluster_operations,
     credential_operations,
+    site_operations,
     task_operations,
     version_operations,
 )
@@ -44,15 +46,19 @@ Handler = Callable[[web.Request, Identity | None], Awaitable[Result]]
 
 _QUERIES = (
     *blob_operations.QUERIES,
+    *bundle_operations.QUERIES,
     *cluster_operations.QUERIES,
     *credential_operations.QUERIES,
+    *site_operations.QUERIES,
     *task_operations.QUERIES,
     *version_operations.QUERIES,
 )
 _ACTIONS = (
     *blob_operations.ACTIONS,
+    *bundle_operations.ACTIONS,
     *cluster_operations.ACTIONS,
     *credential_operations.ACTIONS,
+    *site_operations.ACTIONS,
     *task_operations.ACTIONS,
 )
 
@@ -123,6 +129,8 @@ class _ApiServer:
             routes.PULL_MODEL: partial(transfers.send_blob, routes.PULL_MODEL),
             routes.GET_MANIFEST: partial(transfers.send_blob, routes.GET_MANIFEST),
             routes.DOWNLOAD_BLOB: partial(transfers.send_blob, routes.DOWNLOAD_BLOB),
+            routes.PUSH_BUNDLE: transfers.push_bundle,
+            routes.PULL_BUNDLE: partial(transfers.send_blob, routes.PULL_BUNDLE),
             routes.CREATE_SNAPSHOT: snapshots.create_snapshot,
             routes.GET_METRICS: self._get_metrics,
             routes.GET_OPENAPI: self._get_openapi,

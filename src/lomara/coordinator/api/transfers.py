@@ -30,13 +30,14 @@ from lomara.coordinator.api.requests import (
     decode_json,
     get_body_size,
 )
-from lomara.core.commands import SubmitTask
-from lomara.protocol import api
+from lomara.core.commands import AddBundle, SubmitTask
+from lomara.protocol import api, bundles
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.routes import Route
+from lomara.protocol.routes import PUSH_BUNDLE, Route
 from lomara.protocol.spec_encoding import convert_to_table
 from lomara.protocol.tasks import TaskSpec
 from lomara.protocol.tensors import MAX_MODEL_BYTES, compute_digest, create_hasher, describe_model
+from lomara.protocol.values import Blob
 from lomara.security.identity import Identity
 from lomara.storage.peers import BlobPeers, create_blob
 
@@ -82,7 +83,7 @@ class BlobTransfers:
         with self._submissions.admit_transfer(identity):
             spec = await _read_spec(request)
             # This first call refuses a forbidden submission before its model is read.
-            await self._list_targets(identity, spec)
+            await self._list_targets(identity, convert_to_table(spec))
             model = await self._receive_model(request)
             try:
                 command = await self._store_model(identity, spec, model)
@@ -101,19 +102,41 @@ class BlobTransfers:
         self, identity: Identity | None, spec: TaskSpec, model: mmap.mmap
     ) -> SubmitTask:
         info = await asyncio.to_thread(describe_model, model, spec)
-        digest = await asyncio.to_thread(compute_digest, model)
-        # A blob's ID must be recent, so the time is read again after the upload.
-        targets = await self._list_targets(identity, spec)
-        blob = create_blob(targets.cluster_time, digest, len(model))
         with memoryview(model) as view:
-            blob = await self._peers.store(
-                blob, view, targets.workers, targets.copy_count, spec.name
-            )
+            blob = await self._store_blob(identity, convert_to_table(spec), view, spec.name)
         return SubmitTask(spec, info, blob)
 
-    async def _list_targets(self, identity: Identity | None, spec: TaskSpec) -> StorageTargets:
+    async def push_bundle(self, request: web.Request, identity: Identity | None) -> bytes:
+        get_body_size(request, bundles.MAX_ARCHIVE_BYTES)
+        tenant = (await create_envelope(request, PUSH_BUNDLE, identity)).parameters["tenant"]
+        with self._submissions.admit_transfer(identity):
+            await self._list_targets(identity, {"tenant": tenant})
+            content = bytearray()
+            while chunk := await _read_chunk(request):
+                content += chunk
+            files = await asyncio.to_thread(bundles.unpack_bundle, bytes(content))
+            archive = await asyncio.to_thread(bundles.pack_bundle, files)
+            digest = await asyncio.to_thread(bundles.compute_bundle_digest, archive)
+            blob = await self._store_blob(identity, {"tenant": tenant}, memoryview(archive), digest)
+        command = AddBundle(tenant, digest, blob, len(files), bundles.read_entry(files))
+        envelope = Envelope(PUSH_BUNDLE.name, identity, {}, msgspec.json.encode(command))
+        return await self._gateway.call_leader(envelope)
+
+    async def _store_blob(
+        self, identity: Identity | None, owner: object, content: memoryview, placement_key: str
+    ) -> Blob:
+        digest = await asyncio.to_thread(compute_digest, content)
+        # A blob's ID must be recent, so the time is read again after the upload.
+        targets = await self._list_targets(identity, owner)
+        blob = create_blob(targets.cluster_time, digest, len(content))
+        return await self._peers.store(
+            blob, content, targets.workers, targets.copy_count, placement_key
+        )
+
+    async def _list_targets(self, identity: Identity | None, owner: object) -> StorageTargets:
+        """`owner` is a table with the key `tenant`, to which the caller must have access."""
         operation = blob_operations.list_storage_targets.__name__
-        envelope = Envelope(operation, identity, body=msgspec.json.encode(convert_to_table(spec)))
+        envelope = Envelope(operation, identity, body=msgspec.json.encode(owner))
         return msgspec.json.decode(await self._gateway.call_leader(envelope), type=StorageTargets)
 
     async def _receive_model(self, request: web.Request) -> mmap.mmap:

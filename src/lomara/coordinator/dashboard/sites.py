@@ -3,10 +3,12 @@
 import asyncio
 import time
 from collections import defaultdict
+from collections.abc import Iterable
 
 from msgspec.structs import replace
 
-from lomara.core.state import ClusterState, Task
+from lomara.core.site_state import TaskRecord
+from lomara.core.state import ClusterState
 from lomara.protocol import api
 
 MAX_AGE_SECONDS = 1.0  # Real seconds for which all callers share one scan.
@@ -23,16 +25,20 @@ class SiteCounter:
         self._totals: dict[str, api.SiteStatus] = {}
         self._expiry_time = 0.0
 
-    async def list_sites(self, state: ClusterState, tasks: list[Task]) -> list[api.SiteStatus]:
-        """Return each site's totals, with its update counts for `tasks`."""
+    async def list_sites(
+        self, state: ClusterState, records: Iterable[TaskRecord]
+    ) -> list[api.SiteStatus]:
+        """Return each site's totals, with its update counts in `records`."""
         async with self._lock:
             if time.monotonic() >= self._expiry_time:
                 self._totals = await _count_boxes(state)
                 self._expiry_time = time.monotonic() + MAX_AGE_SECONDS
         update_counts: defaultdict[str, dict[str, int]] = defaultdict(dict)
-        for task in tasks:
-            for site, count in task.site_update_counts.items():
-                update_counts[site][task.spec.name] = count
+        for record in records:
+            for site, use in record.sites.items():
+                if use.update_count:
+                    counts, name = update_counts[site], record.spec.name
+                    counts[name] = counts.get(name, 0) + use.update_count
         return [
             replace(totals, name=site, update_counts=update_counts[site])
             for site, totals in sorted(self._totals.items())

@@ -1,0 +1,134 @@
+"""`lomara bundle`."""
+
+import hashlib
+import sys
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from lomara.cli.options import JsonOption, ProfileOption, SiteOption
+from lomara.cli.output import (
+    create_client,
+    escape_controls,
+    format_size,
+    format_wall_time,
+    print_json,
+    print_result,
+    print_table,
+)
+
+app = typer.Typer(no_args_is_help=True, help="Distribute, review and approve trainer code.")
+
+DigestArgument = Annotated[str, typer.Argument(help="All 64 digits of the bundle's digest.")]
+TenantOption = Annotated[str | None, typer.Option(help="Default: a member's own tenant.")]
+
+
+@app.command("push")
+def push_bundle(
+    directory: Annotated[Path, typer.Argument(help="The trainer's files. Sites can read them.")],
+    entry: Annotated[
+        str | None, typer.Option(help="`module` or `module:name`. Default: from bundle.toml.")
+    ] = None,
+    tenant: TenantOption = None,
+    profile: ProfileOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Store a directory as a bundle, and print the digest for a task's `bundle` key."""
+    info = create_client(profile).bundles.push_bundle(directory, tenant, entry)
+    print_result(as_json, info, info.digest)
+    if not as_json:
+        summary = f"{info.file_count} files, {format_size(info.size)}, entry {info.entry}"
+        print(f"Stored {summary}. Each site runs it once it has approved it.", file=sys.stderr)
+
+
+@app.command("list")
+def list_bundles(profile: ProfileOption = None, as_json: JsonOption = False) -> None:
+    """List bundles, with the tasks that name them and the sites that approved them."""
+    bundles = create_client(profile).bundles.list_bundles()
+    if as_json:
+        print_json(bundles)
+        return
+    print_table(
+        ("digest", "tenants", "pushed", "entry", "size", "tasks", "approved by"),
+        [
+            (
+                bundle.digest,
+                bundle.tenants,
+                format_wall_time(bundle.wall_time),
+                bundle.entry,
+                format_size(bundle.size),
+                bundle.tasks,
+                bundle.approving_sites,
+            )
+            for bundle in bundles
+        ],
+    )
+
+
+@app.command("show")
+def show_bundle(digest: DigestArgument, profile: ProfileOption = None) -> None:
+    """Print every file. Control and invisible characters are escaped, so none can hide code."""
+    for path, content in create_client(profile).bundles.read_files(digest).items():
+        print(f"==> {path} ({format_size(len(content))}) <==")
+        try:
+            lines = (
+                content.decode("utf-8-sig").replace("\r\n", "\n").replace("\r", "\n").split("\n")
+            )
+        except UnicodeDecodeError:
+            checksum = hashlib.sha256(content).hexdigest()
+            print(f"NOT SHOWN: not UTF-8 text, SHA-256 {checksum}; see `lomara bundle pull`\n")
+            continue
+        for number, line in enumerate(lines, start=1):
+            print(f"{number:5} {escape_controls(line.expandtabs())}".rstrip())
+
+
+@app.command("pull")
+def pull_bundle(
+    digest: DigestArgument,
+    output_directory: Annotated[Path, typer.Argument(help="A new or empty directory.")],
+    profile: ProfileOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Write a bundle's files to a directory, to review them or compare them with another's."""
+    create_client(profile).bundles.pull_bundle(digest, output_directory)
+    result = {"digest": digest, "directory": str(output_directory)}
+    print_result(as_json, result, f"Wrote {output_directory}.")
+
+
+@app.command("approve")
+def approve_bundle(
+    digest: DigestArgument,
+    site: SiteOption = None,
+    profile: ProfileOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """As a site's administrator, let the site's boxes fetch and run a bundle."""
+    (target := create_client(profile).get_site(site)).approve_bundle(digest)
+    result = {"site": target.name, "digest": digest, "is_approved": True}
+    print_result(as_json, result, f"Approved {digest} for {target.name}.")
+
+
+@app.command("revoke")
+def revoke_approval(
+    digest: DigestArgument,
+    site: SiteOption = None,
+    profile: ProfileOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Revoke a site's approval, which stops the bundle's leases there."""
+    (target := create_client(profile).get_site(site)).revoke_approval(digest)
+    result = {"site": target.name, "digest": digest, "is_approved": False}
+    print_result(as_json, result, f"Revoked the approval of {digest} for {target.name}.")
+
+
+@app.command("delete")
+def delete_bundle(
+    digest: DigestArgument,
+    tenant: TenantOption = None,
+    profile: ProfileOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Delete a bundle that no task names and that has never run."""
+    create_client(profile).bundles.delete_bundle(digest, tenant)
+    print_result(as_json, {"digest": digest}, f"Deleted {digest}.")
