@@ -307,7 +307,7 @@ async def start_api_cluster(path, time_scale=1.0):
             log = cluster.logs[name] = MemoryLog(name, shared_log)
             driver = cluster.drivers[name] = Driver(config, log)
             app = web.Application()
-            app.router.add_get(link.LINK_PATH, partial(handle_link, driver))
+            app.router.add_get(link.LINK_PATH, partial(handle_link, driver, config))
             add_routes(app, driver, config)
             runner = web.AppRunner(app, shutdown_timeout=0.01)
             await runner.setup()

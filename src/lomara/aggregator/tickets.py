@@ -4,13 +4,18 @@ import base64
 import hmac
 
 import msgspec
+from msgspec.structs import replace
 
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.link import LeaseOrder, LeaseTerms
+from lomara.protocol.link import LeaseOrder, LeaseTerms, SumStored
 from lomara.protocol.tasks import STANDARD_SCALARS, Encoding
 from lomara.protocol.values import Blob, Record
 
-_FORMAT_VERSION = b"\x01"
+# The first byte of what is signed. That of a ticket is also its format version.
+_TICKET_DOMAIN = b"\x01"
+_SITE_DOMAIN = b"S"
+_SUM_DOMAIN = b"U"
+_SEPARATOR = "."
 _SIGNATURE_BYTES = 32
 
 # Updates with equal keys can share a sum: (model ID, tasks).
@@ -34,10 +39,15 @@ class Ticket(Record):
     max_sample_count: int
     task_ids: tuple[str, ...] = ()
     due_time: float = 0.0
+    base_version: int = 0
+    text: str = ""  # The signed form that it was decoded from.
 
     @property
     def sum_key(self) -> SumKey:
         return self.model.id, self.tasks
+
+
+_decoder = msgspec.msgpack.Decoder(Ticket)
 
 
 def create_ticket(terms: LeaseTerms, lease: LeaseOrder, site: str) -> Ticket:
@@ -58,29 +68,72 @@ def create_ticket(terms: LeaseTerms, lease: LeaseOrder, site: str) -> Ticket:
         max_sample_count=terms.max_sample_count,
         task_ids=terms.task_ids,
         due_time=terms.due_time,
+        base_version=terms.base_versions[0],
     )
 
 
+def _sign(key: bytes, domain: bytes, payload: bytes) -> bytes:
+    return hmac.digest(key, domain + payload, "sha256")
+
+
+def _decode_base64(text: str) -> bytes:
+    try:
+        return base64.urlsafe_b64decode(text)
+    except ValueError:
+        return b""
+
+
+def _sign_for_site(site_key: bytes, text: str) -> str:
+    return base64.urlsafe_b64encode(_sign(site_key, _TICKET_DOMAIN, text.encode())).decode()
+
+
+def _decode_payload(signed: bytes, text: str) -> Ticket:
+    ticket = _decoder.decode(signed[_SIGNATURE_BYTES:])
+    ticket.text = text
+    return ticket
+
+
 class TicketSigner:
-    """HMAC-SHA-256 under the secret that all nodes share."""
+    """HMAC-SHA-256 under the secret that all nodes share.
+
+    A ticket for a site with gateways ends with a second signature, under a key of that site.
+    """
 
     def __init__(self, secret: bytes) -> None:
         self._secret = secret
-        self._decoder = msgspec.msgpack.Decoder(Ticket)
 
-    def encode_ticket(self, ticket: Ticket) -> str:
+    def derive_site_key(self, site: str) -> bytes:
+        return _sign(self._secret, _SITE_DOMAIN, site.encode())
+
+    def encode_ticket(self, ticket: Ticket, *, for_gateway: bool = False) -> str:
         payload = msgspec.msgpack.encode(ticket)
-        return base64.urlsafe_b64encode(self._sign(payload) + payload).decode()
+        signature = _sign(self._secret, _TICKET_DOMAIN, payload)
+        text = base64.urlsafe_b64encode(signature + payload).decode()
+        if for_gateway:
+            text += _SEPARATOR + _sign_for_site(self.derive_site_key(ticket.site), text)
+        return text
 
     def decode_ticket(self, text: str) -> Ticket:
-        try:
-            signed = base64.urlsafe_b64decode(text)
-        except ValueError:
-            signed = b""
-        signature, payload = signed[:_SIGNATURE_BYTES], signed[_SIGNATURE_BYTES:]
-        if not hmac.compare_digest(signature, self._sign(payload)):
+        signed = _decode_base64(text.partition(_SEPARATOR)[0])
+        expected = _sign(self._secret, _TICKET_DOMAIN, signed[_SIGNATURE_BYTES:])
+        if not hmac.compare_digest(signed[:_SIGNATURE_BYTES], expected):
             raise LomaraError("forbidden", "the ticket was not issued by this cluster")
-        return self._decoder.decode(payload)
+        return _decode_payload(signed, text)
 
-    def _sign(self, payload: bytes) -> bytes:
-        return hmac.digest(self._secret, _FORMAT_VERSION + payload, "sha256")
+    def sign_sum(self, report: SumStored) -> bytes:
+        """Attest to a report that a gateway will pass on to the leader."""
+        payload = msgspec.msgpack.encode(replace(report, signature=b""))
+        return _sign(self._secret, _SUM_DOMAIN, payload)
+
+    def is_sum_signed(self, report: SumStored) -> bool:
+        return hmac.compare_digest(report.signature, self.sign_sum(report))
+
+
+def decode_site_ticket(site_key: bytes, text: str) -> Ticket:
+    """Decode a ticket on a gateway. The site's signature also covers that of the cluster."""
+    signed_text, _, signature = text.partition(_SEPARATOR)
+    if not signature:
+        raise LomaraError("unavailable", "the ticket was issued before the site had a gateway")
+    if not hmac.compare_digest(signature.encode(), _sign_for_site(site_key, signed_text).encode()):
+        raise LomaraError("forbidden", "the ticket was not issued for this gateway's site")
+    return _decode_payload(_decode_base64(signed_text), text)

@@ -175,6 +175,8 @@ class Worker:
                 self._delete_blobs(blob_ids)
             case link.ListBlobs(requested_time):
                 context.tasks.start(context.blobs.report_inventory(requested_time))
+            case link.MembersReserved() | link.RoundDeadlines():
+                pass  # These are for gateways.
             case _:
                 assert_never(order)
 

@@ -1,55 +1,80 @@
 """The HTTP handler that accepts a worker's link and feeds its frames to the leader."""
 
 import asyncio
-import contextlib
+import logging
 from functools import partial
 
 import msgspec
 from aiohttp import WSMsgType, web
 
+from lomara.aggregator.tickets import TicketSigner
+from lomara.config import NodeConfig
 from lomara.coordinator.driver import Driver
+from lomara.coordinator.gateway_link import GatewayLink, GatewayRights
 from lomara.coordinator.links import WorkerLink
 from lomara.coordinator.term import Term
 from lomara.leadership.controller import Controller
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import FAILOVER_HEADER, LinkHello, ReportFrame
-from lomara.security.identity import get_peer_identity
+from lomara.security.identity import get_peer_expiry_time, get_peer_identity
 
 MAX_FRAME_BYTES = 64 * 2**20
+MAX_GATEWAY_FRAME_BYTES = 8 * 2**20
 HELLO_TIMEOUT_SECONDS = 5.0
 
+logger = logging.getLogger(__name__)
 _frame_decoder = msgspec.msgpack.Decoder(ReportFrame)
 
 
-async def handle_link(driver: Driver, request: web.Request) -> web.StreamResponse:
+async def handle_link(
+    driver: Driver, config: NodeConfig, request: web.Request
+) -> web.StreamResponse:
     try:
-        if get_peer_identity(request).role != "node":
-            raise web.HTTPForbidden(text="only a node may open a link")
+        identity = get_peer_identity(request)
+        if identity.role not in ("node", "gateway"):
+            raise web.HTTPForbidden(text="only a node or a gateway may open a link")
     except LomaraError as error:
         raise web.HTTPUnauthorized(text=error.message) from error
     if not driver.is_leader:
         headers = {FAILOVER_HEADER: "1"} if driver.is_failover_in_progress else None
         raise web.HTTPServiceUnavailable(text="this coordinator does not lead", headers=headers)
     term = driver.get_term()
-    socket = web.WebSocketResponse(max_msg_size=MAX_FRAME_BYTES, compress=False, timeout=0.1)
+    rights = None
+    if identity.role == "gateway":
+        signer = TicketSigner(config.ticket_secret)
+        expiry_time = get_peer_expiry_time(request)
+        rights = GatewayRights(driver.controller.state, identity, expiry_time, signer)
+        try:
+            rights.check_certificate()
+        except LomaraError as error:
+            raise web.HTTPForbidden(text=error.message) from error
+    max_bytes = MAX_GATEWAY_FRAME_BYTES if rights else MAX_FRAME_BYTES
+    socket = web.WebSocketResponse(max_msg_size=max_bytes, compress=False, timeout=0.1)
     await socket.prepare(request)
-    # LomaraError: the term ended.
-    with contextlib.suppress(LomaraError, TimeoutError):
+    try:
         message = await socket.receive(HELLO_TIMEOUT_SECONDS)
         if message.type == WSMsgType.BINARY:
-            await serve_link(term, socket, msgspec.msgpack.decode(message.data, type=LinkHello))
+            hello = msgspec.msgpack.decode(message.data, type=LinkHello)
+            await serve_link(term, socket, hello, rights)
+    except (LomaraError, TimeoutError, msgspec.DecodeError) as error:
+        if term.is_active:
+            logger.warning("ended the link of %s %s: %r", identity.role, identity.name, error)
     if request.transport:
         request.transport.abort()
     return socket
 
 
-async def serve_link(term: Term, socket: web.WebSocketResponse, hello: LinkHello) -> None:
-    name = hello.info.name
-    link = WorkerLink(socket, term.submit(partial(Controller.connect, hello=hello)))
+async def serve_link(
+    term: Term, socket: web.WebSocketResponse, hello: LinkHello, rights: GatewayRights | None = None
+) -> None:
+    if rights:
+        hello = rights.filter_hello(hello)
+    name, session = hello.info.name, term.submit(partial(Controller.connect, hello=hello))
+    link = GatewayLink(socket, session, rights) if rights else WorkerLink(socket, session)
     if replaced := term.links.get(name):
         replaced.close()
     term.links[name] = link
-    receiver = asyncio.create_task(_receive_frames(term, socket, name, link.session))
+    receiver = asyncio.create_task(_receive_frames(term, socket, name, session, rights))
     try:
         await asyncio.wait([receiver, link.sender], return_when=asyncio.FIRST_COMPLETED)
         if receiver.done():
@@ -62,12 +87,14 @@ async def serve_link(term: Term, socket: web.WebSocketResponse, hello: LinkHello
 
 
 async def _receive_frames(
-    term: Term, socket: web.WebSocketResponse, name: str, session: str
+    term: Term, socket: web.WebSocketResponse, name: str, session: str, rights: GatewayRights | None
 ) -> None:
     async for message in socket:
         if message.type != WSMsgType.BINARY:
             return
         await term.wait_for_worker_capacity(name)
         frame = _frame_decoder.decode(message.data)
+        if rights:
+            frame = rights.filter_frame(frame)
         receive = partial(Controller.receive, worker_name=name, session=session, frame=frame)
         term.submit(receive, wake=bool(frame.reports))

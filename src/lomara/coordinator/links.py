@@ -35,7 +35,7 @@ class WorkerLink:
         wall_time: float | None = None,
     ) -> None:
         """Call after every commit. Orders within `interval` of a frame wait for a later call."""
-        self._orders += orders
+        self.add_orders(orders)
         now = asyncio.get_running_loop().time()
         if not self._orders:
             interval = max(interval, LINK_HEARTBEAT_SECONDS / 2)
@@ -48,6 +48,9 @@ class WorkerLink:
             )
             self._frames.put_nowait(_encoder.encode(frame))
             self._orders = []
+
+    def add_orders(self, orders: list[Order]) -> None:
+        self._orders += orders
 
     def close(self) -> None:
         self.sender.cancel()

@@ -25,7 +25,7 @@ async def serve_coordinator(node_directory: Path) -> None:
     log = ReplicatedLog(config)
     driver = Driver(config, log)
     app = web.Application()
-    app.router.add_get(LINK_PATH, partial(handle_link, driver))
+    app.router.add_get(LINK_PATH, partial(handle_link, driver, config))
     add_routes(app, driver, config)
     try:
         async with serve_application(

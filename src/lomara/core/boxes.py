@@ -1,5 +1,6 @@
 """Worker sessions and the box connections that they carry."""
 
+from lomara.core.commands import EnrolBox
 from lomara.core.context import Context
 from lomara.core.leases import (
     get_lease_jobs,
@@ -10,15 +11,32 @@ from lomara.core.leases import (
     stop_lease,
 )
 from lomara.core.sites import set_declared_capacity
-from lomara.core.state import Box, Lease, Worker
+from lomara.core.state import Box, ClusterState, Lease, Worker
 from lomara.protocol.box import Release
+from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import BoxJoined, BoxLeft, DisconnectBox, WelcomeBox, WorkerInfo
+
+
+def enrol_box(state: ClusterState, command: EnrolBox) -> None:
+    """Boxes and gateways share one set of names, by which either is revoked."""
+    name, own, other = command.box, state.enrolled_boxes, state.enrolled_gateways
+    kind, other_kind = "box", "gateway"
+    if command.is_gateway:
+        own, other, kind, other_kind = other, own, other_kind, kind
+    if name in other:
+        raise LomaraError("conflict", f"{kind} name {name!r} belongs to a {other_kind}")
+    if own.setdefault(name, command.site) != command.site:
+        raise LomaraError("conflict", f"{kind} name {name!r} belongs to another site")
 
 
 def start_session(context: Context, info: WorkerInfo, session: str) -> None:
     end_session(context, info.name)
     reserved_bytes = context.state.offline_reserved_bytes.pop(info.name, 0)
     context.state.workers[info.name] = Worker(info, session, reserved_bytes=reserved_bytes)
+    if info.site:
+        infos = (worker.info for worker in context.state.workers.values())
+        sizes = (other.min_sum_size for other in infos if other.site == info.site)
+        context.state.gateway_sites[info.site] = max(sizes)
 
 
 def end_session(context: Context, worker_name: str) -> None:

@@ -154,6 +154,7 @@ class AddEnrolmentToken(Tagged):
 class EnrolBox(Tagged):
     box: str
     site: str
+    is_gateway: bool = False
 
 
 class SetRevoked(Tagged):

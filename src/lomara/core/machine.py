@@ -23,10 +23,10 @@ from lomara.core import (
     updates,
 )
 from lomara.core.context import Context
+from lomara.core.reservations import reserve_members
 from lomara.core.state import Worker
 from lomara.protocol import link
 from lomara.protocol.box import Evaluation, Release
-from lomara.protocol.errors import LomaraError
 
 MAX_AUDIT_ENTRY_COUNT = 10_000
 
@@ -58,7 +58,7 @@ def apply_command(context: Context, command: commands.Command) -> None:
             leases.move_lease(context, lease_id, upload_worker)
         case commands.PreemptLease(lease_id):
             lease = leases.find_lease(state, lease_id)
-            if lease and lease.running:
+            if lease and lease.running and lease.is_interruptible:
                 leases.revoke_lease(context, lease)
         case commands.ExpireLeases(lease_ids):
             for lease_id in lease_ids:
@@ -92,9 +92,8 @@ def apply_command(context: Context, command: commands.Command) -> None:
                 for digest, other in state.enrolment_tokens.items()
                 if other.expiry_wall_time > wall_time
             } | {token_digest: token}
-        case commands.EnrolBox(box, site):
-            if state.enrolled_boxes.setdefault(box, site) != site:
-                raise LomaraError("conflict", f"box name {box!r} belongs to another site")
+        case commands.EnrolBox():
+            boxes.enrol_box(state, command)
         case commands.SetWallTime(wall_time):
             state.wall_time_origin += wall_time - state.wall_time
         case commands.SetSiteRules(site, rules):
@@ -136,11 +135,12 @@ def _apply_report(context: Context, worker: Worker, report: link.Report) -> None
             elif isinstance(message, Evaluation):
                 updates.record_evaluation(context, message)
             else:
-                answer = updates.resolve_update(context, message.lease)
-                context.orders[worker.info.name].append(link.AnswerBox(answer))
+                updates.resolve_update(context, worker.info.name, message.lease)
         case link.SumStored():
             verdict = updates.commit_sum(context, report)
             context.orders[worker.info.name].append(verdict)
+        case link.ReserveMembers():
+            context.orders[worker.info.name].append(reserve_members(state, report))
         case link.BoxJoined():
             boxes.join_box(context, worker, report)
         case link.BoxLeft():

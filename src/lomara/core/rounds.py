@@ -75,7 +75,7 @@ def stop_cancelled_leases(context: Context, job: Job) -> None:
     tasks = context.state.tasks
     for lease in get_job_leases(context.state, job):
         statuses = {tasks[name].status for name in lease.tasks if name in tasks}
-        if lease.holding and statuses == {"cancelled"}:
+        if lease.is_interruptible and statuses == {"cancelled"}:
             revoke_lease(context, lease)
     advance_round(context, job)
 
@@ -104,7 +104,7 @@ def _abort_round(context: Context, job: Job) -> None:
         return
     job.abort_count += 1
     for lease in get_job_leases(context.state, job):
-        if lease.holding and lease.decision == "open":
+        if lease.is_interruptible and lease.decision == "open":
             revoke_lease(context, lease)
     context.observer.on_job_changed(job)
 

@@ -43,7 +43,7 @@ def set_site_rules(context: Context, site: str, rules: SiteRules) -> None:
         if box.site == site:
             set_declared_capacity(state, box, get_declared_capacity(box))
             for lease in list(box.leases.values()):
-                if lease.holding and _is_forbidden(state, box, lease):
+                if lease.is_interruptible and _is_forbidden(state, box, lease):
                     revoke_lease(context, lease)
             context.observer.on_box_changed(box)
 

@@ -50,6 +50,13 @@ class Lease(Record):
     change_time: float | None = None  # When it was last suspended or given another slice.
     task_ids: tuple[str, ...] = ()  # One per task. Empty in a lease stored without them.
     record_indexes: tuple[int, ...] = ()  # Likewise, into each task's list in task_records.
+    sum_id: str = ""  # Of the sum for which a gateway has reserved its update.
+    waiting_workers: tuple[str, ...] = ()  # Those whose Resolve waits for that sum.
+
+    @property
+    def is_interruptible(self) -> bool:
+        """Whether its box may still be working, so that a revocation frees something."""
+        return self.holding and not self.sum_id
 
 
 class Box(Record):
@@ -287,6 +294,9 @@ class ClusterState(Struct):
     site_rules: dict[str, SiteRules] = {}
     bundles: dict[str, Bundle] = {}  # By digest.
     task_records: dict[str, list[TaskRecord]] = {}  # By get_record_key. Never deleted.
+    enrolled_gateways: dict[str, str] = {}  # The site of each. No box has the name of one.
+    # The sites that have had a gateway, with the greatest min_sum_size among the last live ones.
+    gateway_sites: dict[str, int] = {}
 
     def __post_init__(self) -> None:
         for box in self.boxes.values():
@@ -304,6 +314,10 @@ class ClusterState(Struct):
 
     def get_wall_time(self, cluster_time: float) -> float:
         return self.wall_time_origin + cluster_time / self.time_scale
+
+    def list_node_workers(self) -> list[WorkerInfo]:
+        """Return the live workers of the cluster's own nodes."""
+        return [worker.info for worker in self.workers.values() if not worker.info.site]
 
     @property
     def online_box_count(self) -> int:

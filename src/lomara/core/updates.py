@@ -17,9 +17,9 @@ from lomara.core.outliers import add_sum
 from lomara.core.rounds import advance_round
 from lomara.core.state import ClusterState, Job, Lease, ManifestEntry, Mean, Round, Sum
 from lomara.core.task_records import get_lease_record, record_update
-from lomara.protocol.box import Evaluation, Receipt, Rejection
+from lomara.protocol.box import Evaluation, Rejection
 from lomara.protocol.identifiers import UNASSIGNED_TASK_ID
-from lomara.protocol.link import SumOrigin, SumStored, SumVerdict, Update, UpdateRejected
+from lomara.protocol.link import AnswerBox, SumOrigin, SumStored, SumVerdict, Update, UpdateRejected
 from lomara.protocol.tasks import Member
 
 # The discount is not normalized away, so a round of stale updates takes a shorter step.
@@ -166,13 +166,16 @@ def reject_update(context: Context, report: UpdateRejected) -> None:
     decide_lease(context, lease, report.code)
 
 
-def resolve_update(context: Context, lease_id: str) -> Receipt | Rejection:
+def resolve_update(context: Context, worker_name: str, lease_id: str) -> None:
+    """Answer the worker now by abandoning an open update, or after the sum that has reserved it."""
     lease = find_lease(context.state, lease_id)
     if lease is not None and lease.decision == "open":
-        revoke_lease(context, lease)
-    answer = get_answer(context.state, lease_id)
-    assert answer is not None
-    return answer
+        if not lease.sum_id:
+            revoke_lease(context, lease)
+        elif worker_name not in lease.waiting_workers:
+            lease.waiting_workers += (worker_name,)
+    if answer := get_answer(context.state, lease_id):
+        context.orders[worker_name].append(AnswerBox(answer))
 
 
 def record_evaluation(context: Context, evaluation: Evaluation) -> None:

@@ -27,12 +27,13 @@ from lomara.grouping.decision import decide_split
 from lomara.leadership.credits import CreditLedger
 from lomara.leadership.expiry import ExpiryQueue
 from lomara.leadership.formats import decode_snapshot, encode_snapshot
+from lomara.leadership.gateways import create_round_deadlines
 from lomara.leadership.grants import GrantWriter
 from lomara.leadership.merging import MergeDispatcher
+from lomara.leadership.pools import WorkerPools
 from lomara.leadership.relocation import LeaseRelocator
 from lomara.leadership.repair import Repairer
 from lomara.leadership.retirement import BoxRetirement
-from lomara.leadership.routing import UploadRouter
 from lomara.leadership.scheduler_guard import SchedulerGuard
 from lomara.leadership.sessions import SessionMonitor, create_directory
 from lomara.leadership.shortage import CreditAllocator
@@ -47,6 +48,7 @@ from lomara.protocol.link import (
     Order,
     OrderFailed,
     ReportFrame,
+    RoundDeadlines,
 )
 from lomara.scheduling.scheduler import Scheduler
 
@@ -91,7 +93,8 @@ class Controller:
         self._expiry = ExpiryQueue(state)
         self._retirement = BoxRetirement(state)
         self._grants = GrantWriter(state)
-        self._router = UploadRouter(state, self.credits.has_credit)
+        self._pools = WorkerPools(state, self.credits)
+        self._deadlines: RoundDeadlines | None = None
         self._allocator = CreditAllocator(state, self.credits, self._explain_scheduled_share)
         self._relocator = LeaseRelocator(state, self.credits, self._choose_successor)
         self.sessions = SessionMonitor(state)
@@ -180,7 +183,8 @@ class Controller:
         self._new_links.add(name)
         self.sessions.record_frame(name)
         self._merger.record_connection(name, hello.merging_round_ids)
-        self._repairer.record_connection(hello.info.node)
+        if not hello.info.site:
+            self._repairer.record_connection(hello.info.node)
         return state.workers[name].session
 
     def receive(self, worker_name: str, session: str, frame: ReportFrame) -> None:
@@ -214,30 +218,23 @@ class Controller:
         if box_names := self._retirement.find_retired_boxes():
             self.apply(RemoveBoxes(box_names))
         self._plan_splits()
-        self._merger.plan(responsive_workers, self.sessions.linked_workers)
-        self._repairer.plan(responsive_workers)
-        self._router.plan(responsive_workers)
-        self._allocator.plan(self._router.pool.values())
+        node_workers = self._pools.plan(responsive_workers)
+        self._merger.plan(node_workers, self.sessions.linked_workers)
+        self._repairer.plan(node_workers)
+        self._allocator.plan(self._pools.list_workers())
         for move in self._relocator.generate_moves():
             self.apply(move)
             self._granted.append(self.credits.accounts[move.upload_worker].leases[move.lease])
         self._plan_leases(should_stop)
 
     def _choose_successor(self, job: Job, lease: Lease) -> str | None:
-        """A running lease needs only spool: its work is lost if it waits for other credits."""
-        home_worker, pool = self.state.boxes[lease.box].worker, self._router.pool
-        candidates = (
-            name
-            for name in sorted(pool, key=lambda name: name != home_worker)
-            if self.credits.has_spool(name, lease.upload_bytes)
-        )
-        return next(candidates, None)
+        return self._pools.choose_successor(self.state.boxes[lease.box], lease.upload_bytes)
 
     def _choose_upload_worker(self, job: Job, grant: GrantLease) -> str | None:
         worker_name = None
         if not self._allocator.is_at_limit(job.name):
-            home_worker = self.state.boxes[grant.box].worker
-            worker_name = self._router.choose_worker(job, grant.uplink_mbps, home_worker)
+            box = self.state.boxes[grant.box]
+            worker_name = self._pools.choose_worker(job, box, grant.uplink_mbps)
         if worker_name is None:
             self._allocator.record_refusal(job.name)
         return worker_name
@@ -291,11 +288,18 @@ class Controller:
         recipients = self._new_links if directory == self._directory else self.state.workers
         for worker_name in recipients:
             context.orders[worker_name].insert(0, directory)
+        if directory.gateways:
+            deadlines = create_round_deadlines(self.state)
+            is_changed = deadlines != self._deadlines
+            for info in directory.gateways:
+                if is_changed or info.name in self._new_links:
+                    context.orders[info.name].insert(0, deadlines)
+            self._deadlines = deadlines
         self._directory, self._new_links = directory, set()
         if context.deleted_blob_ids and self.state.time >= self._deletion_time:
             deletion, context.deleted_blob_ids = DeleteBlobs(context.deleted_blob_ids), []
-            for worker_name in self.state.workers:
-                context.orders[worker_name].append(deletion)
+            for info in directory.workers:
+                context.orders[info.name].append(deletion)
         commands, self._commands = self._commands, []
         orders = dict(context.orders)
         context.orders.clear()

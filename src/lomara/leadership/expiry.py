@@ -4,6 +4,7 @@ import heapq
 import math
 
 from lomara.core.state import ClusterState, Lease
+from lomara.protocol.gateways import MAX_HOLD_SECONDS
 
 # A box ends its own lease at the deadline. These real seconds let its Release arrive first.
 RELEASE_GRACE_SECONDS = 3.0
@@ -36,7 +37,9 @@ class ExpiryQueue:
         while self._bucket_times and self._bucket_times[0] <= state.time:
             for lease in self._buckets.pop(heapq.heappop(self._bucket_times)):
                 if lease.holding or lease.decision == "open":
-                    if lease.holding or state.time >= lease.deadline + grace_seconds:
+                    may_be_held = state.boxes[lease.box].site in state.gateway_sites
+                    end_time = lease.deadline + grace_seconds + may_be_held * MAX_HOLD_SECONDS
+                    if lease.holding or state.time >= end_time:
                         expired.append(lease.id)
                     self._push(lease, state.time + grace_seconds)
         return expired

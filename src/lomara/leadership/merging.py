@@ -217,7 +217,7 @@ class MergeDispatcher:
         assignment.next_hint_time = state.time + interval * state.time_scale
         inputs = self._create_inputs(job, current)
         if len(inputs.sums) >= threshold:
-            workers = [worker.info for worker in state.workers.values()]
+            workers = state.list_node_workers()
             if max(map(len, assign_sums(inputs, assignment.worker, workers).values())) >= threshold:
                 assignment.compacting, assignment.compaction_order_time = position, state.time
                 return CompactSums(inputs)

@@ -33,7 +33,7 @@ def find_under_replicated(state: ClusterState) -> list[StoredBlob]:
 
 
 def _get_storage_nodes(state: ClusterState) -> set[str]:
-    return {worker.info.node for worker in state.workers.values()} - set(state.draining_nodes)
+    return {info.node for info in state.list_node_workers()} - set(state.draining_nodes)
 
 
 class Repairer:

@@ -2,6 +2,8 @@
 
 import math
 
+from msgspec.structs import replace
+
 from lomara.core.state import ClusterState, Worker
 from lomara.protocol.link import MIN_PEER_TIMEOUT_SECONDS, Directory
 
@@ -64,7 +66,7 @@ class SessionMonitor:
 
     def get_peer_timeout_seconds(self) -> int:
         """Return the real seconds for which workers wait for each other."""
-        names = self._extended_timeouts.keys() & self._state.workers.keys()
+        names = self._extended_timeouts.keys() & {x.name for x in self._state.list_node_workers()}
         seconds = max(map(self._get_timeout_seconds, names), default=0.0)
         return max(MIN_PEER_TIMEOUT_SECONDS, math.ceil(seconds))
 
@@ -89,7 +91,7 @@ def create_directory(
     state: ClusterState, peer_timeout_seconds: int = MIN_PEER_TIMEOUT_SECONDS
 ) -> Directory:
     return Directory(
-        workers=[worker.info for worker in state.workers.values()],
+        workers=state.list_node_workers(),
         draining_nodes=state.draining_nodes,
         copy_count=state.copy_count,
         revoked_serials=state.revoked["serial"],
@@ -97,4 +99,12 @@ def create_directory(
         revoked_sites=state.revoked["site"],
         revoked_users=tuple(state.revoked["user"]),
         peer_timeout_seconds=peer_timeout_seconds,
+        # Every change of a field is sent to all workers, and none reads a gateway's spool.
+        gateways=tuple(
+            replace(worker.info, spool_bytes=0)
+            for worker in state.workers.values()
+            if worker.info.site
+        ),
+        gateway_sites=state.gateway_sites.copy(),
+        link_count=len(state.workers),
     )

@@ -78,6 +78,13 @@ class Capacity(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=Tr
     privacy: PrivacyRules | None = None
 
 
+class SiteGateways(Struct, frozen=True):
+    """The gateways of a box's site."""
+
+    control_addresses: tuple[str, ...]  # site@host:port of each live worker.
+    min_sum_size: int = 1  # Above 1, the cluster's own nodes refuse the site's boxes.
+
+
 class Message(Struct, tag_field="type", gc=False):
     """A control message. One WebSocket message holds one."""
 
@@ -95,8 +102,10 @@ class Hello(Message, tag="hello", forbid_unknown_fields=True):
     uploaded: Annotated[list[LeaseId], Meta(max_length=MAX_UNANSWERED_COUNT)]
 
 
-class Heartbeat(Message, tag="heartbeat"):
+class Heartbeat(Message, tag="heartbeat", omit_defaults=True):
     """Sent by the box every heartbeat_seconds, and echoed by the worker."""
+
+    gateways: SiteGateways | None = None  # From a worker, when they have changed.
 
 
 class Release(Message, tag="release", forbid_unknown_fields=True):
@@ -132,6 +141,7 @@ class Welcome(Message, tag="welcome"):
     heartbeat_seconds: float
     bulk_address: str  # This worker's bulk port: the fallback when a grant's is unreachable.
     control_addresses: list[str]  # Every live worker, for later reconnections.
+    gateways: SiteGateways | None = None  # None: the site has never had one.
 
 
 class Grant(Message, tag="grant"):

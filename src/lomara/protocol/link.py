@@ -6,10 +6,15 @@ after the log batch that caused them commits, and can be lost in a failover. The
 grants, slices, revocations and merge orders; the worker repeats each SumStored without a verdict.
 """
 
+from typing import Annotated
+
+from msgspec import Meta, field
+
 from lomara.protocol.box import Evaluation, Hello, Receipt, Rejection, Release, Resolve, Slices
 from lomara.protocol.errors import ErrorCode
+from lomara.protocol.gateways import MAX_SUM_SIZE
 from lomara.protocol.tasks import Encoding, Member, OptimizerSpec, PrivacySpec, TrainerConfig
-from lomara.protocol.values import Blob, IntegerChanges, Record
+from lomara.protocol.values import Blob, Digest, IntegerChanges, LeaseId, Record
 
 LINK_PATH = "/v1/internal/link"
 # In the refusal of a coordinator that has a quorum, while that quorum replaces its leader.
@@ -45,6 +50,9 @@ class WorkerInfo(Record):
     peer_address: str  # host:port of the bulk port, for other nodes.
     spool_bytes: int
     certificate_expiry_time: float | None = None  # Unix seconds.
+    site: str = ""  # Of a gateway's worker, which neither stores nor merges.
+    min_sum_size: int = 1  # Of a gateway's policy.
+    shared_address: str = ""  # host:port of the node's shared port, if it has one.
 
 
 class Credits(Record):
@@ -104,6 +112,15 @@ class SumStored(Tagged):
     blob: Blob
     updates: list[Update]
     origin: SumOrigin | None = None  # None in a log that was written without it.
+    signature: bytes = b""  # In a gateway's report: by the worker that checked and stored the sum.
+
+
+class ReserveMembers(Tagged):
+    """A gateway asks whether these updates can form a sum. It repeats this on a new link."""
+
+    sum_id: Digest  # Of the members.
+    leases: Annotated[list[LeaseId], Meta(max_length=MAX_SUM_SIZE)]
+    is_exclusive: bool  # Exclude a lease that was ever reserved for another sum.
 
 
 class UpdateRejected(Tagged):
@@ -172,6 +189,7 @@ Report = (
     | BoxLeft
     | BoxSent
     | SumStored
+    | ReserveMembers
     | UpdateRejected
     | SumsCompacted
     | RoundMerged
@@ -190,7 +208,7 @@ Report = (
 class Directory(Tagged):
     """Sent first on every link, and whenever a field changes."""
 
-    workers: list[WorkerInfo]  # Live workers.
+    workers: list[WorkerInfo]  # The live workers of the cluster's own nodes.
     draining_nodes: list[str]  # Nodes that must receive no new copy and no new box.
     copy_count: int  # f+1
     revoked_serials: list[str]
@@ -198,6 +216,9 @@ class Directory(Tagged):
     revoked_sites: list[str]
     peer_timeout_seconds: int = MIN_PEER_TIMEOUT_SECONDS
     revoked_users: tuple[str, ...] = ()  # Of all users, only a fleet may connect to a worker.
+    gateways: tuple[WorkerInfo, ...] = ()  # The live workers of gateways.
+    gateway_sites: dict[str, int] = field(default_factory=dict)  # As in the replicated state.
+    link_count: int = 0  # Of all workers, which sets the interval between frames.
 
 
 class LeaseTerms(Record):
@@ -238,6 +259,7 @@ class LeaseOrder(Record):
     measure_affinity: bool
     upload_worker: str
     slices: Slices | None = None  # The box's changed slices.
+    ticket: str = ""  # For a gateway, which cannot sign one.
 
 
 class GrantLeases(Tagged):
@@ -285,6 +307,28 @@ class SumVerdict(Tagged):
     blob_id: str
     acknowledged: list[str]
     rejected: list[Rejection]
+
+
+class MembersReserved(Tagged):
+    """The reply to ReserveMembers. If any lease is excluded, none was reserved."""
+
+    sum_id: str
+    excluded: list[str]
+
+
+class RoundDeadline(Record):
+    """When a job's open round needs the updates that a gateway holds."""
+
+    due_time: float  # Cluster time. 0: the round may be waiting for them.
+    round_seconds: float
+    min_base_version: int  # The next round refuses this one.
+    is_final: bool  # No round follows.
+
+
+class RoundDeadlines(Tagged):
+    """Sent to gateways on every link, and whenever a deadline changes."""
+
+    deadlines: dict[str, RoundDeadline]  # By get_task_key. An absent task takes no update.
 
 
 class SumInput(Record):
@@ -369,6 +413,8 @@ Order = (
     | RevokeLease
     | AnswerBox
     | SumVerdict
+    | MembersReserved
+    | RoundDeadlines
     | AccumulateSums
     | CompactSums
     | MergeRound

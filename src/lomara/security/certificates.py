@@ -1,7 +1,7 @@
 """Keys, signing requests and the two certificate authorities.
 
 The node authority signs servers; its key stays in the cluster directory. The client authority
-signs users and boxes; coordinators hold its key. Keys are P-256, for cheap handshakes.
+signs users, boxes and gateways; coordinators hold its key. Keys are P-256, for cheap handshakes.
 """
 
 import ipaddress
@@ -19,6 +19,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from lomara.protocol.errors import LomaraError
+from lomara.protocol.gateways import get_gateway_server_name
 from lomara.protocol.values import Name
 from lomara.runtime.files import write_file_atomically
 from lomara.security.identity import (
@@ -38,7 +39,7 @@ BOX_LIFETIME = timedelta(days=90)
 # Certificates are backdated, so that a peer whose clock is behind accepts them.
 CLOCK_SKEW_ALLOWANCE = timedelta(days=1)
 
-_SCOPED_ROLES = ("member", "site_admin", "box")
+_SCOPED_ROLES = ("member", "site_admin", "box", "gateway")
 
 
 def create_private_key() -> PrivateKey:
@@ -130,7 +131,7 @@ class Authority:
         lifetime: timedelta,
         hosts: Iterable[str] = (),
     ) -> x509.Certificate:
-        """Sign `public_key`. Only a node's certificate may serve, under the names in `hosts`."""
+        """Sign `public_key`. Only nodes may serve, as `hosts`, and gateways, as their site."""
         validate_identity(identity)
         is_node = identity.role == "node"
         assert is_node == (get_certificate_identity(self.certificate).name == NODE_AUTHORITY_NAME)
@@ -142,7 +143,9 @@ class Authority:
         subject = x509.Name([x509.NameAttribute(*item) for item in attributes.items() if item[1]])
         builder = _start_certificate(subject, self.certificate.subject, public_key, lifetime, False)
         usages = [ExtendedKeyUsageOID.CLIENT_AUTH]
-        if is_node:
+        if identity.role == "gateway":
+            hosts = [get_gateway_server_name(identity.scope)]
+        if is_node or identity.role == "gateway":
             usages.append(ExtendedKeyUsageOID.SERVER_AUTH)
             names = x509.SubjectAlternativeName(map(_create_host_name, sorted(set(hosts))))
             builder = builder.add_extension(names, critical=False)
@@ -181,9 +184,10 @@ def validate_identity(identity: Identity) -> None:
             msgspec.convert(name, Name)
         except msgspec.ValidationError as error:
             raise LomaraError("invalid", f"invalid name {name!r}: {error}") from error
-    if identity.role == "box" and identity.name.startswith(SIMULATED_BOX_PREFIX):
+    if identity.role in ("box", "gateway") and identity.name.startswith(SIMULATED_BOX_PREFIX):
         raise LomaraError(
-            "invalid", f"box names that start with {SIMULATED_BOX_PREFIX!r} are reserved"
+            "invalid",
+            f"{identity.role} names that start with {SIMULATED_BOX_PREFIX!r} are reserved",
         )
 
 

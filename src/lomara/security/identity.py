@@ -10,7 +10,7 @@ from msgspec import Struct
 
 from lomara.protocol.errors import LomaraError
 
-Role = Literal["node", "operator", "monitor", "member", "site_admin", "box", "fleet"]
+Role = Literal["node", "operator", "monitor", "member", "site_admin", "box", "gateway", "fleet"]
 
 NODE_AUTHORITY_NAME = "Lomara node CA"
 CLIENT_AUTHORITY_NAME = "Lomara client CA"
@@ -20,11 +20,13 @@ SIMULATED_BOX_PREFIX = "sim-"
 class Identity(Struct, frozen=True):
     role: Role
     name: str
-    scope: str = ""  # The tenant of a member; the site of a site_admin or a box.
+    scope: str = ""  # The tenant of a member; the site of a site_admin, a box or a gateway.
     serial: str = ""  # The certificate's serial number, from format_serial.
 
     def can_speak_for(self, box: str, site: str) -> bool:
-        """Return whether the holder may connect as `box` of `site`."""
+        """Return whether the holder may use the leases of `box` of `site`."""
+        if self.role == "gateway":
+            return self.scope == site
         if box.startswith(SIMULATED_BOX_PREFIX):
             return self.role == "fleet"
         return self.role == "box" and self.name == box and self.scope == site
@@ -33,11 +35,12 @@ class Identity(Struct, frozen=True):
         """Check the cluster's revocation lists, keyed by "serial", "box", "site" and "user"."""
         if self.serial in revoked.get("serial", ()):
             return True
-        if self.role in ("box", "site_admin") and self.scope in revoked.get("site", ()):
+        is_device = self.role in ("box", "gateway")
+        if (is_device or self.role == "site_admin") and self.scope in revoked.get("site", ()):
             return True
         if self.role == "node":
             return False
-        return self.name in revoked.get("box" if self.role == "box" else "user", ())
+        return self.name in revoked.get("box" if is_device else "user", ())
 
 
 # The profiles of a cluster directory, which are issued without the API.

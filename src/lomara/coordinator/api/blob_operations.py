@@ -45,7 +45,7 @@ class StorageTargets(msgspec.Struct):
 
 
 def locate_blob(call: Call, blob: Blob, version: int | None = None) -> BlobLocation:
-    workers = [worker.info for worker in call.state.workers.values()]
+    workers = call.state.list_node_workers()
     return BlobLocation(blob, [info for info in workers if info.node in blob.nodes], version)
 
 
@@ -90,7 +90,7 @@ def create_snapshot(call: Call) -> Change:
 def list_storage_targets(call: Call) -> StorageTargets:
     state = call.state
     call.check_tenant(call.decode_body(_TenantRequest).tenant)
-    workers = [worker.info for worker in state.workers.values()]
+    workers = state.list_node_workers()
     return StorageTargets(
         state.time,
         state.copy_count,

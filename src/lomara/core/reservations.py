@@ -1,0 +1,31 @@
+"""The agreement with a gateway on the members of a sum, before it sends the sum's bytes.
+
+Nothing that one box does abandons a reserved update. The members share a base version, so they
+become stale together. The commit of another sum with one of them still refuses this one.
+"""
+
+from lomara.core.leases import find_lease
+from lomara.core.state import ClusterState, Lease
+from lomara.protocol.link import MembersReserved, ReserveMembers
+
+
+def reserve_members(state: ClusterState, report: ReserveMembers) -> MembersReserved:
+    """Reserve every lease for the sum, or none of them."""
+    leases = {lease_id: find_lease(state, lease_id) for lease_id in report.leases}
+    reservable = {
+        lease_id: lease
+        for lease_id, lease in leases.items()
+        if lease is not None and _is_reservable(state, lease, report)
+    }
+    if len(reservable) == len(leases):
+        for lease in reservable.values():
+            lease.sum_id = report.sum_id
+    return MembersReserved(report.sum_id, [name for name in leases if name not in reservable])
+
+
+def _is_reservable(state: ClusterState, lease: Lease, report: ReserveMembers) -> bool:
+    return (
+        lease.decision == "open"
+        and lease.box not in state.revoked["box"]
+        and not (report.is_exclusive and lease.sum_id not in ("", report.sum_id))
+    )

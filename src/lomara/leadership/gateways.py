@@ -1,0 +1,127 @@
+"""The leader's side of gateways: what it accepts from them, and what it tells them.
+
+A gateway is a worker with one site's rights. Its reports are filtered before they enter the log.
+"""
+
+import math
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from lomara.core.demand import can_publish, get_open_version
+from lomara.core.state import ClusterState, Job
+from lomara.protocol import link
+from lomara.protocol.errors import LomaraError
+from lomara.protocol.gateways import get_task_key
+
+MAX_REJECTION_LENGTH = 500
+_MAX_NUMBER = 10**15
+_MIN_CREDIT = 1e-3
+
+
+def is_box_of_site(state: ClusterState, box_name: str, site: str) -> bool:
+    """A name that no site has enrolled or connected yet may be any site's."""
+    box = state.boxes.get(box_name)
+    owner = state.enrolled_boxes.get(box_name) or state.enrolled_gateways.get(box_name)
+    return (owner or (box.site if box else site)) == site
+
+
+def filter_frame(
+    state: ClusterState,
+    site: str,
+    frame: link.ReportFrame,
+    is_signed: Callable[[link.SumStored], bool],
+) -> link.ReportFrame:
+    """Return the frame of a gateway of `site` with bounded values, or raise "forbidden"."""
+    reports = [_filter_report(state, site, report, is_signed) for report in frame.reports]
+    credits = frame.credits and link.Credits(
+        _clamp(frame.credits.leases_per_second, _MIN_CREDIT),
+        _clamp(frame.credits.bytes_per_second, _MIN_CREDIT),
+        merge_count=0,
+        queue_seconds=_clamp(frame.credits.queue_seconds),
+    )
+    return link.ReportFrame(int(_clamp(frame.sequence)), reports, credits)
+
+
+def _clamp(value: float, minimum: float = 0.0) -> float:
+    return minimum if math.isnan(value) else min(max(value, minimum), _MAX_NUMBER)
+
+
+def _filter_report(
+    state: ClusterState,
+    site: str,
+    report: link.Report,
+    is_signed: Callable[[link.SumStored], bool],
+) -> link.Report:
+    def check_leases(*lease_ids: str) -> None:
+        for lease_id in lease_ids:
+            if not is_box_of_site(state, lease_id.rpartition(":")[0], site):
+                raise LomaraError("forbidden", f"lease {lease_id!r} is not of site {site}")
+
+    match report:
+        case link.BoxJoined(connection, hello):
+            if hello.site == site and is_box_of_site(state, hello.box, site):
+                return report
+            # A box with a valid certificate can be at fault, so the gateway keeps its link.
+            return link.BoxLeft(hello.box, connection, 0.0)
+        case link.BoxLeft():  # It affects only a box that is connected to the reporting worker.
+            return replace(report, silent_seconds=_clamp(report.silent_seconds))
+        case link.BoxSent(message):
+            check_leases(message.lease)
+            return report
+        case link.UpdateRejected():
+            check_leases(report.lease)
+            return replace(report, message=report.message[:MAX_REJECTION_LENGTH])
+        case link.ReserveMembers():
+            check_leases(*report.leases)
+            return report
+        case link.SumStored() if is_signed(report):
+            check_leases(*(update.lease for update in report.updates))
+            return replace(report, signature=b"")
+        case link.SpoolChanged(spool_bytes):
+            return link.SpoolChanged(int(_clamp(spool_bytes)))
+    raise LomaraError("forbidden", f"a gateway may not report this {type(report).__name__}")
+
+
+def restrict_directory(state: ClusterState, directory: link.Directory, site: str) -> link.Directory:
+    """Leave out other sites, and the addresses between the cluster's own nodes."""
+    return replace(
+        directory,
+        workers=[replace(info, peer_address="") for info in directory.workers],
+        gateways=tuple(info for info in directory.gateways if info.site == site),
+        gateway_sites={site: directory.gateway_sites.get(site, 1)},
+        revoked_boxes=[
+            name for name in directory.revoked_boxes if is_box_of_site(state, name, site)
+        ],
+        revoked_sites=[name for name in directory.revoked_sites if name == site],
+    )
+
+
+def create_round_deadlines(state: ClusterState) -> link.RoundDeadlines:
+    """List the jobs that can still publish an update."""
+    deadlines = {}
+    for job in state.jobs.values():
+        if can_publish(state, job):
+            deadline = _create_deadline(state, job)
+            for name in job.tasks:
+                deadlines[get_task_key(name, state.tasks[name].id)] = deadline
+    return link.RoundDeadlines(deadlines)
+
+
+def _create_deadline(state: ClusterState, job: Job) -> link.RoundDeadline:
+    spec, current, task = job.spec, job.open_round, state.tasks[job.tasks[0]]
+    due_time = current.open_time + spec.round_seconds
+    # Every lease that no longer runs may be an update that a gateway holds.
+    possible_count = len(current.boxes) + len(job.leases) - task.running_count
+    is_waiting = (
+        state.time >= due_time
+        or task.status == "cancelled"
+        or possible_count >= (spec.target_updates or math.inf)
+    )
+    open_version = get_open_version(state, job)
+    return link.RoundDeadline(
+        due_time=0.0 if is_waiting else due_time,
+        round_seconds=spec.round_seconds,
+        min_base_version=open_version - 1 - spec.max_staleness,
+        is_final=open_version == spec.max_versions,
+    )

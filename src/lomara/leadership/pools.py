@@ -1,0 +1,62 @@
+"""Choosing a lease's worker from its pool: the gateways of its box's site, or the cluster's own."""
+
+from collections import defaultdict
+
+from lomara.core.state import Box, ClusterState, Job, Worker
+from lomara.leadership.credits import CreditLedger
+from lomara.leadership.routing import UploadRouter
+
+
+class WorkerPools:
+    """A box that is connected to a gateway uses its site's pool, and every other box the centre."""
+
+    def __init__(self, state: ClusterState, ledger: CreditLedger) -> None:
+        self._state = state
+        self._ledger = ledger
+        self._central_router = UploadRouter(state, ledger.has_credit)
+        self._site_routers: dict[str, UploadRouter] = {}
+
+    def plan(self, responsive_workers: dict[str, Worker]) -> dict[str, Worker]:
+        """Call before each pass of choices. Return the workers of the cluster's own nodes."""
+        pools: defaultdict[str, dict[str, Worker]] = defaultdict(dict)
+        for name, worker in responsive_workers.items():
+            pools[worker.info.site][name] = worker
+        central_pool = pools.pop("", {})
+        self._central_router.plan(central_pool)
+        for site in pools.keys() - self._site_routers.keys():
+            self._site_routers[site] = UploadRouter(self._state, self._ledger.has_credit)
+        for site, router in self._site_routers.items():
+            router.plan(pools[site])
+        return central_pool
+
+    def list_workers(self) -> list[Worker]:
+        """Return those that may get leases."""
+        routers = (self._central_router, *self._site_routers.values())
+        return [worker for router in routers for worker in router.pool.values()]
+
+    def choose_worker(self, job: Job, box: Box, uplink_mbps: float) -> str | None:
+        """Return None if no worker has credit for another upload of the job."""
+        # Within a site, a larger sum always pays for a handshake: it crosses the wide-area link.
+        router = self._find_site_router(box)
+        if router and (name := router.choose_worker(job, uplink_mbps)):
+            return name
+        if self._is_gateway_required(box):
+            return box.worker  # Its full gateway must not hold back the job at every other site.
+        return self._central_router.choose_worker(job, uplink_mbps, box.worker)
+
+    def choose_successor(self, box: Box, upload_bytes: int) -> str | None:
+        """A running lease needs only spool: its work is lost if it waits for other credits."""
+        router = self._find_site_router(box)
+        names = [*(router.pool if router else ())]
+        if not self._is_gateway_required(box):
+            names += self._central_router.pool
+        names.sort(key=lambda name: name != box.worker)
+        return next((name for name in names if self._ledger.has_spool(name, upload_bytes)), None)
+
+    def _find_site_router(self, box: Box) -> UploadRouter | None:
+        if self._site_routers and box.worker is not None:
+            return self._site_routers.get(self._state.workers[box.worker].info.site)
+        return None
+
+    def _is_gateway_required(self, box: Box) -> bool:
+        return self._state.gateway_sites.get(box.site, 1) > 1

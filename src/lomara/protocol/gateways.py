@@ -1,0 +1,42 @@
+"""How gateways are named and addressed, and the limits that they share with the leader."""
+
+import hashlib
+
+# Cluster seconds. A gateway's policy may hold an update this long at most.
+MAX_HOLD_SECONDS = 600.0
+MAX_SUM_SIZE = 256  # Updates in one sum of a gateway.
+MAX_GATEWAY_WORKER_COUNT = 64
+
+
+def format_gateway_address(site: str, address: str) -> str:
+    """Return `site@host:port`, which tells a box whose certificate to expect."""
+    return f"{site}@{address}"
+
+
+def split_gateway_address(address: str) -> tuple[str, str]:
+    """Return the site and host:port. The site is empty for an address of the cluster's nodes."""
+    site, _, host_and_port = address.rpartition("@")
+    return site, host_and_port
+
+
+def get_gateway_server_name(site: str) -> str:
+    """Return the only host name in the certificates of a site's gateways.
+
+    Site names differ in case and have characters that a host name may not, so it is a hash.
+    """
+    return f"{hashlib.sha256(site.encode()).hexdigest()[:32]}.gateway.invalid"
+
+
+def get_gateway_node_name(site: str, gateway: str) -> str:
+    """No node of the cluster has a slash in its name."""
+    return f"{site}/{gateway}"
+
+
+def get_worker_protocol_name(worker_index: int) -> str:
+    """Return the ALPN name that selects a worker's bulk port on its node's shared port."""
+    return f"lomara-worker-{worker_index}."
+
+
+def get_task_key(task: str, task_id: str) -> str:
+    """Identify a task to every gateway without naming it, unless it predates task IDs."""
+    return task_id or task
