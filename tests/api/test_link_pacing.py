@@ -5,7 +5,8 @@ import asyncio
 import msgspec
 
 from lomara.coordinator.links import WorkerLink
-from lomara.protocol.link import LINK_HEARTBEAT_SECONDS, OrderFrame, RevokeLease, get_frame_interval
+from lomara.protocol.link import LINK_HEARTBEAT_SECONDS, OrderFrame, RevokeLease
+from lomara.protocol.link_pacing import get_frame_interval
 
 
 class RecordingSocket:
@@ -17,8 +18,9 @@ class RecordingSocket:
 
 
 def test_only_a_large_cluster_is_paced_and_never_beyond_the_heartbeat():
-    assert get_frame_interval(3) == 0
-    assert 0 < get_frame_interval(24) < get_frame_interval(1000) == LINK_HEARTBEAT_SECONDS
+    assert get_frame_interval(3, 200) == 0
+    assert 0 < get_frame_interval(24, 0) < get_frame_interval(1000, 0) == LINK_HEARTBEAT_SECONDS
+    assert 0 < get_frame_interval(3, 1000) < get_frame_interval(3, 12_000) == LINK_HEARTBEAT_SECONDS
 
 
 async def test_postponed_orders_arrive_in_order_with_the_next_frame():

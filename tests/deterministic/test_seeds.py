@@ -26,5 +26,5 @@ def test_seed_replays_the_same_log():
 def test_seed_with_the_batching_of_a_large_cluster(seed, monkeypatch):
     """Grants are then decided during an append, and frames carry the orders of several batches."""
     monkeypatch.setattr(controller, "MAX_DECISIONS_PER_PLAN", 1)
-    monkeypatch.setattr(term, "get_frame_interval", lambda worker_count: LINK_HEARTBEAT_SECONDS)
+    monkeypatch.setattr(term, "get_frame_interval", lambda *counts: LINK_HEARTBEAT_SECONDS)
     run_seed(seed)

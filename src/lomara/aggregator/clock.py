@@ -3,7 +3,7 @@
 import asyncio
 import time
 
-_TICK_SECONDS = 0.05
+_TICK_SECONDS = 0.15
 _MAX_STEP_SECONDS = 0.2
 
 

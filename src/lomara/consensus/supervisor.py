@@ -147,7 +147,7 @@ class Supervisor:
                 await self._reconcile()
             except (EtcdError, LomaraError) as error:
                 logger.debug("retrying", extra={"error": str(error)})
-            await asyncio.sleep(0.1)
+            await asyncio.sleep(0.5 if self._is_voter and self._member.is_running else 0.1)
 
     async def _reconcile(self) -> None:
         if self._is_voter and self._member.is_running:

@@ -89,7 +89,7 @@ class Driver:
         try:
             return function(self.controller)
         finally:
-            await term.wait_for_commit()
+            await term.wait_for_commit(is_urgent=False)
 
     async def run(self) -> None:
         while True:

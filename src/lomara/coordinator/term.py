@@ -17,7 +17,7 @@ from lomara.leadership.controller import Controller
 from lomara.leadership.formats import encode_batch
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.identifiers import create_history_id
-from lomara.protocol.link import get_frame_interval
+from lomara.protocol.link_pacing import get_frame_interval
 
 # An idle leader appends this often, which is its heartbeat to followers and workers.
 BATCH_INTERVAL_SECONDS = 0.1
@@ -103,12 +103,17 @@ class Term:
             if wake or not self.is_active:
                 self._wakeup.set()
 
-    async def wait_for_commit(self) -> None:
-        """Return once everything that the controller has applied so far is committed."""
+    async def wait_for_commit(self, *, is_urgent: bool = True) -> None:
+        """Return once everything that the controller has applied so far is committed.
+
+        While batches are paced, only an urgent caller gets one early.
+        """
         if self.is_active:
             waiter = asyncio.get_running_loop().create_future()
             self._commit_waiters.append(waiter)
-            self._request_batch()
+            self._wakeup.set()
+            if is_urgent:
+                self._request_batch()
             if await waiter:
                 return
         raise LomaraError(
@@ -143,14 +148,15 @@ class Term:
                 link.close()
 
     async def _collect_reports(self, start_time: float) -> None:
-        """While the links are paced, so are the batches, unless a request or a backlog waits."""
+        """While the links are paced, so are the batches, unless a write or a backlog waits."""
         controller = self._controller
-        interval = get_frame_interval(len(controller.state.workers))
-        if interval and not (
-            self._commit_waiters or controller.has_more_decisions or self._is_batch_full()
-        ):
-            self._urgent_wakeup.clear()
+        interval = self._get_batch_interval()
+        if interval and not (controller.has_more_decisions or self._is_batch_full()):
             await _wait_for_event(self._urgent_wakeup, start_time + interval)
+
+    def _get_batch_interval(self) -> float:
+        workers = self._controller.state.workers.values()
+        return get_frame_interval(len(workers), sum(len(worker.boxes) for worker in workers))
 
     async def _plan_batch(self, deadline: float) -> None:
         """Plan at each wake-up, until something waits for the batch or the heartbeat is due.
@@ -227,11 +233,12 @@ class Term:
         batch = encode_batch(commands)
         self._batch_cpu_time = time.thread_time()
         self._batch_started.set()
+        self._urgent_wakeup.clear()
         wall_time = time.time()
 
         await self._append_while_planning(epoch, index, batch)
 
-        interval = FRAME_INTERVAL_TOLERANCE * get_frame_interval(len(state.workers))
+        interval = FRAME_INTERVAL_TOLERANCE * self._get_batch_interval()
         for link, committed_sequence, link_orders in deliveries:
             link.send_orders(batch_time, committed_sequence, link_orders, interval, wall_time)
         _resolve_waiters(self._commit_waiters[:waiter_count], committed=True)

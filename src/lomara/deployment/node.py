@@ -19,7 +19,7 @@ from lomara.consensus.membership import decode_cluster
 from lomara.consensus.messages import get_key
 from lomara.deployment.ports import find_listen_error
 from lomara.protocol.errors import LomaraError
-from lomara.runtime.children import ChildProcess, start_child, stop_children
+from lomara.runtime.children import ChildProcess, start_child, stop_children, wait_for_exit
 from lomara.runtime.process import run_process
 from lomara.runtime.toml import save_toml
 from lomara.security.expiry import NODE_REMEDY, list_expiry_warnings
@@ -47,8 +47,7 @@ class Service:
         delay = MIN_RESTART_DELAY_SECONDS
         while True:
             start_time = time.monotonic()
-            while self.process.poll() is None:
-                await asyncio.sleep(0.1)
+            await wait_for_exit(self.process)
             logger.error("%s exited with status %d", self._name, self.process.returncode)
             if time.monotonic() - start_time > MAX_RESTART_DELAY_SECONDS:
                 delay = MIN_RESTART_DELAY_SECONDS

@@ -1,6 +1,7 @@
 """Child processes that cannot outlive their parent."""
 
 import asyncio
+import contextlib
 import ctypes
 import os
 import signal
@@ -55,6 +56,22 @@ def get_group_options(cores: Collection[int]) -> dict[str, Any]:
     Linux can divide the CPU equally among sessions, so groups that share cores stay in this one.
     """
     return {"cores": cores, "process_group": 0} if cores else {"start_new_session": True}
+
+
+async def wait_for_exit(child: ChildProcess) -> None:
+    """Sleep until the kernel reports the exit, or poll if it has no pidfd (before Linux 5.3)."""
+    if child.poll() is None:
+        with contextlib.suppress(AttributeError, OSError):
+            descriptor = os.pidfd_open(child.pid)
+            loop, has_exited = asyncio.get_running_loop(), asyncio.Event()
+            try:
+                loop.add_reader(descriptor, has_exited.set)
+                await has_exited.wait()
+            finally:
+                loop.remove_reader(descriptor)
+                os.close(descriptor)
+    while child.poll() is None:
+        await asyncio.sleep(0.1)
 
 
 async def stop_children(children: Sequence[ChildProcess], timeout: float) -> None:
