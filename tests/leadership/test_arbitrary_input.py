@@ -208,13 +208,14 @@ def test_leader_survives_arbitrary_well_formed_input(seed):
     assert fuzzer.follower.state == fuzzer.leader.state
 
 
-def test_scheduler_failure_leaves_the_leader_able_to_commit(monkeypatch):
+def test_scheduler_failure_leaves_the_leader_able_to_commit(monkeypatch, caplog):
     """Term ends on any exception other than LomaraError."""
     fuzzer = Fuzzer(0)
     fuzzer.submit_task()
     monkeypatch.setattr(fuzzer.leader.scheduler, "plan", lambda: (1 / 0 for _ in range(1)))
-    with pytest.raises(LomaraError, match="the scheduler failed: ZeroDivisionError"):
-        fuzzer.leader.plan()
+    fuzzer.leader.plan()
+    assert fuzzer.leader.scheduler_guard.failure_count == 1
+    caplog.clear()
     fuzzer.follower.replay(fuzzer.leader.take_output()[0])
     assert fuzzer.follower.state == fuzzer.leader.state
 

@@ -326,7 +326,7 @@ def test_trainer_that_always_fails_is_retried_ever_more_slowly(monkeypatch):
 
 
 OBSTACLES = {
-    "0 hold dataset 'absent'": {"dataset": "absent"},
+    "0 offer dataset 'absent'": {"dataset": "absent"},
     "compute_units=9, but the boxes with dataset 'common' declare at most 4": {"compute_units": 9},
     "needs 236 s to download, train and upload, but": {"update_mb": 200},
     "min_updates=5 boxes, but only 2 can": {"dataset": "rare", "min_updates": 5},

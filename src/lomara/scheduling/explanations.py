@@ -1,8 +1,11 @@
 """Why a task can or cannot get leases, with the required and the available amounts."""
 
+from collections import Counter
+
 import numpy as np
 
 from lomara.protocol.api import ShareStatus
+from lomara.protocol.eligibility import find_unmet_condition, get_bundle_key, has_code, is_withdrawn
 from lomara.scheduling.drf import FloatArray, find_dominant_share
 from lomara.scheduling.fleet import FleetSnapshot
 from lomara.scheduling.jobs import JobState
@@ -52,12 +55,23 @@ def _describe_missing_offer(job: Requirements, fleet: FleetSnapshot) -> str:
     counts = np.bincount(fleet.group_indices, minlength=len(fleet.groups)).tolist()
     groups = list(zip(fleet.groups, counts, strict=True))
     dataset_count = sum(count for group, count in groups if spec.dataset in group.datasets)
-    trainer_count = sum(count for group, count in groups if spec.trainer in group.trainers)
+    code_count = sum(count for group, count in groups if has_code(group, spec))
+    code = f"have trainer {spec.trainer!r}"
+    if spec.bundle is not None:
+        code = (
+            f"may run bundle {get_bundle_key(spec.bundle)}, which needs the site's approval and "
+            f"[bundles] in the box's policy"
+        )
+    refusals: Counter[str] = Counter()
+    for group, count in groups:
+        if is_withdrawn(group, job.tenants, job.tasks):
+            refusals["have withdrawn from it"] += count
+        elif spec.dataset in group.datasets and (condition := find_unmet_condition(group, spec)):
+            refusals[f"cannot run it because {condition}"] += count
     return (
         f"none of {sum(counts)} boxes offers the task to tenant {spec.tenant!r}: "
-        f"{dataset_count} hold dataset {spec.dataset!r} and {trainer_count} have trainer "
-        f"{spec.trainer!r}"
-    )
+        f"{dataset_count} offer dataset {spec.dataset!r} and {code_count} {code}"
+    ) + "".join(f"; {count} {refusal}" for refusal, count in refusals.items() if count)
 
 
 def describe_share(job: JobState, fraction: float, capacity: FloatArray, now: float) -> ShareStatus:

@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING
 
 import numpy as np
 from msgspec import Struct
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from lomara.core.state import Box, Lease
@@ -146,7 +147,7 @@ class Fleet:
         self.indexed_boxes: list[BoxState] = []
         self.groups: list[BoxGroup] = []
         self.change_count = 0  # Joins, departures and changes of capacity.
-        self._groups_by_key: dict[tuple[object, ...], BoxGroup] = {}
+        self._groups_by_key: dict[Capacity, BoxGroup] = {}
         self._group_indices = array("q")
         self._uplinks = array("d")
         self._downlinks = array("d")
@@ -208,13 +209,7 @@ class Fleet:
         return np.flatnonzero(is_listed[np.array(self._group_indices)] & np.array(self._online))
 
     def _get_group(self, capacity: Capacity) -> BoxGroup:
-        key = (
-            capacity.slot_count,
-            capacity.compute_units,
-            capacity.datasets,
-            capacity.trainers,
-            capacity.tenants,
-        )
+        key = replace(capacity, uplink_mbps=0.0, downlink_mbps=0.0)
         group = self._groups_by_key.get(key)
         if group is None:
             group = self._groups_by_key[key] = BoxGroup(len(self.groups), capacity)

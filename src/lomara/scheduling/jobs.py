@@ -39,7 +39,9 @@ class JobState:
 
         # From the spec.
         spec = job.spec
-        self.requirements = Requirements(spec, job.tenants, job.download_bytes, job.upload_bytes)
+        self.requirements = Requirements(
+            spec, job.tenants, job.tasks, job.download_bytes, job.upload_bytes
+        )
         self.compute_units = spec.compute_units
         self.declared_uplink = spec.uplink_mbps or 0.0
         self.download_megabits = job.download_bytes * MEGABITS_PER_BYTE

@@ -6,6 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from lomara.protocol.box import Capacity
+from lomara.protocol.eligibility import is_job_offered
 from lomara.protocol.tasks import TaskSpec
 from lomara.protocol.values import BYTES_PER_MEGABIT
 from lomara.scheduling.drf import FloatArray
@@ -18,6 +19,7 @@ MEGABITS_PER_BYTE = 1 / BYTES_PER_MEGABIT
 class Requirements:
     spec: TaskSpec
     tenants: tuple[str, ...]
+    tasks: tuple[str, ...]
     download_bytes: int
     upload_bytes: int
 
@@ -27,12 +29,7 @@ class Requirements:
         return (self.spec.max_staleness + 1) * self.spec.round_seconds
 
     def is_offered_by(self, capacity: Capacity) -> bool:
-        """Return whether the box has the dataset and the trainer, and serves the tenants."""
-        return (
-            self.spec.dataset in capacity.datasets
-            and self.spec.trainer in capacity.trainers
-            and (capacity.tenants is None or all(name in capacity.tenants for name in self.tenants))
-        )
+        return is_job_offered(capacity, self.spec, self.tenants, self.tasks)
 
     def find_offering_boxes(self, fleet: FleetSnapshot) -> NDArray[np.bool_]:
         offered = np.array([self.is_offered_by(group) for group in fleet.groups], dtype=bool)

@@ -182,7 +182,9 @@ class Scheduler(StateObserver):
         self, spec: TaskSpec, download_bytes: int, upload_bytes: int
     ) -> list[str]:
         """Return why no known box, online or not, can run the task or reach its minimum."""
-        requirements = Requirements(spec, (spec.tenant,), download_bytes, upload_bytes)
+        requirements = Requirements(
+            spec, (spec.tenant,), (spec.name,), download_bytes, upload_bytes
+        )
         return find_obstacles(requirements, self._fleet.take_snapshot(include_offline=True))
 
     def _prepare(self, now: float) -> None:
@@ -363,7 +365,7 @@ class Scheduler(StateObserver):
         if (
             parent is not None
             and parent.is_pending
-            and set(tasks) < set(parent.job.tasks)
+            and set(tasks) <= set(parent.job.tasks)
             and all(name in self._state.tasks for name in parent.job.tasks)
         ):
             parts = self._divide_among_tasks(parent.job.tasks)
