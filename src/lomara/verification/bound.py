@@ -9,11 +9,12 @@ import math
 from collections import Counter
 from typing import NamedTuple
 
+import highspy
 import numpy as np
 
 from lomara.verification.box_classes import Partition
 from lomara.verification.eligibility import Eligibility, FloatArray, IntArray
-from lomara.verification.linear_program import ConstraintMatrix, solve_program
+from lomara.verification.linear_program import ConstraintMatrix, create_solver
 from lomara.verification.run import Run
 from lomara.verification.share import PROMISED_SHARE, TaskShare
 from lomara.verification.throughput import WARM_UP_SECONDS, TaskThroughput
@@ -23,6 +24,10 @@ _UPLINK_BIN_RATIO = 1.5
 _SLICE_FRACTIONS = np.array([0.03, 0.08, 0.16, 0.3, 0.5, 0.72, 1.0])
 # The logarithm is replaced by its tangents at these fractions of a task's highest possible rate.
 _TANGENT_POINTS = np.geomspace(1e-4, 1, 100)
+# With more pairs of a class and a demand, a task's limits per box hold only for its boxes together.
+# That is still an upper bound, and so many tasks rarely reach these limits.
+_MAX_LIMITED_PAIR_COUNT = 8000
+_OPTIMALITY_TOLERANCE = 1e-5
 
 
 class _Demand(NamedTuple):
@@ -122,13 +127,18 @@ class _Program:
         weights /= weights.sum()
         costs = np.zeros(self._matrix.column_count)
         costs[columns] = -weights
-        bounds = np.tile([0, np.inf], (len(costs), 1))
-        bounds[columns, 0] = -np.inf
+        lower_bounds = np.zeros(len(costs))
+        lower_bounds[columns] = -np.inf
         limits = np.concatenate(self._limits)
-        solution = solve_program(costs, self._matrix.build(), limits, bounds, "highs-ipm")
-        if solution is None:
+        solver = create_solver(costs, self._matrix.build(), limits, lower_bounds)
+        solver.setOptionValue("solver", "ipm")
+        solver.setOptionValue("ipm_optimality_tolerance", _OPTIMALITY_TOLERANCE)
+        solver.setOptionValue("run_crossover", "choose")  # Only if the result is imprecise.
+        solver.run()
+        if solver.getModelStatus() != highspy.HighsModelStatus.kOptimal:
             return None
-        return 3600 * math.exp(weights @ np.log([rate for _, rate in objectives]) - solution.cost)
+        cost = solver.getObjectiveValue()
+        return 3600 * math.exp(weights @ np.log([rate for _, rate in objectives]) - cost)
 
     def _add_rows(self, limits: FloatArray | list[float]) -> IntArray:
         self._limits.append(np.asarray(limits, float))
@@ -161,9 +171,11 @@ class _Program:
             matrix.add_entries(rows[labels, None], columns, size * demand.task_count * demand.usage)
         # A box holds one lease of the task at a time, and contributes once per version.
         box_counts = self._box_counts[labels]
-        matrix.add_entries(self._add_rows(box_counts)[:, None], columns, 1)
+        is_large = self._partition.class_count * len(self._demands) > _MAX_LIMITED_PAIR_COUNT
+        box_limits = box_counts.sum(keepdims=True) if is_large else box_counts
+        matrix.add_entries(self._add_rows(box_limits)[:, None], columns, 1)
         per_round = rates * task.round_seconds
-        matrix.add_entries(self._add_rows(box_counts)[:, None], columns, per_round)
+        matrix.add_entries(self._add_rows(box_limits)[:, None], columns, per_round)
         if task.max_leases is not None:
             matrix.add_entries(self._add_rows([task.max_leases]), columns, 1)
         least_slots = share * demand.entitled_slots * demand.family_size

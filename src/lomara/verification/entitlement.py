@@ -159,7 +159,7 @@ class EntitlementOracle:
             return -np.inf, np.zeros_like(step.is_rising)
         duals = solution.duals[self._level_rows] * step.is_rising
         # The solver can return the upper bound a rounding error short, with no binding row.
-        fraction = float(-solution.cost / length) if duals.max() > 0 else 1.0
+        fraction = float(solution.step / length) if duals.max() > 0 else 1.0
         return fraction, duals >= _LEAST_DUAL * duals.max()
 
 

@@ -1,27 +1,32 @@
 """Sparse linear programs: minimize `costs @ x` subject to `A @ x <= limits`."""
 
-from typing import NamedTuple
-
+import highspy
 import numpy as np
 from numpy.typing import ArrayLike
-from scipy.optimize import linprog
 from scipy.sparse import csr_array
 
 from lomara.verification.eligibility import FloatArray, IntArray
 
 
-class Solution(NamedTuple):
-    cost: float
-    duals: FloatArray  # Per row: how much the cost falls per unit of its limit.
-
-
-def solve_program(
-    costs: FloatArray, matrix: object, limits: FloatArray, bounds: FloatArray, method: str = "highs"
-) -> Solution | None:
-    """Return None if the program is infeasible. `bounds` has one (low, high) row per column."""
-    # The stubs of linprog omit sparse matrices.
-    result = linprog(costs, matrix, limits, bounds=bounds, method=method)  # type: ignore[call-overload]
-    return Solution(result.fun, -result.ineqlin.marginals) if result.success else None
+def create_solver(
+    costs: FloatArray,
+    matrix: "csr_array[np.float64, tuple[int, int]]",
+    limits: FloatArray,
+    lower_bounds: FloatArray,
+) -> highspy.Highs:
+    program, columns = highspy.HighsLp(), matrix.tocsc()
+    program.num_row_, program.num_col_ = matrix.shape
+    program.col_cost_ = costs
+    program.col_lower_, program.col_upper_ = lower_bounds, np.full(len(costs), np.inf)
+    program.row_lower_, program.row_upper_ = np.full(len(limits), -np.inf), limits
+    program.a_matrix_.start_ = columns.indptr.tolist()
+    program.a_matrix_.index_ = columns.indices.tolist()
+    program.a_matrix_.value_ = columns.data.tolist()
+    solver = highspy.Highs()  # type: ignore[no-untyped-call]
+    solver.setOptionValue("output_flag", False)
+    solver.setOptionValue("threads", 1)
+    solver.passModel(program)
+    return solver
 
 
 class ConstraintMatrix:

@@ -1,14 +1,21 @@
 """The oracle's linear program, which is solved many times with slightly different limits."""
 
+from typing import NamedTuple
+
 import highspy
 import numpy as np
 from scipy.sparse import csr_array
 
 from lomara.verification.eligibility import FloatArray, IntArray
-from lomara.verification.linear_program import Solution
+from lomara.verification.linear_program import create_solver
 
 _FEASIBILITY_TOLERANCE = 1e-7  # The solver's own.
 _STATUS = highspy.HighsModelStatus
+
+
+class Solution(NamedTuple):
+    step: float
+    duals: FloatArray  # Per row: how much the step grows per unit of its limit.
 
 
 class StepProgram:
@@ -27,21 +34,10 @@ class StepProgram:
         self._added_pairs = np.empty(0, np.int64)  # One per row after those of `matrix`.
         self._direction = np.zeros(self._row_count)
         self._limits = np.zeros(self._row_count)
-        program = highspy.HighsLp()
-        program.num_row_, program.num_col_ = self._row_count, self._step_column + 1
-        program.col_cost_ = np.append(np.zeros(self._step_column), -1.0)
-        program.col_lower_ = np.zeros(program.num_col_)
-        program.col_upper_ = np.full(program.num_col_, np.inf)
-        program.row_lower_ = np.full(self._row_count, -np.inf)
-        program.row_upper_ = self._limits
-        columns = matrix.tocsc()
-        program.a_matrix_.start_ = [*columns.indptr.tolist(), columns.nnz]
-        program.a_matrix_.index_ = columns.indices.tolist()
-        program.a_matrix_.value_ = columns.data.tolist()
-        self._solver = highspy.Highs()  # type: ignore[no-untyped-call]
-        self._solver.setOptionValue("output_flag", False)
-        self._solver.setOptionValue("threads", 1)
-        self._solver.passModel(program)
+        shape = (self._row_count, self._step_column + 1)
+        matrix = csr_array((matrix.data, matrix.indices, matrix.indptr), shape=shape)
+        costs = np.append(np.zeros(self._step_column), -1.0)
+        self._solver = create_solver(costs, matrix, self._limits, np.zeros(len(costs)))
 
     def set_upper_bounds(self, upper_bounds: FloatArray) -> None:
         """Bound the first columns. Call it before each series of steps."""
@@ -53,7 +49,7 @@ class StepProgram:
     def maximize_step(
         self, direction: FloatArray, limits: FloatArray, max_step: float
     ) -> Solution | None:
-        """Return None if no step is feasible, not even a negative one. The cost is -step."""
+        """Return None if no step is feasible, not even a negative one."""
         solver = self._solver
         for row in np.flatnonzero(direction != self._direction).tolist():
             solver.changeCoeff(row, self._step_column, direction[row])
@@ -65,7 +61,7 @@ class StepProgram:
             solution = solver.getSolution()
             values = np.array(solution.col_value)
             if not self._add_violated_rows(values):
-                return Solution(-values[-1], -np.array(solution.row_dual[: self._row_count]))
+                return Solution(values[-1], -np.array(solution.row_dual[: self._row_count]))
         return None
 
     def _run_solver(self) -> bool:
