@@ -73,6 +73,7 @@ drove it from one process. The protocol between supervisors had to be designed:
   act after its lock had passed on. The lock counts as free when the change that it names is visibly
   complete. The price: with five nodes, a node that dies inside its rejoin (under a second) blocks
   other rejoins until it returns or is removed. The status says so.
+  That price was too high: [a stalled change is now cancelled](membership-lock.md).
 - **etcd's `strict-reconfig-check` is off.** It refuses to add a learner while any member is down, so
   the first of two returning nodes would wait for the second while holding the lock that it needs.
 - **Bootstrap is a cold start from marked, empty disks.** A marker that comes back with a rollback is

@@ -28,7 +28,11 @@ class EtcdOutput:
     def get_exit_cause(self) -> str:
         """Call this after the process has exited."""
         self._thread.join(timeout=0.5)
-        return (self._first_plain_line or self._last_record or "no output")[:MAX_CAUSE_LENGTH]
+        cause = self._first_plain_line
+        # A logged panic is printed again as plain text, without its error.
+        if self._last_record.startswith(cause.removeprefix("panic: ")):
+            cause = self._last_record
+        return cause[:MAX_CAUSE_LENGTH] or "no output"
 
     def _forward_lines(self, stream: IO[bytes]) -> None:
         with stream:
