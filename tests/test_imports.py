@@ -29,6 +29,7 @@ LAYERS = (
     "trainer",
     "agent",
     "aggregator",
+    "gateway",
     "coordinator",
     "deployment",
     "verification",

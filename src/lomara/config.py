@@ -156,6 +156,8 @@ class NodeSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
     name: Name = "node"
     listen_host: Host = LOOPBACK_HOST
     listen_base_port: Port | None = None  # None: the node's public base_port.
+    # One more port, usually 443, through which gateways reach the coordinator and every worker.
+    shared_port: Port | None = None
     data_directory: str = "data"  # etcd's files and the blobs.
     spool_directory: str = "spool"  # Unacknowledged uploads; may be lost.
     # For the node, divided among its workers. None: a share of the disk's free space.
@@ -234,6 +236,11 @@ class NodeConfig:
     @property
     def listen_host(self) -> str:
         return self.settings.listen_host
+
+    def get_shared_address(self, node: NodeSpec) -> str:
+        """Return the shared port of `node` if it is that of this node, which may have none."""
+        port = self.settings.shared_port
+        return format_address(node.host, port) if port else ""
 
     def get_listen_port(self, offset: int) -> int:
         return (self.settings.listen_base_port or self.spec.base_port) + offset

@@ -26,6 +26,10 @@ def initialize_cluster(
         str, typer.Option(help="The address to bind; 0.0.0.0 for every interface.")
     ] = LOOPBACK_HOST,
     base_port: Annotated[int, typer.Option(help="The first port of a node's range.")] = 7400,
+    shared_port: Annotated[
+        int | None,
+        typer.Option(help="One more port, such as 443, for everything that gateways need."),
+    ] = None,
     etcd: Annotated[str | None, typer.Option(help="The etcd binary on each node.")] = None,
     time_scale: Annotated[float, typer.Option(help="Cluster seconds per real second.")] = 1.0,
     fleet: FleetOption = False,
@@ -42,7 +46,7 @@ def initialize_cluster(
                 f"--host {node.host} is unreachable with --listen {listen}; "
                 "pass --listen 0.0.0.0 to accept connections from other machines",
             )
-    settings = NodeSettings(listen_host=listen, etcd_binary=etcd)
+    settings = NodeSettings(listen_host=listen, etcd_binary=etcd, shared_port=shared_port)
     cluster = create_cluster(
         directory, nodes, time_scale=time_scale, with_fleet=fleet, settings=settings
     )

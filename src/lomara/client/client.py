@@ -15,6 +15,7 @@ from lomara.client.session import Response, Session, decode_reply
 from lomara.client.sites import Site
 from lomara.protocol import api, routes
 from lomara.protocol.errors import LomaraError
+from lomara.protocol.gateway_api import GatewayStatus
 from lomara.protocol.spec_encoding import convert_to_table
 from lomara.protocol.tasks import TaskSpec
 from lomara.protocol.validation import convert_table
@@ -74,6 +75,9 @@ class Client:
 
     def list_sites(self) -> list[api.SiteStatus]:
         return self.session.call(routes.LIST_SITES).sites
+
+    def list_gateways(self) -> list[GatewayStatus]:
+        return self.session.call(routes.LIST_GATEWAYS).gateways
 
     def get_site(self, name: str | None = None) -> Site:
         """Return the controls of a site, by default the site administrator's own."""

@@ -315,6 +315,10 @@ class ClusterState(Struct):
     def get_wall_time(self, cluster_time: float) -> float:
         return self.wall_time_origin + cluster_time / self.time_scale
 
+    def find_enrolled_site(self, name: str) -> str:
+        """Return the site of a box or a gateway, or an empty string."""
+        return self.enrolled_boxes.get(name) or self.enrolled_gateways.get(name, "")
+
     def list_node_workers(self) -> list[WorkerInfo]:
         """Return the live workers of the cluster's own nodes."""
         return [worker.info for worker in self.workers.values() if not worker.info.site]

@@ -7,7 +7,6 @@ import logging
 import os
 import struct
 import sys
-import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -19,8 +18,9 @@ from lomara.consensus.membership import decode_cluster
 from lomara.consensus.messages import get_key
 from lomara.deployment.ports import find_listen_error
 from lomara.protocol.errors import LomaraError
-from lomara.runtime.children import ChildProcess, start_child, stop_children, wait_for_exit
+from lomara.runtime.children import stop_children
 from lomara.runtime.process import run_process
+from lomara.runtime.services import Service
 from lomara.runtime.toml import save_toml
 from lomara.security.expiry import NODE_REMEDY, list_expiry_warnings
 
@@ -29,38 +29,16 @@ logger = logging.getLogger("lomara.deployment.node")
 LOCK_FILE_NAME = "node.lock"
 CLUSTER_POLL_SECONDS = 1.0
 EXPIRY_CHECK_SECONDS = 86_400.0
-MIN_RESTART_DELAY_SECONDS = 0.1
-MAX_RESTART_DELAY_SECONDS = 10.0
 STOP_TIMEOUT_SECONDS = 3.0
 _FILE_LOCK = struct.Struct("hhqqi")  # struct flock: type, whence, start, length, pid.
-
-
-class Service:
-    """A child process that is restarted whenever it exits."""
-
-    def __init__(self, module: str, *arguments: object) -> None:
-        self._command = [sys.executable, "-m", module, *map(str, arguments)]
-        self._name = " ".join(self._command[2:])
-        self.process: ChildProcess = start_child(self._command)
-
-    async def keep_running(self) -> None:
-        delay = MIN_RESTART_DELAY_SECONDS
-        while True:
-            start_time = time.monotonic()
-            await wait_for_exit(self.process)
-            logger.error("%s exited with status %d", self._name, self.process.returncode)
-            if time.monotonic() - start_time > MAX_RESTART_DELAY_SECONDS:
-                delay = MIN_RESTART_DELAY_SECONDS
-            await asyncio.sleep(delay)
-            delay = min(2 * delay, MAX_RESTART_DELAY_SECONDS)
-            self.process = start_child(self._command)
 
 
 async def serve_node(directory: Path) -> None:
     """Run until cancelled, or until the node is removed from the cluster."""
     config = load_node_config(directory)
     with _lock_node_directory(config.directory):
-        ports = map(config.get_listen_port, range(config.spec.port_count))
+        ports = [*map(config.get_listen_port, range(config.spec.port_count))]
+        ports += filter(None, [config.settings.shared_port])
         if listen_error := find_listen_error(config.listen_host, ports):
             raise LomaraError("conflict", listen_error)
         config.credentials.create_client_context()  # Names an expired certificate at once.
@@ -71,6 +49,8 @@ async def serve_node(directory: Path) -> None:
             servers.append(Service("lomara.coordinator.server", config.directory))
         for index in config.spec.worker_indexes:
             servers.append(Service("lomara.aggregator.worker", config.directory, index))
+        if config.settings.shared_port:
+            servers.append(Service("lomara.deployment.shared_port", config.directory))
         logger.info("started", extra={"node": config.name, "roles": config.spec.roles})
         try:
             async with asyncio.TaskGroup() as group:

@@ -22,8 +22,7 @@ _MIN_CREDIT = 1e-3
 def is_box_of_site(state: ClusterState, box_name: str, site: str) -> bool:
     """A name that no site has enrolled or connected yet may be any site's."""
     box = state.boxes.get(box_name)
-    owner = state.enrolled_boxes.get(box_name) or state.enrolled_gateways.get(box_name)
-    return (owner or (box.site if box else site)) == site
+    return (state.find_enrolled_site(box_name) or (box.site if box else site)) == site
 
 
 def filter_frame(

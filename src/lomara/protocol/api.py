@@ -7,6 +7,7 @@ from typing import Annotated, Any, Literal
 
 from msgspec import Meta, Struct
 
+from lomara.protocol.box import SiteGateways
 from lomara.protocol.errors import ErrorCode
 from lomara.protocol.tasks import TaskSpec, TaskStatus
 from lomara.protocol.values import Digest, IntegerChanges, Name, NonNegativeInt, PositiveFloat
@@ -68,7 +69,9 @@ class Health(Struct):
 
 class Endpoints(Struct):
     control_addresses: list[str]
-    coordinator_addresses: tuple[str, ...] = ()
+    coordinator_addresses: tuple[str, ...] = ()  # For a gateway: shared ports, where they exist.
+    gateways: dict[str, SiteGateways] = {}  # By site: those that the caller may use.
+    gateway_authority: str = ""  # The CA of gateways' certificates, in PEM.
 
 
 class WorkerStatus(Struct):
@@ -368,10 +371,11 @@ class SiteTokenResponse(Struct):
     expiry_wall_time: float
 
 
-class EnrolRequest(Request):
+class EnrolRequest(Request, omit_defaults=True):
     secret: Annotated[str, Meta(max_length=256)]  # SiteToken.secret
-    box: Name
+    box: Name  # Or the gateway's name.
     certificate_request: CertificateRequestPem
+    role: Literal["box", "gateway"] = "box"
 
 
 class RenewRequest(Request):

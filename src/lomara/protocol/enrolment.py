@@ -14,6 +14,7 @@ class SiteToken(msgspec.Struct, frozen=True):
     coordinators: list[str]  # host:port
     authority: str  # The node CA's certificate in PEM: the only trust anchor for coordinators.
     secret: str
+    shared_addresses: tuple[str, ...] = ()  # The coordinators, as gateways reach them.
 
 
 def encode_site_token(token: SiteToken) -> str:

@@ -1,6 +1,10 @@
 """How gateways are named and addressed, and the limits that they share with the leader."""
 
 import hashlib
+from collections import defaultdict
+from collections.abc import Iterable
+
+from lomara.protocol.box import SiteGateways
 
 # Cluster seconds. A gateway's policy may hold an update this long at most.
 MAX_HOLD_SECONDS = 600.0
@@ -17,6 +21,18 @@ def split_gateway_address(address: str) -> tuple[str, str]:
     """Return the site and host:port. The site is empty for an address of the cluster's nodes."""
     site, _, host_and_port = address.rpartition("@")
     return site, host_and_port
+
+
+def group_gateways(
+    control_addresses: Iterable[str], min_sum_sizes: dict[str, int]
+) -> dict[str, SiteGateways]:
+    """Return the live workers of each site of min_sum_sizes, which may be none."""
+    addresses = defaultdict(list)
+    for address in control_addresses:
+        addresses[split_gateway_address(address)[0]].append(address)
+    return {
+        site: SiteGateways(tuple(addresses[site]), size) for site, size in min_sum_sizes.items()
+    }
 
 
 def get_gateway_server_name(site: str) -> str:

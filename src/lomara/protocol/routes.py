@@ -4,7 +4,7 @@ from dataclasses import dataclass
 from typing import Generic, Literal, TypeVar
 from urllib.parse import quote
 
-from lomara.protocol import api, site_api
+from lomara.protocol import api, gateway_api, site_api
 from lomara.protocol.tasks import TaskSpec
 
 ResponseT_co = TypeVar("ResponseT_co", covariant=True)
@@ -16,7 +16,7 @@ SITE_ADMINS = OPERATORS | {"site_admin"}  # A site administrator is confined to 
 MONITORS = OPERATORS | {"monitor"}
 TASK_READERS = RESEARCHERS | MONITORS
 USERS = TASK_READERS | SITE_ADMINS
-CLIENTS = USERS | {"box", "fleet"}
+CLIENTS = USERS | {"box", "gateway", "fleet"}
 EVERYONE = CLIENTS | {"node", ANONYMOUS}
 
 
@@ -60,6 +60,12 @@ GET_STATUS = Route(
 LIST_SITES = Route(
     "list_sites", "GET", "/v1/sites", USERS, api.SiteList,
     "List each site's boxes and participation.")
+LIST_GATEWAYS = Route(
+    "list_gateways", "GET", "/v1/gateways", MONITORS | SITE_ADMINS, gateway_api.GatewayList,
+    "List the gateways, or those of a site administrator's site.")
+GET_GATEWAY_SETTINGS = Route(
+    "get_gateway_settings", "GET", "/v1/gateway-settings", frozenset({"gateway"}),
+    gateway_api.GatewaySettings, "Get what the calling gateway needs to serve its site's boxes.")
 DRAIN_NODE = Route(
     "drain_node", "PUT", "/v1/nodes/{node}/drain", OPERATORS, api.Empty,
     "Move boxes and blobs off a node, or stop doing so.", api.DrainRequest)
@@ -173,7 +179,7 @@ DELETE_SITE_TOKENS = Route(
     "Invalidate every token of a site. Enrolled boxes are unaffected.")
 ENROL_BOX = Route(
     "enrol_box", "POST", "/v1/enrol", EVERYONE, api.IssuedCertificate,
-    "Exchange a site token's secret and a CSR for a box certificate.", api.EnrolRequest)
+    "Exchange a site token's secret and a CSR for a certificate.", api.EnrolRequest)
 RENEW_CERTIFICATE = Route(
     "renew_certificate", "POST", "/v1/renew", CLIENTS, api.IssuedCertificate,
     "Get a new certificate for the caller's identity.", api.RenewRequest)

@@ -37,7 +37,7 @@ def summarize_cluster(controller: Controller, node: NodeConfig) -> api.ClusterSt
             blob_bytes[name] += blob.size
     under_replicated = find_under_replicated(state)
     lost_count = sum(not blob.copies for blob in under_replicated)
-    worker_counts = Counter(worker.info.node for worker in state.workers.values())
+    worker_counts = Counter(info.node for info in state.list_node_workers())
     advice = _list_storage_advice(state, len(worker_counts.keys() - draining_nodes), lost_count)
     if server_limit:
         advice.append(f"The servers limit the fleet: {_LIMIT_ADVICE[server_limit]}")
@@ -64,6 +64,7 @@ def summarize_cluster(controller: Controller, node: NodeConfig) -> api.ClusterSt
         workers=[
             _describe_worker(worker, controller.credits.accounts[name])
             for name, worker in sorted(state.workers.items())
+            if not worker.info.site
         ],
         box_count=len(state.boxes),
         online_box_count=sum(len(worker.boxes) for worker in state.workers.values()),

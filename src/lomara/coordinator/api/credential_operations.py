@@ -9,6 +9,7 @@ from functools import cache
 from msgspec.structs import replace
 
 from lomara.coordinator.api.calls import Action, Call, Change, Query
+from lomara.coordinator.api.gateway_operations import list_shared_addresses
 from lomara.coordinator.api.known_names import check_user_exists, describe_user
 from lomara.coordinator.api.site_operations import check_site_exists
 from lomara.core.commands import AddEnrolmentToken, Command, EnrolBox, SetRevoked, SetSiteRules
@@ -66,6 +67,7 @@ def create_site_token(call: Call) -> Change:
         coordinators=list(call.node.cluster.coordinator_addresses),
         authority=call.node.credentials.authority_path.read_text(),
         secret=secrets.token_urlsafe(32),
+        shared_addresses=list_shared_addresses(call.state, call.node),
     )
     return Change(
         [AddEnrolmentToken(_hash_secret(token.secret), EnrolmentToken(site, expiry), now)],
@@ -94,19 +96,19 @@ def enrol_box(call: Call) -> Change:
         raise LomaraError(
             "unauthenticated", "the site token has expired or is unknown; ask for a new one"
         )
-    identity = Identity("box", request.box, token.site)
+    identity = Identity(request.role, request.box, token.site)
     issued = _sign_request(call, request.certificate_request, identity, BOX_LIFETIME)
     return Change(
-        [EnrolBox(request.box, token.site)],
+        [EnrolBox(request.box, token.site, is_gateway=request.role == "gateway")],
         request.box,
-        f"site={token.site} serial={issued.serial} token={token_digest[:12]}",
+        f"role={request.role} site={token.site} serial={issued.serial} token={token_digest[:12]}",
         issued,
     )
 
 
 def renew_certificate(call: Call) -> Change:
     identity, request = call.identity, call.decode_body(api.RenewRequest)
-    lifetime = BOX_LIFETIME if identity.role == "box" else USER_LIFETIME
+    lifetime = BOX_LIFETIME if identity.role in ("box", "gateway") else USER_LIFETIME
     issued = _sign_request(call, request.certificate_request, identity, lifetime)
     detail = f"serial={issued.serial} previous_serial={identity.serial}"
     return Change([], identity.name, detail, issued, is_audited=identity.role != "box")
@@ -125,8 +127,10 @@ def set_revocation(call: Call) -> Change:
     kind, name = request.kind, request.name
     if identity.role == "site_admin":
         if kind != "box":
-            raise LomaraError("forbidden", "a site administrator may act only on boxes")
-        call.check_site(call.state.enrolled_boxes.get(name, ""))
+            raise LomaraError(
+                "forbidden", "a site administrator may act only on boxes and gateways"
+            )
+        call.check_site(call.state.find_enrolled_site(name))
     if kind == "serial":
         # Other tools print serials in upper case or with leading zeros, which would never match.
         try:
@@ -141,7 +145,9 @@ def set_revocation(call: Call) -> Change:
             check_site_exists(call.state, name, advice)
         elif kind == "user":
             check_user_exists(call.state, name)
-        elif kind == "box" and not (name in call.state.enrolled_boxes or name in call.state.boxes):
+        elif kind == "box" and not (
+            call.state.find_enrolled_site(name) or name in call.state.boxes
+        ):
             raise LomaraError("not_found", f"box {name!r} has not enrolled; {advice}")
     commands = _record_revoking_site(call, name, request.revoked) if kind == "box" else []
     commands.append(SetRevoked(kind, name, request.revoked))
@@ -150,7 +156,7 @@ def set_revocation(call: Call) -> Change:
 
 def _record_revoking_site(call: Call, box: str, revoked: bool) -> list[Command]:
     """A site's administrator may reinstate only the boxes that the site revoked itself."""
-    state, site = call.state, call.state.enrolled_boxes.get(box, "")
+    state, site = call.state, call.state.find_enrolled_site(box)
     rules = get_site_rules(state, site)
     names = tuple(name for name in rules.revoked_boxes if name != box)
     if call.identity.role == "site_admin":

@@ -14,12 +14,14 @@ from lomara.coordinator.api import cluster_operations
 from lomara.coordinator.api.access import can_access_site, can_access_tenant, check_revocation
 from lomara.coordinator.api.calls import Envelope, list_accessible_tasks
 from lomara.coordinator.api.gateway import LeaderGateway
+from lomara.coordinator.api.gateway_operations import list_shared_addresses
 from lomara.coordinator.api.requests import decode_query
 from lomara.coordinator.dashboard.history import ShareRecorder, ShareSample
 from lomara.coordinator.dashboard.sites import SiteCounter
 from lomara.coordinator.driver import Driver
 from lomara.protocol import api
 from lomara.protocol.errors import RETRYABLE_CODES, LomaraError
+from lomara.protocol.gateways import group_gateways
 from lomara.security.expiry import NODE_REMEDY, describe_expiry, read_expiry_time
 from lomara.security.identity import Identity
 
@@ -77,13 +79,25 @@ class LocalHandlers:
     async def get_endpoints(self, request: web.Request, identity: Identity | None) -> api.Endpoints:
         self._gateway.get_leader()  # Without a quorum, the box must ask another coordinator.
         state = self._driver.controller.state
-        workers = [worker.info for worker in state.workers.values()]
         addresses = [
-            info.control_address for info in workers if info.node not in state.draining_nodes
+            info.control_address
+            for info in state.list_node_workers()
+            if info.node not in state.draining_nodes
         ]
         if not addresses:
             raise LomaraError("unavailable", "no aggregator worker is live")
-        return api.Endpoints(addresses, self._node.cluster.coordinator_addresses)
+        assert identity is not None
+        cluster = self._node.cluster
+        if identity.role == "gateway":
+            return api.Endpoints(addresses, list_shared_addresses(state, self._node))
+        sites = {
+            site: size
+            for site, size in state.gateway_sites.items()
+            if identity.role == "fleet" or (identity.role, identity.scope) == ("box", site)
+        }
+        gateways = group_gateways((x.info.control_address for x in state.workers.values()), sites)
+        authority = self._node.credentials.client_authority_path.read_text() if gateways else ""
+        return api.Endpoints(addresses, cluster.coordinator_addresses, gateways, authority)
 
     async def list_sites(self, request: web.Request, identity: Identity | None) -> api.SiteList:
         assert identity is not None

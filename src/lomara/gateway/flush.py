@@ -1,0 +1,93 @@
+"""The deadlines of a gateway's sums: as few as the hold time allows, and in time for the round."""
+
+import math
+
+import xxhash
+
+from lomara.aggregator.flush import FlushRule
+from lomara.aggregator.tickets import Ticket
+from lomara.protocol.gateways import MAX_HOLD_SECONDS, get_task_key
+from lomara.protocol.link import RoundDeadline
+
+# Sites send a round's last sums at different times, within the time that one takes at this rate
+# in cluster seconds, and within this fraction of the interval between two sums.
+SPREAD_BYTES_PER_SECOND = 2.5e6
+MAX_SPREAD_FRACTION = 0.5
+# Real time. A sum is sent this many times its job's recent delivery time before it is needed.
+DELIVERY_MARGIN_FACTOR = 1.5
+MIN_DELIVERY_SECONDS = 1.0
+INITIAL_BYTES_PER_SECOND = 25e6
+_DELIVERY_DECAY = 0.75
+
+
+def get_site_phase(site: str, job: str) -> float:
+    """Return a number in [0, 1) that is independent for each site and job."""
+    return xxhash.xxh3_64_intdigest(f"{site} {job}".encode()) / 2**64
+
+
+def compute_send_time(
+    now: float,
+    deadline: RoundDeadline,
+    base_version: int,
+    hold_seconds: float,
+    *,
+    delivery_seconds: float,
+    spread_seconds: float,
+    phase: float,
+) -> float:
+    """Return when to send an update that arrives at `now`. Times are cluster seconds.
+
+    The send times divide each round evenly, and the last is early enough for the round. An update
+    that arrives after it waits for the next round, unless that one would refuse it.
+    """
+    if deadline.due_time <= now or not hold_seconds:
+        return now
+    period = deadline.round_seconds / math.ceil(deadline.round_seconds / hold_seconds)
+    final_time = deadline.due_time - delivery_seconds
+    last_time = final_time - phase * min(spread_seconds, MAX_SPREAD_FRACTION * period)
+    send_time = last_time + math.ceil((now - last_time) / period) * period
+    if deadline.is_final or base_version <= deadline.min_base_version:
+        return max(now, min(send_time, final_time))
+    return send_time
+
+
+class GatewayFlushRule(FlushRule):
+    """The leader keeps `deadlines` current, because a hold can outlast a round."""
+
+    def __init__(self, site: str, time_scale: float, hold_seconds: float) -> None:
+        super().__init__(time_scale, hold_seconds)
+        self.deadlines: dict[str, RoundDeadline] = {}
+        self._site = site
+        self._delivery_seconds: dict[str, float] = {}  # Real seconds, by job.
+
+    def record_delivery(self, job: str, real_seconds: float) -> None:
+        """real_seconds is from a batch's start until its sum is stored."""
+        previous_seconds = self._delivery_seconds.get(job, 0.0)
+        self._delivery_seconds[job] = max(real_seconds, _DELIVERY_DECAY * previous_seconds)
+
+    def get_hold_seconds(self, ticket: Ticket, now: float, waiting_count: int) -> float:
+        size = ticket.model.size
+        real_seconds = self._delivery_seconds.get(ticket.job, size / INITIAL_BYTES_PER_SECOND)
+        real_seconds = max(MIN_DELIVERY_SECONDS, DELIVERY_MARGIN_FACTOR * real_seconds)
+        send_times = (
+            compute_send_time(
+                now,
+                deadline,
+                ticket.base_version,
+                self._max_hold_seconds,
+                delivery_seconds=real_seconds * self._time_scale,
+                spread_seconds=size / SPREAD_BYTES_PER_SECOND,
+                phase=get_site_phase(self._site, ticket.job),
+            )
+            for deadline in self._list_deadlines(ticket)
+        )
+        return min(send_times, default=now) - now
+
+    def is_abandoned(self, ticket: Ticket, now: float) -> bool:
+        return not self._list_deadlines(ticket) or now > ticket.deadline + MAX_HOLD_SECONDS
+
+    def _list_deadlines(self, ticket: Ticket) -> list[RoundDeadline]:
+        """Return those of the open rounds that accept the update. A split can leave several."""
+        keys = map(get_task_key, ticket.tasks, ticket.task_ids)
+        deadlines = filter(None, map(self.deadlines.get, keys))
+        return [item for item in deadlines if ticket.base_version >= item.min_base_version]

@@ -1,0 +1,107 @@
+"""A gateway's policy file, and the layout of its state directory."""
+
+import socket
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct
+
+from lomara.config import Host, Port
+from lomara.protocol.addresses import parse_address
+from lomara.protocol.errors import LomaraError
+from lomara.protocol.gateways import MAX_GATEWAY_WORKER_COUNT, MAX_HOLD_SECONDS
+from lomara.protocol.values import PositiveInt
+from lomara.runtime.paths import expand_path
+from lomara.runtime.toml import load_toml
+from lomara.security.credentials import Credentials
+from lomara.transport.proxies import parse_proxy
+
+DEFAULT_HOLD_SECONDS = 150.0  # journal/gateways.md compares hold times.
+
+
+class GatewayPolicy(Struct, kw_only=True, forbid_unknown_fields=True):
+    """Relative paths start at the file's directory."""
+
+    format_version: Literal[1] = 1
+    state_directory: str = "lomara-gateway"
+    # Where the site's boxes reach this machine. None: the address that it dials out from.
+    host: Host | None = None
+    listen_host: Host | None = None  # None: host.
+    base_port: Port = 7500  # Each worker listens on two consecutive ports.
+    worker_count: Annotated[int, Meta(ge=1, le=MAX_GATEWAY_WORKER_COUNT)] = 1
+    proxy: str | None = None  # An HTTP CONNECT proxy for every connection to the cluster.
+    min_sum_size: Annotated[int, Meta(ge=1, le=64)] = 1  # Distinct boxes in each sum that leaves.
+    hold_seconds: Annotated[float, Meta(ge=0, le=MAX_HOLD_SECONDS)] = DEFAULT_HOLD_SECONDS
+    spool_budget_mb: PositiveInt | None = None  # None: a share of the disk's free space.
+    memory_budget_mb: PositiveInt = 2_000  # For each worker.
+
+    def __post_init__(self) -> None:
+        if self.ports[-1] > 65535:
+            raise ValueError(f"Expected ports up to 65535, but the workers need {self.ports[-1]}")
+
+    @property
+    def ports(self) -> range:
+        """Each worker's control port, followed by its bulk port."""
+        return range(self.base_port, self.base_port + 2 * self.worker_count)
+
+
+@dataclass(frozen=True)
+class GatewayDirectory:
+    path: Path
+
+    @property
+    def credentials(self) -> Credentials:
+        return Credentials(self.path / "identity")
+
+    @property
+    def effective_policy_path(self) -> Path:
+        """The policy that the running workers use, with every default resolved."""
+        return self.path / "effective-policy.toml"
+
+    @property
+    def model_directory(self) -> Path:
+        return self.path / "models"
+
+    @property
+    def held_directory(self) -> Path:
+        return self.path / "held"
+
+    def get_spool_directory(self, worker_index: int) -> Path:
+        return self.path / "spool" / f"worker-{worker_index}"
+
+    def get_egress_log_path(self, process_name: str) -> Path:
+        return self.path / f"egress-{process_name}.jsonl"
+
+
+def load_gateway_policy(path: Path | None) -> GatewayPolicy:
+    """Without a file, every key has its default."""
+    policy = load_toml(path, GatewayPolicy) if path else GatewayPolicy()
+    base_directory = path.absolute().parent if path else Path.cwd()
+    try:
+        policy.state_directory = str(expand_path(policy.state_directory, base_directory))
+        if policy.proxy is not None:
+            parse_proxy(policy.proxy, "proxy")
+    except LomaraError as error:
+        raise LomaraError("invalid", f"{path}: {error.message}") from None
+    return policy
+
+
+def find_source_host(policy: GatewayPolicy, coordinator_address: str) -> str:
+    """Return this machine's address on the route to the cluster. Nothing is sent."""
+    host: str | None
+    port: int | None
+    if policy.proxy is None:
+        host, port = parse_address(coordinator_address)
+    else:
+        url = parse_proxy(policy.proxy, "proxy").url
+        host, port = url.raw_host, url.port
+    try:
+        family, kind, _, _, address = socket.getaddrinfo(host, port, type=socket.SOCK_DGRAM)[0]
+        with socket.socket(family, kind) as probe:
+            probe.connect(address)
+            return str(probe.getsockname()[0])
+    except OSError as error:
+        raise LomaraError(
+            "unavailable", f"no route to {host} ({error}); set `host` in the gateway's policy"
+        ) from error

@@ -1,0 +1,34 @@
+"""Servers that run as child processes."""
+
+import asyncio
+import logging
+import sys
+import time
+
+from lomara.runtime.children import ChildProcess, start_child, wait_for_exit
+
+logger = logging.getLogger(__name__)
+
+MIN_RESTART_DELAY_SECONDS = 0.1
+MAX_RESTART_DELAY_SECONDS = 10.0
+
+
+class Service:
+    """A child process that is restarted whenever it exits."""
+
+    def __init__(self, module: str, *arguments: object) -> None:
+        self._command = [sys.executable, "-m", module, *map(str, arguments)]
+        self._name = " ".join(self._command[2:])
+        self.process: ChildProcess = start_child(self._command)
+
+    async def keep_running(self) -> None:
+        delay = MIN_RESTART_DELAY_SECONDS
+        while True:
+            start_time = time.monotonic()
+            await wait_for_exit(self.process)
+            logger.error("%s exited with status %d", self._name, self.process.returncode)
+            if time.monotonic() - start_time > MAX_RESTART_DELAY_SECONDS:
+                delay = MIN_RESTART_DELAY_SECONDS
+            await asyncio.sleep(delay)
+            delay = min(2 * delay, MAX_RESTART_DELAY_SECONDS)
+            self.process = start_child(self._command)
