@@ -65,7 +65,7 @@ async def start_synthetic_cluster(box_count, task_count):
     snapshots.SNAPSHOT_INTERVAL_SECONDS = 1e9
     with tempfile.TemporaryDirectory() as directory:
         async with start_api_cluster(Path(directory)) as cluster:
-            driver.TAKEOVER_SECONDS = 1e9
+            driver.TakeoverTimeout.get_seconds = lambda *_: 1e9
             for index in range(task_count):
                 spec = create_spec(f"task{index}", tenant=f"tenant{index // 4}", round_seconds=3600)
                 await cluster.submit(spec)

@@ -47,6 +47,9 @@ class MockWorker(worker.VirtualWorker):
         for report in self._stored_sums.values():
             self.link.send_report(report)
 
+    def get_credits(self):
+        return None
+
     def get_merging_round_ids(self):
         return ()
 

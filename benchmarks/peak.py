@@ -110,6 +110,7 @@ def summarize_run(
         "receipts_per_real_second": receipt_count / (end_time - WARM_UP_SECONDS) * time_scale,
         "acknowledged_fraction": np.mean(online),
         "max_publish_lag": max(lags, default=None),
+        "max_publish_lag_real_seconds": max(lags, default=0.0) / time_scale,
         "useful_shares": np.percentile(shares, [0, 50, 100]).round(3).tolist(),
         "limited_fraction": len(limited_times) / len(limits),
         "broken": [name for name, item in report.promises.items() if item.verdict == "broken"],

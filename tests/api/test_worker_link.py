@@ -23,6 +23,9 @@ class LinkedWorker:
     def on_link_opened(self, is_new_session):
         self.is_new_session_by_link.append(is_new_session)
 
+    def get_credits(self):
+        return None
+
     def get_merging_round_ids(self):
         return ()
 
@@ -45,7 +48,7 @@ async def worker(api_cluster):
 
 async def test_worker_keeps_its_quorum_through_a_slow_failover(api_cluster, worker, monkeypatch):
     """Without a quorum it would close its boxes' connections."""
-    monkeypatch.setattr(driver, "TAKEOVER_SECONDS", NO_QUORUM_SECONDS + 1)
+    monkeypatch.setattr(driver.TakeoverTimeout, "get_seconds", lambda *_: NO_QUORUM_SECONDS + 1)
     start_time = time.monotonic()
     api_cluster.logs[api_cluster.leader].is_paused = True
 
