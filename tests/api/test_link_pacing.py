@@ -30,6 +30,6 @@ async def test_postponed_orders_arrive_in_order_with_the_next_frame():
         link.send_orders(float(index), index, [order], interval=3600)
     link.send_orders(3.0, 3, [], interval=0)
 
-    assert await socket.frames.get() == OrderFrame("session", 0.0, 0, orders[:1])
+    assert await socket.frames.get() == OrderFrame("session", 0.0, 0, orders[:1], interval=3600)
     assert await socket.frames.get() == OrderFrame("session", 3.0, 3, orders[1:])
     link.close()

@@ -25,6 +25,7 @@ from lomara.protocol.box import (
     Evaluation,
     Grant,
     Hello,
+    NoAnswer,
     Receipt,
     Rejection,
     Release,
@@ -50,6 +51,7 @@ _RESOLVE_INTERVAL_SECONDS = 2.0
 # A connection that ends sooner counts as a failure, as when two agents share one identity.
 _STABLE_CONNECTION_SECONDS = 10.0
 
+_ECHO_TIMEOUT_FRACTION = 0.8  # Of the interval between heartbeats.
 _RECENT_LEASE_COUNT = 16
 _CONNECTION_ERRORS = (OSError, aiohttp.ClientError, LomaraError)
 
@@ -170,6 +172,7 @@ class Box:
             finally:
                 was_welcomed = self.connected.is_set()
                 self.connected.clear()
+                self.transfers.set_answering_address(None)
                 self.reconnect()
                 self._connection = None
                 self._deferred_messages.clear()
@@ -204,11 +207,14 @@ class Box:
         self._write_message(connection, hello)
         # A Welcome is slow when many boxes join. Giving up would add to the leader's backlog, so
         # the box waits as long as the worker answers heartbeats.
-        connection.start_heartbeats(_JOINING_HEARTBEAT_SECONDS)
+        connection.start_heartbeats(_JOINING_HEARTBEAT_SECONDS, 3 * _JOINING_HEARTBEAT_SECONDS)
         async with asyncio.timeout(_WELCOME_TIMEOUT_SECONDS):
             while not isinstance(welcome := await connection.receive_message(), Welcome):
                 pass
-        connection.start_heartbeats(welcome.heartbeat_seconds / welcome.time_scale)
+        interval_seconds = welcome.heartbeat_seconds / welcome.time_scale
+        connection.start_heartbeats(interval_seconds, _ECHO_TIMEOUT_FRACTION * interval_seconds)
+        if welcome.answers_on_control:
+            self.transfers.set_answering_address(welcome.bulk_address)
         self._connector.control_addresses = welcome.control_addresses or [address]
         self._context.time_scale = welcome.time_scale
         self._context.home_bulk_address = welcome.bulk_address
@@ -227,7 +233,10 @@ class Box:
             elif isinstance(message, Revoke):
                 self._handle_revocation(message.lease)
             elif isinstance(message, Receipt | Rejection):
+                self.transfers.deliver_answer(message.lease, message)
                 self._handle_answer(message)
+            elif isinstance(message, NoAnswer):
+                self.transfers.deliver_answer(message.lease, None)
 
     def _send_message(self, message: BoxMessage) -> None:
         """Drop the message while there is no connection: the next Hello supersedes it."""

@@ -12,9 +12,8 @@ from lomara.protocol.box import Heartbeat, WorkerMessage
 from lomara.transport.stream import SocketStream
 from lomara.transport.websocket import WebSocket
 
-_MIN_SILENT_INTERVAL_COUNT = 3
 _MIN_SILENCE_SECONDS = 3.0  # Real seconds, so that accelerated runs tolerate a busy worker.
-_PROBE_INTERVAL_SECONDS = 1.0  # Real seconds.
+_PROBE_INTERVAL_SECONDS = 1.0  # Real seconds between two ticks, at most.
 _MAX_MESSAGE_BYTES = 4 * 1024 * 1024
 
 encode_message = msgspec.json.Encoder().encode
@@ -24,11 +23,15 @@ _HEARTBEAT = encode_message(Heartbeat())
 
 class _Schedule(NamedTuple):
     address: str
-    interval_seconds: float
+    tick_seconds: float
+
+
+def _count_ticks(schedule: _Schedule, timeout_seconds: float) -> int:
+    return max(1, math.ceil(max(timeout_seconds, _MIN_SILENCE_SECONDS) / schedule.tick_seconds))
 
 
 class HeartbeatTimers:
-    """One timer serves all of a process's connections with the same worker and interval."""
+    """One timer serves all of a process's connections with the same worker and tick."""
 
     def __init__(self) -> None:
         self._groups: dict[_Schedule, set[ControlConnection]] = {}
@@ -37,22 +40,20 @@ class HeartbeatTimers:
         if schedule not in self._groups:
             self._groups[schedule] = set()
             # The random phase keeps boxes that connected together from sending together.
-            delay = random.uniform(0, schedule.interval_seconds)
-            asyncio.get_running_loop().call_later(delay, self._send_heartbeats, schedule)
+            delay = random.uniform(0, schedule.tick_seconds)
+            asyncio.get_running_loop().call_later(delay, self._run_ticks, schedule)
         self._groups[schedule].add(connection)
 
     def remove(self, schedule: _Schedule, connection: "ControlConnection") -> None:
         self._groups[schedule].remove(connection)
 
-    def _send_heartbeats(self, schedule: _Schedule) -> None:
-        interval_seconds, group = schedule.interval_seconds, self._groups[schedule]
-        if not group:
+    def _run_ticks(self, schedule: _Schedule) -> None:
+        if not (group := self._groups[schedule]):
             del self._groups[schedule]
             return
-        asyncio.get_running_loop().call_later(interval_seconds, self._send_heartbeats, schedule)
-        limit = max(_MIN_SILENT_INTERVAL_COUNT, math.ceil(_MIN_SILENCE_SECONDS / interval_seconds))
+        asyncio.get_running_loop().call_later(schedule.tick_seconds, self._run_ticks, schedule)
         for connection in list(group):
-            connection.send_heartbeat(limit)
+            connection.count_tick()
 
 
 class ControlConnection:
@@ -62,9 +63,11 @@ class ControlConnection:
         "_address",
         "_close_reason",
         "_inbox",
-        "_regular_interval_seconds",
+        "_interval_tick_count",
         "_schedule",
-        "_silent_interval_count",
+        "_ticks_until_heartbeat",
+        "_ticks_until_timeout",
+        "_timeout_tick_count",
         "_timers",
         "_waiter",
         "socket",
@@ -76,10 +79,10 @@ class ControlConnection:
         self._address = address
         self._timers = timers
         self._schedule: _Schedule | None = None
-        self._regular_interval_seconds: float | None = None  # Set during a probe.
+        self._interval_tick_count = self._timeout_tick_count = self._ticks_until_heartbeat = 0
         self._inbox: deque[bytes] = deque()
         self._waiter: asyncio.Future[None] | None = None
-        self._silent_interval_count = 0
+        self._ticks_until_timeout: int | None = None  # Set while a heartbeat has no echo.
         self._close_reason: str | None = None
         self.socket = WebSocket(
             stream, received_bytes, self, is_client=True, max_message_bytes=_MAX_MESSAGE_BYTES
@@ -97,30 +100,41 @@ class ControlConnection:
         except msgspec.DecodeError as error:
             raise ConnectionError(f"malformed control message: {error}") from None
 
-    def start_heartbeats(self, interval_seconds: float) -> None:
+    def start_heartbeats(self, interval_seconds: float, timeout_seconds: float) -> None:
+        """The connection ends if nothing arrives within timeout_seconds of a heartbeat."""
         self._stop_heartbeats()
         if self._close_reason is None:
-            self._schedule = _Schedule(self._address, interval_seconds)
-            self._timers.add(self._schedule, self)
+            tick_count = math.ceil(interval_seconds / _PROBE_INTERVAL_SECONDS)
+            self._schedule = schedule = _Schedule(self._address, interval_seconds / tick_count)
+            self._interval_tick_count = tick_count
+            self._ticks_until_heartbeat = random.randint(1, tick_count)
+            self._timeout_tick_count = _count_ticks(schedule, timeout_seconds)
+            self._timers.add(schedule, self)
 
     def probe_worker(self) -> None:
-        """Send heartbeats more often until the worker is heard, because an answer is overdue."""
-        schedule = self._schedule
-        if schedule is not None and schedule.interval_seconds > _PROBE_INTERVAL_SECONDS:
-            self.start_heartbeats(_PROBE_INTERVAL_SECONDS)
-            self._regular_interval_seconds = schedule.interval_seconds
+        """Send a heartbeat now, with the shortest timeout, because an answer is overdue."""
+        if self._schedule is not None:
+            self._send_heartbeat(_count_ticks(self._schedule, 0.0))
 
-    def send_heartbeat(self, max_unanswered_count: int) -> None:
-        # Counting intervals instead of reading a clock keeps a pause of this process from being
+    def count_tick(self) -> None:
+        # Counting ticks instead of reading a clock keeps a pause of this process from being
         # mistaken for the worker's.
-        if self._silent_interval_count >= max_unanswered_count:
-            self.socket.abort(f"the worker answered none of {max_unanswered_count} heartbeats")
-        else:
-            self._silent_interval_count += 1
-            self.socket.send_text(_HEARTBEAT)
+        if self._ticks_until_timeout == 0:
+            self.socket.abort("the worker did not answer a heartbeat")
+            return
+        self._ticks_until_heartbeat -= 1
+        if self._ticks_until_heartbeat <= 0:
+            self._send_heartbeat(self._timeout_tick_count)
+        if self._ticks_until_timeout is not None:
+            self._ticks_until_timeout -= 1
+
+    def _send_heartbeat(self, timeout_tick_count: int) -> None:
+        self._ticks_until_heartbeat = self._interval_tick_count
+        if self._ticks_until_timeout is None or timeout_tick_count < self._ticks_until_timeout:
+            self._ticks_until_timeout = timeout_tick_count
+        self.socket.send_text(_HEARTBEAT)
 
     def _stop_heartbeats(self) -> None:
-        self._regular_interval_seconds = None
         if self._schedule is not None:
             self._timers.remove(self._schedule, self)
             self._schedule = None
@@ -132,9 +146,7 @@ class ControlConnection:
     # WebSocketListener
 
     def on_message(self, payload: bytes) -> None:
-        self._silent_interval_count = 0
-        if self._regular_interval_seconds is not None:
-            self.start_heartbeats(self._regular_interval_seconds)
+        self._ticks_until_timeout = None
         if payload != _HEARTBEAT:
             self._inbox.append(payload)
             self._wake_receiver()

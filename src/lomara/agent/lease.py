@@ -259,7 +259,12 @@ class Lease:
         try:
             with pacer:
                 upload = await context.transfers.upload(
-                    self._get_bulk_addresses, request, update.body, pacer.acquire, recover_upload
+                    self._get_bulk_addresses,
+                    request,
+                    update.body,
+                    pacer.acquire,
+                    recover_upload,
+                    grant.lease,
                 )
         finally:
             self._is_body_sent = pacer.moved_bytes >= size

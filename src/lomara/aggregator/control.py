@@ -15,6 +15,9 @@ from lomara.protocol.box import (
     Grant,
     Heartbeat,
     Hello,
+    NoAnswer,
+    Receipt,
+    Rejection,
     Resolve,
     Revoke,
     SetSlices,
@@ -43,14 +46,13 @@ MAX_JOINING_COUNT = 2000
 MESSAGE_BURST_COUNT = 2048
 MESSAGES_PER_SECOND = 1000
 
-HEARTBEAT_CLUSTER_SECONDS = 4.0
-# In a larger fleet with small updates, heartbeats at that rate take a sixth of the workers' CPU.
-LARGE_FLEET_BOX_COUNT = 30_000
-LARGE_FLEET_HEARTBEAT_CLUSTER_SECONDS = 8.0
-MISSED_HEARTBEAT_COUNT = 3
+HEARTBEAT_CLUSTER_SECONDS = 10.0
+# TCP loses no heartbeat, so a box is dropped when one is this late.
+MAX_DELAY_CLUSTER_SECONDS = 8.0
 # Real seconds. In an accelerated cluster, heartbeats are limited in rate instead.
 MIN_HEARTBEAT_SECONDS = 0.5
 MAX_HEARTBEATS_PER_SECOND = 2000
+MIN_DELAY_SECONDS = 1.0
 SILENCE_MARGIN_SECONDS = 0.5
 # When this many boxes of an accelerated cluster are silent together, the likely cause is a busy
 # simulator, which their reconnection would make busier. They get the timeout of real time.
@@ -119,16 +121,16 @@ class _Connection:
         self._service.remove_connection(self)
 
 
-def get_heartbeat_seconds(box_count: int, worker_count: int, time_scale: float) -> float:
-    """Return the real interval for a worker with box_count boxes, about as many as the others."""
-    is_large = box_count * worker_count >= LARGE_FLEET_BOX_COUNT
-    seconds = LARGE_FLEET_HEARTBEAT_CLUSTER_SECONDS if is_large else HEARTBEAT_CLUSTER_SECONDS
+def get_heartbeat_seconds(box_count: int, time_scale: float) -> float:
+    """Return the real interval for a worker with box_count boxes."""
     affordable_seconds = max(MIN_HEARTBEAT_SECONDS, box_count / MAX_HEARTBEATS_PER_SECOND)
-    return max(seconds / time_scale, min(affordable_seconds, HEARTBEAT_CLUSTER_SECONDS))
+    seconds = HEARTBEAT_CLUSTER_SECONDS
+    return max(seconds / time_scale, min(affordable_seconds, seconds))
 
 
 def _get_timeout_seconds(heartbeat_seconds: float) -> float:
-    return MISSED_HEARTBEAT_COUNT * heartbeat_seconds + SILENCE_MARGIN_SECONDS
+    delay_seconds = heartbeat_seconds * MAX_DELAY_CLUSTER_SECONDS / HEARTBEAT_CLUSTER_SECONDS
+    return heartbeat_seconds + max(delay_seconds, MIN_DELAY_SECONDS) + SILENCE_MARGIN_SECONDS
 
 
 # No connection has a shorter timeout, so a scan finds all that can expire before the next.
@@ -181,16 +183,19 @@ class ControlService:
         context = self._context
         self._joining.remove(connection)
         self._by_box[connection.box] = connection
-        heartbeat_seconds = get_heartbeat_seconds(
-            len(self._connections), len(self._control_addresses), context.time_scale
-        )
+        heartbeat_seconds = get_heartbeat_seconds(len(self._connections), context.time_scale)
         connection.timeout_seconds = _get_timeout_seconds(heartbeat_seconds)
         connection.last_message_time = context.clock.get_time()
         addresses = self._control_addresses
         heartbeat_seconds *= context.time_scale
         connection.send(
             Welcome(
-                order.revoked, context.time_scale, heartbeat_seconds, self._bulk_address, addresses
+                order.revoked,
+                context.time_scale,
+                heartbeat_seconds,
+                self._bulk_address,
+                addresses,
+                answers_on_control=True,
             )
         )
 
@@ -242,6 +247,10 @@ class ControlService:
         for connection_id, slices in order.slices.items():
             if connection := self._connections.get(connection_id):
                 connection.send(SetSlices(slices))
+
+    def send_answer(self, answer: Receipt | Rejection | NoAnswer) -> None:
+        if connection := self._by_box.get(parse_lease_id(answer.lease)[0]):
+            connection.send(answer)
 
     def revoke_lease(self, lease_id: str) -> None:
         if connection := self._by_box.get(parse_lease_id(lease_id)[0]):

@@ -20,7 +20,6 @@ from lomara.protocol.link import (
     LINK_PATH,
     LINK_TIMEOUT_SECONDS,
     Credits,
-    Directory,
     LinkHello,
     Order,
     OrderFrame,
@@ -29,7 +28,6 @@ from lomara.protocol.link import (
     RoundMerged,
     SumStored,
     WorkerInfo,
-    get_frame_interval,
 )
 from lomara.runtime.concurrency import BackgroundTasks
 
@@ -45,6 +43,7 @@ MAX_FAILOVER_SECONDS = 20.0
 PROBE_INTERVAL_SECONDS = 0.05
 SLOW_PROBE_INTERVAL_SECONDS = 0.2
 PROBE_TIMEOUT_SECONDS = 1.0
+_TIMER_SECONDS = 0.002  # More than the resolution of the event loop's timers.
 HANDSHAKE_TIMEOUT_SECONDS = 3.0
 # Real seconds for which reports collect after a frame, unless a round waits for one of them.
 MIN_FRAME_INTERVAL_SECONDS = 0.02
@@ -137,15 +136,23 @@ class LeaderLink:
             try:
                 while True:
                     self._start_probes(http)
-                    interval = PROBE_INTERVAL_SECONDS * self._get_probe_factor()
-                    await asyncio.sleep(
-                        interval if self.has_quorum else SLOW_PROBE_INTERVAL_SECONDS
-                    )
+                    if self._link_task and (seconds := self._get_trusted_seconds()) > 0:
+                        await asyncio.wait([self._link_task], timeout=seconds + _TIMER_SECONDS)
+                    elif self.has_quorum:
+                        await asyncio.sleep(PROBE_INTERVAL_SECONDS * self._get_probe_factor())
+                    else:
+                        await asyncio.sleep(SLOW_PROBE_INTERVAL_SECONDS)
             finally:
                 await self._tasks.close()
 
     def _get_silent_seconds(self) -> float:
         return self._clock.get_time() - self._frame_clock_time
+
+    def _get_trusted_seconds(self) -> float:
+        """Return how much longer the link may be silent before other coordinators are probed."""
+        if self._link_task is None or self._link_task.done():
+            return 0.0
+        return SUSPICION_SECONDS * self._get_probe_factor() - self._get_silent_seconds()
 
     def _get_probe_factor(self) -> float:
         """Return 1 to 2. Paced frames are further apart, and many probes slow a coordinator."""
@@ -160,7 +167,7 @@ class LeaderLink:
         """Ask all coordinators at once, so that a paused one delays nothing."""
         silent_seconds = self._get_silent_seconds()
         is_linked = self._link_task is not None and not self._link_task.done()
-        if is_linked and silent_seconds < SUSPICION_SECONDS * self._get_probe_factor():
+        if self._get_trusted_seconds() > 0:
             return
         for node in self._config.cluster.coordinators:
             address = self._config.get_address(node, COORDINATOR_PORT)
@@ -236,9 +243,8 @@ class LeaderLink:
         self._frame_clock_time = self._quorum_clock_time = self._clock.get_time()
         while self._uncommitted and self._uncommitted[0].sequence <= frame.committed_sequence:
             self._backlog_count -= self._uncommitted.popleft().report_count
+        self._frame_interval = frame.interval
         for order in frame.orders:
-            if isinstance(order, Directory):
-                self._frame_interval = get_frame_interval(len(order.workers))
             self._listener.on_order(order)
 
     async def _send_frames(self, socket: aiohttp.ClientWebSocketResponse) -> None:

@@ -3,7 +3,9 @@
 import asyncio
 import time
 from collections import OrderedDict
+from collections.abc import Callable
 from dataclasses import dataclass, field
+from functools import partial
 from typing import TypeVar
 
 from lomara.aggregation import UpdateScanner, get_max_update_size, validate_update
@@ -11,7 +13,7 @@ from lomara.aggregation.integers import list_integer_tensors, measure_integer_ch
 from lomara.aggregator.context import WorkerContext
 from lomara.aggregator.sums import SumWriter
 from lomara.aggregator.tickets import Ticket
-from lomara.protocol.box import Receipt, Rejection
+from lomara.protocol.box import NoAnswer, Receipt, Rejection
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import Update, UpdateRejected
 from lomara.protocol.tensors import Layout, parse_layout
@@ -43,9 +45,12 @@ class _Upload:
     outcome: asyncio.Task[Answer | Failure] | None = None  # Set once the last byte is in.
 
 
+def _get_min_deadline(context: WorkerContext) -> float:
+    return context.link.get_cluster_time() - TICKET_GRACE_SECONDS * context.time_scale
+
+
 def is_ticket_expired(context: WorkerContext, ticket: Ticket) -> bool:
-    grace_seconds = TICKET_GRACE_SECONDS * context.time_scale
-    return context.link.get_cluster_time() > ticket.deadline + grace_seconds
+    return ticket.deadline < _get_min_deadline(context)
 
 
 def check_declared_values(ticket: Ticket, request: Upload) -> None:
@@ -84,7 +89,15 @@ def _validate_upload(upload: _Upload, layout: Layout) -> float:
 class UploadReceiver:
     """Only the leader decides on an update: a Rejection, too, is sent after its commit."""
 
-    def __init__(self, context: WorkerContext, spool: Spool, sums: SumWriter) -> None:
+    def __init__(
+        self,
+        context: WorkerContext,
+        spool: Spool,
+        sums: SumWriter,
+        send_answer: Callable[[Answer | NoAnswer], None],
+    ) -> None:
+        """send_answer writes to the control connection of the lease's box, if that is here."""
+        self._send_answer = send_answer
         self._context = context
         self._spool = spool
         self._sums = sums
@@ -93,7 +106,7 @@ class UploadReceiver:
         self._layouts: OrderedDict[str, Layout] = OrderedDict()  # By model ID.
 
     async def handle_upload(self, connection: Connection, ticket: Ticket, request: Upload) -> None:
-        if await self._send_known_outcome(connection, ticket):
+        if await self._send_known_outcome(connection, ticket, request.answer_on_control):
             return
         try:
             if is_ticket_expired(self._context, ticket):
@@ -111,15 +124,15 @@ class UploadReceiver:
             rejection = self._context.tasks.start(self._reject_update(ticket, error))
             await self._send_outcome(connection, rejection)
             return
-        with send_pending_frames(connection):
-            while (upload := self._uploads.get(ticket.lease)) and upload.connection:
-                upload.connection.abort()  # The box gave it up, or it would not send again.
+        while (upload := self._uploads.get(ticket.lease)) and upload.connection:
+            upload.connection.abort()  # The box gave it up, or it would not send again.
+            with send_pending_frames(connection):
                 await upload.idle.wait()
         if ticket.lease not in self._recent_answers and not (upload and upload.outcome):
             upload = self._prepare_upload(ticket, request, layout)
             await self._receive_body(connection, upload)
             upload.outcome = self._context.tasks.start(self._commit(upload, request, layout))
-        await self._send_known_outcome(connection, ticket)
+        await self._send_known_outcome(connection, ticket, request.answer_on_control)
 
     async def handle_query(self, connection: Connection, ticket: Ticket) -> None:
         if not await self._send_known_outcome(connection, ticket):
@@ -133,8 +146,10 @@ class UploadReceiver:
 
     def drop_expired_uploads(self) -> None:
         """An interrupted upload stays until its deadline, because its lease may be suspended."""
-        for upload in list(self._uploads.values()):
-            if upload.outcome is not None or not is_ticket_expired(self._context, upload.ticket):
+        min_deadline = _get_min_deadline(self._context)
+        expired = [item for item in self._uploads.values() if item.ticket.deadline < min_deadline]
+        for upload in expired:
+            if upload.outcome is not None:
                 continue
             if upload.connection is not None:
                 upload.connection.abort()
@@ -241,7 +256,9 @@ class UploadReceiver:
         _add_bounded(self._recent_answers, ticket.lease, answer, _RECENT_ANSWER_COUNT)
         return answer
 
-    async def _send_known_outcome(self, connection: Connection, ticket: Ticket) -> bool:
+    async def _send_known_outcome(
+        self, connection: Connection, ticket: Ticket, answer_on_control: bool = False
+    ) -> bool:
         if answer := self._recent_answers.get(ticket.lease):
             connection.send_header(answer)
             return True
@@ -249,8 +266,14 @@ class UploadReceiver:
         if upload is None or upload.outcome is None:
             return False
         connection.send_header(Received())
-        await self._send_outcome(connection, upload.outcome)
+        if answer_on_control:
+            upload.outcome.add_done_callback(partial(self._send_control_answer, ticket.lease))
+        else:
+            await self._send_outcome(connection, upload.outcome)
         return True
+
+    def _send_control_answer(self, lease_id: str, _: object) -> None:
+        self._send_answer(self._recent_answers.get(lease_id) or NoAnswer(lease_id))
 
     async def _send_outcome(
         self, connection: Connection, outcome: asyncio.Task[Answer] | asyncio.Task[Answer | Failure]

@@ -98,7 +98,9 @@ class Worker:
         )
         self._reported_spool_bytes = self._spool.capacity_bytes
         self._sums = SumWriter(context, FlushRule(context.time_scale), ReplicatedSumStore(context))
-        self._uploads = UploadReceiver(context, self._spool, self._sums)
+        self._uploads = UploadReceiver(
+            context, self._spool, self._sums, lambda answer: self._control.send_answer(answer)
+        )
         self._subtotals = SubtotalStore(context, self._get_info().name)
         self._transfers = TransferService(context, self._uploads, self._sums, self._subtotals)
         self._merger = Merger(context, self._subtotals)

@@ -37,14 +37,13 @@ class WorkerLink:
         """Call after every commit. Orders within `interval` of a frame wait for a later call."""
         self.add_orders(orders)
         now = asyncio.get_running_loop().time()
-        if not self._orders:
-            interval = max(interval, LINK_HEARTBEAT_SECONDS / 2)
+        min_seconds = interval if self._orders else max(interval, LINK_HEARTBEAT_SECONDS / 2)
         if self._frames.qsize() > MAX_QUEUED_FRAME_COUNT:
             self.close()
-        elif now - self._last_send_time >= interval:
+        elif now - self._last_send_time >= min_seconds:
             self._last_send_time = now
             frame = OrderFrame(
-                self.session, cluster_time, committed_sequence, self._orders, wall_time
+                self.session, cluster_time, committed_sequence, self._orders, wall_time, interval
             )
             self._frames.put_nowait(_encoder.encode(frame))
             self._orders = []

@@ -142,6 +142,7 @@ class Welcome(Message, tag="welcome"):
     bulk_address: str  # This worker's bulk port: the fallback when a grant's is unreachable.
     control_addresses: list[str]  # Every live worker, for later reconnections.
     gateways: SiteGateways | None = None  # None: the site has never had one.
+    answers_on_control: bool = False  # An Upload to bulk_address may set answer_on_control.
 
 
 class Grant(Message, tag="grant"):
@@ -210,5 +211,11 @@ class Rejection(Message, tag="rejection"):
     message: str
 
 
+class NoAnswer(Message, tag="no_answer"):
+    """An upload with answer_on_control ended without a decision, as with an error reply."""
+
+    lease: str
+
+
 BoxMessage = Hello | Heartbeat | Release | Evaluation | Resolve
-WorkerMessage = Welcome | Heartbeat | Grant | SetSlices | Revoke | Receipt | Rejection
+WorkerMessage = Welcome | Heartbeat | Grant | SetSlices | Revoke | Receipt | Rejection | NoAnswer

@@ -27,15 +27,6 @@ LINK_TIMEOUT_SECONDS = 3.0
 HOLD_FRACTION = 0.2
 # Real seconds without progress after which a worker gives up on another, unless some are slow.
 MIN_PEER_TIMEOUT_SECONDS = 2
-# A frame costs the leader as much as a lease does, so a larger cluster's links are paced.
-_MAX_UNPACED_WORKER_COUNT = 16
-_FRAME_INTERVAL_SECONDS_PER_WORKER = 0.002
-
-
-def get_frame_interval(worker_count: int) -> float:
-    """Return the real seconds for which each side of a link collects messages after a frame."""
-    paced_count = max(0, worker_count - _MAX_UNPACED_WORKER_COUNT)
-    return min(paced_count * _FRAME_INTERVAL_SECONDS_PER_WORKER, LINK_HEARTBEAT_SECONDS)
 
 
 class Tagged(Record, tag=True):
@@ -457,3 +448,4 @@ class OrderFrame(Record):
     committed_sequence: int
     orders: list[Order]
     wall_time: float | None = None  # Unix seconds at which the last batch was proposed.
+    interval: float = 0.0  # Real seconds for which the worker collects reports after a frame.

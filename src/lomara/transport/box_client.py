@@ -8,6 +8,8 @@ from collections.abc import Awaitable, Callable, Sequence
 from contextlib import nullcontext
 from typing import TypeVar
 
+import msgspec
+
 from lomara.protocol.box import Receipt, Rejection
 from lomara.protocol.errors import RETRYABLE_CODES, LomaraError
 from lomara.security.credentials import describe_tls_error
@@ -24,6 +26,8 @@ _MAX_QUERY_COUNT = 3
 _Result = TypeVar("_Result")
 # Returns bulk addresses in order of preference. Called before every attempt.
 AddressSource = Callable[[], Sequence[str]]
+# None: the control connection will not bring the answer.
+_ControlAnswer = asyncio.Future[Receipt | Rejection | None]
 
 
 class _Attempts:
@@ -47,7 +51,10 @@ class _Attempts:
 
 
 class CompletedUpload:
-    """An update whose last byte is in. It holds its connection until wait_for_answer ends."""
+    """An update whose last byte is in.
+
+    It holds its connection until wait_for_answer ends, unless it has a control_answer.
+    """
 
     def __init__(
         self,
@@ -56,16 +63,20 @@ class CompletedUpload:
         ticket: str,
         connection: Connection,
         reply: AnyReply,
+        control_answer: _ControlAnswer | None,
     ) -> None:
         self._pool = pool
         self.address = address
         self._ticket = ticket
         self._connection = connection
         self._reply = reply
+        self._control_answer = control_answer
 
     async def wait_for_answer(self) -> Receipt | Rejection | None:
         """Return the answer, or None if the worker cannot give one: the box then sends Resolve."""
-        for query_count in range(_MAX_QUERY_COUNT + 1):
+        if self._control_answer and (answer := await asyncio.shield(self._control_answer)):
+            return answer
+        for query_count in range(self._control_answer is not None, _MAX_QUERY_COUNT + 1):
             try:
                 if query_count:
                     self._connection, self._reply = await self._pool.send_request(
@@ -112,6 +123,18 @@ class BoxTransferClient:
             connect_limiter=connect_limiter,
         )
         self._attempts = _Attempts()
+        self._answering_address: str | None = None
+        self._control_answers: dict[str, _ControlAnswer] = {}  # By lease ID.
+
+    def set_answering_address(self, address: str | None) -> None:
+        """Name the bulk address whose answers the present control connection brings, if any."""
+        self._answering_address = address
+        for lease_id in list(self._control_answers):
+            self.deliver_answer(lease_id, None)
+
+    def deliver_answer(self, lease_id: str, answer: Receipt | Rejection | None) -> None:
+        if future := self._control_answers.pop(lease_id, None):
+            future.set_result(answer)
 
     def interrupt_transfers(self, address: str) -> None:
         """End the attempts at a failed worker now, as their timeout would."""
@@ -166,17 +189,39 @@ class BoxTransferClient:
         body: Sequence[bytes | memoryview],
         pace: Pacer | None = None,
         on_restart: Callable[[], None] = lambda: None,
+        lease_id: str | None = None,
     ) -> CompletedUpload:
         """Send the concatenation of `body`; return once a worker has it or has answered.
 
-        on_restart is called when the bytes of an earlier attempt are lost.
+        on_restart is called when the bytes of an earlier attempt are lost. With a lease_id, the
+        answer may come through deliver_answer, which frees the connection for the next lease.
         """
         parts = [memoryview(part).cast("B") for part in body]
         body_count = 0
 
         async def attempt(address: str) -> CompletedUpload:
+            if lease_id is None or address != self._answering_address:
+                connection, reply = await send_update(address, request)
+                return CompletedUpload(self._pool, address, request.ticket, connection, reply, None)
+            # The answer can overtake the reply.
+            answer = self._control_answers[lease_id] = asyncio.get_running_loop().create_future()
+            is_received = False
+            try:
+                detached = msgspec.structs.replace(request, answer_on_control=True)
+                connection, reply = await send_update(address, detached)
+                if is_received := isinstance(reply, Received):
+                    self._pool.release(connection)
+            finally:
+                if not is_received:
+                    self.deliver_answer(lease_id, None)
+            control_answer = answer if is_received else None
+            return CompletedUpload(
+                self._pool, address, request.ticket, connection, reply, control_answer
+            )
+
+        async def send_update(address: str, header: Upload) -> tuple[Connection, AnyReply]:
             nonlocal body_count
-            connection, reply = await self._pool.send_request(address, request)
+            connection, reply = await self._pool.send_request(address, header)
             with self._pool.abort_on_error(connection):
                 if isinstance(reply, Continue):
                     if body_count and not reply.offset:
@@ -187,7 +232,7 @@ class BoxTransferClient:
                         await connection.send_body(part[skipped:], pace)
                         skipped = max(0, skipped - len(part))
                     reply = await receive_reply(connection)
-            return CompletedUpload(self._pool, address, request.ticket, connection, reply)
+            return connection, reply
 
         return await _retry_transfer(self._attempts, get_addresses, attempt, lambda: body_count)
 

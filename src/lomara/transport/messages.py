@@ -24,6 +24,8 @@ MAX_HEADER_BYTES = 512 * 1024
 PENDING_INTERVAL_SECONDS = 0.5
 # Real seconds after which a server closes a connection that makes no progress.
 SERVER_TIMEOUT_SECONDS = 120.0
+# The same between two requests. A box's connection is idle while it trains.
+IDLE_TIMEOUT_SECONDS = 360.0
 
 BlobId = Annotated[str, Meta(pattern=r"^[0-9]{1,18}-[A-Za-z0-9_-]{1,64}\Z")]
 
@@ -39,7 +41,7 @@ class Download(Request, tag="download"):
     offset: NonNegativeInt = 0
 
 
-class Upload(Request, tag="upload"):
+class Upload(Request, tag="upload", omit_defaults=True):
     """Start or resume the lease's update."""
 
     ticket: str
@@ -48,6 +50,8 @@ class Upload(Request, tag="upload"):
     sample_count: NonNegativeInt
     scalars: TaskScalars = {}
     affinity: Affinity | None = None  # [recipient][source], in member order.
+    # The request ends with Received, and the answer comes on this worker's control connection.
+    answer_on_control: bool = False
 
 
 class Query(Request, tag="query"):

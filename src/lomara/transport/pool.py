@@ -80,7 +80,7 @@ class ConnectionPool:
         """Keep the connection for reuse if the block completes the request, else abort it."""
         with self.abort_on_error(connection):
             yield
-        self._release(connection)
+        self.release(connection)
 
     @contextmanager
     def abort_on_error(self, connection: Connection) -> Iterator[None]:
@@ -101,7 +101,8 @@ class ConnectionPool:
         self._idle.clear()
         self._active.clear()
 
-    def _release(self, connection: Connection) -> None:
+    def release(self, connection: Connection) -> None:
+        """Keep the connection, whose request is complete, for reuse."""
         address = self._active.pop(connection, None)
         if address is None or not connection.is_open:
             return

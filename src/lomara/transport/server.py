@@ -14,6 +14,7 @@ from lomara.protocol.errors import LomaraError
 from lomara.transport.connection import Connection
 from lomara.transport.listener import Listener
 from lomara.transport.messages import (
+    IDLE_TIMEOUT_SECONDS,
     PENDING_INTERVAL_SECONDS,
     SERVER_TIMEOUT_SECONDS,
     AnyRequest,
@@ -102,7 +103,9 @@ class BulkServer:
                 except LomaraError as error:
                     connection.send_header(Failure(error.code, error.message))
                 await connection.drain()
+                connection.stream.timeout_seconds = IDLE_TIMEOUT_SECONDS
                 request = await connection.receive_header(_request_decoder)
+                connection.stream.timeout_seconds = SERVER_TIMEOUT_SECONDS
         except LomaraError as error:
             connection.send_header(Failure(error.code, error.message))
         except OSError as error:
