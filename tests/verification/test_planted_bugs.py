@@ -91,6 +91,7 @@ def test_correct_servers_keep_every_promise_through_faults(run_with_bugs):
     for task in report.tasks.values():
         assert task.quality[-1] > task.quality[0]
     assert report.cpu_seconds_per_gb > 0
+    assert report.cpu_ms_per_update > 0
     assert set(psutil.Process().children(recursive=True)) <= earlier_children
 
 

@@ -77,6 +77,7 @@ def _format_metrics(report: Report) -> dict[str, str]:
         "online_ack_latency_seconds": _format_percentiles(report.online_ack_latency_seconds),
         "updates_per_second": _format_number(report.updates_per_second, ",.1f"),
         "ingest_mb_per_second": _format_number(report.ingest_mb_per_second, ",.2f"),
+        "cpu_ms_per_update": _format_number(report.cpu_ms_per_update, ",.2f"),
         "cpu_seconds_per_gb": _format_number(report.cpu_seconds_per_gb, ",.1f"),
         "peak_rss_mb": _format_number(report.peak_rss_mb, ",.0f"),
         "recomputed_version_count": _format_number(report.recomputed_version_count or None, ","),

@@ -99,6 +99,7 @@ class Report(Struct, kw_only=True):
     online_ack_latency_seconds: Percentiles | None
     updates_per_second: float
     ingest_mb_per_second: float
+    cpu_ms_per_update: float | None = None
     cpu_seconds_per_gb: float | None
     peak_rss_mb: float | None
     recomputed_version_count: int
@@ -175,6 +176,9 @@ def create_report(
         ),
         updates_per_second=len(update_sizes) / duration if duration > 0 else 0.0,
         ingest_mb_per_second=published_mb / duration if duration > 0 else 0.0,
+        cpu_ms_per_update=usage.cpu_seconds * 1e3 / len(update_sizes)
+        if usage and update_sizes
+        else None,
         cpu_seconds_per_gb=usage.cpu_seconds * 1e3 / published_mb
         if usage and published_mb
         else None,
