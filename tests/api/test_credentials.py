@@ -53,6 +53,10 @@ async def test_box_enrols_renews_and_is_revoked(api_cluster, tmp_path):
     assert await list_renewal_codes() == ["unauthenticated", "unauthenticated"]
     assert (await enrol_box(api_cluster, token)).code == "forbidden"
     reinstatement = {"kind": "box", "name": "box-1", "revoked": False}
+    await api_cluster.call(routes.SET_REVOCATION, reinstatement, SITE_ADMIN)
+    assert await list_renewal_codes() == ["unauthenticated", "ok"]
+    for caller in (OPERATOR, SITE_ADMIN):  # The site cannot take over an operator's revocation.
+        await api_cluster.call(routes.SET_REVOCATION, {"kind": "box", "name": "box-1"}, caller)
     assert (await api_cluster.call(routes.SET_REVOCATION, reinstatement, SITE_ADMIN)).status == 403
     await api_cluster.call(routes.SET_REVOCATION, reinstatement)
     assert await list_renewal_codes() == ["unauthenticated", "ok"]

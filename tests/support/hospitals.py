@@ -1,6 +1,9 @@
-"""Three real agents, each of its own site, that the tasks of a test module share."""
+"""Users and real boxes of a running cluster, which a test drives through the CLI and the SDK."""
 
 import contextlib
+import json
+import subprocess
+import sys
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -13,40 +16,61 @@ from support.waiting import wait_until
 from lomara.client import Client, TaskSpec
 from lomara.deployment.local import LocalCluster
 
-BOX_NAMES = ("a", "b", "c")
-ZERO_MODEL = {"weight": np.zeros(100, np.float32)}
+MODEL = {"weight": np.zeros(4, np.float32)}
+
+
+class Hospital:
+    """One site with its administrator, and a researcher of the tenant `lab`."""
+
+    def __init__(self, operator: Client, directory: Path, stack: contextlib.ExitStack) -> None:
+        self.name = directory.name.removeprefix("test_")[:40]
+        self.operator, self.directory, self._stack = operator, directory, stack
+        self.administrator = self._create_user("administrator", "site_admin", self.name)
+        self.researcher = self._create_user("researcher", "member", "lab")
+        self.site = self.administrator.get_site()
+
+    def _create_user(self, name: str, role: Any, scope: str) -> Client:
+        self.operator.admin.create_user(f"{name}-{self.name}", role, self.directory / name, scope)
+        return self._stack.enter_context(Client(self.directory / name))
+
+    def write_policy(self, box: str, **keys: Any) -> Path:
+        return write_policy(self.directory / box, **keys)
+
+    def start_box(self, box: str, **keys: Any) -> subprocess.Popen[bytes]:
+        token = self.administrator.admin.create_site_token(self.name).token
+        process = self._stack.enter_context(run_agent(self.write_policy(box, **keys), token))
+        wait_until(lambda: any(x.name == box and x.is_online for x in self.site.list_boxes()))
+        return process
+
+    def submit_task(self, name: str, **keys: Any) -> list[str]:
+        """Return the warnings. By default the task ends with its first update."""
+        defaults = {"dataset": "data", "min_updates": 1, "target_updates": 1, "max_versions": 1}
+        defaults |= {} if "bundle" in keys else {"trainer": "trainer"}
+        spec = TaskSpec(
+            name=name, tenant="lab", train_seconds=1, round_seconds=100, **defaults | keys
+        )
+        return self.researcher.submit_task(spec, MODEL).warnings
+
+    def wait_for_task(self, name: str) -> None:
+        list(self.researcher.watch_task(name, timeout_seconds=90))
+
+    def run_command(self, user: str, *arguments: object, expected_status: int = 0) -> str:
+        """Return the output, or the error of a command that is expected to fail."""
+        command = [sys.executable, "-m", "lomara", *map(str, arguments)]
+        command += ["--profile", str(self.directory / user)]
+        result = subprocess.run(command, capture_output=True, text=True, check=False)
+        assert result.returncode == expected_status, result.stderr
+        return result.stderr if expected_status else result.stdout
+
+    def read_egress_log(self, box: str) -> list[dict[str, Any]]:
+        path = self.directory / box / "lomara-agent/egress.jsonl"
+        return [json.loads(line) for line in path.read_text().splitlines()]
 
 
 @contextlib.contextmanager
-def run_hospitals(
-    cluster: LocalCluster, directory: Path, entry: str = "step_trainer", **policy_keys: Any
-) -> Iterator[Client]:
-    with cluster.create_client(retry_seconds=60) as client, contextlib.ExitStack() as stack:
-        for name in BOX_NAMES:
-            path = write_policy(directory / name, entry, {"box": name}, **policy_keys)
-            stack.enter_context(run_agent(path, client.admin.create_site_token(name).token))
-        wait_until(lambda: client.get_status().online_box_count == len(BOX_NAMES))
-        yield client
-
-
-def create_spec(name: str, **fields: Any) -> TaskSpec:
-    """By default, each of two versions has one update of every box."""
-    defaults = {
-        "tenant": "tenant",
-        "dataset": "data",
-        "trainer": "trainer",
-        "train_seconds": 0.1,
-        "round_seconds": 60,
-        "min_updates": 3,
-        "target_updates": 3,
-        "max_staleness": 0,
-        "max_versions": 2,
-    }
-    return TaskSpec(name=name, **defaults | fields)
-
-
-def wait_for_steps(client: Client, task: str) -> list[float]:
-    """Wait until the task ends, and return the mean change of `weight` in each version."""
-    numbers = [0, *(version.number for version in client.watch_task(task, timeout_seconds=45))]
-    means = [client.pull_model(task, number).to_numpy()["weight"].mean() for number in numbers]
-    return np.diff(means).tolist()
+def open_hospital(cluster: LocalCluster, directory: Path) -> Iterator[Hospital]:
+    with cluster.create_client() as operator, contextlib.ExitStack() as stack:
+        yield Hospital(operator, directory, stack)
+        for task in operator.list_tasks():
+            if task.status == "running":
+                operator.cancel_task(task.name)

@@ -318,7 +318,7 @@ class Box:
         capacity = self.capacity
         if grant.dataset not in capacity.datasets:
             return "dataset"
-        if grant.trainer not in capacity.trainers:
+        if grant.trainer not in capacity.trainers and (not grant.bundle or capacity.bundles == ()):
             return "trainer"
         if capacity.tenants is not None and not (
             grant.tenants and set(grant.tenants).issubset(capacity.tenants)

@@ -5,7 +5,7 @@ import contextlib
 import random
 import ssl
 import time
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Callable, Sequence
 from typing import Self, TypeVar
 
 import aiohttp
@@ -24,6 +24,7 @@ from lomara.transport.upgrade import request_upgrade
 
 # Real seconds.
 _REQUEST_TIMEOUT_SECONDS = 5.0
+_STALL_SECONDS = 15.0
 _MIN_REFRESH_INTERVAL_SECONDS = 1.0
 _TRANSFER_TIMEOUT_SECONDS = 5.0
 _MAX_PERMIT_SECONDS = 1.0
@@ -151,23 +152,41 @@ class Connector:
     async def send_request(
         self, route: Route[_Response], body: msgspec.Struct | None = None
     ) -> _Response:
+        data = None if body is None else msgspec.json.encode(body)
+        timeout = aiohttp.ClientTimeout(_REQUEST_TIMEOUT_SECONDS)
+        decoder = msgspec.json.Decoder(route.response)
+        return await self._try_coordinators(route.method, route.path, data, timeout, decoder.decode)
+
+    async def download(self, path: str) -> bytes:
+        """Only a stall times out, because a slow link may need minutes."""
+        timeout = aiohttp.ClientTimeout(connect=_REQUEST_TIMEOUT_SECONDS, sock_read=_STALL_SECONDS)
+        return await self._try_coordinators("GET", path, None, timeout, bytes)
+
+    async def _try_coordinators(
+        self,
+        method: str,
+        path: str,
+        data: bytes | None,
+        timeout: aiohttp.ClientTimeout,
+        decode: Callable[[bytes], _Response],
+    ) -> _Response:
         """Try each coordinator once, in random order."""
         failures = []
         for address in random.sample(self.coordinators, len(self.coordinators)):
             try:
                 async with self._session.request(
-                    route.method,
-                    f"https://{address}{route.path}",
-                    data=None if body is None else msgspec.json.encode(body),
+                    method,
+                    f"https://{address}{path}",
+                    data=data,
                     headers={"Content-Type": "application/json"},
                     ssl=self.ssl_context,
                     proxy=self._proxy.url if self._proxy else None,
                     proxy_headers=self._proxy.headers if self._proxy else None,
-                    timeout=aiohttp.ClientTimeout(_REQUEST_TIMEOUT_SECONDS),
+                    timeout=timeout,
                 ) as response:
                     content = await response.read()
                 if response.ok:
-                    return msgspec.json.decode(content, type=route.response)
+                    return decode(content)
                 refusal = msgspec.json.decode(content, type=ErrorResponse)
             except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
                 failures.append(f"{address}: {describe_error(error)}")

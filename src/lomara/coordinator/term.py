@@ -10,6 +10,7 @@ from typing import TypeVar
 
 from lomara.config import NodeConfig
 from lomara.consensus.log import RECOVERY_EPOCH_INCREMENT, ReplicatedLog
+from lomara.coordinator.hours import list_clock_commands
 from lomara.coordinator.links import WorkerLink
 from lomara.coordinator.snapshots import SnapshotWriter
 from lomara.core.commands import RestoreBackup, SetCopyCount
@@ -31,6 +32,7 @@ PLAN_PAUSE_SECONDS = 0.001
 MAX_STEPS_PER_APPEND = 6  # Bounds the size of the next batch.
 # Commits vary in duration, and one that is slightly early must not postpone a frame to the next.
 FRAME_INTERVAL_TOLERANCE = 0.75
+WALL_CLOCK_INTERVAL_SECONDS = 1.0  # Between checks of the sites' hours.
 
 Result = TypeVar("Result")
 logger = logging.getLogger(__name__)
@@ -58,6 +60,7 @@ class Term:
         self._batch_started = asyncio.Event()
         self._batch_cpu_time = time.thread_time()
         self._failure: Exception | None = None
+        self._next_wall_clock_time = 0.0
         self.links: dict[str, WorkerLink] = {}
         self.is_active = True
 
@@ -188,6 +191,10 @@ class Term:
         self._advance_time()
         if state.copy_count != self._config.cluster.copy_count:
             controller.apply(SetCopyCount(self._config.cluster.copy_count))
+        if time.monotonic() >= self._next_wall_clock_time:
+            self._next_wall_clock_time = time.monotonic() + WALL_CLOCK_INTERVAL_SECONDS
+            for command in list_clock_commands(state, time.time()):
+                controller.apply(command)
         start_cpu_time = time.thread_time()
         # The step starts at its first grant, so that the solver before it cannot starve leasing.
         get_end_time = cache(lambda: time.perf_counter() + PLAN_STEP_SECONDS)

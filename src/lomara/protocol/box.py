@@ -9,7 +9,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 
 from lomara.protocol.errors import ErrorCode
-from lomara.protocol.tasks import Encoding, Member, PrivacySpec, TrainerConfig
+from lomara.protocol.tasks import BUNDLE_PREFIX, Encoding, Member, PrivacySpec, TrainerConfig
 from lomara.protocol.values import (
     LeaseId,
     Name,
@@ -180,6 +180,11 @@ class Grant(Message, tag="grant"):
     commit_wall_time: float | None = None
     privacy: PrivacySpec | None = None  # The box clips its update, and reports no sample count.
     min_updates: int = 1
+
+    @property
+    def bundle(self) -> str | None:
+        is_bundle = self.trainer.startswith(BUNDLE_PREFIX)
+        return self.trainer.removeprefix(BUNDLE_PREFIX) if is_bundle else None
 
 
 class SetSlices(Message, tag="set_slices"):

@@ -7,8 +7,9 @@ import os
 import time
 from collections.abc import Awaitable, Callable
 
-from lomara.agent.site.policy import DatasetPolicy, Policy, TrainerPolicy
+from lomara.agent.site.policy import BundlePolicy, DatasetPolicy, Policy, TrainerPolicy
 from lomara.agent.site.pool import TrainerPool
+from lomara.agent.site.programs import Program, Programs
 
 logger = logging.getLogger(__name__)
 
@@ -17,6 +18,8 @@ _CHECK_INTERVAL_SECONDS = 2.0
 _MAX_CHECK_TIME_FRACTION = 0.05
 _MAX_CONCURRENT_IMPORT_COUNT = 8
 
+_Entry = DatasetPolicy | TrainerPolicy | BundlePolicy
+
 
 class _Monitor:
     """Repeats one entry's check in a task of its own, so that a hung check delays no other."""
@@ -24,7 +27,7 @@ class _Monitor:
     def __init__(
         self,
         key: str,
-        entry: DatasetPolicy | TrainerPolicy,
+        entry: _Entry,
         find_error: Callable[[], Awaitable[str | None]],
     ) -> None:
         self.entry = entry
@@ -44,23 +47,25 @@ class _Monitor:
                 logger.info("%s is offered", self._key)
             self.error = error
             self.checked.set()
-            if error is None and isinstance(self.entry, TrainerPolicy):
+            if error is None and not isinstance(self.entry, DatasetPolicy):
                 return  # From now on, a failed import is the error of a lease.
             duration = time.monotonic() - start_time
             await asyncio.sleep(max(_CHECK_INTERVAL_SECONDS, duration / _MAX_CHECK_TIME_FRACTION))
 
 
 class Availability:
-    def __init__(self, pool: TrainerPool) -> None:
+    def __init__(self, pool: TrainerPool, programs: Programs) -> None:
+        self._programs = programs
         self._pool = pool
         self._imports = asyncio.Semaphore(_MAX_CONCURRENT_IMPORT_COUNT)
         self._monitors: dict[str, _Monitor] = {}  # By the entry's key in the policy file.
 
     def apply_policy(self, policy: Policy) -> None:
         """Start checking the entries that are new or changed."""
-        entries: dict[str, DatasetPolicy | TrainerPolicy] = {
+        entries: dict[str, _Entry] = {
             **{f"datasets.{name}": entry for name, entry in policy.datasets.items()},
             **{f"trainers.{name}": entry for name, entry in policy.trainers.items()},
+            **({"bundles": policy.bundles} if policy.bundles else {}),
         }
         for key, monitor in list(self._monitors.items()):
             if entries.get(key) != monitor.entry:
@@ -88,6 +93,10 @@ class Availability:
             if key.startswith(f"{table}.") and monitor.error is None
         )
 
+    @property
+    def can_run_bundles(self) -> bool:
+        return "bundles" in self._monitors and self._monitors["bundles"].error is None
+
     def list_errors(self) -> list[str]:
         return [monitor.error for monitor in self._monitors.values() if monitor.error]
 
@@ -97,11 +106,13 @@ class Availability:
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
 
-    async def _find_error(self, name: str, entry: DatasetPolicy | TrainerPolicy) -> str | None:
+    async def _find_error(self, name: str, entry: _Entry) -> str | None:
         if isinstance(entry, DatasetPolicy):
             return entry.path and await asyncio.to_thread(_find_path_error, entry.path)
+        if isinstance(entry, BundlePolicy):
+            return await self._programs.find_bundle_error(entry)
         async with self._imports:
-            return await self._pool.find_load_error(name, entry)
+            return await self._pool.find_load_error(Program(name, entry))
 
 
 def _find_path_error(path: str) -> str | None:

@@ -11,11 +11,12 @@ from lomara.agent.site.availability import Availability
 from lomara.agent.site.egress import EgressLog
 from lomara.agent.site.policy import TIMINGS_SCALAR, Policy
 from lomara.agent.site.pool import TrainerPool
+from lomara.agent.site.programs import Programs
 from lomara.agent.site.storage import StateDirectory
 from lomara.agent.site.work import TrainerWork
 from lomara.agent.work import BoxHost, Outcome, Update, Work
 from lomara.protocol.box import Capacity, Grant, Receipt, Rejection, Slices
-from lomara.protocol.values import Name
+from lomara.protocol.values import BundleDigest, Name
 
 logger = logging.getLogger(__name__)
 
@@ -30,7 +31,8 @@ class SiteHost(BoxHost):
         self.egress_log = egress_log
         self.policy_error: str | None = None  # Why the policy file cannot be applied now.
         self._pool = TrainerPool(state.log_directory)
-        self.availability = Availability(self._pool)
+        self._programs = Programs(state)
+        self.availability = Availability(self._pool, self._programs)
         self._unfinished_evaluations: set[str] = set()
         self.apply_policy(policy)
 
@@ -42,18 +44,22 @@ class SiteHost(BoxHost):
 
     def get_capacity(self) -> Capacity:
         """Return the part of the policy's offer that works now."""
+        capacity = self.policy.get_capacity()
         return msgspec.structs.replace(
-            self.policy.get_capacity(),
+            capacity,
+            bundles=capacity.bundles if self.availability.can_run_bundles else (),
             datasets=() if self.policy_error else self.availability.list_names("datasets"),
             trainers=self.availability.list_names("trainers"),
         )
 
     async def close(self) -> None:
+        self._programs.bundle_cache.close()
         await self.availability.close()
         await self._pool.close()
 
     def create_box(self, name: str, site: str, connector: Connector) -> Box:
         """Return the protocol client, which inherits the unanswered updates on disk."""
+        self._programs.bundle_cache.connector = connector
         box = Box(name, site, self.get_capacity(), self, connector)
         for files in self.state.recover_leases():
             box.restore_update(files.lease, files.close)
@@ -62,13 +68,20 @@ class SiteHost(BoxHost):
     def find_refusal(self, grant: Grant) -> str | None:
         try:
             msgspec.convert([member.task for member in grant.members], list[Name])
+            msgspec.convert(grant.bundle, BundleDigest | None)
         except msgspec.ValidationError:
-            return "name"  # Task names become paths.
+            return "name"  # Task names and digests become paths.
+        if grant.bundle is not None and not (
+            self.availability.can_run_bundles and self.policy.is_bundle_allowed(grant.bundle)
+        ):
+            return "bundle"
         free_bytes = shutil.disk_usage(self.state.path).free
         return "disk" if free_bytes < _DISK_BYTES_PER_MODEL_BYTE * grant.model_size else None
 
     def create_work(self, grant: Grant) -> Work:
-        return TrainerWork(grant, self.policy, self.state, self._pool, self._unfinished_evaluations)
+        return TrainerWork(
+            grant, self.policy, self.state, self._pool, self._programs, self._unfinished_evaluations
+        )
 
     def record_refusal(self, grant: Grant, reason: str) -> None:
         logger.warning("lease refused", extra={"lease": grant.lease, "reason": reason})
@@ -90,7 +103,10 @@ class SiteHost(BoxHost):
             tasks=[member.task for member in grant.members],
             base_versions=grant.base_versions,
             dataset=grant.dataset,
-            trainer=grant.trainer,
+            trainer=None if grant.bundle else grant.trainer,
+            bundle=grant.bundle,
+            task_ids=grant.task_ids,
+            configs=grant.configs,
             size=update.size,
             digest=update.digest,
             sample_count=update.sample_count,

@@ -5,7 +5,7 @@ from pathlib import Path
 from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
-from msgspec.structs import replace
+from msgspec.structs import asdict
 from yarl import URL
 
 from lomara.protocol.box import (
@@ -18,9 +18,11 @@ from lomara.protocol.box import (
     SlotCount,
     SuspendedCount,
 )
+from lomara.protocol.bundles import Entry
+from lomara.protocol.eligibility import get_bundle_key
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tasks import STANDARD_SCALARS, TrainerConfig
-from lomara.protocol.values import Name, PositiveFloat
+from lomara.protocol.values import BundleDigest, Name, PositiveFloat
 from lomara.runtime.paths import expand_path
 from lomara.runtime.toml import load_toml
 
@@ -52,18 +54,33 @@ class DatasetPolicy(_Table):
 
 
 class TrainerPolicy(_Table):
-    entry: Annotated[
-        str, Meta(pattern=r"^[\w.]+(:[\w.]+)?\Z", description="`module` or `module:name`")
-    ]
+    entry: Entry
     directory: str = "."  # The working directory, and the first entry of the import path.
     python: str = sys.executable  # An interpreter that has lomara and the trainer's packages.
+
+
+class BundlePolicy(_Table):
+    """Its presence lets the box run the bundles that the site's administrator approves."""
+
+    python: str = sys.executable
+    # Only these, even if the cluster says that others are approved. None: every approved one.
+    digests: Annotated[tuple[BundleDigest, ...], Meta(min_length=1, max_length=256)] | None = None
+    sandbox: bool = True
+    network: bool = False
+    read_paths: tuple[str, ...] = ()
+    devices: tuple[str, ...] = ()
+    hidden_paths: tuple[str, ...] = ()  # load_policy adds the policy file.
+
+    def list_keys(self) -> tuple[str, ...] | None:
+        return None if self.digests is None else tuple(map(get_bundle_key, self.digests))
 
 
 class Policy(_Table):
     tenants: Names | Literal["all"]
     capacity: CapacityPolicy
     datasets: Annotated[dict[Name, DatasetPolicy], Meta(min_length=1, max_length=256)]
-    trainers: Annotated[dict[Name, TrainerPolicy], Meta(min_length=1, max_length=256)]
+    trainers: Annotated[dict[Name, TrainerPolicy], Meta(max_length=256)] = {}
+    bundles: BundlePolicy | None = None
     scalars: Names = (*STANDARD_SCALARS, AFFINITY_SCALAR, TIMINGS_SCALAR)
     privacy: PrivacyRules | None = None
     state_directory: str = "lomara-agent"
@@ -71,6 +88,8 @@ class Policy(_Table):
     format_version: Literal[1] = 1
 
     def __post_init__(self) -> None:
+        if not self.trainers and self.bundles is None:
+            raise ValueError("missing key `trainers`: expected a trainer, or the table `bundles`")
         # Guessing either meaning would admit or exclude tenants against the author's intent.
         if self.tenants != "all" and "all" in map(str.lower, self.tenants):
             raise ValueError(
@@ -80,12 +99,17 @@ class Policy(_Table):
         if "all" in map(str.lower, self.scalars):
             raise ValueError('key `scalars`: "all" is no wildcard; list the scalars\' names')
 
+    def is_bundle_allowed(self, digest: str) -> bool:
+        return self.bundles is not None and digest in (self.bundles.digests or [digest])
+
     def select_rules(self, grant: Grant) -> object:
         """Return what the policy says about one lease, for comparison with another policy."""
         is_allowed = self.tenants == "all" or set(grant.tenants).issubset(self.tenants)
-        other_keys = replace(self, tenants=(), capacity=None, datasets={}, trainers={})
-        entries = self.datasets.get(grant.dataset), self.trainers.get(grant.trainer)
-        return is_allowed, entries, other_keys
+        other_keys = asdict(self)
+        for key in ("tenants", "capacity", "datasets", "trainers", "bundles"):
+            del other_keys[key]
+        code = self.bundles if grant.bundle else self.trainers.get(grant.trainer)
+        return is_allowed, self.datasets.get(grant.dataset), code, other_keys
 
     def get_capacity(self) -> Capacity:
         suspended_count = self.capacity.max_suspended_leases
@@ -103,6 +127,7 @@ class Policy(_Table):
             borrows_uplink=self.capacity.borrow_uplink,
             features=(CONFIG_LISTS_FEATURE, CLIPPING_FEATURE),
             privacy=self.privacy,
+            bundles=self.bundles.list_keys() if self.bundles else (),
         )
 
 
@@ -125,6 +150,12 @@ def load_policy(path: Path) -> Policy:
     for name, trainer in policy.trainers.items():
         trainer.directory = resolve_path(f"trainers.{name}.directory", trainer.directory)
         trainer.python = resolve_path(f"trainers.{name}.python", trainer.python)
+    if (rules := policy.bundles) is not None:
+        rules.python = resolve_path("bundles.python", rules.python)
+        rules.hidden_paths += (str(path.absolute()),)
+        for key in ("read_paths", "devices", "hidden_paths"):
+            paths = tuple(resolve_path(f"bundles.{key}", item) for item in getattr(rules, key))
+            setattr(rules, key, paths)
     if policy.proxy is not None and not _is_proxy_url(policy.proxy):
         raise LomaraError("invalid", f"{path}: key `proxy`: expected http://host:port")
     return policy

@@ -8,8 +8,8 @@ import time
 from collections import Counter
 from pathlib import Path
 
-from lomara.agent.site.policy import TrainerPolicy
 from lomara.agent.site.processes import TrainerProcess
+from lomara.agent.site.programs import Program
 from lomara.agent.work import WorkError
 from lomara.runtime.files import read_last_line
 
@@ -28,12 +28,11 @@ class TrainerPool:
         cpus = os.sched_getaffinity(0) if sys.platform == "linux" else range(os.cpu_count() or 1)
         self._lease_counts = Counter(dict.fromkeys(cpus, 0))  # By CPU.
 
-    async def find_load_error(self, name: str, policy: TrainerPolicy) -> str | None:
+    async def find_load_error(self, program: Program) -> str | None:
         """Load the trainer in a new process, and return why that failed."""
-        log_path = self.get_log_path(name)
-        self._truncate_log(name)
+        log_path = self._prepare_log(program)
         try:
-            process = self._start_process(name, policy, thread_count=1)
+            process = TrainerProcess(program, 1, log_path)
             try:
                 await process.wait_until_loaded()
             finally:
@@ -43,15 +42,14 @@ class TrainerPool:
         return None
 
     def acquire_process(
-        self, name: str, policy: TrainerPolicy, compute_units: float, tenants: frozenset[str]
+        self, program: Program, compute_units: float, tenants: frozenset[str]
     ) -> TrainerProcess:
         thread_count = min(max(1, int(compute_units)), len(self._lease_counts))
-        self._truncate_log(name)
+        log_path = self._prepare_log(program)
         suitable = [
             process
             for process in reversed(self._idle)
-            if (process.policy, process.thread_count) == (policy, thread_count)
-            and process.log_path == self.get_log_path(name)
+            if (process.program, process.thread_count) == (program, thread_count)
             and process.tenants in (None, tenants)
         ]
         for process in sorted(suitable, key=lambda process: not process.is_loaded):
@@ -60,7 +58,7 @@ class TrainerPool:
                 break
             process.kill()
         else:
-            process = self._start_process(name, policy, thread_count)
+            process = TrainerProcess(program, thread_count, log_path)
         process.tenants = tenants
         return process
 
@@ -94,17 +92,12 @@ class TrainerPool:
         processes, self._idle = self._idle, []
         await asyncio.gather(*(process.stop() for process in processes))
 
-    def get_log_path(self, name: str) -> Path:
-        return self._log_directory / f"{name}.log"
-
-    def _start_process(self, name: str, policy: TrainerPolicy, thread_count: int) -> TrainerProcess:
-        return TrainerProcess(policy, thread_count, self.get_log_path(name))
-
     def _discard_process(self, process: TrainerProcess) -> None:
         self._idle.remove(process)
         process.kill()
 
-    def _truncate_log(self, name: str) -> None:
-        path = self.get_log_path(name)
+    def _prepare_log(self, program: Program) -> Path:
+        path = self._log_directory / f"{program.log_name}.log"
         if path.exists() and path.stat().st_size > _MAX_LOG_BYTES:
             os.truncate(path, 0)
+        return path

@@ -4,15 +4,18 @@ import asyncio
 import contextlib
 import os
 import secrets
+import shutil
 import signal
 import socket
 import subprocess
+import tempfile
 import time
 from pathlib import Path
 
 import msgspec
 
-from lomara.agent.site.policy import TrainerPolicy
+from lomara.agent.site.programs import Program
+from lomara.agent.site.sandbox import receive_outputs, send_inputs
 from lomara.agent.site.sources import SourceFiles
 from lomara.agent.training.messages import WorkReply, WorkRequest
 from lomara.agent.work import WorkError
@@ -33,8 +36,9 @@ _EXIT_POLL_SECONDS = 0.005
 class TrainerProcess:
     """Loads its trainer from construction on, whatever becomes of the leases that wait for it."""
 
-    def __init__(self, policy: TrainerPolicy, thread_count: int, log_path: Path) -> None:
-        self.policy = policy
+    def __init__(self, program: Program, thread_count: int, log_path: Path) -> None:
+        self.program = program
+        policy = program.trainer
         self.thread_count = thread_count
         self.log_path = log_path
         self.start_time = time.monotonic()
@@ -45,9 +49,14 @@ class TrainerProcess:
         self._channel, child_channel = socket.socketpair()
         self._channel.setblocking(False)
         environment = {key: value for key, value in os.environ.items() if key != "LOMARA_TOKEN"}
+        command = [policy.python, "-P", "-u", "-m", "lomara.agent.training", policy.entry]
+        self._exchange_directory: Path | None = None
+        if (sandbox := program.sandbox) is not None:
+            self._exchange_directory = Path(tempfile.mkdtemp(dir=sandbox.exchange_root))
+            command[:0] = sandbox.create_command(self._exchange_directory, policy.directory)
+            environment = sandbox.create_environment()
         environment.update(dict.fromkeys(_THREAD_VARIABLES, str(thread_count)))
         environment[TREE_VARIABLE] = self._tree_id
-        command = [policy.python, "-P", "-u", "-m", "lomara.agent.training", policy.entry]
         # This pair carries nothing. If the agent dies, it wakes a stopped trainer to exit.
         self._parent_link, child_link = socket.socketpair()
         with child_channel, child_link, log_path.open("ab") as log_file:
@@ -98,10 +107,13 @@ class TrainerProcess:
         await self.wait_until_loaded()
         self.request_count += 1
         try:
-            with contextlib.suppress(ConnectionError):  # _receive_reply reports a dead process.
-                line = msgspec.json.encode(request) + b"\n"
-                await asyncio.get_running_loop().sock_sendall(self._channel, line)
-            reply = await self._receive_reply()
+            if (directory := self._exchange_directory) is None:
+                reply = await self._send_request(request)
+            else:
+                inner_request = await asyncio.to_thread(send_inputs, request, directory)
+                reply = await self._send_request(inner_request)
+                if reply.error_type is None:
+                    await asyncio.to_thread(receive_outputs, request, directory)
         except BaseException:
             await self.stop()
             raise
@@ -131,6 +143,8 @@ class TrainerProcess:
         self.send_signal(signal.SIGKILL)
         self._is_killed = True
         self._parent_link.close()
+        if self._exchange_directory is not None:
+            shutil.rmtree(self._exchange_directory, ignore_errors=True)
         self._loading.add_done_callback(lambda _: self._channel.close())
 
     async def stop(self) -> None:
@@ -157,6 +171,12 @@ class TrainerProcess:
         if error_type is not None:
             self.kill()
         return error_type
+
+    async def _send_request(self, request: WorkRequest) -> WorkReply:
+        with contextlib.suppress(ConnectionError):  # _receive_reply reports a dead process.
+            line = msgspec.json.encode(request) + b"\n"
+            await asyncio.get_running_loop().sock_sendall(self._channel, line)
+        return await self._receive_reply()
 
     async def _receive_reply(self) -> WorkReply:
         line = bytearray()

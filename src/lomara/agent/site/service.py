@@ -28,7 +28,8 @@ async def open_site(policy: Policy) -> AsyncIterator[SiteHost]:
         try:
             is_checked = await site.availability.wait_for_checks(_START_TIMEOUT_SECONDS)
             capacity = site.get_capacity()
-            if is_checked and not (capacity.datasets and capacity.trainers):
+            has_code = capacity.trainers or capacity.bundles != ()
+            if is_checked and not (capacity.datasets and has_code):
                 errors = "; ".join(site.availability.list_errors())
                 raise LomaraError("invalid", f"the box can run no task: {errors}")
             yield site

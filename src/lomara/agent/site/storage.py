@@ -83,7 +83,9 @@ class StateDirectory:
         self.identity_directory = path / "identity"
         self.log_directory = path / "trainer-logs"
         self.egress_log_path = path / "egress.jsonl"
+        self.bundle_directory = path / "bundles"
         self._lease_root = path / "leases"
+        self.exchange_directory = path / "sandboxes"
         self._residual_root = path / "residuals"
         self._task_root = path / "tasks"
         try:
@@ -104,9 +106,17 @@ class StateDirectory:
                 fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
             except BlockingIOError:
                 raise LomaraError("conflict", f"another agent is using {self.path}") from None
+            shutil.rmtree(self.exchange_directory, ignore_errors=True)
+            self.exchange_directory.mkdir(mode=0o700, exist_ok=True)
             yield
         finally:
             os.close(descriptor)
+
+    def list_private_paths(self) -> list[Path]:
+        """Return what no sandbox may see as a whole."""
+        roots = [self._lease_root, self._residual_root, self._task_root, self.bundle_directory]
+        roots.append(self.exchange_directory)
+        return [self.identity_directory, self.log_directory, self.egress_log_path, *roots]
 
     def create_lease_files(self, grant: Grant) -> LeaseFiles:
         # No path is built from the cluster's text without hashing or checking it.

@@ -8,7 +8,7 @@ from typing import TypeVar
 from lomara.agent.lease import select_scalars
 from lomara.agent.site.policy import AFFINITY_SCALAR, Policy
 from lomara.agent.site.pool import TrainerPool
-from lomara.agent.site.processes import TrainerProcess
+from lomara.agent.site.programs import Programs
 from lomara.agent.site.storage import StateDirectory
 from lomara.agent.training.messages import (
     MODEL_FILE_NAME,
@@ -36,26 +36,24 @@ class TrainerWork:
         policy: Policy,
         state: StateDirectory,
         pool: TrainerPool,
+        programs: Programs,
         unfinished_evaluations: set[str],
     ) -> None:
         """unfinished_evaluations holds the tasks whose last lease ended inside `evaluate`."""
         self._unfinished_evaluations = unfinished_evaluations
         self._grant = grant
         self._policy = policy
-        self._state = state
+        self._programs = programs
         self._pool = pool
         self._scalar_names = [name for name in grant.scalars if name in policy.scalars]
         self._measure_affinity = grant.measure_affinity and AFFINITY_SCALAR in policy.scalars
         self._is_suspended = False
         self._cpus: list[int] | None = None  # Not None during a request; empty while suspended.
-        self.process = self._acquire_process()
-        try:
-            self._files = state.create_lease_files(grant)
-        except OSError:
-            pool.release_process(self.process)
-            raise
-        self._has_process = True
+        self._files = state.create_lease_files(grant)
         self._model_path = self._files.directory / MODEL_FILE_NAME
+        self._has_process = False
+        # Fetching and importing the code overlap the model's download.
+        self._acquisition = asyncio.create_task(self._acquire_process())
 
     def consume_model(self, part: memoryview) -> None:
         with self._model_path.open("ab") as file:
@@ -74,6 +72,7 @@ class TrainerWork:
     async def _compute_result(self) -> WorkResult:
         result = WorkResult()
         try:
+            await self._acquisition
             await self._run_step(self.process.wait_until_loaded())
             if not self._grant.train:
                 result.metrics = await self._evaluate_model()
@@ -105,14 +104,19 @@ class TrainerWork:
         self.process.set_stopped(is_suspended)
 
     def close(self, is_acknowledged: bool) -> None:
+        if not self._acquisition.cancel() and not self._acquisition.cancelled():
+            self._acquisition.exception()  # The lease may have ended before it awaited this.
         self._release_process()
         self._files.close(is_acknowledged)
 
-    def _acquire_process(self) -> TrainerProcess:
+    async def _acquire_process(self) -> None:
         grant = self._grant
-        trainer = self._policy.trainers[grant.trainer]
-        tenants = frozenset(grant.tenants)
-        return self._pool.acquire_process(grant.trainer, trainer, grant.compute_units, tenants)
+        program, self._state_directories = await self._programs.prepare_program(grant, self._policy)
+        self.process = self._pool.acquire_process(
+            program, grant.compute_units, frozenset(grant.tenants)
+        )
+        self._has_process = True
+        self.process.set_stopped(self._is_suspended)
 
     def _update_cpus(self) -> list[int]:
         """A suspended lease leaves its CPUs to others, and may resume on different ones."""
@@ -137,8 +141,7 @@ class TrainerWork:
         except WorkError as error:
             result.error_type = f"evaluate.{error.error_type}"[:64]
             if not self.process.is_alive:
-                self.process = self._acquire_process()
-                self.process.set_stopped(self._is_suspended)
+                await self._acquire_process()
                 await self._run_step(self.process.wait_until_loaded())
         self._unfinished_evaluations.discard(task)
 
@@ -173,7 +176,7 @@ class TrainerWork:
         return WorkRequest(
             lease_directory=str(self._files.directory),
             residual_path=str(self._files.residual_path),
-            state_directories=list(map(str, self._state.prepare_task_directories(grant))),
+            state_directories=list(map(str, self._state_directories)),
             members=grant.members,
             base_versions=grant.base_versions,
             configs=grant.configs,

@@ -1,0 +1,65 @@
+"""A box's copies of the bundles that its site has approved."""
+
+import asyncio
+import logging
+import os
+import shutil
+import tempfile
+import time
+from pathlib import Path
+
+from lomara.agent.connector import Connector
+from lomara.protocol import bundles, routes
+from lomara.protocol.errors import LomaraError
+from lomara.runtime.files import write_directory_atomically
+
+logger = logging.getLogger(__name__)
+
+_MAX_UNUSED_SECONDS = 30 * 86400
+
+
+class BundleCache:
+    def __init__(self, root: Path) -> None:
+        self.connector: Connector | None = None  # Set once the box has an identity.
+        self._root = root
+        self._downloads: dict[str, asyncio.Task[LomaraError | None]] = {}
+
+    async def fetch_bundle(self, digest: str) -> tuple[Path, str]:
+        """Return the bundle's directory and entry. A download outlives the lease that began it."""
+        directory = self._root / digest
+        if not directory.exists():
+            if digest not in self._downloads:
+                self._downloads[digest] = asyncio.create_task(self._download_bundle(digest))
+            if error := await asyncio.shield(self._downloads[digest]):
+                raise error
+        os.utime(directory)
+        path = directory / bundles.SETTINGS_FILE_NAME
+        return directory, bundles.read_entry(
+            {path.name: path.read_bytes()} if path.exists() else {}
+        )
+
+    def close(self) -> None:
+        for download in self._downloads.values():
+            download.cancel()
+
+    async def _download_bundle(self, digest: str) -> LomaraError | None:
+        assert self.connector is not None
+        try:
+            archive = await self.connector.download(routes.PULL_BUNDLE.format_path(bundle=digest))
+            await asyncio.to_thread(self._store_bundle, digest, archive)
+        except LomaraError as error:
+            return error
+        except OSError as error:
+            return LomaraError("unavailable", f"cannot store bundle {digest}: {error}")
+        finally:
+            del self._downloads[digest]
+        logger.info("fetched a bundle", extra={"bundle": digest})
+        return None
+
+    def _store_bundle(self, digest: str, archive: bytes) -> None:
+        files = bundles.unpack_verified_bundle(archive, digest)
+        write_directory_atomically(self._root / digest, files)
+        for directory in list(self._root.iterdir()):
+            if directory.stat().st_mtime < time.time() - _MAX_UNUSED_SECONDS:
+                # After a crash, a part of the bundle must not remain under its digest.
+                shutil.rmtree(directory.replace(tempfile.mkdtemp(dir=self._root, prefix=".old-")))
