@@ -81,6 +81,8 @@ PERMITTED_CALLERS = {
     "rejoin_site": "operator site_admin",
     "submit_task": "operator member",
     "split_family": "operator member",
+    "update_task": "operator member",
+    "pin_version": "operator member",
     "pause_task": "operator member",
     "resume_task": "operator member",
     "cancel_task": "operator member",
@@ -116,6 +118,7 @@ async def prepare_requests(cluster):
         "set_revocation": {"kind": "box", "name": "north-2"},
         "set_task_weight": {"weight": 2},
         "set_tenant_weight": {"weight": 2},
+        "update_task": {"changes": {"config": {"rates": [1, 2]}}},
         "split_family": {"groups": [["ct"]]},
         "download_blob": {"digest": blob.digest, "size": blob.size},
     }

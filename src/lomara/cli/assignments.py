@@ -1,5 +1,6 @@
 """KEY=VALUE arguments, as a patch of a task's spec."""
 
+import json
 import re
 import tomllib
 from collections.abc import Sequence
@@ -38,10 +39,11 @@ def _parse_value(key: str, text: str) -> object:
         return text
     try:
         (value,) = tomllib.loads(f"value = {text}").values()
-    except ValueError:
+        json.dumps(value, allow_nan=False)
+    except (ValueError, TypeError):  # Including a date, NaN and infinity.
         raise LomaraError(
             "invalid",
-            f"key `{key}`: {text!r} is not a TOML value; write it like 0.5, true, [1, 2] or "
+            f"key `{key}`: {text!r} is no number, Boolean, array or word; write it like 0.5, true, [1, 2] or "
             f"'\"some text\"', or remove the key with --unset {key}",
         ) from None
     return value

@@ -1,16 +1,27 @@
 """`lomara model`."""
 
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated, cast
 
 import typer
 
 from lomara.cli.options import JsonOption, ProfileOption, TaskArgument
 from lomara.cli.output import create_client, format_size, print_json, print_result, print_table
 
-app = typer.Typer(no_args_is_help=True, help="List and download published versions.")
+if TYPE_CHECKING:
+    from lomara.client.client import VersionSelector
 
-VersionOption = Annotated[int | None, typer.Option(min=0, help="Default: the latest version.")]
+app = typer.Typer(no_args_is_help=True, help="List, download and pin published versions.")
+
+VersionOption = Annotated[str, typer.Option(help="A number, `latest` or `best`.")]
+
+
+def _parse_version(text: str) -> "VersionSelector":
+    if text in ("latest", "best"):
+        return cast("VersionSelector", text)
+    if not text.isdecimal():
+        raise typer.BadParameter(f"version {text!r}: expected a number, `latest` or `best`")
+    return int(text)
 
 
 @app.command("list")
@@ -29,8 +40,8 @@ def list_versions(
                 version.number,
                 version.update_count,
                 format_size(version.size),
-                "yes" if version.retained else "no",
-                version.metrics,
+                "pinned" if version.pinned else "yes" if version.retained else "no",
+                version.metrics if version.epsilon is None else {"epsilon": version.epsilon},
                 version.evaluation,
             )
             for version in versions
@@ -41,7 +52,7 @@ def list_versions(
 @app.command("pull")
 def pull_model(
     task: TaskArgument,
-    version: VersionOption = None,
+    version: VersionOption = "latest",
     output: Annotated[
         Path | None,
         typer.Option(
@@ -52,7 +63,7 @@ def pull_model(
     as_json: JsonOption = False,
 ) -> None:
     """Download a version as a safetensors file."""
-    model = create_client(profile).pull_model(task, "latest" if version is None else version)
+    model = create_client(profile).pull_model(task, _parse_version(version))
     path = output or Path()
     if path.is_dir():
         path /= f"{task}-{model.version}.safetensors"
@@ -61,15 +72,53 @@ def pull_model(
     print_result(as_json, result, f"Wrote version {model.version} of {task} to {path}.")
 
 
+@app.command("pin")
+def pin_version(
+    task: TaskArgument,
+    version: VersionOption = "latest",
+    profile: ProfileOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Keep a version beyond retain_versions, until it is unpinned or its task is deleted."""
+    info = create_client(profile).pin_version(task, _parse_version(version))
+    print_result(as_json, info, f"Pinned version {info.number} of {task}.")
+
+
+@app.command("unpin")
+def unpin_version(
+    task: TaskArgument,
+    version: VersionOption,
+    profile: ProfileOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Unpin a version. It is deleted unless it is recent or the best."""
+    info = create_client(profile).pin_version(task, _parse_version(version), pinned=False)
+    print_result(as_json, info, f"Unpinned version {info.number} of {task}.")
+
+
+@app.command("tensorboard")
+def export_tensorboard(
+    task: TaskArgument,
+    output: Annotated[
+        Path, typer.Option("--output", "-o", help="TensorBoard's log directory.")
+    ] = Path("runs"),
+    profile: ProfileOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Export each version's metrics as a TensorBoard run, replacing an earlier export."""
+    path = create_client(profile).export_tensorboard(task, output)
+    print_result(as_json, {"task": task, "path": str(path)}, f"Wrote the metrics to {path}.")
+
+
 @app.command("manifest")
 def show_manifest(
     task: TaskArgument,
-    version: VersionOption = None,
+    version: VersionOption = "latest",
     profile: ProfileOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """List the updates in a version."""
-    manifest = create_client(profile).get_manifest(task, "latest" if version is None else version)
+    manifest = create_client(profile).get_manifest(task, _parse_version(version))
     if as_json:
         print_json(manifest)
         return

@@ -1,8 +1,11 @@
 """`lomara task`."""
 
+from collections.abc import Iterator
+from itertools import groupby
 from pathlib import Path
 from typing import Annotated
 
+import msgspec
 import typer
 
 from lomara.cli.options import JsonOption, ProfileOption, TaskArgument
@@ -94,7 +97,10 @@ def _describe_task(task: TaskDetail) -> dict[str, object]:
         "version": f"{task.latest.number} ({format_size(task.latest.size)})",
         "training metrics": task.latest.metrics,
         "evaluation": task.latest.evaluation,
-        "round": f"{open_round.box_count} boxes (minimum {task.spec.min_updates}), "
+        **({} if task.best_version is None else {"best version": task.best_version}),
+        **_describe_privacy(task),
+        **{f"from version {number}": text for number, text in _describe_pending_changes(task)},
+        "round": f"{open_round.box_count} boxes (minimum {open_round.min_box_count or task.spec.min_updates}), "
         f"open for {task.cluster_time - open_round.open_time:.0f} s of "
         f"{task.spec.round_seconds:g} s, {open_round.abort_count} aborted",
         "updates": f"{task.acknowledged_count} acknowledged, {task.pending_count} pending",
@@ -115,6 +121,56 @@ def _describe_task(task: TaskDetail) -> dict[str, object]:
     }
 
 
+def _describe_privacy(task: TaskDetail) -> dict[str, str]:
+    status, spec = task.privacy, task.spec.privacy
+    if status is None or spec is None:
+        return {}
+    return {
+        "privacy": f"epsilon {status.epsilon:.4g} of {spec.max_epsilon:g} at delta {spec.delta:g}, "
+        f"noise multiplier {status.noise_multiplier:.4g}, until version {status.last_version}"
+    }
+
+
+def _describe_pending_changes(task: TaskDetail) -> Iterator[tuple[int, str]]:
+    for number, changes in groupby(task.pending_changes, lambda change: change.from_version):
+        yield number, " ".join(msgspec.json.encode(item.changes).decode() for item in changes)
+
+
+@app.command("update")
+def update_task(
+    task: TaskArgument,
+    assignments: Annotated[
+        list[str] | None,
+        typer.Argument(
+            metavar="[KEY=VALUE]...",
+            help="Keys of the task file, such as config.learning_rate=0.01 or max_versions=100.",
+        ),
+    ] = None,
+    file: Annotated[
+        Path | None, typer.Option(help="A whole task file, instead of single keys.")
+    ] = None,
+    unset: Annotated[
+        list[str] | None, typer.Option(metavar="KEY", help="Remove a key, or restore its default.")
+    ] = None,
+    from_version: Annotated[
+        int | None,
+        typer.Option(min=1, help="The first version made with the change. Default: the next."),
+    ] = None,
+    profile: ProfileOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Change a task from a version on. A larger max_versions extends a finished task."""
+    from lomara.cli.assignments import parse_assignments
+
+    patch = parse_assignments(assignments or [], unset or [])
+    if bool(patch) == bool(file):
+        raise LomaraError("invalid", "expected either --file, or KEY=VALUE and --unset arguments")
+    response = create_client(profile).update_task(task, file or patch, from_version)
+    print_result(as_json, response, f"Changed {task} from version {response.from_version} on.")
+    for warning in response.warnings:
+        print_warning(f"{task}: {warning}")
+
+
 @app.command("watch")
 def watch_task(
     task: TaskArgument,
@@ -125,6 +181,8 @@ def watch_task(
     """Print one line per version until the task has ended."""
     for version in create_client(profile).watch_task(task, since, on_warning=print_warning):
         metrics = format_value(version.metrics)
+        if version.epsilon is not None:
+            metrics = f"epsilon={version.epsilon:.4g}"
         message = f"version {version.number}: {version.update_count} updates, {metrics}"
         print_result(as_json, version, message)
 
@@ -142,7 +200,7 @@ def pause_task(
 def resume_task(
     task: TaskArgument, profile: ProfileOption = None, as_json: JsonOption = False
 ) -> None:
-    """Lease a paused task again."""
+    """Lease a paused or cancelled task again."""
     create_client(profile).resume_task(task)
     print_result(as_json, {"task": task, "action": "resume"}, f"Resumed {task}.")
 

@@ -4,7 +4,8 @@ import logging
 import os
 import time
 from collections import Counter
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from pathlib import Path
 from typing import TYPE_CHECKING, Literal, Self
 
 import msgspec
@@ -13,14 +14,12 @@ from lomara.client.administration import Administration
 from lomara.client.bundles import Bundles
 from lomara.client.session import Response, Session, decode_reply
 from lomara.client.sites import Site
+from lomara.client.specs import SpecSource, compare_specs, convert_changes, load_spec
 from lomara.protocol import api, routes
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.gateway_api import GatewayStatus
 from lomara.protocol.spec_encoding import convert_to_table
-from lomara.protocol.tasks import TaskSpec
-from lomara.protocol.validation import convert_table
 from lomara.runtime.paths import expand_path
-from lomara.runtime.toml import load_toml
 from lomara.security.expiry import USER_REMEDY, list_expiry_warnings
 from lomara.security.profile import find_profile_directory, load_profile
 
@@ -29,8 +28,7 @@ if TYPE_CHECKING:
 
 logger = logging.getLogger(__name__)
 
-SpecSource = TaskSpec | str | os.PathLike[str]
-VersionSelector = int | Literal["latest"]
+VersionSelector = int | Literal["latest", "best"]
 
 _DOWNLOAD_CHUNK_BYTES = 1 << 20
 
@@ -91,7 +89,7 @@ class Client:
         # NumPy is imported on demand, so that the commands without tensors start quickly.
         from lomara.client.models import encode_model
 
-        spec = _load_spec(spec)
+        spec = load_spec(spec)
         route = routes.SUBMIT_TASK
         spec_line = msgspec.json.encode(convert_to_table(spec)) + b"\n"
         body: list[bytes | memoryview] = [spec_line, encode_model(model)]
@@ -109,7 +107,7 @@ class Client:
         """Submit (spec, model) pairs. The members of a merge family start training together."""
         from lomara.client.models import encode_model
 
-        specs = [_load_spec(spec) for spec, _ in submissions]
+        specs = [load_spec(spec) for spec, _ in submissions]
         # A malformed model is refused before any member of its family waits for it.
         models = [encode_model(model) for _, model in submissions]
         family_sizes = Counter(spec.merge_family for spec in specs)
@@ -126,6 +124,27 @@ class Client:
 
     def get_task(self, task: str) -> api.TaskDetail:
         return self.session.call(routes.GET_TASK, task=task)
+
+    def update_task(
+        self,
+        task: str,
+        changes: Mapping[str, object] | SpecSource,
+        from_version: int | None = None,
+    ) -> api.UpdateResponse:
+        """Change a task from a version on, by default from the first one that is not sealed.
+
+        `changes` is a whole spec or task file, or a mapping with the keys to change, in which
+        tables merge and None restores a default. A larger max_versions extends a finished task.
+        """
+        if isinstance(changes, Mapping):
+            patch = convert_changes(changes)
+        else:
+            spec, detail = load_spec(changes), self.get_task(task)
+            if not (patch := compare_specs(detail, spec, from_version)):
+                number = from_version or detail.latest.number + 1
+                return api.UpdateResponse(task, number, ["the task already has this spec"])
+        request = api.UpdateRequest(patch, from_version)
+        return self.session.call(routes.UPDATE_TASK, request, task=task)
 
     def pause_task(self, task: str) -> None:
         self.session.call(routes.PAUSE_TASK, task=task)
@@ -172,6 +191,26 @@ class Client:
 
     def get_manifest(self, task: str, version: VersionSelector = "latest") -> api.Manifest:
         return self.session.call(routes.GET_MANIFEST, task=task, version=version)
+
+    def pin_version(
+        self, task: str, version: VersionSelector = "latest", *, pinned: bool = True
+    ) -> api.VersionInfo:
+        """Keep a version beyond retain_versions. With pinned=False, an old one is deleted."""
+        request = api.PinRequest(pinned)
+        return self.session.call(routes.PIN_VERSION, request, task=task, version=version)
+
+    def export_tensorboard(self, task: str, directory: str | os.PathLike[str]) -> Path:
+        """Write the task's metrics as the run directory/task, and return that path."""
+        from lomara.client.tensorboard import write_events
+
+        versions, status, now = self.list_versions(task), self.get_status(), time.time()
+
+        def get_wall_time(cluster_time: float) -> float:
+            return now - (status.cluster_time - cluster_time) / status.time_scale
+
+        run_directory = expand_path(directory) / task
+        write_events(run_directory, versions, get_wall_time)
+        return run_directory
 
     def watch_task(
         self,
@@ -227,30 +266,6 @@ class Client:
         )
 
 
-def _load_spec(source: SpecSource) -> TaskSpec:
-    if isinstance(source, TaskSpec):
-        # A struct's constructor checks nothing, and JSON would turn NaN into null, the default.
-        table = msgspec.to_builtins(source, enc_hook=_convert_scalar)
-        return convert_table(table, TaskSpec, f"task {source.name!r}")
-    if not isinstance(source, str | os.PathLike):
-        raise LomaraError(
-            "invalid", f"the spec is a {type(source).__name__}; expected a TaskSpec or a task file"
-        )
-    return load_toml(expand_path(source), TaskSpec)
-
-
-def _convert_scalar(value: object) -> object:
-    """Accept NumPy scalars, which hyperparameter sweeps produce."""
-    import numpy as np
-
-    if not isinstance(value, np.number | np.bool_ | np.str_):
-        raise LomaraError(
-            "invalid",
-            f"the spec contains a {type(value).__name__}; expected a number, a string or a Boolean",
-        )
-    return value.item()
-
-
 def _list_warnings(detail: api.TaskDetail) -> Iterator[tuple[str | int, str]]:
     """Yield (key, text). The key is an error type, or the version that the round follows."""
     for error_type, count in detail.error_counts.items():
@@ -262,12 +277,17 @@ def _list_warnings(detail: api.TaskDetail) -> Iterator[tuple[str | int, str]]:
             cause = f": {detail.last_rejection}"
         yield error_type, f"{count} of its leases ended with {error_type}{cause}"
     open_round, spec = detail.open_round, detail.spec
+    min_box_count = max(spec.min_updates, open_round.min_box_count)
     if (
         detail.cluster_time - open_round.open_time > spec.round_seconds
-        and open_round.box_count < spec.min_updates
+        and open_round.box_count < min_box_count
         and detail.running_count == 0
     ):
-        progress = f"{open_round.box_count} of min_updates={spec.min_updates} boxes"
+        progress = f"{open_round.box_count} of min_updates={min_box_count} boxes"
+        if spec.max_versions == 0:
+            progress = (
+                f"{detail.latest.evaluation_count} of {spec.evaluation_box_count} evaluations"
+            )
         reason = detail.share.reason or f"the task is {detail.status}"
         yield detail.latest.number, f"the round is overdue with {progress}: {reason}"
 
@@ -282,7 +302,7 @@ def _has_ended(detail: api.TaskDetail) -> bool:
         detail.status == "cancelled"
         and detail.running_count == 0
         and not open_round.merging
-        and open_round.box_count < detail.spec.min_updates
+        and open_round.box_count < max(detail.spec.min_updates, open_round.min_box_count)
     )
 
 

@@ -10,6 +10,7 @@ import msgspec
 from lomara.core.blobs import get_blob
 from lomara.core.bounds import compute_integer_limits
 from lomara.core.jobs import get_optimizer
+from lomara.core.privacy import compute_noise_deviation
 from lomara.core.state import ClusterState, Job, Round, Worker
 from lomara.leadership.credits import CreditLedger
 from lomara.leadership.routing import assign_mergers
@@ -250,6 +251,8 @@ class MergeDispatcher:
         }
         if integer_limits is not None:
             manifest["integer_limits"] = integer_limits
+        if noise_deviation := compute_noise_deviation(self._state, job, sealed):
+            manifest["noise_deviation"] = noise_deviation
         return MergeRound(
             inputs=self._create_inputs(job, sealed),
             total_weight=sealed.total_weight,
@@ -259,6 +262,7 @@ class MergeDispatcher:
             manifest=msgspec.json.encode(manifest),
             integer_limits=integer_limits,
             variance_tensors=variance_tensors,
+            noise_deviation=noise_deviation,
         )
 
     def _create_composition(self, job: Job) -> ComposeJob:

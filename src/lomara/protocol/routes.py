@@ -85,7 +85,10 @@ PAUSE_TASK = Route(
     "Stop leasing a task.")
 RESUME_TASK = Route(
     "resume_task", "POST", "/v1/tasks/{task}/resume", RESEARCHERS, api.Empty,
-    "Lease a paused task again.")
+    "Lease a paused or cancelled task again.")
+UPDATE_TASK = Route(
+    "update_task", "POST", "/v1/tasks/{task}/changes", RESEARCHERS, api.UpdateResponse,
+    "Change a task's spec from a version on, or extend a finished task.", api.UpdateRequest)
 CANCEL_TASK = Route(
     "cancel_task", "POST", "/v1/tasks/{task}/cancel", RESEARCHERS, api.Empty,
     "End a task and keep its versions.")
@@ -119,7 +122,10 @@ LIST_VERSIONS = Route(
     "List a task's versions.", api.VersionQuery)
 GET_VERSION = Route(
     "get_version", "GET", "/v1/tasks/{task}/versions/{version}", TASK_READERS, api.VersionInfo,
-    "Get a version by number, or `latest`. The read is linearizable on every coordinator.")
+    "Get a version by number, `latest` or `best`. The read is linearizable on every coordinator.")
+PIN_VERSION = Route(
+    "pin_version", "PUT", "/v1/tasks/{task}/versions/{version}/pin", RESEARCHERS, api.VersionInfo,
+    "Keep a version beyond retain_versions, or stop doing so.", api.PinRequest)
 GET_MANIFEST = Route(
     "get_manifest", "GET", "/v1/tasks/{task}/versions/{version}/manifest", RESEARCHERS,
     api.Manifest, "List the updates in a version.")

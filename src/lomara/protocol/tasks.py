@@ -97,7 +97,7 @@ class TaskSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
             raise ValueError("keys `trainer` and `bundle`: expected only one of them")
         if self.privacy is not None:
             self._check_privacy(self.privacy)
-        if self.max_versions == 0 and (self.evaluation_box_count == 0 or self.merge_family):
+        elif self.max_versions == 0 and (self.evaluation_box_count == 0 or self.merge_family):
             raise ValueError(
                 "key `max_versions`: 0 makes a task that only evaluates; expected an "
                 "evaluation_box_count of at least 1, and no merge_family"

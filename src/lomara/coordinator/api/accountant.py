@@ -35,6 +35,8 @@ def compute_epsilon(noise_multiplier: float, version_count: int, delta: float) -
 @lru_cache(maxsize=64)
 def plan_budget(privacy: PrivacySpec, max_versions: int | None) -> PrivacyBudget:
     """This takes up to a few seconds."""
+    if max_versions == 0:
+        raise LomaraError("invalid", "max_versions=0: a task with [privacy] cannot evaluate")
     if (max_versions or 0) > MAX_VERSION_COUNT:
         raise LomaraError(
             "too_large", f"{max_versions=}; a private task has at most {MAX_VERSION_COUNT}"

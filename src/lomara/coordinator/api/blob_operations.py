@@ -6,6 +6,7 @@ from lomara.coordinator.api.calls import Action, Call, Change, Query
 from lomara.coordinator.api.version_operations import select_version
 from lomara.core.blobs import get_blob
 from lomara.core.commands import SubmitTask
+from lomara.core.retention import get_retained_version
 from lomara.protocol import api
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.identifiers import create_task_id
@@ -54,13 +55,9 @@ def _locate_version_blob(call: Call, *, is_manifest: bool) -> BlobLocation:
     version = select_version(task, call.parameters["version"])
     if is_manifest and version.number == 0:
         raise LomaraError("not_found", "version 0 is the initial model and has no manifest")
+    version = get_retained_version(task, version.number)
     blob_id = version.manifest_id if is_manifest else version.model_id
-    if blob_id is None:
-        raise LomaraError(
-            "not_found",
-            f"version {version.number} of task {task.spec.name!r} was deleted: "
-            f"retain_versions={task.spec.retain_versions}",
-        )
+    assert blob_id is not None
     return locate_blob(call, get_blob(call.state, blob_id), version.number)
 
 
@@ -110,6 +107,9 @@ def submit_task(call: Call) -> Change:
         for key in spec.config
         if key in _DISTINCTIVE_TASK_KEYS
     ]
+    budget = command.info.privacy
+    if budget and budget.last_version < (spec.max_versions or 0):
+        warnings.append(f"the privacy budget ends the task at version {budget.last_version}")
     return Change(
         [command],
         spec.name,

@@ -62,6 +62,7 @@ _ACTIONS = (
     *credential_operations.ACTIONS,
     *site_operations.ACTIONS,
     *task_operations.ACTIONS,
+    *version_operations.ACTIONS,
 )
 
 # Routes outside the public API and its OpenAPI document.

@@ -19,6 +19,7 @@ from aiohttp.http_exceptions import LineTooLong
 
 from lomara.config import NodeConfig
 from lomara.coordinator.api import blob_operations
+from lomara.coordinator.api.accountant import plan_budget
 from lomara.coordinator.api.arrivals import ARRIVAL_TIME_KEY
 from lomara.coordinator.api.blob_operations import BlobLocation, StorageTargets
 from lomara.coordinator.api.calls import Envelope
@@ -102,6 +103,8 @@ class BlobTransfers:
         self, identity: Identity | None, spec: TaskSpec, model: mmap.mmap
     ) -> SubmitTask:
         info = await asyncio.to_thread(describe_model, model, spec)
+        if spec.privacy is not None:
+            info.privacy = await asyncio.to_thread(plan_budget, spec.privacy, spec.max_versions)
         with memoryview(model) as view:
             blob = await self._store_blob(identity, convert_to_table(spec), view, spec.name)
         return SubmitTask(spec, info, blob)

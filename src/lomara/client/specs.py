@@ -1,0 +1,81 @@
+"""Task specs, and changes to them, as the SDK accepts them."""
+
+import json
+import os
+from collections.abc import Mapping
+
+import msgspec
+
+from lomara.protocol.api import TaskDetail
+from lomara.protocol.errors import LomaraError
+from lomara.protocol.patches import Patch, apply_patch, create_patch
+from lomara.protocol.tasks import TaskSpec
+from lomara.protocol.validation import convert_table
+from lomara.runtime.paths import expand_path
+from lomara.runtime.toml import load_toml
+
+SpecSource = TaskSpec | str | os.PathLike[str]
+
+
+def load_spec(source: SpecSource) -> TaskSpec:
+    if isinstance(source, TaskSpec):
+        # A struct's constructor checks no type.
+        spec = convert_table(_convert_to_builtins(source), TaskSpec, f"task {source.name!r}")
+    elif isinstance(source, str | os.PathLike):
+        spec = load_toml(expand_path(source), TaskSpec)
+    else:
+        raise LomaraError(
+            "invalid", f"the spec is a {type(source).__name__}; expected a TaskSpec or a task file"
+        )
+    _check_finite(spec.config, "config.")
+    return spec
+
+
+def convert_changes(changes: Mapping[str, object]) -> Patch:
+    patch = _convert_to_builtins(dict(changes))
+    _check_finite(patch)
+    return patch
+
+
+def compare_specs(detail: TaskDetail, target: TaskSpec, from_version: int | None) -> Patch:
+    """Return the changes that give the task the spec `target`. A weight of 1 is left alone."""
+    current = detail.spec
+    for change in detail.pending_changes:
+        if change.from_version <= (from_version or detail.latest.number + 1):
+            current = apply_patch(current, change.changes)
+    if target.weight == 1:
+        target = msgspec.structs.replace(target, weight=current.weight)
+    # Client.submit_tasks may have raised merge_size.
+    target = msgspec.structs.replace(target, merge_size=current.merge_size)
+    return create_patch(_convert_to_builtins(current), _convert_to_builtins(target))
+
+
+def _check_finite(table: Mapping[str, object], prefix: str = "") -> None:
+    """JSON would turn NaN and infinity into null, which stands for a default."""
+    for key, value in table.items():
+        if isinstance(value, dict):
+            _check_finite(value, f"{prefix}{key}.")
+            continue
+        try:
+            json.dumps(value, allow_nan=False)
+        except ValueError:
+            message = f"key `{prefix}{key}`: expected finite numbers, got {value!r}"
+            raise LomaraError("invalid", message) from None
+
+
+def _convert_to_builtins(value: object) -> Patch:
+    table: Patch = msgspec.to_builtins(value, enc_hook=_convert_numpy_value)
+    return table
+
+
+def _convert_numpy_value(value: object) -> object:
+    """Accept NumPy scalars and arrays, which hyperparameter sweeps produce."""
+    import numpy as np
+
+    if not isinstance(value, np.number | np.bool_ | np.str_ | np.ndarray):
+        raise LomaraError(
+            "invalid",
+            f"the spec contains a {type(value).__name__}; "
+            "expected a number, a string, a Boolean or a list of them",
+        )
+    return value.tolist()
