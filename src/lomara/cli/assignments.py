@@ -43,7 +43,7 @@ def _parse_value(key: str, text: str) -> object:
     except (ValueError, TypeError):  # Including a date, NaN and infinity.
         raise LomaraError(
             "invalid",
-            f"key `{key}`: {text!r} is no number, Boolean, array or word; write it like 0.5, true, [1, 2] or "
-            f"'\"some text\"', or remove the key with --unset {key}",
+            f"key `{key}`: {text!r} is no number, Boolean, array or word; write it like 0.5, "
+            f"true, [1, 2] or '\"some text\"', or remove the key with --unset {key}",
         ) from None
     return value

@@ -88,6 +88,7 @@ def show_task(
 
 def _describe_task(task: TaskDetail) -> dict[str, object]:
     open_round, share = task.open_round, task.share
+    min_box_count = max(open_round.min_box_count, task.spec.min_updates)
     return {
         "task": task.name,
         "tenant": task.tenant,
@@ -100,7 +101,7 @@ def _describe_task(task: TaskDetail) -> dict[str, object]:
         **({} if task.best_version is None else {"best version": task.best_version}),
         **_describe_privacy(task),
         **{f"from version {number}": text for number, text in _describe_pending_changes(task)},
-        "round": f"{open_round.box_count} boxes (minimum {open_round.min_box_count or task.spec.min_updates}), "
+        "round": f"{open_round.box_count} boxes (minimum {min_box_count}), "
         f"open for {task.cluster_time - open_round.open_time:.0f} s of "
         f"{task.spec.round_seconds:g} s, {open_round.abort_count} aborted",
         "updates": f"{task.acknowledged_count} acknowledged, {task.pending_count} pending",
