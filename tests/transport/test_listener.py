@@ -4,7 +4,7 @@ import socket
 
 import uvloop
 
-from lomara.transport.listener import MAX_HANDSHAKE_COUNT, Listener
+from lomara.transport.listener import KEPT_CLIENT_COUNT, MAX_HANDSHAKE_COUNT, Listener
 
 
 async def count_first_accepts(client_count: int) -> int:
@@ -29,3 +29,32 @@ async def count_first_accepts(client_count: int) -> int:
 
 def test_one_iteration_of_the_loop_fills_every_handshake_slot() -> None:
     assert uvloop.run(count_first_accepts(3 * MAX_HANDSHAKE_COUNT)) == MAX_HANDSHAKE_COUNT
+
+
+async def list_served_clients(client_count: int, closed_count: int, max_queue_seconds: float):
+    """The first closed_count clients hang up in the backlog. Each sends its index."""
+    served: list[int] = []
+
+    async def open_connection(accepted: socket.socket) -> None:
+        with accepted:
+            served.append(accepted.recv(1)[0])
+
+    listener = Listener("127.0.0.1", 0, open_connection, max_queue_seconds)
+    with contextlib.ExitStack() as stack:
+        for index in range(client_count):
+            client = stack.enter_context(socket.create_connection(("127.0.0.1", listener.port)))
+            client.sendall(bytes([index]))
+            if index < closed_count:
+                client.close()
+        while client_count - 1 not in served:
+            await asyncio.sleep(0)
+        await listener.close()
+    return served
+
+
+def test_client_that_hung_up_in_the_backlog_gets_no_handshake() -> None:
+    assert uvloop.run(list_served_clients(100, 90, 60.0)) == list(range(90, 100))
+
+
+def test_lasting_backlog_is_shed_except_for_its_newest_clients() -> None:
+    assert uvloop.run(list_served_clients(200, 0, 0.0)) == [0, *range(200 - KEPT_CLIENT_COUNT, 200)]

@@ -8,7 +8,9 @@ import contextlib
 import math
 import time
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+
+from msgspec.structs import replace
 
 from lomara.protocol.link import Credits
 
@@ -26,13 +28,15 @@ MAX_LAG_SECONDS = 0.1
 SAMPLE_SECONDS = 0.5
 COST_HISTORY_SECONDS = 10.0
 DELAY_HISTORY_SECONDS = 2.0
-# With a queue of this length the credits equal the measured capacity. They halve when it is
-# HALVING_DELAY_SECONDS longer.
+# With a queue of this length the credits equal the measured capacity. They fall to half of it when
+# the queue is HALVING_DELAY_SECONDS longer.
 TARGET_DELAY_SECONDS = 1.0
 HALVING_DELAY_SECONDS = 10.0
 
 # The nominal capacity counts as much as a steady load of this fraction of it.
 _PRIOR_WORK = 0.02
+# Queued transfers that start in each iteration of the event loop, however late it is.
+MIN_BATCH_SIZE = 8
 MIN_MERGE_COUNT = 2
 MAX_MERGE_COUNT = 32
 
@@ -62,7 +66,7 @@ class CreditEstimator:
         prior = _PRIOR_WORK**2
         capacity = (self._mean_square + prior) / (self._mean_product + prior)
         excess_seconds = self._delay_seconds - TARGET_DELAY_SECONDS
-        capacity /= 1 + excess_seconds / HALVING_DELAY_SECONDS
+        capacity /= 1 + min(1.0, excess_seconds / HALVING_DELAY_SECONDS)
         merge_count = MAX_MERGE_COUNT / (1 + self._delay_seconds / TARGET_DELAY_SECONDS)
         return Credits(
             capacity * NOMINAL_LEASES_PER_SECOND,
@@ -77,8 +81,9 @@ class LoadMonitor:
 
     def __init__(self) -> None:
         self._estimator = CreditEstimator()
-        self.credits = self._estimator.compute_credits()
+        self._credits = self._estimator.compute_credits()
         self._tick_time = time.monotonic()  # When the next tick is due.
+        self._download_count = 0
         self._work = 0.0  # In this sample.
         # (arrival time, future) of the transfers that wait. Uploads go first.
         self._uploads: deque[tuple[float, asyncio.Future[None]]] = deque()
@@ -91,6 +96,9 @@ class LoadMonitor:
         """Whether a new transfer must call wait_for_admission."""
         return self._has_queue.is_set() or self._get_lag_seconds() > MAX_LAG_SECONDS
 
+    def get_credits(self) -> Credits:
+        return replace(self._credits, download_count=self._download_count)
+
     async def wait_for_admission(self, *, is_upload: bool) -> None:
         future = asyncio.get_running_loop().create_future()
         (self._uploads if is_upload else self._downloads).append((time.monotonic(), future))
@@ -100,6 +108,7 @@ class LoadMonitor:
     def record_transfer(self, *, is_upload: bool) -> None:
         fraction = UPLOAD_COST_FRACTION if is_upload else 1 - UPLOAD_COST_FRACTION
         self._work += fraction / NOMINAL_LEASES_PER_SECOND
+        self._download_count += not is_upload
 
     def record_bytes(self, byte_count: int, *, is_upload: bool) -> None:
         """The leader charges a lease for its bytes in both directions, so the mean factor is 1."""
@@ -116,11 +125,12 @@ class LoadMonitor:
         finally:
             del self._commit_wait_times[key]
 
-    async def run(self) -> None:
+    async def run(self, get_accept_seconds: Callable[[], float] = lambda: 0.0) -> None:
+        """get_accept_seconds returns for how long new connections have been waiting."""
         async with asyncio.TaskGroup() as group:
             group.create_task(self._run_admissions())
             while True:
-                await self._take_sample()
+                await self._take_sample(get_accept_seconds)
 
     def _get_lag_seconds(self) -> float:
         return time.monotonic() - self._tick_time
@@ -130,14 +140,15 @@ class LoadMonitor:
         arrival_times = [queue[0][0] for queue in (self._uploads, self._downloads) if queue]
         return now - min([next(iter(self._commit_wait_times.values()), now), *arrival_times])
 
-    async def _take_sample(self) -> None:
+    async def _take_sample(self, get_accept_seconds: Callable[[], float]) -> None:
         start_time, start_cpu_seconds = time.monotonic(), time.process_time()
         saturated_seconds = 0.0
         delays: list[float] = []
         while (tick_start_time := time.monotonic()) < start_time + SAMPLE_SECONDS or not delays:
             self._tick_time = tick_start_time + TICK_SECONDS
             await asyncio.sleep(TICK_SECONDS)
-            lag_seconds, queue_seconds = self._get_lag_seconds(), self._get_queue_seconds()
+            lag_seconds = self._get_lag_seconds()
+            queue_seconds = max(self._get_queue_seconds(), get_accept_seconds())
             # Other processes may take the core, so CPU time alone can understate the utilization.
             saturated_seconds += lag_seconds + TICK_SECONDS * (queue_seconds > 0)
             delays.append(max(lag_seconds, queue_seconds))
@@ -148,13 +159,13 @@ class LoadMonitor:
         self._estimator.add_sample(
             SAMPLE_SECONDS, work / seconds, min(1.0, busy_seconds / seconds), min(delays)
         )
-        self.credits = self._estimator.compute_credits()
+        self._credits = self._estimator.compute_credits()
 
     async def _run_admissions(self) -> None:
         """Admit a batch in each iteration of the event loop, and adapt its size to their time."""
         while True:
             await self._has_queue.wait()
-            batch_size = 1
+            batch_size = MIN_BATCH_SIZE
             while self._uploads or self._downloads:
                 for _ in range(batch_size):
                     if queue := self._uploads or self._downloads:
@@ -163,6 +174,6 @@ class LoadMonitor:
                             future.set_result(None)
                 start_time = time.monotonic()
                 await asyncio.sleep(0)
-                is_late = time.monotonic() - start_time > MAX_LAG_SECONDS / 2
-                batch_size = max(1, batch_size // 2) if is_late else batch_size + 1
+                is_late = time.monotonic() - start_time > MAX_LAG_SECONDS
+                batch_size = max(MIN_BATCH_SIZE, batch_size // 2) if is_late else batch_size + 1
             self._has_queue.clear()

@@ -28,6 +28,8 @@ from lomara.transport.turns import MAX_TURN_BYTES
 
 # A lease may start this many transfers a second on one worker.
 MAX_REQUESTS_PER_SECOND = 50
+# Real seconds between the Pending frames of a queued transfer. Frequent ones would add to the load.
+_QUEUE_PENDING_SECONDS = 3.0
 # A download counts toward the load in parts of this size.
 _DOWNLOAD_PART_BYTES = MAX_TURN_BYTES
 
@@ -79,7 +81,7 @@ class TransferService:
         self._check_access(peer, ticket)
         self._check_request_rate(ticket)
         if context.load.is_congested and isinstance(request, Download | Upload):
-            with send_pending_frames(connection):
+            with send_pending_frames(connection, _QUEUE_PENDING_SECONDS):
                 await context.load.wait_for_admission(is_upload=isinstance(request, Upload))
         context.link.check_quorum()
         self._box_requests[connection] = (peer, ticket)

@@ -124,7 +124,7 @@ class Worker:
             await self._listen(stack)
             async with asyncio.TaskGroup() as group:
                 group.create_task(context.clock.run())
-                group.create_task(context.load.run())
+                group.create_task(context.load.run(self._bulk_server.get_queue_seconds))
                 group.create_task(context.link.run())
                 group.create_task(self._run_sweeps())
                 group.create_task(self._run_maintenance())
@@ -142,7 +142,7 @@ class Worker:
         return self._merger.get_merging_round_ids()
 
     def get_credits(self) -> link.Credits:
-        return self._context.load.credits
+        return self._context.load.get_credits()
 
     def on_order(self, order: link.Order) -> None:
         context = self._context

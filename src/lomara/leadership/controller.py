@@ -192,7 +192,7 @@ class Controller:
         if worker is None or worker.session != session:
             return
         if frame.credits is not None:
-            self.credits.accounts[worker_name].credits = frame.credits
+            self.credits.accounts[worker_name].update_credits(frame.credits)
         self.sessions.record_frame(worker_name, frame.credits.queue_seconds if frame.credits else 0)
         if frame.sequence <= worker.last_sequence:
             return
@@ -237,6 +237,8 @@ class Controller:
             worker_name = self._pools.choose_worker(job, box, grant.uplink_mbps)
         if worker_name is None:
             self._allocator.record_refusal(job.name)
+        else:
+            self.credits.accounts[worker_name].record_grant()
         return worker_name
 
     def _plan_splits(self) -> None:

@@ -14,6 +14,14 @@ from lomara.protocol.values import BYTES_PER_MEGABIT
 UNLIMITED_CREDITS = Credits(math.inf, math.inf, 2**31)
 # Real seconds. A shorter lease counts as this long, which bounds a worker's queue by that time.
 MIN_LEASE_SECONDS = 2.0
+# A worker gets no grant while the leases whose downloads it has not started consume this much of
+# its credits, and this much of its time. A burst of grants thus cannot outrun its measurements.
+MAX_BACKLOG_LOAD = 0.1
+MIN_BACKLOG_SECONDS = 1.0
+# Some grants never lead to a download, so the backlog of a worker whose queue is shorter than
+# IDLE_QUEUE_SECONDS decays by 1/e in this many real seconds.
+IDLE_QUEUE_SECONDS = 0.2
+BACKLOG_DECAY_SECONDS = 10.0
 # The running means cover about this many of a job's leases.
 HISTORY_LENGTH = 100
 
@@ -52,39 +60,53 @@ class Account:
     job_counts: Counter[str] = field(default_factory=Counter)
     lease_rate: float = 0.0
     byte_rate: float = 0.0
+    backlog_count: float = 0.0  # Grants whose downloads the worker has not started.
+
+    def update_credits(self, credits: Credits) -> None:
+        count, previous_count = credits.download_count, self.credits.download_count
+        if count is not None and previous_count is not None:
+            self.backlog_count = max(0.0, self.backlog_count - max(0, count - previous_count))
+        self.credits = credits
+
+    def record_grant(self) -> None:
+        self.backlog_count += self.credits.download_count is not None
 
     @property
-    def lease_load(self) -> float:
-        return self.lease_rate / self.credits.leases_per_second
-
-    @property
-    def byte_load(self) -> float:
-        return self.byte_rate / self.credits.bytes_per_second
+    def has_credit(self) -> bool:
+        load = self.load
+        backlog_load = load * self.backlog_count / max(1, len(self.leases))
+        # load / lease_rate is the worker's time for one lease.
+        is_backlog_brief = load * self.backlog_count <= MIN_BACKLOG_SECONDS * self.lease_rate
+        return load < 1 and (backlog_load <= MAX_BACKLOG_LOAD or is_backlog_brief)
 
     @property
     def load(self) -> float:
         """Leases and bytes share the worker's time, so their fractions add up."""
-        return self.lease_load + self.byte_load
+        credits = self.credits
+        return (
+            self.lease_rate / credits.leases_per_second + self.byte_rate / credits.bytes_per_second
+        )
 
 
 class CreditLedger(StateObserver):
     """A running lease consumes its cost divided by its job's mean lease duration (Little's law).
 
-    Credits thus bound the steady load and not a burst of grants, whose downloads queue at the
-    worker. Every replica counts the leases, and only the leader knows the credits.
+    Credits thus bound the steady load, and a fleet that fits them fills as fast as it downloads.
+    Every replica counts the leases, and only the leader knows the credits.
     """
 
     def __init__(self, state: ClusterState) -> None:
         self._state = state
         self.accounts: defaultdict[str, Account] = defaultdict(Account)  # By worker name.
         self._usages: dict[str, _JobUsage] = {}  # By job name.
+        self._refresh_time = state.time
         for box in state.boxes.values():
             for lease in box.leases.values():
                 if lease.running:
                     self.on_lease_started(lease)
 
     def has_credit(self, worker_name: str, upload_bytes: int) -> bool:
-        return self.accounts[worker_name].load < 1 and self.has_spool(worker_name, upload_bytes)
+        return self.accounts[worker_name].has_credit and self.has_spool(worker_name, upload_bytes)
 
     def has_spool(self, worker_name: str, upload_bytes: int) -> bool:
         worker = self._state.workers[worker_name]
@@ -114,7 +136,12 @@ class CreditLedger(StateObserver):
                 usage.update_rates(state)
             else:
                 del usages[name]
+        real_seconds = (state.time - self._refresh_time) / state.time_scale
+        self._refresh_time = state.time
         for account in self.accounts.values():
+            account.backlog_count = min(account.backlog_count, len(account.leases))
+            if account.credits.queue_seconds < IDLE_QUEUE_SECONDS:
+                account.backlog_count *= math.exp(-real_seconds / BACKLOG_DECAY_SECONDS)
             account.job_counts = counts = +account.job_counts
             account.lease_rate = sum(usages[name].lease_rate * counts[name] for name in counts)
             account.byte_rate = sum(usages[name].byte_rate * counts[name] for name in counts)

@@ -56,6 +56,7 @@ class Credits(Record):
     bytes_per_second: float  # Downloads and uploads together.
     merge_count: int  # At once.
     queue_seconds: float = 0.0  # How long new transfers and sums have recently waited.
+    download_count: int | None = None  # Started since the worker did.
 
 
 # Reports, from a worker to the leader.

@@ -1,8 +1,12 @@
 """Accepting connections at a pace that leaves the event loop responsive."""
 
 import asyncio
+import contextlib
 import logging
+import select
 import socket
+import time
+from collections import deque
 from collections.abc import Awaitable, Callable
 
 from lomara.runtime.concurrency import BackgroundTasks
@@ -15,12 +19,18 @@ MAX_HANDSHAKE_COUNT = 24
 HANDSHAKE_SLOT_SECONDS = 0.1
 HANDSHAKE_TIMEOUT_SECONDS = 20.0
 _ACCEPT_RETRY_SECONDS = 0.5
+# How many of the newest clients stay when a backlog is shed.
+KEPT_CLIENT_COUNT = 64
+_POLLRDHUP: int = getattr(select, "POLLRDHUP", select.POLLHUP)
 
 
 class Listener:
     """A TLS handshake takes milliseconds of CPU, so a burst of clients waits in the backlog.
 
     open_connection takes over an accepted socket, and returns when its handshake is complete.
+
+    A client that gives up in the backlog must cost no handshake, or a long backlog would leave time
+    for no other. So a backlog that lasts max_queue_seconds is shed, and its clients try again.
     """
 
     def __init__(
@@ -28,6 +38,7 @@ class Listener:
         host: str,
         port: int,
         open_connection: Callable[[socket.socket], Awaitable[object]],
+        max_queue_seconds: float = HANDSHAKE_TIMEOUT_SECONDS / 2,
     ) -> None:
         family = socket.AF_INET6 if ":" in host else socket.AF_INET
         self._socket = socket.create_server((host, port), family=family, backlog=LISTEN_BACKLOG)
@@ -35,13 +46,23 @@ class Listener:
         self.port: int = self._socket.getsockname()[1]
         self._open_connection = open_connection
         self._slots = asyncio.Semaphore(MAX_HANDSHAKE_COUNT)
+        self._max_queue_seconds = max_queue_seconds
+        self._queue_start_time: float | None = None  # None while no client waits.
+        self._kept_clients: deque[socket.socket] = deque()
         self._tasks = BackgroundTasks()
         self._tasks.start(self._accept_connections())
+
+    def get_queue_seconds(self) -> float:
+        """Return for how long clients have been waiting without a break."""
+        start_time = self._queue_start_time
+        return 0.0 if start_time is None else time.monotonic() - start_time
 
     async def close(self) -> None:
         """Stop accepting. Established connections stay open."""
         await self._tasks.close()
         self._socket.close()
+        for accepted in self._kept_clients:
+            accepted.close()
 
     async def _accept_connections(self) -> None:
         loop = asyncio.get_running_loop()
@@ -57,12 +78,30 @@ class Listener:
 
     async def _accept(self) -> socket.socket:
         """uvloop's sock_accept always waits, which allows one client per iteration of the loop."""
-        try:
-            accepted, _ = self._socket.accept()
-        except BlockingIOError:
-            accepted, _ = await asyncio.get_running_loop().sock_accept(self._socket)
+        if self.get_queue_seconds() > self._max_queue_seconds:
+            self._shed_backlog()
+        while True:
+            try:
+                kept = self._kept_clients
+                accepted = kept.popleft() if kept else self._socket.accept()[0]
+            except BlockingIOError:
+                self._queue_start_time = None
+                accepted, _ = await asyncio.get_running_loop().sock_accept(self._socket)
+                break
+            self._queue_start_time = self._queue_start_time or time.monotonic()
+            if not _has_hung_up(accepted):
+                break
+            accepted.close()
         accepted.setblocking(False)
         return accepted
+
+    def _shed_backlog(self) -> None:
+        self._queue_start_time = time.monotonic()
+        with contextlib.suppress(BlockingIOError):
+            for _ in range(LISTEN_BACKLOG):
+                self._kept_clients.append(self._socket.accept()[0])
+                if len(self._kept_clients) > KEPT_CLIENT_COUNT:
+                    self._kept_clients.popleft().close()
 
     async def _hold_slot(self, opening: asyncio.Task[None]) -> None:
         await asyncio.wait([opening], timeout=HANDSHAKE_SLOT_SECONDS)
@@ -74,3 +113,9 @@ class Listener:
                 await self._open_connection(accepted)
         except OSError as error:
             logger.debug("a handshake failed: %r", error)
+
+
+def _has_hung_up(accepted: socket.socket) -> bool:
+    poller = select.poll()
+    poller.register(accepted, _POLLRDHUP)
+    return bool(poller.poll(0))

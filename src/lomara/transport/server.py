@@ -11,6 +11,7 @@ from functools import partial
 import msgspec
 
 from lomara.protocol.errors import LomaraError
+from lomara.protocol.link import MIN_PEER_TIMEOUT_SECONDS
 from lomara.transport.connection import Connection
 from lomara.transport.listener import Listener
 from lomara.transport.messages import (
@@ -33,13 +34,14 @@ RequestHandler = Callable[[AnyRequest], Awaitable[None]]
 class _PendingSender:
     """A closure that schedules itself would keep its connection until a garbage collection."""
 
-    def __init__(self, connection: Connection) -> None:
+    def __init__(self, connection: Connection, interval_seconds: float) -> None:
         self._connection = connection
+        self._interval_seconds = interval_seconds
         self._schedule_frame()
 
     def _schedule_frame(self) -> None:
         loop = asyncio.get_running_loop()
-        self.timer = loop.call_later(PENDING_INTERVAL_SECONDS, self._send_frame)
+        self.timer = loop.call_later(self._interval_seconds, self._send_frame)
 
     def _send_frame(self) -> None:
         self._connection.send_header(Pending())
@@ -47,9 +49,11 @@ class _PendingSender:
 
 
 @contextmanager
-def send_pending_frames(connection: Connection) -> Iterator[None]:
+def send_pending_frames(
+    connection: Connection, interval_seconds: float = PENDING_INTERVAL_SECONDS
+) -> Iterator[None]:
     """Show the client that the server is alive while the block waits. The block sends nothing."""
-    sender = _PendingSender(connection)
+    sender = _PendingSender(connection, interval_seconds)
     try:
         yield
     finally:
@@ -69,8 +73,13 @@ class BulkServer:
 
     async def listen(self, host: str, port: int, ssl_context: ssl.SSLContext | None) -> int:
         """Start accepting connections, and return the bound port."""
-        self._listeners.append(Listener(host, port, partial(self._open_connection, ssl_context)))
+        open_connection = partial(self._open_connection, ssl_context)
+        # Other workers wait in the same backlog as the boxes.
+        self._listeners.append(Listener(host, port, open_connection, MIN_PEER_TIMEOUT_SECONDS))
         return self._listeners[-1].port
+
+    def get_queue_seconds(self) -> float:
+        return max((listener.get_queue_seconds() for listener in self._listeners), default=0.0)
 
     async def close(self) -> None:
         for listener in self._listeners:

@@ -243,7 +243,8 @@ class SocketStream(asyncio.Transport):
         self._is_readable = True
         if self._on_input is not None:
             self._on_input()
-        elif self._read_waiter is not None:
+        # With over 1,024 ready sockets, libuv reports each up to 48 times before any task runs.
+        elif self._read_waiter is not None and not self._read_waiter.done():
             _wake_waiter(self._read_waiter)
         else:  # Polling continues between consecutive waits, which saves two system calls each.
             self._stop_polling_reads()
