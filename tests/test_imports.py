@@ -110,7 +110,7 @@ def test_verification_shares_no_code_with_the_scheduler() -> None:
 
 
 def test_every_imported_package_is_declared() -> None:
-    declared = find_modules("base", "server", "torch", "flower") | {"lomara"}
+    declared = find_modules("base", "server", "torch", "flower", "tensorboard") | {"lomara"}
 
     imported = {name.partition(".")[0] for _, name in list_imports()}
 

@@ -29,7 +29,12 @@ def compute_epsilon(noise_multiplier: float, version_count: int, delta: float) -
     mechanism = dp.c.make_zCDP_to_approxDP(dp.m.make_gaussian(*space, scale=noise_multiplier))
     # Composing n Gaussian mechanisms equals one whose sensitivity is sqrt(n) times as large.
     profile = mechanism.map(SENSITIVITY * math.sqrt(version_count))  # type: ignore[no-untyped-call]
-    return float(profile.epsilon(delta))
+    try:
+        return float(profile.epsilon(delta))
+    except dp.OpenDPException as error:
+        if error.variant != "Overflow":
+            raise
+        return math.inf
 
 
 @lru_cache(maxsize=64)
