@@ -97,12 +97,14 @@ class _Program:
         self._eligibility = eligibility
         self._demands = demands
         task_indexes = [demand.task_index for demand in demands]
+        self._is_borrower = np.array([box.borrow_uplink for box in run.declarations])
         self._partition = Partition(
             np.column_stack(
                 [
                     eligibility.slot_counts,
                     eligibility.compute_units,
                     eligibility.is_slow,
+                    self._is_borrower,
                     np.log(eligibility.uplink_mbps / eligibility.uplink_mbps.min())
                     // math.log(_UPLINK_BIN_RATIO),
                     (eligibility.is_eligible * eligibility.lease_slot_counts)[:, task_indexes],
@@ -155,9 +157,10 @@ class _Program:
         fractions = average(eligibility.uplink_fractions[:, index])[labels, None]
         if task.uplink_mbps is None:
             fractions = np.maximum(fractions, _SLICE_FRACTIONS)
-        seconds = average(eligibility.fixed_seconds[:, index])[labels, None] + (
-            task.update_mb * 8 / (fractions * uplink_mbps)
-        )
+        upload_seconds = task.update_mb * 8 / (fractions * uplink_mbps)
+        seconds = average(eligibility.fixed_seconds[:, index])[labels, None] + upload_seconds
+        # A box that borrows needs a lease's uplink only during its upload.
+        held_fractions = np.where(self._is_borrower[boxes, None], upload_seconds / seconds, 1)
         # Of the leases that start, exp(-hazard * seconds) finish; the others run for a part.
         rates = self._hazard / np.expm1((self._hazard * seconds).clip(1e-15, 50))
         columns = matrix.add_columns(rates.size).reshape(rates.shape)
@@ -165,7 +168,7 @@ class _Program:
         sizes = (
             slot_counts / eligibility.slot_counts[boxes, None],
             task.compute_units / eligibility.compute_units[boxes, None].clip(1e-30),
-            fractions,
+            fractions * held_fractions,
         )
         for rows, size in zip(self._resource_rows, sizes, strict=True):
             matrix.add_entries(rows[labels, None], columns, size * demand.task_count * demand.usage)
