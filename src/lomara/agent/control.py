@@ -13,6 +13,10 @@ from lomara.transport.stream import SocketStream
 from lomara.transport.websocket import WebSocket
 
 _MIN_SILENCE_SECONDS = 3.0  # Real seconds, so that accelerated runs tolerate a busy worker.
+# A worker that has just answered late is slow, not dead. It gets this many times that delay, up to
+# this many real seconds, and one tick less with each prompt answer.
+_DELAY_FACTOR = 4
+_MAX_SLOW_SECONDS = 15.0
 _PROBE_INTERVAL_SECONDS = 1.0  # Real seconds between two ticks, at most.
 _MAX_MESSAGE_BYTES = 4 * 1024 * 1024
 
@@ -65,6 +69,8 @@ class ControlConnection:
         "_inbox",
         "_interval_tick_count",
         "_schedule",
+        "_silent_tick_count",
+        "_slow_tick_count",
         "_ticks_until_heartbeat",
         "_ticks_until_timeout",
         "_timeout_tick_count",
@@ -80,6 +86,8 @@ class ControlConnection:
         self._timers = timers
         self._schedule: _Schedule | None = None
         self._interval_tick_count = self._timeout_tick_count = self._ticks_until_heartbeat = 0
+        self._silent_tick_count = 0  # Since the first heartbeat without an echo.
+        self._slow_tick_count = 0  # The least timeout, after a late echo.
         self._inbox: deque[bytes] = deque()
         self._waiter: asyncio.Future[None] | None = None
         self._ticks_until_timeout: int | None = None  # Set while a heartbeat has no echo.
@@ -127,9 +135,11 @@ class ControlConnection:
             self._send_heartbeat(self._timeout_tick_count)
         if self._ticks_until_timeout is not None:
             self._ticks_until_timeout -= 1
+            self._silent_tick_count += 1
 
     def _send_heartbeat(self, timeout_tick_count: int) -> None:
         self._ticks_until_heartbeat = self._interval_tick_count
+        timeout_tick_count = max(timeout_tick_count, self._slow_tick_count)
         if self._ticks_until_timeout is None or timeout_tick_count < self._ticks_until_timeout:
             self._ticks_until_timeout = timeout_tick_count
         self.socket.send_text(_HEARTBEAT)
@@ -146,7 +156,11 @@ class ControlConnection:
     # WebSocketListener
 
     def on_message(self, payload: bytes) -> None:
-        self._ticks_until_timeout = None
+        if self._silent_tick_count and self._schedule is not None:
+            late_count = _DELAY_FACTOR * self._silent_tick_count * (self._silent_tick_count > 1)
+            max_count = math.ceil(_MAX_SLOW_SECONDS / self._schedule.tick_seconds)
+            self._slow_tick_count = max(min(late_count, max_count), self._slow_tick_count - 1)
+        self._ticks_until_timeout, self._silent_tick_count = None, 0
         if payload != _HEARTBEAT:
             self._inbox.append(payload)
             self._wake_receiver()
