@@ -13,6 +13,7 @@ import argparse
 import asyncio
 import contextlib
 import json
+import math
 import os
 import tempfile
 from functools import partial
@@ -31,7 +32,7 @@ from lomara.verification.history import Event, Recorder, write_history
 from lomara.verification.report import Report
 from lomara.verification.run import index_history
 
-WARM_UP_SECONDS = 200.0
+WARM_UP_SECONDS = 300.0
 FAULT_START_SECONDS = 330.0
 FAULT_SECONDS = {"kill": 60.0, "pause": 60.0, "partition": 300.0}
 SAMPLE_REAL_SECONDS = 2.0
@@ -103,15 +104,16 @@ def summarize_run(
         for item in leases
         if item.session and item.end_time < min(item.session.end_time - 60, arguments.seconds)
     ]
-    shares = [task.worst_useful_share or 0.0 for task in report.tasks.values()]
+    shares = [task.worst_share or 0.0 for task in report.tasks.values()]
     lags = [item.time - item.due_time for item in run.versions if item.due_time < arguments.seconds]
     limited_times = [time for time, resource in limits if resource]
     summary: dict[str, object] = {
         "receipts_per_real_second": receipt_count / (end_time - WARM_UP_SECONDS) * time_scale,
         "acknowledged_fraction": np.mean(online),
         "max_publish_lag": max(lags, default=None),
-        "max_publish_lag_real_seconds": max(lags, default=0.0) / time_scale,
-        "useful_shares": np.percentile(shares, [0, 50, 100]).round(3).tolist(),
+        "max_real_publish_lag": max(lags, default=0.0) / time_scale,
+        "worst_useful_share": report.worst_useful_share,
+        "min_median_max_shares": np.percentile(shares, [0, 50, 100]).round(3).tolist(),
         "limited_fraction": len(limited_times) / len(limits),
         "broken": [name for name, item in report.promises.items() if item.verdict == "broken"],
     }
@@ -129,6 +131,7 @@ def main() -> None:
     parser.add_argument("--size-scale", type=float, default=0.002)
     parser.add_argument("--time-scale", type=float, default=4.0)
     parser.add_argument("--worker-cores", type=int, default=0)
+    parser.add_argument("--drain-seconds", type=float, default=math.inf)
     parser.add_argument("--shards", type=int)
     parser.add_argument("--fault", choices=sorted(FAULT_SECONDS))
     parser.add_argument("--target", default="aggregator", help="as in a workload's events")
@@ -143,6 +146,7 @@ def main() -> None:
     options = BenchOptions(
         worker_count=1,
         shard_count=arguments.shards,
+        drain_seconds=arguments.drain_seconds,
         directory=arguments.directory,
         drive_faults=partial(drive_cluster, arguments, workload, limits),
     )
