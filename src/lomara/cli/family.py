@@ -5,7 +5,7 @@ from typing import Annotated
 import typer
 
 from lomara.cli.options import JsonOption, ProfileOption
-from lomara.cli.output import create_client, print_json, print_table
+from lomara.cli.output import create_client, format_wall_time, print_json, print_table
 from lomara.protocol.errors import LomaraError
 
 app = typer.Typer(no_args_is_help=True, help="Inspect merge families.")
@@ -27,6 +27,29 @@ def list_families(profile: ProfileOption = None, as_json: JsonOption = False) ->
                 [",".join(group) for group in family.groups],
             )
             for family in families
+        ],
+    )
+
+
+@app.command("splits")
+def list_splits(profile: ProfileOption = None, as_json: JsonOption = False) -> None:
+    """List when and why each family was split, or stayed merged."""
+    splits = {family.name: family.splits for family in create_client(profile).list_families()}
+    if as_json:
+        print_json(splits)
+        return
+    print_table(
+        ("family", "time", "after version", "groups", "reason"),
+        [
+            (
+                name,
+                format_wall_time(split.wall_time),
+                split.last_version,
+                [",".join(group) for group in split.groups],
+                split.reason,
+            )
+            for name, family_splits in splits.items()
+            for split in family_splits
         ],
     )
 

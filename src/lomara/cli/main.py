@@ -32,6 +32,7 @@ from lomara.cli import (
     site,
     status,
     task,
+    usage,
     verify,
     weight,
 )
@@ -58,6 +59,8 @@ app.command("simulate")(simulate.simulate_workload)
 app.command("verify")(verify.verify_history)
 app.command("status")(status.show_status)
 app.command("sites")(status.list_sites)
+app.command("tenants")(usage.list_tenants)
+app.command("usage")(usage.show_usage)
 app.command("dashboard")(dashboard.run_dashboard)
 app.command("audit")(access.show_audit_log)
 app.add_typer(task.app, name="task")

@@ -33,7 +33,7 @@ def _print_status(status: ClusterStatus) -> None:
             "tasks": f"{status.task_count}, with {status.lease_count} running leases",
             "blobs": f"{status.blob_count}, {status.under_replicated_blob_count} with fewer than "
             f"{status.copy_count} copies",
-            "servers": _describe_servers(status),
+            **({"servers": _describe_servers(status)} if status.workers else {}),
         }
     )
     print()
@@ -44,13 +44,18 @@ def _print_status(status: ClusterStatus) -> None:
                 node.name,
                 node.role + (" (draining)" if node.draining else ""),
                 node.worker_count,
-                sum(worker.box_count for worker in status.workers if worker.node == node.name),
+                sum(worker.box_count for worker in status.workers if worker.node == node.name)
+                if status.workers
+                else None,
                 node.blob_count,
                 format_size(node.blob_bytes),
             )
             for node in status.nodes
         ],
     )
+    for node in status.nodes:
+        if node.problem:
+            print_warning(f"node {node.name}: {node.problem}")
     for advice in status.advice:
         print_warning(advice)
 

@@ -72,6 +72,9 @@ def list_tasks(profile: ProfileOption = None, as_json: JsonOption = False) -> No
             for task in tasks
         ],
     )
+    for task in tasks:
+        if task.stall:
+            print_warning(f"{task.name} is stalled: {task.stall}")
 
 
 @app.command("status")
@@ -110,6 +113,7 @@ def _describe_task(task: TaskDetail) -> dict[str, object]:
         "window share": f"{format_value(share.window_share)} ({share.window_device_seconds:.0f} "
         f"of {share.window_entitled_seconds:.0f} entitled slot-seconds)",
         "dominant share": f"{share.dominant_share:.1%} of the fleet's {share.dominant_resource}",
+        **({"stalled": task.stall} if task.stall else {}),
         "limited by": share.reason,
         "errors": task.error_counts,
         **{f"errors at {site}": counts for site, counts in sorted(task.site_error_counts.items())},
@@ -170,6 +174,34 @@ def update_task(
     print_result(as_json, response, f"Changed {task} from version {response.from_version} on.")
     for warning in response.warnings:
         print_warning(f"{task}: {warning}")
+
+
+@app.command("sites")
+def list_site_metrics(
+    task: TaskArgument,
+    version: Annotated[
+        int | None, typer.Option(min=0, help="Show the evaluations of this retained version.")
+    ] = None,
+    profile: ProfileOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Show each site's updates, errors and latest metrics."""
+    sites = create_client(profile).list_site_metrics(task, version)
+    if as_json:
+        print_json(sites)
+        return
+    print_table(
+        ("site", "updates", "training", "evaluation", "errors"),
+        [
+            (
+                site.site,
+                site.update_count,
+                *(x and (f"v{x.version}", x.values) for x in (site.training, site.evaluation)),
+                site.error_counts,
+            )
+            for site in sites
+        ],
+    )
 
 
 @app.command("watch")

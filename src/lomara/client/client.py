@@ -15,7 +15,7 @@ from lomara.client.bundles import Bundles
 from lomara.client.session import Response, Session, decode_reply
 from lomara.client.sites import Site
 from lomara.client.specs import SpecSource, compare_specs, convert_changes, load_spec
-from lomara.protocol import api, routes
+from lomara.protocol import api, routes, usage_api
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.gateway_api import GatewayStatus
 from lomara.protocol.spec_encoding import convert_to_table
@@ -76,6 +76,23 @@ class Client:
 
     def list_gateways(self) -> list[GatewayStatus]:
         return self.session.call(routes.LIST_GATEWAYS).gateways
+
+    def list_tenants(self) -> list[usage_api.TenantStatus]:
+        return self.session.call(routes.LIST_TENANTS).tenants
+
+    def get_usage(
+        self,
+        month: str | None = None,
+        last_month: str | None = None,
+        group_by: str | Sequence[str] = ("tenant", "task", "site"),
+    ) -> usage_api.UsageReport:
+        """Get device time and bytes from `month` to `last_month`, each YYYY-MM in UTC.
+
+        The default is the current month. `group_by` has any of month, tenant, task and site.
+        """
+        dimensions = group_by if isinstance(group_by, str) else ",".join(group_by)
+        query = usage_api.UsageQuery(month, last_month, dimensions)
+        return self.session.call(routes.GET_USAGE, query)
 
     def get_site(self, name: str | None = None) -> Site:
         """Return the controls of a site, by default the site administrator's own."""
@@ -145,6 +162,11 @@ class Client:
                 return api.UpdateResponse(task, number, ["the task already has this spec"])
         request = api.UpdateRequest(patch, from_version)
         return self.session.call(routes.UPDATE_TASK, request, task=task)
+
+    def list_site_metrics(self, task: str, version: int | None = None) -> list[api.SiteMetrics]:
+        """List each site's latest metrics, or with its evaluation of a retained `version`."""
+        query = api.SiteMetricsQuery(version)
+        return self.session.call(routes.LIST_SITE_METRICS, query, task=task).sites
 
     def pause_task(self, task: str) -> None:
         self.session.call(routes.PAUSE_TASK, task=task)

@@ -138,6 +138,7 @@ class SplitJob(Tagged):
     """Partition the merged job of groups[0][0]. One group ends the affinity measurement."""
 
     groups: list[list[str]]
+    reason: str = ""
 
 
 class SetDraining(Tagged):

@@ -163,6 +163,7 @@ def _create_child(state: ClusterState, parent: Job, group: list[str]) -> Job:
         held_sums=list(inherited.held_sums),
         integer_changes=dict(inherited.integer_changes),
         metrics={name: copy.deepcopy(inherited.metrics.get(name, {})) for name in group},
+        site_metrics={name: copy.deepcopy(inherited.site_metrics.get(name, {})) for name in group},
         affinity_total=[],
         affinity_count=0,
     )

@@ -14,6 +14,7 @@ from lomara.core.error_counts import record_error
 from lomara.core.observer import StopReason
 from lomara.core.state import CAPACITY_TOLERANCE, Box, ClusterState, Job, Lease, Task
 from lomara.core.task_records import record_lease
+from lomara.core.usage import record_stop, record_usage
 from lomara.protocol.box import Receipt, Rejection, Release
 from lomara.protocol.eligibility import is_job_offered
 from lomara.protocol.errors import ErrorCode, LomaraError
@@ -159,6 +160,7 @@ def stop_lease(
 ) -> None:
     if lease.running:
         lease.running = False
+        record_stop(context.state, lease, reason, time)
         _add_running_count(context.state, lease, -1)
         context.observer.on_lease_stopped(lease, reason, time, release)
 
@@ -178,6 +180,7 @@ def release_lease(context: Context, lease: Lease, release: Release) -> None:
     lease.holding = False
     recompute_free_capacity(box)
     stop_lease(context, lease, release.outcome, state.time, release)
+    record_usage(state, lease, box.site, release)
     if release.outcome == "uploaded" and release.error_type:  # Only its evaluation failed.
         count_error(state, lease, release.error_type)
     if lease.decision == "open" and release.outcome != "uploaded" and not lease.sum_id:

@@ -46,8 +46,11 @@ def publish_round(context: Context, report: RoundMerged) -> None:
             node=state.leader,
             job=job.name,
             metrics=sealed.metrics.get(name, {}),
+            publish_wall_time=state.find_wall_time(),
         )
         task.versions.append(version)
+        for site, means in sealed.site_metrics.get(name, {}).items():
+            means.version, task.site_metrics[site] = version.number, means
         apply_retention(context, task)
         if is_complete(task, job) and task.status != "cancelled":
             task.status = "finished"

@@ -59,6 +59,7 @@ def release_version(context: Context, version: Version) -> None:
     release_blob(context, version.model_id)
     release_blob(context, version.manifest_id)
     version.model_id = version.manifest_id = None
+    version.site_evaluations = {}
 
 
 def apply_retention(context: Context, task: Task) -> None:

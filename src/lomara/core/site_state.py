@@ -21,11 +21,19 @@ class SiteUse(Record):
     last_wall_time: float | None
 
 
+class Usage(Record):
+    device_seconds: float = 0.0
+    revoked_seconds: float = 0.0
+    upload_bytes: int = 0
+    download_bytes: int = 0
+
+
 class TaskRecord(Struct):
     """Where one spec of a task has been leased. It outlives the task."""
 
     spec: TaskSpec
     sites: dict[str, SiteUse] = {}
+    usage: dict[str, dict[str, Usage]] = {}  # By month, then site.
 
 
 def get_record_key(task_name: str, task_id: str) -> str:

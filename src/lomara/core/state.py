@@ -5,7 +5,7 @@ from typing import Literal
 from msgspec import Struct, field
 
 from lomara.core.site_state import Bundle, SiteUse, TaskRecord, get_record_key
-from lomara.protocol.api import ErrorSource, TaskChange
+from lomara.protocol.api import ErrorSource, Split, TaskChange
 from lomara.protocol.box import Capacity
 from lomara.protocol.errors import ErrorCode
 from lomara.protocol.identifiers import FIRST_HISTORY_ID, UNASSIGNED_TASK_ID
@@ -52,6 +52,8 @@ class Lease(Record):
     record_indexes: tuple[int, ...] = ()  # Likewise, into each task's list in task_records.
     sum_id: str = ""  # Of the sum for which a gateway has reserved its update.
     waiting_workers: tuple[str, ...] = ()  # Those whose Resolve waits for that sum.
+    active_seconds: float = 0.0  # From its start to its last stop, without suspensions.
+    is_forfeited: bool = False  # That stop makes its time count as revoked.
 
     @property
     def is_interruptible(self) -> bool:
@@ -126,6 +128,12 @@ class Mean(Record):
     weight: float = 0.0
 
 
+class SiteMeans(Record):
+    means: dict[str, Mean]
+    report_count: int = 0
+    version: int = 0  # Set when a round's means are published.
+
+
 class Round(Struct):
     id: int
     open_time: float
@@ -141,6 +149,7 @@ class Round(Struct):
     affinity_count: int = 0
     integer_changes: dict[str, IntegerChanges] = {}  # The largest of each box.
     min_box_count: int = 0  # The most that a contributor's site requires.
+    site_metrics: dict[str, dict[str, SiteMeans]] = {}  # By task, then site.
 
 
 class RoundSummary(Struct):
@@ -196,6 +205,8 @@ class Version(Struct):
     evaluation: dict[str, Mean] = {}  # From held-out data.
     evaluation_count: int = 0
     is_pinned: bool = False
+    publish_wall_time: float | None = None
+    site_evaluations: dict[str, SiteMeans] = {}  # Deleted with the model.
 
 
 class Task(Struct):
@@ -216,6 +227,8 @@ class Task(Struct):
     kept_versions: list[Version] = []  # Those before `versions` that still have their model.
     changes: list[TaskChange] = []  # The latest ones that `spec` includes.
     pending_changes: list[TaskChange] = []  # In order of from_version.
+    site_metrics: dict[str, SiteMeans] = {}  # Each from the last version with the site's updates.
+    splits: list[Split] = []
 
 
 class Family(Struct):
@@ -311,6 +324,10 @@ class ClusterState(Struct):
     @property
     def wall_time(self) -> float:
         return self.get_wall_time(self.time)
+
+    def find_wall_time(self) -> float | None:
+        """Return None while the log of release 0.1, which has no wall-clock time, is replayed."""
+        return self.wall_time if self.wall_time_origin else None
 
     def get_wall_time(self, cluster_time: float) -> float:
         return self.wall_time_origin + cluster_time / self.time_scale

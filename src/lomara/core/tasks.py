@@ -18,6 +18,7 @@ from lomara.core.jobs import create_job, remove_job, split_job
 from lomara.core.leases import get_job_leases, get_lease_jobs, revoke_lease
 from lomara.core.retention import list_versions, release_version
 from lomara.core.rounds import advance_round
+from lomara.core.splits import record_split
 from lomara.core.state import ClusterState, Job, Task, Version
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tasks import TaskStatus
@@ -70,6 +71,7 @@ def submit_task(context: Context, command: SubmitTask) -> None:
         publish_time=state.time,
         node=state.leader,
         job=spec.name,
+        publish_wall_time=state.find_wall_time(),
     )
     state.tasks[spec.name] = Task(
         spec, command.info, "running", "", state.time, [initial_version], id=command.task_id
@@ -119,7 +121,9 @@ def change_task(context: Context, command: ChangeTask) -> None:
         reopen_round(context.state, job)
     task.status = status
     if len(job.tasks) > 1 and status != "running":
-        split_job(context, job, _isolate_task(job.pending_split or [list(job.tasks)], command.task))
+        groups = _isolate_task(job.pending_split or [list(job.tasks)], command.task)
+        record_split(context.state, job, groups, f"task {command.task} was {status}")
+        split_job(context, job, groups)
     else:
         refresh_demand(context, job, changed=True)
         advance_round(context, job)
@@ -153,7 +157,9 @@ def _delete_task(context: Context, task: Task) -> None:
         raise LomaraError("unavailable", f"task {name!r} is publishing its last version")
     if len(state.jobs[task.job].tasks) > 1:
         job = state.jobs[task.job]
-        split_job(context, job, _isolate_task([list(job.tasks)], name))
+        groups = _isolate_task([list(job.tasks)], name)
+        record_split(state, job, groups, f"task {name} was deleted")
+        split_job(context, job, groups)
     job = state.jobs[task.job]
     for lease in get_job_leases(state, job):
         if len(get_lease_jobs(state, lease)) == 1:
@@ -176,7 +182,7 @@ def set_weight(context: Context, command: SetWeight) -> None:
     context.observer.on_weights_changed()
 
 
-def request_split(context: Context, groups: list[list[str]]) -> None:
+def request_split(context: Context, groups: list[list[str]], reason: str) -> None:
     state = context.state
     if not groups or not all(groups):
         raise LomaraError("invalid", f"{groups=} must be a list of non-empty groups")
@@ -185,6 +191,7 @@ def request_split(context: Context, groups: list[list[str]]) -> None:
         raise LomaraError("invalid", f"{groups=} must name each of {list(job.tasks)} exactly once")
     if job.pending_split:
         raise LomaraError("unavailable", f"job {job.name!r} is already splitting")
+    record_split(state, job, groups, reason)
     job.measure_affinity = False
     job.summaries = []
     if len(groups) > 1:

@@ -13,9 +13,10 @@ from lomara.core.leases import (
     get_lease_jobs,
     revoke_lease,
 )
+from lomara.core.metrics import add_scalars, add_site_scalars
 from lomara.core.outliers import add_sum
 from lomara.core.rounds import advance_round
-from lomara.core.state import ClusterState, Job, Lease, ManifestEntry, Mean, Round, Sum
+from lomara.core.state import ClusterState, Job, Lease, ManifestEntry, Round, Sum
 from lomara.core.task_records import get_lease_record, record_update
 from lomara.protocol.box import Evaluation, Rejection
 from lomara.protocol.identifiers import UNASSIGNED_TASK_ID
@@ -118,9 +119,11 @@ def _add_sum(state: ClusterState, job: Job, report: SumStored, leases: list[Leas
         for lease, site in zip(leases, sites, strict=True):
             record_update(get_lease_record(state, lease, task), site)
             task.site_update_counts[site] = task.site_update_counts.get(site, 0) + 1
-        for update in report.updates:
+        for update, box_name in zip(report.updates, box_names, strict=True):
             if scalars := update.scalars.get(name):
-                _add_scalars(job, current.metrics.setdefault(name, {}), scalars, update.weight)
+                add_scalars(job, current.metrics.setdefault(name, {}), scalars, update.weight)
+                by_site = current.site_metrics.setdefault(name, {})
+                add_site_scalars(job, by_site, state.boxes[box_name], scalars, update.weight)
 
 
 def _get_source_members(job: Job, lease: Lease) -> list[Member]:
@@ -129,17 +132,6 @@ def _get_source_members(job: Job, lease: Lease) -> list[Member]:
         return job.members
     own_members = {member.task: member for member in job.members}
     return [own_members.get(task) or Member(task) for task in lease.tasks]
-
-
-def _add_scalars(
-    job: Job, means: dict[str, Mean], scalars: dict[str, float], weight: float
-) -> None:
-    """Only the scalars that the job declares are kept."""
-    for name in job.scalars:
-        if name in scalars:
-            mean = means.get(name) or means.setdefault(name, Mean())
-            mean.total += scalars[name] * weight
-            mean.weight += weight
 
 
 def _add_affinity(current: Round, update: Update, size: int) -> None:
@@ -190,8 +182,12 @@ def record_evaluation(context: Context, evaluation: Evaluation) -> None:
             versions = state.tasks[name].versions
             index = get_base_version(lease, job) - versions[0].number
             if index >= 0 and name in evaluation.scalars:
-                _add_scalars(job, versions[index].evaluation, evaluation.scalars[name], weight)
-                versions[index].evaluation_count += 1
+                version, scalars = versions[index], evaluation.scalars[name]
+                add_scalars(job, version.evaluation, scalars, weight)
+                version.evaluation_count += 1
+                if version.model_id is not None:
+                    box = state.boxes[lease.box]
+                    add_site_scalars(job, version.site_evaluations, box, scalars, weight)
         task = state.tasks[job.tasks[0]]
         if task.status in ("running", "paused") and is_complete(task, job):
             task.status = "finished"

@@ -47,10 +47,33 @@ def decide_split(tasks: Sequence[str], summaries: Sequence[RoundSummary]) -> lis
     is_precise = sum(counts) >= MIN_MEASUREMENT_COUNT or len(counts) >= MIN_MEASURED_ROUND_COUNT
     if not is_precise and not is_overdue:
         return None
-    matrices = np.array([summary.affinity for summary in measured])
-    affinity = normalize_affinity(np.average(matrices, axis=0, weights=counts))
-    groups = find_partition(affinity - AFFINITY_THRESHOLD)
+    groups = find_partition(_estimate_affinity(measured) - AFFINITY_THRESHOLD)
     return [[tasks[index] for index in group] for group in groups]
+
+
+def explain_split(
+    tasks: Sequence[str], summaries: Sequence[RoundSummary], groups: list[list[str]]
+) -> str:
+    """Give the measurements from which decide_split chose `groups`."""
+    measured = [x for x in _select_window(summaries) if x.affinity and x.affinity_count]
+    if not measured:
+        return f"no box measured an affinity in {len(summaries)} rounds"
+    affinity = _estimate_affinity(measured)
+    labels = np.array([[task in group for group in groups].index(True) for task in tasks])
+    is_together = labels[:, None] == labels
+    pairs = {"within": is_together & ~np.eye(len(tasks), dtype=bool), "between": ~is_together}
+    means = [f"{affinity[mask].mean():.3f} {name}" for name, mask in pairs.items() if mask.any()]
+    return (
+        f"the loss changed by {-_measure_progress(summaries):+.0%} in {len(summaries)} rounds, and "
+        f"the mean normalized affinity was {' and '.join(means)} groups; tasks gain from a shared "
+        f"trunk above {AFFINITY_THRESHOLD:g}"
+    )
+
+
+def _estimate_affinity(measured: Sequence[RoundSummary]) -> Array:
+    matrices = np.array([summary.affinity for summary in measured])
+    counts = [summary.affinity_count for summary in measured]
+    return normalize_affinity(np.average(matrices, axis=0, weights=counts))
 
 
 def normalize_affinity(affinity: Array) -> Array:

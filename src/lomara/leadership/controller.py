@@ -23,7 +23,7 @@ from lomara.core.context import Context
 from lomara.core.machine import apply_command
 from lomara.core.observer import ObserverPair
 from lomara.core.state import ClusterState, Job, Lease
-from lomara.grouping.decision import decide_split
+from lomara.grouping.decision import decide_split, explain_split
 from lomara.leadership.credits import CreditLedger
 from lomara.leadership.expiry import ExpiryQueue
 from lomara.leadership.formats import decode_snapshot, encode_snapshot
@@ -249,8 +249,9 @@ class Controller:
             self._evaluated_splits[job.name] = round_id
             with _contain_failure("split decision"):
                 groups = decide_split(list(job.tasks), job.summaries)
+                reason = explain_split(job.tasks, job.summaries, groups) if groups else ""
             if groups:
-                self.apply(SplitJob(groups))
+                self.apply(SplitJob(groups, reason))
 
     def _plan_leases(self, should_stop: Callable[[], bool]) -> None:
         state, scheduler, granted_count = self.state, self.scheduler, len(self._granted)

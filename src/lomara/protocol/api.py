@@ -100,6 +100,13 @@ class NodeStatus(Struct):
     blob_bytes: int
     advice: str = ""  # From the node's etcd supervisor.
     certificate_expiry_wall_time: float | None = None  # Null while the node is unreachable.
+    problem: str = ""  # What is down. Empty if all of the node's processes answer.
+
+
+class Caller(Struct):
+    name: str
+    role: str
+    scope: str  # A member's tenant, or a site administrator's site.
 
 
 class ClusterStatus(Struct):
@@ -121,6 +128,8 @@ class ClusterStatus(Struct):
     under_replicated_blob_count: int
     advice: list[str]  # What only an operator can resolve, with the command to run.
     server_limit: ServerResource | None = None  # The servers' resource that limits the fleet now.
+    wall_time: float | None = None  # The Unix time of cluster_time.
+    caller: Caller | None = None
 
 
 class SiteStatus(Struct):
@@ -130,6 +139,8 @@ class SiteStatus(Struct):
     online_slot_count: int
     busy_slot_count: int
     update_counts: dict[str, int]  # Acknowledged updates, by task.
+    is_paused: bool = False
+    is_outside_hours: bool = False
 
 
 class SiteList(Struct):
@@ -183,6 +194,7 @@ class VersionInfo(Struct):
     evaluation_count: int
     pinned: bool = False
     epsilon: float | None = None  # Of a private task: what all versions up to this one have spent.
+    publish_wall_time: float | None = None  # Null if release 0.1 published it.
 
 
 class TaskSummary(Struct, kw_only=True):
@@ -196,6 +208,7 @@ class TaskSummary(Struct, kw_only=True):
     latest: VersionInfo
     share: ShareStatus
     id: str = ""  # Of this submission; never reused. Empty if it preceded task IDs.
+    stall: str = ""  # Why it publishes no version. Empty while it makes progress.
 
 
 class TaskList(Struct):
@@ -227,6 +240,15 @@ class PrivacyStatus(Struct):
     last_version: int  # The last one within the budget.
 
 
+class Split(Struct):
+    """A decision on a merged job. With one group, the job stays merged."""
+
+    groups: list[list[str]]
+    last_version: int  # The last one that the job's tasks trained together.
+    wall_time: float | None
+    reason: str
+
+
 class TaskDetail(TaskSummary):
     cluster_time: float
     spec: TaskSpec
@@ -243,6 +265,30 @@ class TaskDetail(TaskSummary):
     pending_changes: list[TaskChange] = []
     best_version: int | None = None
     privacy: PrivacyStatus | None = None
+    splits: list[Split] = []
+
+
+class SiteMetricsQuery(Request, omit_defaults=True):
+    # Of the evaluations. None: the latest retained version that each site has evaluated.
+    version: NonNegativeInt | None = None
+
+
+class SiteScalars(Struct):
+    version: int
+    report_count: int  # The updates or evaluations in the means.
+    values: dict[str, float]
+
+
+class SiteMetrics(Struct):
+    site: str
+    update_count: int
+    error_counts: dict[str, int]
+    training: SiteScalars | None  # From the last version that has an update of the site.
+    evaluation: SiteScalars | None
+
+
+class SiteMetricsList(Struct):
+    sites: list[SiteMetrics]
 
 
 class SubmitResponse(Struct):
@@ -288,6 +334,7 @@ class FamilyStatus(Struct):
     measuring: bool  # The split is not decided yet.
     affinity_tasks: list[str]
     affinity: list[list[float]]  # [recipient][source], in the order of affinity_tasks.
+    splits: list[Split] = []  # Oldest first.
 
 
 class FamilyList(Struct):
@@ -305,7 +352,7 @@ class ShareHistoryQuery(Request):
 
 
 class ShareSeries(Struct):
-    """One value for each of ShareHistory.times; null before the task's submission."""
+    """One value for each of ShareHistory.times; null before its submission and after its end."""
 
     task: str
     running_slot_counts: list[float | None]
@@ -316,6 +363,7 @@ class ShareSeries(Struct):
 class ShareHistory(Struct):
     times: list[float]
     series: list[ShareSeries]
+    wall_times: list[float | None] = []
 
 
 # Versions.

@@ -4,7 +4,7 @@ from dataclasses import dataclass
 from typing import Generic, Literal, TypeVar
 from urllib.parse import quote
 
-from lomara.protocol import api, gateway_api, site_api
+from lomara.protocol import api, gateway_api, site_api, usage_api
 from lomara.protocol.tasks import TaskSpec
 
 ResponseT_co = TypeVar("ResponseT_co", covariant=True)
@@ -80,6 +80,9 @@ LIST_TASKS = Route(
 GET_TASK = Route(
     "get_task", "GET", "/v1/tasks/{task}", TASK_READERS, api.TaskDetail,
     "Get a task's spec, share, open round and errors.")
+LIST_SITE_METRICS = Route(
+    "list_site_metrics", "GET", "/v1/tasks/{task}/sites", TASK_READERS, api.SiteMetricsList,
+    "List a task's updates, errors and metrics for each site.", api.SiteMetricsQuery)
 PAUSE_TASK = Route(
     "pause_task", "POST", "/v1/tasks/{task}/pause", RESEARCHERS, api.Empty,
     "Stop leasing a task.")
@@ -96,7 +99,7 @@ DELETE_TASK = Route(
     "delete_task", "DELETE", "/v1/tasks/{task}", RESEARCHERS, api.Empty,
     "Delete an ended task with its versions and pending updates.")
 SET_TASK_WEIGHT = Route(
-    "set_task_weight", "PUT", "/v1/tasks/{task}/weight", OPERATORS, api.Empty,
+    "set_task_weight", "PUT", "/v1/tasks/{task}/weight", RESEARCHERS, api.Empty,
     "Set a task's weight within its tenant.", api.WeightRequest)
 SET_TENANT_WEIGHT = Route(
     "set_tenant_weight", "PUT", "/v1/tenants/{tenant}/weight", OPERATORS, api.Empty,
@@ -107,6 +110,12 @@ LIST_PENDING_LEASES = Route(
 GET_SHARE_HISTORY = Route(
     "get_share_history", "GET", "/v1/shares", TASK_READERS, api.ShareHistory,
     "Get each task's recent slots and entitlement.", api.ShareHistoryQuery)
+LIST_TENANTS = Route(
+    "list_tenants", "GET", "/v1/tenants", TASK_READERS, usage_api.TenantList,
+    "List each tenant's weight, entitlement and dominant share.")
+GET_USAGE = Route(
+    "get_usage", "GET", "/v1/usage", USERS, usage_api.UsageReport,
+    "Get device time and bytes by month, tenant, task and site.", usage_api.UsageQuery)
 LIST_FAMILIES = Route(
     "list_families", "GET", "/v1/families", TASK_READERS, api.FamilyList,
     "List the merge families with their groups and affinity matrices.")

@@ -2,7 +2,7 @@
 
 from collections import Counter
 
-from lomara.config import NodeConfig
+from lomara.config import NodeConfig, NodeSpec
 from lomara.coordinator.api.calls import Action, Call, Change, Query
 from lomara.coordinator.dashboard.history import ShareSample, create_sample
 from lomara.core.commands import SetDraining
@@ -20,7 +20,7 @@ _LIMIT_ADVICE: dict[api.ServerResource, str] = {
     "node with `lomara cluster add`.",
     "bytes": "the workers move all the bytes per second that they can. Use a smaller `encoding`, "
     "or add a node with `lomara cluster add`.",
-    "merges": "rounds wait for a worker to merge them. Add workers, or add a node with "
+    "merges": "rounds wait for a worker to aggregate them. Add workers, or add a node with "
     "`lomara cluster add`.",
 }
 
@@ -58,6 +58,7 @@ def summarize_cluster(controller: Controller, node: NodeConfig) -> api.ClusterSt
                 blob_count=blob_counts[spec.name],
                 blob_bytes=blob_bytes[spec.name],
                 certificate_expiry_wall_time=expiry_times.get(spec.name),
+                problem=_describe_missing_workers(spec, worker_counts[spec.name]),
             )
             for spec in node.cluster.nodes
         ],
@@ -74,7 +75,17 @@ def summarize_cluster(controller: Controller, node: NodeConfig) -> api.ClusterSt
         under_replicated_blob_count=len(under_replicated),
         advice=advice,
         server_limit=server_limit,
+        wall_time=state.find_wall_time(),
     )
+
+
+def _describe_missing_workers(spec: NodeSpec, live_count: int) -> str:
+    expected_count = len(spec.worker_indexes)
+    if live_count >= expected_count:
+        return ""
+    if live_count == 0 and not spec.is_coordinator:
+        return "down"
+    return f"{expected_count - live_count} of its {expected_count} workers are down"
 
 
 def _describe_worker(worker: Worker, account: Account) -> api.WorkerStatus:

@@ -10,22 +10,25 @@ from aiohttp import web
 
 from lomara.config import NodeConfig
 from lomara.consensus.peers import read_advice
-from lomara.coordinator.api import cluster_operations
+from lomara.coordinator.api import cluster_operations, task_operations
 from lomara.coordinator.api.access import can_access_site, can_access_tenant, check_revocation
 from lomara.coordinator.api.calls import Envelope, list_accessible_tasks
 from lomara.coordinator.api.gateway import LeaderGateway
 from lomara.coordinator.api.gateway_operations import list_shared_addresses
 from lomara.coordinator.api.requests import decode_query
+from lomara.coordinator.dashboard.fleet import FleetCounter, list_sites
 from lomara.coordinator.dashboard.history import ShareRecorder, ShareSample
-from lomara.coordinator.dashboard.sites import SiteCounter
+from lomara.coordinator.dashboard.tenants import list_tenants
 from lomara.coordinator.driver import Driver
 from lomara.protocol import api
 from lomara.protocol.errors import RETRYABLE_CODES, LomaraError
 from lomara.protocol.gateways import group_gateways
+from lomara.protocol.usage_api import TenantList
 from lomara.security.expiry import NODE_REMEDY, describe_expiry, read_expiry_time
 from lomara.security.identity import Identity
 
 PROBE_PATH = "/v1/internal/probe"
+SAMPLES_PATH = "/v1/internal/samples"
 # Real seconds.
 PROBE_TIMEOUT_SECONDS = 0.7
 STATUS_TIMEOUT_SECONDS = 2.0  # After this, the status comes from the local replica.
@@ -48,17 +51,36 @@ class LocalHandlers:
         self._node = node
         self._gateway = gateway
         self._certificate_expiry_time = read_expiry_time(node.credentials.certificate_path)
-        self._sites = SiteCounter()
+        self._fleet = FleetCounter()
         self._shares = ShareRecorder()
 
     async def record_shares(self) -> None:
         envelope = Envelope(cluster_operations.sample_shares.__name__, identity=None)
-        interval = SAMPLE_INTERVAL_SECONDS / self._node.cluster.time_scale
+        time_scale = self._node.cluster.time_scale
+        interval_seconds = max(MIN_SAMPLE_INTERVAL_SECONDS * time_scale, SAMPLE_INTERVAL_SECONDS)
+        has_gap = True
         while True:
-            await asyncio.sleep(max(MIN_SAMPLE_INTERVAL_SECONDS, interval))
-            with contextlib.suppress(LomaraError):  # Without a leader, the history has a gap.
+            try:
                 encoded = await self._gateway.call_leader(envelope)
-                self._shares.record_sample(msgspec.json.decode(encoded, type=ShareSample))
+            except LomaraError:
+                has_gap = True
+                await asyncio.sleep(MIN_SAMPLE_INTERVAL_SECONDS)
+                continue
+            self._shares.record_sample(msgspec.json.decode(encoded, type=ShareSample))
+            if has_gap:
+                await self._copy_samples(interval_seconds)
+                has_gap = False
+            await asyncio.sleep(interval_seconds / time_scale)
+
+    async def _copy_samples(self, interval_seconds: float) -> None:
+        for name in {node.name for node in self._node.cluster.coordinators} - {self._node.name}:
+            with contextlib.suppress(aiohttp.ClientError, OSError, LomaraError):
+                encoded = await self._gateway.post_to_coordinator(name, SAMPLES_PATH, b"")
+                samples = msgspec.msgpack.decode(encoded, type=list[ShareSample])
+                self._shares.fill_gaps(samples, interval_seconds)
+
+    async def encode_samples(self, request: web.Request, identity: Identity | None) -> bytes:
+        return msgspec.msgpack.encode(list(self._shares.samples))
 
     async def refuse_if_revoked(self, identity: Identity | None) -> None:
         """Check this replica, which may lag. The leader checks again for each operation."""
@@ -109,8 +131,14 @@ class LocalHandlers:
             for record in task_records
             if can_access_tenant(identity, record.spec.tenant)
         )
-        sites = await self._sites.list_sites(state, records)
+        sites = list_sites(state, await self._fleet.get_totals(state), records)
         return api.SiteList([site for site in sites if can_access_site(identity, site.name)])
+
+    async def list_tenants(self, request: web.Request, identity: Identity | None) -> TenantList:
+        envelope = Envelope(task_operations.list_tasks.__name__, identity)
+        listing = msgspec.json.decode(await self._gateway.call_leader(envelope), type=api.TaskList)
+        state = self._driver.controller.state
+        return list_tenants(state, listing, await self._fleet.get_totals(state))
 
     async def get_share_history(
         self, request: web.Request, identity: Identity | None
@@ -131,7 +159,11 @@ class LocalHandlers:
         status, probes = await asyncio.gather(
             self._summarize_cluster(identity), asyncio.gather(*map(self._probe_coordinator, names))
         )
+        assert identity is not None
         status.node = self._node.name
+        status.caller = api.Caller(identity.name, identity.role, identity.scope)
+        if identity.role == "site_admin":
+            status.workers = []
         probe_by_name = dict(zip(names, probes, strict=True))
         for node in status.nodes:
             if probe := probe_by_name.get(node.name):
@@ -139,6 +171,8 @@ class LocalHandlers:
                 if probe.advice:
                     status.advice.append(f"{node.name}: {probe.advice}")
                 node.certificate_expiry_wall_time = probe.certificate_expiry_time
+            if node.role == "unreachable":
+                node.problem = "its coordinator does not answer" if node.worker_count else "down"
             if expiry_time := node.certificate_expiry_wall_time:
                 status.advice += describe_expiry(f"of node {node.name}", expiry_time, NODE_REMEDY)
         if status.leader is None:

@@ -18,6 +18,7 @@ from lomara.coordinator.api import (
     gateway_operations,
     site_operations,
     task_operations,
+    usage_operations,
     version_operations,
 )
 from lomara.coordinator.api.access import RateLimiter, authorize_request, check_coordinator
@@ -25,7 +26,7 @@ from lomara.coordinator.api.arrivals import ARRIVAL_TIME_KEY, ArrivalClock
 from lomara.coordinator.api.backup import REPLICA_PATH, SnapshotExporter
 from lomara.coordinator.api.calls import Envelope
 from lomara.coordinator.api.gateway import FORWARDING_PATH, LeaderGateway
-from lomara.coordinator.api.local_handlers import PROBE_PATH, LocalHandlers, Probe
+from lomara.coordinator.api.local_handlers import PROBE_PATH, SAMPLES_PATH, LocalHandlers, Probe
 from lomara.coordinator.api.metrics import ApiMetrics
 from lomara.coordinator.api.openapi import create_openapi_document
 from lomara.coordinator.api.requests import create_envelope
@@ -53,6 +54,7 @@ _QUERIES = (
     *gateway_operations.QUERIES,
     *site_operations.QUERIES,
     *task_operations.QUERIES,
+    *usage_operations.QUERIES,
     *version_operations.QUERIES,
 )
 _ACTIONS = (
@@ -70,6 +72,7 @@ _NODES = frozenset({"node"})
 _FORWARD = Route("forward", "POST", FORWARDING_PATH, _NODES, bytes, "Run an operation.")
 _PROBE = Route("probe", "POST", PROBE_PATH, _NODES, Probe, "Get this coordinator's role.")
 _SAVE_REPLICA = Route("save_replica", "POST", REPLICA_PATH, _NODES, bytes, "Encode the state.")
+_COPY_SAMPLES = Route("copy_samples", "POST", SAMPLES_PATH, _NODES, bytes, "Get recent shares.")
 _GET_ROOT = Route("get_root", "GET", "/", routes.USERS, str, "Redirect to the dashboard.")
 _GET_ASSET = Route(
     "get_asset", "GET", DASHBOARD_PATH + "{name:[^/]*}", routes.USERS, str, "Get a dashboard file."
@@ -81,6 +84,7 @@ SERVED_ROUTES: tuple[Route[object], ...] = (
     *routes.ROUTES,
     _FORWARD,
     _PROBE,
+    _COPY_SAMPLES,
     _SAVE_REPLICA,
     _GET_ROOT,
     _GET_ASSET,
@@ -127,6 +131,7 @@ class _ApiServer:
             routes.GET_ENDPOINTS: local.get_endpoints,
             routes.GET_STATUS: local.get_status,
             routes.LIST_SITES: local.list_sites,
+            routes.LIST_TENANTS: local.list_tenants,
             routes.GET_SHARE_HISTORY: local.get_share_history,
             routes.SUBMIT_TASK: transfers.submit_task,
             routes.PULL_MODEL: partial(transfers.send_blob, routes.PULL_MODEL),
@@ -140,6 +145,7 @@ class _ApiServer:
             _FORWARD: self._run_forwarded_operation,
             _SAVE_REPLICA: snapshots.save_replica,
             _PROBE: local.probe_self,
+            _COPY_SAMPLES: local.encode_samples,
             _GET_ROOT: self._redirect_to_dashboard,
             _GET_ASSET: self._get_asset,
         }

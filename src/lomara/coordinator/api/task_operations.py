@@ -8,6 +8,7 @@ from msgspec.structs import asdict
 from lomara.coordinator.api.access import can_access_tenant
 from lomara.coordinator.api.calls import Action, Call, Change, Query
 from lomara.coordinator.api.known_names import check_tenant_exists
+from lomara.coordinator.api.stalls import describe_stall
 from lomara.coordinator.api.version_operations import describe_version
 from lomara.core.changes import plan_change
 from lomara.core.commands import ChangeTask, SetWeight, SplitJob, TaskAction, UpdateTask
@@ -19,7 +20,7 @@ from lomara.protocol.spec_encoding import convert_to_table
 
 
 def _summarize_task(call: Call, task: Task) -> api.TaskSummary:
-    spec = task.spec
+    spec, share = task.spec, call.controller.explain_share(task.spec.name)
     return api.TaskSummary(
         name=spec.name,
         tenant=spec.tenant,
@@ -29,8 +30,9 @@ def _summarize_task(call: Call, task: Task) -> api.TaskSummary:
         running_count=task.running_count,
         acknowledged_count=task.acknowledged_count,
         latest=describe_version(task, task.versions[-1]),
-        share=call.controller.explain_share(spec.name),
+        share=share,
         id=task.id,
+        stall=describe_stall(call.state, task, share),
     )
 
 
@@ -86,6 +88,7 @@ def get_task(call: Call) -> api.TaskDetail:
         pending_changes=task.pending_changes,
         best_version=best.number if (best := find_best_version(task)) else None,
         privacy=_describe_privacy(task),
+        splits=task.splits,
     )
 
 
@@ -151,6 +154,7 @@ def _set_weight(call: Call, kind: Literal["task", "tenant"], weight: float) -> C
 
 
 def set_task_weight(call: Call) -> Change:
+    call.get_task()
     return _set_weight(call, "task", call.decode_body(api.WeightRequest).weight)
 
 
@@ -173,6 +177,12 @@ def list_families(call: Call) -> api.FamilyList:
     )
 
 
+def _list_splits(members: dict[str, Task]) -> list[api.Split]:
+    """Each task of a job has its own copy of a split."""
+    splits = {repr(split): split for task in members.values() for split in task.splits}
+    return sorted(splits.values(), key=lambda split: split.wall_time or 0.0)
+
+
 def _describe_family(call: Call, name: str, members: dict[str, Task]) -> api.FamilyStatus:
     jobs = {task.job: call.state.jobs[task.job] for task in members.values()}.values()
     status = api.FamilyStatus(
@@ -181,6 +191,7 @@ def _describe_family(call: Call, name: str, members: dict[str, Task]) -> api.Fam
         measuring=any(job.measure_affinity and len(job.tasks) > 1 for job in jobs),
         affinity_tasks=[],
         affinity=[],
+        splits=_list_splits(members),
     )
     if measured := call.state.families.get(name):
         indexes = [index for index, task in enumerate(measured.tasks) if task in members]
@@ -197,7 +208,8 @@ def split_family(call: Call) -> Change:
         for name in group:
             if call.get_task(name).spec.merge_family != family:
                 raise LomaraError("invalid", f"task {name!r} is not in merge_family {family!r}")
-    return Change([SplitJob(groups)], family, f"{groups=}")
+    reason = f"{call.identity.role} {call.identity.name} requested it"
+    return Change([SplitJob(groups, reason)], family, f"{groups=}")
 
 
 QUERIES: tuple[Query, ...] = (list_tasks, get_task, list_pending_leases, list_families)

@@ -7,16 +7,13 @@ from msgspec.structs import replace
 from lomara.coordinator.api.calls import Action, Call, Change, Query
 from lomara.core import retention
 from lomara.core.commands import PinVersion
-from lomara.core.state import Mean, Task, Version
+from lomara.core.metrics import compute_means
+from lomara.core.state import SiteMeans, Task, Version
 from lomara.protocol import api
 from lomara.protocol.errors import LomaraError
 
 # Bounds the time for which one listing of all tasks' versions occupies the leader.
 MAX_LISTED_VERSION_COUNT = 20_000
-
-
-def _compute_means(means: dict[str, Mean]) -> dict[str, float]:
-    return {name: mean.total / mean.weight for name, mean in means.items() if mean.weight > 0}
 
 
 def describe_version(task: Task, version: Version) -> api.VersionInfo:
@@ -31,10 +28,11 @@ def describe_version(task: Task, version: Version) -> api.VersionInfo:
         publish_time=version.publish_time,
         node=version.node,
         job=version.job,
-        metrics=_compute_means(version.metrics),
-        evaluation=_compute_means(version.evaluation),
+        metrics=compute_means(version.metrics),
+        evaluation=compute_means(version.evaluation),
         evaluation_count=version.evaluation_count,
         pinned=version.is_pinned,
+        publish_wall_time=version.publish_wall_time,
         epsilon=task.info.privacy.get_epsilon(version.number) if task.info.privacy else None,
     )
 
@@ -98,5 +96,34 @@ def list_recent_versions(call: Call) -> api.VersionList:
     return api.VersionList(call.state.time, [describe_version(*item) for item in selected])
 
 
-QUERIES: tuple[Query, ...] = (get_version, list_versions, list_recent_versions)
+def _describe_means(version: int, site: SiteMeans) -> api.SiteScalars:
+    return api.SiteScalars(version, site.report_count, compute_means(site.means))
+
+
+def list_site_metrics(call: Call) -> api.SiteMetricsList:
+    task, number = call.get_task(), call.decode_body(api.SiteMetricsQuery).version
+    versions = retention.list_versions(task)
+    if number is not None:
+        versions = [retention.get_retained_version(task, number)]
+    latest = {site: version for version in versions for site in version.site_evaluations}
+    evaluations = {
+        site: _describe_means(version.number, version.site_evaluations[site])
+        for site, version in latest.items()
+    }
+    training = {site: _describe_means(x.version, x) for site, x in task.site_metrics.items()}
+    return api.SiteMetricsList(
+        [
+            api.SiteMetrics(
+                site=site,
+                update_count=task.site_update_counts.get(site, 0),
+                error_counts=task.site_error_counts.get(site, {}),
+                training=training.get(site),
+                evaluation=evaluations.get(site),
+            )
+            for site in sorted({*task.site_update_counts, *task.site_error_counts, *evaluations})
+        ]
+    )
+
+
+QUERIES: tuple[Query, ...] = (get_version, list_versions, list_recent_versions, list_site_metrics)
 ACTIONS: tuple[Action, ...] = (pin_version,)

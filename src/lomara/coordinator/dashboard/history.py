@@ -1,10 +1,11 @@
 """Recent shares.
 
-Only the leader computes entitlements. Every coordinator keeps samples of them, so that a failover
-loses no history.
+Only the leader computes entitlements. Every coordinator keeps samples of them, and copies those
+that it has missed from the others, so that neither a failover nor a restart loses the history.
 """
 
 import math
+from bisect import bisect_left
 from collections import deque
 
 from lomara.core.state import Task
@@ -24,31 +25,46 @@ class _Share(Record):
 class ShareSample(Record):
     time: float
     shares: dict[str, _Share]
+    wall_time: float | None = None
 
 
 def create_sample(controller: Controller) -> ShareSample:
     shares = {}
-    for name in controller.state.tasks:
+    for name, task in controller.state.tasks.items():
+        if task.status in ("cancelled", "finished") and not task.running_count:
+            continue
         status = controller.explain_share(name)
         shares[name] = _Share(
             round(status.running_slot_count, 2),
             round(status.entitled_slot_count, 2),
             None if status.window_share is None else round(status.window_share, 4),
         )
-    return ShareSample(controller.state.time, shares)
+    return ShareSample(controller.state.time, shares, controller.state.find_wall_time())
 
 
 class ShareRecorder:
     def __init__(self) -> None:
-        self._samples: deque[ShareSample] = deque(maxlen=MAX_SAMPLE_COUNT)
+        self.samples: deque[ShareSample] = deque(maxlen=MAX_SAMPLE_COUNT)
 
     def record_sample(self, sample: ShareSample) -> None:
-        self._samples.append(sample)
+        self.samples.append(sample)
+
+    def fill_gaps(self, samples: list[ShareSample], interval_seconds: float) -> None:
+        """Add the samples that are over half an interval from every recorded one."""
+        times = [sample.time for sample in self.samples]
+        missing = [
+            sample
+            for sample in samples
+            if bisect_left(times, sample.time - interval_seconds / 2)
+            == bisect_left(times, sample.time + interval_seconds / 2)
+        ]
+        merged = sorted([*self.samples, *missing], key=lambda sample: sample.time)
+        self.samples = deque(merged, maxlen=MAX_SAMPLE_COUNT)
 
     def get_history(self, tasks: list[Task], point_count: int) -> api.ShareHistory:
         """Return at most point_count evenly spaced samples, the latest among them."""
-        stride = max(1, math.ceil(len(self._samples) / point_count))
-        samples = list(self._samples)[::-stride][::-1]
+        stride = max(1, math.ceil(len(self.samples) / point_count))
+        samples = list(self.samples)[::-stride][::-1]
         series = []
         for task in tasks:
             # An earlier sample under this name is of a deleted task, perhaps another tenant's.
@@ -68,4 +84,5 @@ class ShareRecorder:
                     window_shares=[share.window_share if share else None for share in shares],
                 )
             )
-        return api.ShareHistory([sample.time for sample in samples], series)
+        wall_times = [sample.wall_time for sample in samples]
+        return api.ShareHistory([sample.time for sample in samples], series, wall_times)

@@ -26,7 +26,8 @@ _TIMEOUT = aiohttp.ClientTimeout(connect=2.0, sock_read=10.0)
 # What the dashboard requests. Models, backups and the audit log are out of a browser's reach.
 _FORWARDED_PATHS = (
     r"dashboard/(?:\w+\.\w+)?"
-    r"|v1/(?:status|sites|shares|families|versions|tasks(?:/\w[\w.-]*(?:/versions)?)?)"
+    r"|v1/(?:status|shares|tenants|usage|families|versions|gateways"
+    r"|tasks(?:/\w[\w.-]*(?:/versions|/sites)?)?|sites(?:/\w[\w.-]*(?:/boxes|/tasks)?)?)"
 )
 
 

@@ -1,0 +1,88 @@
+"""Totals of the fleet by site and by job, computed without stalling the event loop."""
+
+import asyncio
+import time
+from collections import defaultdict
+from collections.abc import Iterable
+
+from msgspec.structs import replace
+
+from lomara.core.site_state import TaskRecord
+from lomara.core.sites import get_site_rules
+from lomara.core.state import Box, ClusterState
+from lomara.protocol import api
+
+RESOURCE_NAMES = ("slots", "compute", "uplink")
+MAX_AGE_SECONDS = 1.0  # Real seconds for which all callers share one scan.
+_BOXES_PER_STEP = 1000  # About a millisecond of work.
+
+
+class FleetTotals:
+    """Amounts are in the order of RESOURCE_NAMES, and of online boxes."""
+
+    def __init__(self) -> None:
+        self.sites: dict[str, api.SiteStatus] = {}
+        self.capacity = [0.0, 0.0, 0.0]
+        self.held_by_tasks: defaultdict[tuple[str, ...], list[float]] = defaultdict(
+            lambda: [0.0, 0.0, 0.0]
+        )
+
+    def add_box(self, box: Box) -> None:
+        site = self.sites.get(box.site)
+        if site is None:
+            site = self.sites[box.site] = api.SiteStatus(box.site, 0, 0, 0, 0, {})
+        site.box_count += 1
+        if box.worker is None:
+            return
+        capacity = box.capacity
+        site.online_box_count += 1
+        site.online_slot_count += capacity.slot_count
+        site.busy_slot_count += capacity.slot_count - box.free_slot_count
+        self.capacity[0] += capacity.slot_count
+        self.capacity[1] += capacity.compute_units
+        self.capacity[2] += capacity.uplink_mbps
+        for lease in box.leases.values():
+            if lease.running and not lease.suspended:
+                held = self.held_by_tasks[lease.tasks]
+                held[0] += lease.slot_count
+                held[1] += lease.compute_units
+                held[2] += lease.uplink_mbps
+
+
+class FleetCounter:
+    def __init__(self) -> None:
+        self._lock = asyncio.Lock()
+        self._totals = FleetTotals()
+        self._expiry_time = 0.0
+
+    async def get_totals(self, state: ClusterState) -> FleetTotals:
+        async with self._lock:
+            if time.monotonic() >= self._expiry_time:
+                totals, boxes = FleetTotals(), list(state.boxes.values())
+                for start_index in range(0, len(boxes), _BOXES_PER_STEP):
+                    for box in boxes[start_index : start_index + _BOXES_PER_STEP]:
+                        totals.add_box(box)
+                    await asyncio.sleep(0)
+                self._totals, self._expiry_time = totals, time.monotonic() + MAX_AGE_SECONDS
+            return self._totals
+
+
+def list_sites(
+    state: ClusterState, totals: FleetTotals, records: Iterable[TaskRecord]
+) -> list[api.SiteStatus]:
+    """Return each site's totals, with its update counts in `records`."""
+    update_counts: defaultdict[str, dict[str, int]] = defaultdict(dict)
+    for record in records:
+        for site, use in record.sites.items():
+            if use.update_count:
+                counts, name = update_counts[site], record.spec.name
+                counts[name] = counts.get(name, 0) + use.update_count
+    return [
+        replace(
+            status,
+            update_counts=update_counts[site],
+            is_paused=get_site_rules(state, site).is_paused,
+            is_outside_hours=get_site_rules(state, site).is_outside_hours,
+        )
+        for site, status in sorted(totals.sites.items())
+    ]

@@ -1,0 +1,43 @@
+"""Each tenant's part of the online fleet."""
+
+from collections import defaultdict
+
+import numpy as np
+
+from lomara.coordinator.dashboard.fleet import RESOURCE_NAMES, FleetTotals
+from lomara.core.state import ClusterState
+from lomara.core.usage import compute_fractions
+from lomara.protocol import api
+from lomara.protocol.tensors import Array
+from lomara.protocol.usage_api import TenantList, TenantStatus
+
+
+def list_tenants(state: ClusterState, listing: api.TaskList, totals: FleetTotals) -> TenantList:
+    """Describe the tenants in `listing`, which has only what the caller may access."""
+    held: defaultdict[str, Array] = defaultdict(lambda: np.zeros(len(RESOURCE_NAMES)))
+    for names, amounts in totals.held_by_tasks.items():
+        specs = [state.tasks[name].spec for name in names if name in state.tasks]
+        for spec, fraction in zip(specs, compute_fractions(state, specs), strict=True):
+            held[spec.tenant] += fraction * np.array(amounts)
+    capacity = np.maximum(totals.capacity, 1e-9)
+    tenants = []
+    for name, weight in sorted(listing.tenant_weights.items()):
+        tasks = [task for task in listing.tasks if task.tenant == name]
+        device_seconds = sum(task.share.window_device_seconds for task in tasks)
+        entitled_seconds = sum(task.share.window_entitled_seconds for task in tasks)
+        shares = dict(zip(RESOURCE_NAMES, (held[name] / capacity).tolist(), strict=True))
+        dominant_resource = max(shares, key=shares.__getitem__)
+        tenants.append(
+            TenantStatus(
+                name=name,
+                weight=weight,
+                running_task_count=sum(task.status == "running" for task in tasks),
+                running_slot_count=float(held[name][0]),
+                entitled_slot_count=sum(task.share.entitled_slot_count for task in tasks),
+                window_share=device_seconds / entitled_seconds if entitled_seconds > 0 else None,
+                resource_shares=shares,
+                dominant_resource=dominant_resource,
+                dominant_share=shares[dominant_resource],
+            )
+        )
+    return TenantList(tenants, round(totals.capacity[0]))

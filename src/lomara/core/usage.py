@@ -1,0 +1,90 @@
+"""The permanent account of device time and bytes, by month, task and site.
+
+A lease is entered once, when it releases its capacity, and in the month in which it does.
+"""
+
+from collections import defaultdict
+from collections.abc import Sequence
+from functools import lru_cache
+
+import numpy as np
+
+from lomara.core.observer import StopReason
+from lomara.core.site_state import TaskRecord, Usage, get_record_key
+from lomara.core.state import ClusterState, Lease
+from lomara.protocol.box import Release
+from lomara.protocol.identifiers import UNASSIGNED_TASK_ID
+from lomara.protocol.tasks import TaskSpec
+
+_SECONDS_PER_DAY = 86400
+
+
+def get_month(wall_time: float) -> str:
+    """Return YYYY-MM in UTC."""
+    return _get_month_of_day(int(wall_time // _SECONDS_PER_DAY))
+
+
+@lru_cache(maxsize=2)
+def _get_month_of_day(day: int) -> str:
+    return str(np.datetime64(day, "D").astype("datetime64[M]"))
+
+
+def record_stop(state: ClusterState, lease: Lease, reason: StopReason, time: float) -> None:
+    """A lease that resumes after its box's reconnection stops again, and the later stop holds."""
+    if lease.suspended and lease.change_time is not None:
+        time = min(time, lease.change_time)
+    lease.active_seconds = max(0.0, time - lease.start_time - lease.suspended_seconds)
+    if reason == "revoked":
+        tasks = (state.tasks.get(name) for name in lease.tasks)
+        lease.is_forfeited = any(task and task.status != "cancelled" for task in tasks)
+    else:
+        lease.is_forfeited = reason == "expired" and (
+            lease.suspended or lease.suspended_seconds > 0
+        )
+
+
+def record_usage(state: ClusterState, lease: Lease, site: str, release: Release) -> None:
+    # The log of release 0.1 has no wall-clock time, and its leases have no records.
+    if not state.wall_time_origin or not lease.record_indexes or release.outcome == "refused":
+        return
+    is_uploaded = release.outcome == "uploaded" or lease.decision == "acknowledged"
+    is_downloaded = is_uploaded or release.outcome == "evaluated" or release.download_seconds > 0
+    slot_seconds = lease.slot_count * lease.active_seconds
+    upload_bytes = lease.upload_bytes if is_uploaded else 0
+    download_bytes = state.blobs[lease.model_id].size if is_downloaded else 0
+    month, records = get_month(state.wall_time), _list_lease_records(state, lease)
+    fractions = [1.0] if len(records) == 1 else compute_fractions(state, [x.spec for x in records])
+    for record, fraction in zip(records, fractions, strict=True):
+        sites = record.usage.get(month) or record.usage.setdefault(month, {})
+        usage = sites.get(site) or sites.setdefault(site, Usage())
+        if lease.is_forfeited:
+            usage.revoked_seconds += fraction * slot_seconds
+        else:
+            usage.device_seconds += fraction * slot_seconds
+        usage.upload_bytes += round(fraction * upload_bytes)
+        usage.download_bytes += round(fraction * download_bytes)
+
+
+def _list_lease_records(state: ClusterState, lease: Lease) -> list[TaskRecord]:
+    """Return the record of each of the lease's tasks, which may have been deleted."""
+    task_ids = lease.task_ids or (UNASSIGNED_TASK_ID,) * len(lease.tasks)
+    return [
+        state.task_records[get_record_key(name, task_id)][index]
+        for name, task_id, index in zip(lease.tasks, task_ids, lease.record_indexes, strict=True)
+    ]
+
+
+def compute_fractions(state: ClusterState, specs: Sequence[TaskSpec]) -> list[float]:
+    """Divide a merged job among its tasks by the parts of the fleet that their weights give."""
+    weights = [spec.weight for spec in specs]
+    if len({spec.tenant for spec in specs}) > 1:
+        running = {name: x.spec for name, x in state.tasks.items() if x.status == "running"}
+        totals: defaultdict[str, float] = defaultdict(float)
+        for spec in (running | {spec.name: spec for spec in specs}).values():
+            totals[spec.tenant] += spec.weight
+        weights = [
+            state.tenant_weights.get(spec.tenant, 1.0) * spec.weight / totals[spec.tenant]
+            for spec in specs
+        ]
+    total_weight = sum(weights)
+    return [weight / total_weight for weight in weights]
