@@ -29,7 +29,7 @@ def test_policy_with_bom_and_crlf_declares_its_capacity(tmp_path):
         ({"scalars": ["all"]}, "no wildcard"),
         ({"trainers": {}}, "trainers"),
         ({"trainers": {"cnn": {"entry": "a b"}}}, "`trainers.cnn.entry`: expected `module` or"),
-        ({"proxy": "proxy:3128"}, "`proxy`: expected http://host:port"),
+        ({"proxy": "socks5://proxy:3128"}, "`proxy`: expected http://"),
     ],
 )
 def test_error_names_the_file_and_the_key(tmp_path, keys, expected_text):

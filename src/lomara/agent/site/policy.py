@@ -6,7 +6,6 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 from msgspec.structs import asdict
-from yarl import URL
 
 from lomara.protocol.box import (
     CLIPPING_FEATURE,
@@ -25,6 +24,7 @@ from lomara.protocol.tasks import STANDARD_SCALARS, TrainerConfig
 from lomara.protocol.values import BundleDigest, Name, PositiveFloat
 from lomara.runtime.paths import expand_path
 from lomara.runtime.toml import load_toml
+from lomara.transport.proxies import parse_proxy
 
 # Entries of `scalars` that stand for a merged job's affinity matrix and for a lease's durations.
 AFFINITY_SCALAR = "affinity"
@@ -156,14 +156,6 @@ def load_policy(path: Path) -> Policy:
         for key in ("read_paths", "devices", "hidden_paths"):
             paths = tuple(resolve_path(f"bundles.{key}", item) for item in getattr(rules, key))
             setattr(rules, key, paths)
-    if policy.proxy is not None and not _is_proxy_url(policy.proxy):
-        raise LomaraError("invalid", f"{path}: key `proxy`: expected http://host:port")
+    if policy.proxy is not None:
+        parse_proxy(policy.proxy, f"{path}: key `proxy`")
     return policy
-
-
-def _is_proxy_url(text: str) -> bool:
-    try:
-        url = URL(text)
-    except ValueError:
-        return False
-    return url.scheme == "http" and bool(url.host)
