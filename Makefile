@@ -11,7 +11,7 @@ install: $(VENV)/.server-installed
 # The same with the test tools.
 install-dev: $(VENV)/.dev-installed
 
-# The same with PyTorch and Flower, whose tests are otherwise skipped.
+# The same with PyTorch, Flower and Transformers, whose tests are otherwise skipped.
 install-all: $(VENV)/.all-installed
 
 demo: install
@@ -36,8 +36,8 @@ lint: install-all
 
 # Needs uv. Flower's narrow version ranges decide the pins of the packages that both use.
 constraints:
-	uv pip compile pyproject.toml --extra server --extra dev --extra flower --universal \
-		--python-version 3.11 --no-header --no-annotate --quiet --output-file constraints.txt
+	uv pip compile pyproject.toml --extra server --extra dev --extra flower --extra examples \
+		--universal --python-version 3.11 --no-header --no-annotate --quiet --output-file constraints.txt
 
 $(BIN)/python:
 	$(PYTHON) -c 'import sys; sys.exit(sys.version_info < (3, 11) and "Python 3.11+ is required")'
@@ -53,5 +53,5 @@ $(VENV)/.dev-installed: $(VENV)/.server-installed
 	touch $@
 
 $(VENV)/.all-installed: $(VENV)/.dev-installed
-	$(PIP_INSTALL) -e '.[server,dev,flower,torch]' torch==2.13.0
+	$(PIP_INSTALL) -e '.[server,dev,examples,flower,torch]' torch==2.13.0
 	touch $@

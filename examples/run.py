@@ -20,7 +20,7 @@ import tomli_w
 
 from lomara.client import Client, LomaraError
 
-BOX_COUNT = 3
+BOX_COUNT = 3  # Unless the policy requires more in each version.
 RETRY_SECONDS = 8
 TENANT = "examples"
 
@@ -29,13 +29,23 @@ def load_policy(example: Path) -> dict[str, Any]:
     return tomllib.loads((example / "policy.toml").read_text())
 
 
+def prepare_boxes(example: Path, directory: Path) -> list[Path]:
+    """Return each box's directory, with any data that the example's prepare_site.py writes."""
+    box_count = load_policy(example).get("privacy", {}).get("min_boxes", BOX_COUNT)
+    directories = [directory / str(index) for index in range(box_count)]
+    for box_directory in directories:
+        box_directory.mkdir()
+    if (script := example / "prepare_site.py").exists():
+        subprocess.run([sys.executable, script, *directories], check=True)
+    return directories
+
+
 def start_agent(example: Path, directory: Path, index: int, token: str) -> subprocess.Popen[bytes]:
     policy = load_policy(example)
     for dataset in policy["datasets"].values():
         dataset["options"]["partition-id"] = index
-    for trainer in policy["trainers"].values():
+    for trainer in policy.get("trainers", {}).values():
         trainer["directory"] = str(example)
-    directory.mkdir()
     policy_path = directory / "policy.toml"
     policy_path.write_text(tomli_w.dumps(policy))
     name = f"{example.name}-{index}"
@@ -47,9 +57,9 @@ def start_agent(example: Path, directory: Path, index: int, token: str) -> subpr
 
 def delete_previous_tasks(client: Client, example: Path) -> None:
     """A task's name can be submitted only once, so each run replaces the example's last one."""
-    trainers = load_policy(example)["trainers"]
+    datasets = load_policy(example)["datasets"]
     for task in client.list_tasks():
-        if task.tenant == TENANT and client.get_task(task.name).spec.trainer in trainers:
+        if task.tenant == TENANT and client.get_task(task.name).spec.dataset in datasets:
             print(f"Deleting task {task.name} of the previous run.", flush=True)
             if task.status in ("running", "paused"):
                 client.cancel_task(task.name)
@@ -76,8 +86,8 @@ def main() -> int:
             processes.append(stack.enter_context(process))
             stack.callback(process.terminate)
 
-        for index in range(BOX_COUNT):
-            supervise(start_agent(example, directory / str(index), index, token))
+        for index, box_directory in enumerate(prepare_boxes(example, directory)):
+            supervise(start_agent(example, box_directory, index, token))
         supervise(subprocess.Popen([sys.executable, str(example / "submit.py")]))
         # An agent exits only on an error, which would leave submit.py waiting.
         while True:

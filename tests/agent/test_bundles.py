@@ -177,3 +177,19 @@ def test_task_needs_a_bundle_of_its_own_tenant(hospital):
     hospital.site.approve_bundle(digest)
     hospital.operator.bundles.delete_bundle(digest, "other")
     assert hospital.site.get_rules().approvals == {}
+
+
+def test_changed_bundle_needs_its_own_approval(hospital):
+    hospital.start_box("changed", bundles={})
+    first = push_approved_bundle(hospital, "")
+    second = hospital.researcher.bundles.push_bundle(write_code(hospital, "# Fixed.")).digest
+    hospital.submit_task("fixed", bundle=first)
+    hospital.wait_for_task("fixed")
+    hospital.researcher.update_task("fixed", {"bundle": second, "max_versions": 2})
+
+    tasks = [(x.status, x.needs_approval, x.lease_count) for x in hospital.site.list_tasks()]
+    assert tasks == [("replaced", False, 1), ("running", True, 0)]
+    hospital.site.approve_bundle(second)
+    hospital.wait_for_task("fixed")
+    manifests = [hospital.researcher.get_manifest("fixed", number) for number in (1, 2)]
+    assert [manifest.updates[0].bundle for manifest in manifests] == [first, second]
