@@ -154,6 +154,16 @@ class DrainRequest(Request):
 # Tasks.
 
 
+class Outlook(Struct):
+    """What a task can expect of the online fleet, and why not more."""
+
+    entitled_slot_count: float
+    fleet_fraction: float  # Of the online slots.
+    expected_share: float  # Of the entitlement.
+    limiting_setting: str  # The key of the task file that limits one of those.
+    conflicting_tasks: list[str]  # The tasks that keep expected_share under 1.
+
+
 class ShareStatus(Struct):
     """A task's device time against its entitlement, over the scheduler's sliding window."""
 
@@ -166,6 +176,8 @@ class ShareStatus(Struct):
     window_entitled_seconds: float = 0.0
     dominant_resource: str = "slots"  # Of slots, compute and uplink, the one it holds most of.
     dominant_share: float = 0.0  # The fraction of the online fleet's total that it holds.
+    floor_slot_count: float = 0.0  # With fewer slots, it suspends the leases of other tasks.
+    outlook: Outlook | None = None  # None unless the task is running.
 
 
 class RoundStatus(Struct):
@@ -295,6 +307,7 @@ class SubmitResponse(Struct):
     task: str
     digest: str  # Of version 0.
     warnings: list[str]  # Why the fleet may be unable to run the task, and misplaced keys.
+    outlook: Outlook | None = None
 
 
 class UpdateRequest(Request):
