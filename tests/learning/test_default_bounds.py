@@ -2,14 +2,14 @@
 
 import numpy as np
 import pytest
-from support.hospitals import BOX_NAMES, ZERO_MODEL, create_spec, run_hospitals, wait_for_steps
+from support.three_sites import BOX_NAMES, ZERO_MODEL, create_spec, run_three_sites, wait_for_steps
 
 ASYNCHRONOUS = {"min_updates": 1, "target_updates": 1, "max_staleness": 2, "max_versions": 6}
 
 
 @pytest.fixture(scope="module")
 def client(cluster, tmp_path_factory):
-    with run_hospitals(cluster, tmp_path_factory.mktemp("boxes")) as operator:
+    with run_three_sites(cluster, tmp_path_factory.mktemp("boxes")) as operator:
         yield operator
 
 

@@ -2,7 +2,7 @@
 
 import numpy as np
 import pytest
-from support.hospitals import create_spec, run_hospitals
+from support.three_sites import create_spec, run_three_sites
 
 from lomara.protocol.tasks import OptimizerSpec
 
@@ -21,7 +21,7 @@ def test_variances_follow_the_boxes_and_stay_non_negative(cluster, tmp_path):
         "fedadam": OptimizerSpec("fedadam"),
     }
     fields = {"min_updates": 1, "target_updates": 1, "max_staleness": 2, "max_versions": 4}
-    with run_hospitals(cluster, tmp_path, "torch_apps:NormalizedClient") as client:
+    with run_three_sites(cluster, tmp_path, "torch_apps:NormalizedClient") as client:
         for name, optimizer in optimizers.items():
             client.submit_task(create_spec(name, optimizer=optimizer, **fields), model)
             for version in client.watch_task(name, timeout_seconds=120):

@@ -4,7 +4,7 @@ import json
 
 import numpy as np
 import pytest
-from support.hospitals import BOX_NAMES, create_spec, run_hospitals
+from support.three_sites import BOX_NAMES, create_spec, run_three_sites
 from support.waiting import wait_until
 
 from lomara.coordinator.api.accountant import compute_epsilon
@@ -24,7 +24,9 @@ def directory(tmp_path_factory):
 
 @pytest.fixture(scope="module")
 def client(cluster, directory):
-    with run_hospitals(cluster, directory, privacy={"max_epsilon": 300, "min_boxes": 3}) as client:
+    with run_three_sites(
+        cluster, directory, privacy={"max_epsilon": 300, "min_boxes": 3}
+    ) as client:
         yield client
 
 
@@ -114,7 +116,7 @@ def test_noise_is_added_once_through_a_failover(start_cluster, tmp_path):
     spec = create_spec(
         "failover", privacy=privacy, config=CONFIG, max_versions=20, retain_versions=21
     )
-    with run_hospitals(cluster, tmp_path) as client:
+    with run_three_sites(cluster, tmp_path) as client:
         client.submit_task(spec, MODEL)
         leader = client.get_status().leader
         wait_until(lambda: client.get_version("failover").number > 0)

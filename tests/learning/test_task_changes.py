@@ -7,7 +7,7 @@ import sys
 
 import pytest
 import tomli_w
-from support.hospitals import ZERO_MODEL, create_spec, run_hospitals, wait_for_steps
+from support.three_sites import ZERO_MODEL, create_spec, run_three_sites, wait_for_steps
 from support.waiting import wait_until
 
 from lomara.protocol.errors import LomaraError
@@ -16,7 +16,7 @@ from lomara.protocol.tasks import OptimizerSpec
 
 @pytest.fixture(scope="module")
 def client(cluster, tmp_path_factory):
-    with run_hospitals(cluster, tmp_path_factory.mktemp("boxes")) as operator:
+    with run_three_sites(cluster, tmp_path_factory.mktemp("boxes")) as operator:
         yield operator
 
 
