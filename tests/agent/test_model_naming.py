@@ -93,6 +93,14 @@ def test_numpy_client_takes_a_state_dict_but_no_file_without_an_order(tmp_path):
         run_lease(tmp_path, "SquareClient", model)
 
 
+@pytest.mark.parametrize("entry", ["config_app", "SquareClient"])
+def test_flower_accepts_arrays_in_the_config(tmp_path, entry):
+    model = encode_model(torch_apps.SquareNetwork().state_dict())
+    reply, _ = run_lease(tmp_path, entry, model, sizes=[1, 2], rates=[0.5, 1], shapes=[[3, 3]])
+
+    assert reply.update.sample_count == 5
+
+
 def test_each_box_keeps_its_own_node_id(tmp_path):
     model = encode_model(torch_apps.SquareNetwork().state_dict())
     replies = [run_lease(tmp_path / box, "zipping_app", model)[0] for box in "aba"]

@@ -4,6 +4,7 @@ import json
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 from support.three_sites import BOX_NAMES, create_spec, run_three_sites
 from support.waiting import wait_until
 
@@ -31,8 +32,12 @@ def client(cluster, directory):
 
 
 def run_task(client, name, privacy, **fields):
-    """Return each version's change of `weight`."""
     client.submit_task(create_spec(name, privacy=privacy, config=CONFIG, **fields), MODEL)
+    return wait_for_changes(client, name)
+
+
+def wait_for_changes(client, name):
+    """Return each version's change of `weight`."""
     numbers = [0, *(version.number for version in client.watch_task(name, timeout_seconds=60))]
     return np.diff([client.pull_model(name, n).to_numpy()["weight"] for n in numbers], axis=0)
 
@@ -113,16 +118,14 @@ def test_site_leases_no_task_that_breaks_its_rules(client, name, fields, rule):
 def test_noise_is_added_once_through_a_failover(start_cluster, tmp_path):
     cluster = start_cluster().cluster
     privacy = PrivacySpec(clip_norm=2.0, max_epsilon=1000, noise_multiplier=0.3)
-    spec = create_spec(
-        "failover", privacy=privacy, config=CONFIG, max_versions=20, retain_versions=21
-    )
+    spec = create_spec("failover", privacy=privacy, config=CONFIG, max_versions=15)
     with run_three_sites(cluster, tmp_path) as client:
-        client.submit_task(spec, MODEL)
+        client.submit_task(replace(spec, retain_versions=21), MODEL)
         leader = client.get_status().leader
         wait_until(lambda: client.get_version("failover").number > 0)
         cluster.kill_nodes([leader])
-        assert client.get_version("failover").number < 20
-        steps = run_task(client, "failover", privacy, max_versions=20, retain_versions=21)
+        client.update_task("failover", {"max_versions": 20})
+        steps = wait_for_changes(client, "failover")
 
     assert len(steps) == 20
     assert_clipped_and_noised_once(steps, 2, 0.3)

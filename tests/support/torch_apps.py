@@ -97,3 +97,15 @@ def train_tied(model, context):
 def train_untied(model, context):
     model["decoder.weight"] += 1
     return TrainResult(model, 5)
+
+
+config_app = ClientApp()
+
+
+@config_app.train()
+def check_config(message: Message, context: Context) -> Message:
+    config = message.content["config"]
+    assert (config["sizes"], config["rates"], config["shapes"]) == ([1, 2], [0.5, 1.0], "[[3,3]]")
+    assert context.run_config["shapes"] == [[3, 3]]
+    content = {"arrays": message.content["arrays"], "metrics": MetricRecord({"num-examples": 5})}
+    return Message(RecordDict(content), reply_to=message)
