@@ -1,9 +1,9 @@
 """Run `lomara bench ingest`, Flower and NVFlare in turn on the same cores, and print a table.
 
 Servers and clients share the cores. Each peer is installed into its own virtual environment on
-first use. The peers run one server that persists nothing and has no TLS; Lomara runs its
-replicated cluster, as `lomara` with TLS and as `lomara-insecure` without. Every run checks the
-models that it publishes.
+first use. The peers run one server that persists nothing, and only `flower-tls` has TLS. Lomara
+runs its replicated cluster, as `lomara` with TLS and as `lomara-insecure` without. Every run checks
+the models that it publishes.
 """
 
 import argparse
@@ -20,7 +20,11 @@ from collections import defaultdict
 from pathlib import Path
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parent
-PEER_REQUIREMENTS = {"flower": "flwr==1.42.0", "nvflare": "nvflare==2.9.0"}
+PEER_REQUIREMENTS = {
+    "flower": "flwr==1.42.0",
+    "flower-tls": "flwr==1.42.0",
+    "nvflare": "nvflare==2.9.0",
+}
 SYSTEMS = ("lomara", "lomara-insecure", *PEER_REQUIREMENTS)
 METRICS = ("updates_per_second", "ingest_mb_per_second", "cpu_seconds_per_gb", "peak_rss_mb")
 
@@ -61,7 +65,7 @@ def parse_arguments() -> argparse.Namespace:
 
 def install_peer(peer: str, environments_directory: Path) -> Path:
     """Return the interpreter of the peer's virtual environment."""
-    directory = environments_directory.resolve() / peer
+    directory = environments_directory.resolve() / peer.removesuffix("-tls")
     python = directory / "bin/python"
     if not python.exists():
         venv.create(directory, with_pip=True)

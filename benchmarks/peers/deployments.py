@@ -1,4 +1,4 @@
-"""Each peer as real server and client processes on loopback, without TLS."""
+"""Each peer as real server and client processes on loopback. Only `flower-tls` has TLS."""
 
 import json
 import os
@@ -94,6 +94,17 @@ class FlowerDeployment(Deployment):
         self.start_server([*program, "server", *arguments])
         for index in range(self.client_count):
             self.start_client(index, [*program, "client", *arguments])
+
+
+class FlowerTlsDeployment(FlowerDeployment):
+    def start(self) -> None:
+        command = (
+            "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -noenc -days 1 "
+            "-subj /CN=bench -addext subjectAltName=IP:127.0.0.1 -keyout tls.key -out tls.crt"
+        )
+        subprocess.run(command.split(), cwd=self.directory, check=True)
+        self.environment["PEER_TLS_DIRECTORY"] = str(self.directory)
+        super().start()
 
 
 class NvflareDeployment(Deployment):
@@ -221,4 +232,8 @@ class NvflareDeployment(Deployment):
             session.close()
 
 
-DEPLOYMENTS = {"flower": FlowerDeployment, "nvflare": NvflareDeployment}
+DEPLOYMENTS = {
+    "flower": FlowerDeployment,
+    "flower-tls": FlowerTlsDeployment,
+    "nvflare": NvflareDeployment,
+}
