@@ -7,7 +7,7 @@ from collections import defaultdict
 from types import SimpleNamespace
 
 from lomara.aggregator.clock import ResponsiveClock
-from lomara.aggregator.link import LeaderLink
+from lomara.aggregator.link import LeaderLink, create_link_settings
 from lomara.protocol import link
 from lomara.protocol.values import Blob, create_blob_id
 from lomara.simulation.population import Population
@@ -27,7 +27,8 @@ class MockWorker(worker.VirtualWorker):
         self.info = link.WorkerInfo(
             f"{config.name}/{index}", config.name, "", "", peer_address, 2**50
         )
-        self.link = LeaderLink(config, fleet.clock, lambda: self.info, self)
+        self.link = LeaderLink(create_link_settings(config), fleet.clock, self)
+        self.get_info = lambda: self.info
         self.reports = SimpleNamespace(append=self.link.send_report)
         self._is_first_of_node = index == 0
         self._other_nodes = [n.name for n in config.cluster.aggregators if n.name != config.name]

@@ -1,6 +1,6 @@
 from lomara.aggregator.commit import RETRY_SECONDS, Batch, SumCommitter
 from lomara.protocol.box import Receipt, Rejection
-from lomara.protocol.link import SumOrigin, SumVerdict, Update
+from lomara.protocol.link import SumOrigin, SumStored, SumVerdict, Update
 from lomara.protocol.values import Blob
 
 
@@ -52,7 +52,8 @@ def test_refused_sum_is_rebuilt_from_its_undecided_members() -> None:
     committer: SumCommitter[str] = SumCommitter()
     add_updates(committer, "abcd")
     (batch,) = take_batches(committer, 0.0, is_expected=False)
-    report = committer.record_stored(batch, create_blob("1-x"), SumOrigin("0-model", ()))
+    report = SumStored(create_blob("1-x"), batch.updates, SumOrigin("0-model", ()))
+    committer.record_stored(batch, report)
     assert committer.list_unanswered_reports() == [report]
     assert not committer.withdraw_update("model", "c")
 

@@ -1,4 +1,3 @@
-import math
 from types import SimpleNamespace
 
 import pytest
@@ -55,11 +54,11 @@ def test_hold_time(fields: dict, now: float, expected_seconds: float) -> None:
 
 
 def test_stale_update_waits_for_the_round_that_a_newer_ticket_names() -> None:
-    rule = FlushRule(1.0, max_hold_seconds=120.0, hold_fraction=math.inf, margin_seconds=20.0)
+    rule = FlushRule(1.0)
     stale = create_ticket("stale:1", size=40 * 10**6)
     rule.expect_update(create_ticket(due_time=600.0))
     rule.expect_update(stale)
 
-    assert rule.get_hold_seconds(stale, 400.0, 0) == 120.0
-    assert rule.get_hold_seconds(stale, 500.0, 0) == pytest.approx(78.6)
-    assert rule.get_hold_seconds(stale, 500.0, 50) == pytest.approx(76.6)
+    assert rule.get_hold_seconds(stale, 400.0, 0) == 15.0
+    assert rule.get_hold_seconds(stale, 590.0, 0) == pytest.approx(8.6)
+    assert rule.get_hold_seconds(stale, 590.0, 50) == pytest.approx(6.6)

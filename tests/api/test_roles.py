@@ -20,13 +20,14 @@ CALLERS = {
     "other_site_admin": Identity("site_admin", "sol", "south"),
     "monitor": Identity("monitor", "prometheus"),
     "box": BOX,
+    "gateway": Identity("gateway", "north-gateway", "north"),
     "fleet": Identity("fleet", "shard"),
     "coordinator": Identity("node", "node2"),
     "aggregator": Identity("node", "store0"),
     "anonymous": None,
 }
 USERS = "operator member other_member site_admin other_site_admin monitor"
-CLIENTS = f"{USERS} box fleet"
+CLIENTS = f"{USERS} box gateway fleet"
 EVERYONE = f"{CLIENTS} coordinator aggregator anonymous"
 # Tasks belong to the tenant of `member`, and boxes and tokens to the site of `site_admin`. In this
 # order every permitted request succeeds.
@@ -43,6 +44,8 @@ PERMITTED_CALLERS = {
     "get_root": USERS,
     "get_asset": USERS,
     "list_sites": USERS,
+    "list_gateways": "operator site_admin other_site_admin monitor",
+    "get_gateway_settings": "gateway",
     "get_usage": USERS,
     "list_tenants": "operator member other_member monitor",
     "list_site_metrics": "operator member monitor",

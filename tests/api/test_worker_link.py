@@ -7,7 +7,7 @@ import pytest
 
 from api.cluster import AGGREGATORS, COORDINATORS, wait_until
 from lomara.aggregator.clock import ResponsiveClock
-from lomara.aggregator.link import NO_QUORUM_SECONDS, LeaderLink
+from lomara.aggregator.link import NO_QUORUM_SECONDS, LeaderLink, create_link_settings
 from lomara.config import load_node_config
 from lomara.coordinator import driver
 from lomara.protocol.link import WorkerInfo
@@ -17,7 +17,8 @@ class LinkedWorker:
     def __init__(self, config):
         info = WorkerInfo(f"{config.name}/1", config.name, "", "", "", 0)
         self.clock = ResponsiveClock()
-        self.link = LeaderLink(config, self.clock, lambda: info, self)
+        self.link = LeaderLink(create_link_settings(config), self.clock, self)
+        self.get_info = lambda: info
         self.is_new_session_by_link = []
 
     def on_link_opened(self, is_new_session):

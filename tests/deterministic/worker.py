@@ -183,7 +183,9 @@ class Worker:
         if self.cluster.generator.random() < 0.05:
             self._committer.record_failure(batch, self._time)
         else:
-            self._report(self._committer.record_stored(batch, blob, link.SumOrigin(batch.key, ())))
+            report = link.SumStored(blob, batch.updates, link.SumOrigin(batch.key, ()))
+            self._committer.record_stored(batch, report)
+            self._report(report)
 
     async def _merge(self, order):
         if isinstance(order, link.ComposeJob):

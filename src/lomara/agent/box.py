@@ -24,6 +24,7 @@ from lomara.protocol.box import (
     Capacity,
     Evaluation,
     Grant,
+    Heartbeat,
     Hello,
     NoAnswer,
     Receipt,
@@ -32,10 +33,12 @@ from lomara.protocol.box import (
     Resolve,
     Revoke,
     SetSlices,
+    SiteGateways,
     Slices,
     Welcome,
 )
 from lomara.protocol.errors import LomaraError
+from lomara.protocol.gateways import split_gateway_address
 from lomara.protocol.uplink import get_max_uplink
 
 logger = logging.getLogger(__name__)
@@ -48,6 +51,8 @@ _MAX_CONNECT_TIMEOUT_SECONDS = 20.0
 _JOINING_HEARTBEAT_SECONDS = 3.0
 _WELCOME_TIMEOUT_SECONDS = 120.0
 _RESOLVE_INTERVAL_SECONDS = 2.0
+_MIN_GATEWAY_RETRY_SECONDS = 1.0
+_MAX_GATEWAY_RETRY_SECONDS = 120.0
 # A connection that ends sooner counts as a failure, as when two agents share one identity.
 _STABLE_CONNECTION_SECONDS = 10.0
 
@@ -89,6 +94,10 @@ class Box:
         self._recent_lease_ids: deque[str] = deque(maxlen=_RECENT_LEASE_COUNT)
         self._is_running = False
         self._is_draining = False
+        self._is_gateway_required = False  # By the box's own policy.
+        self._gateway_search: asyncio.Task[None] | None = None
+        self._gateway_retry_seconds = _MIN_GATEWAY_RETRY_SECONDS
+        self._next_address = ""  # A gateway that has just answered.
 
     @property
     def time_scale(self) -> float:
@@ -136,6 +145,11 @@ class Box:
             self.uplink.mbps, self.downlink.mbps = capacity.uplink_mbps, capacity.downlink_mbps
             self.reconnect()
 
+    def require_gateway(self, is_required: bool) -> None:
+        """Forbid, or allow again, every connection to a worker of the cluster's own nodes."""
+        self._is_gateway_required = is_required
+        self._apply_gateways()
+
     def abandon_leases(self, is_affected: Callable[[Grant], bool]) -> None:
         for lease in self._leases.values():
             if is_affected(lease.grant):
@@ -159,6 +173,9 @@ class Box:
             backoff = 2 ** min(failure_count, 10)
             start_time = time.monotonic()
             try:
+                if self._next_address:
+                    candidates, self._next_address = [self._next_address], ""
+                candidates = list(filter(self._is_address_allowed, candidates))
                 candidates = candidates or await self._list_candidates(address, failure_count)
                 address = candidates.pop()
                 await self._serve_connection(
@@ -175,6 +192,9 @@ class Box:
                 self.transfers.set_answering_address(None)
                 self.reconnect()
                 self._connection = None
+                if self._gateway_search is not None:
+                    self._gateway_search.cancel()
+                    self._gateway_search = None
                 self._deferred_messages.clear()
             failure_count += 1
             if was_welcomed and time.monotonic() - start_time > _STABLE_CONNECTION_SECONDS:
@@ -183,19 +203,75 @@ class Box:
             await asyncio.sleep(random.uniform(0, max_delay))
 
     async def _list_candidates(self, failed_address: str, failure_count: int) -> list[str]:
-        """Return the workers in random order, with failed_address first, to be popped last."""
+        """Return the workers to pop: the site's gateways, the others, then failed_address."""
         connector = self._connector
         if not connector.control_addresses:
             await connector.refresh_control_addresses()
         elif failure_count:
             with contextlib.suppress(LomaraError):  # The known workers may still be alive.
                 await connector.refresh_control_addresses()
-        if not connector.control_addresses:
-            raise LomaraError("unavailable", "no aggregator worker is known")
-        return sorted(
-            connector.control_addresses,
-            key=lambda address: -1 if address == failed_address else random.random(),
+        self._apply_gateways()
+        gateways = connector.gateways.get(self.site).control_addresses
+        if not connector.gateway_authority:
+            gateways = ()
+        addresses = list(
+            filter(self._is_address_allowed, (*connector.control_addresses, *gateways))
         )
+        if not addresses:
+            kind = "gateway of the site" if self._context.requires_gateway else "aggregator worker"
+            raise LomaraError("unavailable", f"no live {kind} is known")
+        random.shuffle(addresses)
+        return sorted(addresses, key=lambda item: (item != failed_address, item in gateways))
+
+    def _is_address_allowed(self, address: str) -> bool:
+        return bool(split_gateway_address(address)[0]) or not self._context.requires_gateway
+
+    def _record_gateways(self, gateways: SiteGateways | None, address: str) -> None:
+        """`address` is that of the worker which has listed them."""
+        is_from_gateway = bool(split_gateway_address(address)[0])
+        if gateways is not None:
+            self._connector.gateways.update(self.site, gateways, is_from_gateway=is_from_gateway)
+        self._apply_gateways()
+        if is_from_gateway:
+            self._gateway_retry_seconds = _MIN_GATEWAY_RETRY_SECONDS
+        elif gateways and gateways.control_addresses:
+            if self._gateway_search is not None:  # The list has changed, so waiting is pointless.
+                self._gateway_search.cancel()
+                self._gateway_retry_seconds = _MIN_GATEWAY_RETRY_SECONDS
+            self._gateway_search = asyncio.create_task(self._find_gateway())
+
+    def _apply_gateways(self) -> None:
+        context = self._context
+        context.has_min_sum_size = self._connector.gateways.get(self.site).min_sum_size > 1
+        context.requires_gateway = self._is_gateway_required or context.has_min_sum_size
+        if self._connection and not self._is_address_allowed(self._connection.address):
+            self.reconnect()
+
+    async def _find_gateway(self) -> None:
+        """Leave a worker of the cluster's own nodes only for a gateway that answers."""
+        connector = self._connector
+        while True:
+            delay = self._gateway_retry_seconds
+            self._gateway_retry_seconds = min(2 * delay, _MAX_GATEWAY_RETRY_SECONDS)
+            await asyncio.sleep(random.uniform(0, delay))
+            if not (addresses := connector.gateways.get(self.site).control_addresses):
+                return
+            address = random.choice(addresses)
+            try:
+                if not connector.gateway_authority:
+                    await connector.refresh_control_addresses()
+                probe = await connector.open_control_connection(
+                    address, _MIN_CONNECT_TIMEOUT_SECONDS
+                )
+            except _CONNECTION_ERRORS as error:
+                logger.warning(
+                    "cannot use a gateway: %s", describe_error(error), extra={"worker": address}
+                )
+            else:
+                probe.socket.abort()
+                self._next_address = address
+                self.reconnect()
+                return
 
     async def _serve_connection(self, address: str, timeout_seconds: float) -> None:
         connection = await self._connector.open_control_connection(address, timeout_seconds)
@@ -221,6 +297,7 @@ class Box:
         self.connected.set()
         self.disconnect_reason = ""
         logger.info("connected", extra={"worker": address})
+        self._record_gateways(welcome.gateways, address)
         for deferred_message in self._deferred_messages:
             self._write_message(connection, deferred_message)
         await self._stop_leases(welcome.revoked, "revoked")
@@ -235,6 +312,8 @@ class Box:
             elif isinstance(message, Receipt | Rejection):
                 self.transfers.deliver_answer(message.lease, message)
                 self._handle_answer(message)
+            elif isinstance(message, Heartbeat) and message.gateways:
+                self._record_gateways(message.gateways, address)
             elif isinstance(message, NoAnswer):
                 self.transfers.deliver_answer(message.lease, None)
 

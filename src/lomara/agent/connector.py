@@ -12,9 +12,11 @@ import aiohttp
 import msgspec
 
 from lomara.agent.control import ControlConnection, HeartbeatTimers
+from lomara.agent.gateways import KnownGateways
 from lomara.protocol.api import ErrorResponse
 from lomara.protocol.box import CONTROL_PATH
 from lomara.protocol.errors import RETRYABLE_CODES, LomaraError
+from lomara.protocol.gateways import split_gateway_address
 from lomara.protocol.routes import GET_ENDPOINTS, Route
 from lomara.security.credentials import describe_tls_error
 from lomara.transport.box_client import BoxTransferClient
@@ -84,7 +86,9 @@ class Connector:
         proxy: str | None = None,
         local_host: str | None = None,
     ) -> None:
-        self.ssl_context = ssl_context  # Replaced when the certificate is renewed.
+        self._ssl_context = ssl_context
+        self.gateways = KnownGateways()
+        self.gateway_authority = ""  # PEM. It comes with the first list of gateways.
         self.control_addresses: list[str] = []
         self.coordinators = tuple(coordinators)  # Replaced when the cluster's nodes change.
         self._insecure = insecure
@@ -104,6 +108,18 @@ class Connector:
             timeout=aiohttp.ClientTimeout(),
             cookie_jar=aiohttp.DummyCookieJar(),
         )
+
+    @property
+    def ssl_context(self) -> ssl.SSLContext:
+        return self._ssl_context
+
+    @ssl_context.setter
+    def ssl_context(self, context: ssl.SSLContext) -> None:
+        """Replace it when the certificate is renewed."""
+        self._ssl_context = context
+        if self.gateway_authority:
+            # That CA gives no certificate a server name but the one that is derived from its site.
+            context.load_verify_locations(cadata=self.gateway_authority)
 
     async def __aenter__(self) -> Self:
         return self
@@ -131,7 +147,9 @@ class Connector:
                 address, ssl_context, timeout_seconds, self._proxy, self._local_host
             )
             try:
-                received_bytes = await request_upgrade(stream, address, CONTROL_PATH)
+                received_bytes = await request_upgrade(
+                    stream, split_gateway_address(address)[1], CONTROL_PATH
+                )
             except BaseException:
                 stream.abort()
                 raise
@@ -148,6 +166,11 @@ class Connector:
             finally:
                 self._next_refresh_time = time.monotonic() + _MIN_REFRESH_INTERVAL_SECONDS
             self.control_addresses = endpoints.control_addresses or self.control_addresses
+            for site, gateways in endpoints.gateways.items():
+                self.gateways.update(site, gateways)
+            if endpoints.gateway_authority and not self.gateway_authority:
+                self.gateway_authority = endpoints.gateway_authority
+                self.ssl_context = self._ssl_context
 
     async def send_request(
         self, route: Route[_Response], body: msgspec.Struct | None = None

@@ -64,7 +64,6 @@ class ControlConnection:
     """Sends without blocking the caller. Every failure surfaces in receive_message."""
 
     __slots__ = (
-        "_address",
         "_close_reason",
         "_inbox",
         "_interval_tick_count",
@@ -76,13 +75,14 @@ class ControlConnection:
         "_timeout_tick_count",
         "_timers",
         "_waiter",
+        "address",
         "socket",
     )
 
     def __init__(
         self, address: str, stream: SocketStream, received_bytes: bytes, timers: HeartbeatTimers
     ) -> None:
-        self._address = address
+        self.address = address
         self._timers = timers
         self._schedule: _Schedule | None = None
         self._interval_tick_count = self._timeout_tick_count = self._ticks_until_heartbeat = 0
@@ -113,7 +113,7 @@ class ControlConnection:
         self._stop_heartbeats()
         if self._close_reason is None:
             tick_count = math.ceil(interval_seconds / _PROBE_INTERVAL_SECONDS)
-            self._schedule = schedule = _Schedule(self._address, interval_seconds / tick_count)
+            self._schedule = schedule = _Schedule(self.address, interval_seconds / tick_count)
             self._interval_tick_count = tick_count
             self._ticks_until_heartbeat = random.randint(1, tick_count)
             self._timeout_tick_count = _count_ticks(schedule, timeout_seconds)

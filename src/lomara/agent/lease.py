@@ -11,6 +11,7 @@ from lomara.agent.pacing import DeadlineUnreachableError, Link, Pacer
 from lomara.agent.work import BoxHost, Outcome, ScalarsByTask, Update, Work, WorkError
 from lomara.protocol.box import Evaluation, Grant, Receipt, Rejection
 from lomara.protocol.errors import LomaraError
+from lomara.protocol.gateways import split_gateway_address
 from lomara.protocol.tensors import create_hasher
 from lomara.protocol.uplink import MIN_UPDATE_FRACTIONS
 from lomara.protocol.values import BYTES_PER_MEGABIT, MAX_SCALAR_MAGNITUDE
@@ -34,6 +35,9 @@ class LeaseContext:
     send_evaluation: Callable[[Evaluation], Awaitable[None]]
     time_scale: float = 1.0
     home_bulk_address: str = ""
+    requires_gateway: bool = False  # No transfer goes to the cluster's own nodes.
+    # An update goes to one gateway once, because two sums with it could reveal it.
+    has_min_sum_size: bool = False
 
 
 def select_scalars(scalars: ScalarsByTask, names: Collection[str]) -> ScalarsByTask:
@@ -111,7 +115,7 @@ class Lease:
     @property
     def can_resend(self) -> bool:
         """Whether the update may go to another worker, and could still count."""
-        return time.monotonic() < self._deadline
+        return time.monotonic() < self._deadline and not self._context.has_min_sum_size
 
     async def wait_for_answer(self) -> Receipt | Rejection | None:
         """Return a worker's answer to the uploaded update, or None if none can give one."""
@@ -205,8 +209,14 @@ class Lease:
         self.error_type = result.error_type
         return "uploaded"
 
-    def _get_bulk_addresses(self) -> tuple[str, str]:
-        return self._bulk_address, self._context.home_bulk_address
+    def _get_bulk_addresses(self) -> list[str]:
+        context = self._context
+        addresses = [self._bulk_address, context.home_bulk_address]
+        if context.requires_gateway:
+            addresses = [address for address in addresses if split_gateway_address(address)[0]]
+            if not addresses:
+                raise LomaraError("forbidden", "the site requires a gateway, and the box has none")
+        return addresses
 
     async def _download_model(self, work: Work) -> None:
         grant, context = self.grant, self._context

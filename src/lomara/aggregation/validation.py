@@ -60,7 +60,7 @@ def validate_update(
     except LomaraError:
         _check_digest(compute_digest(update), expected_digest)
         raise
-    digest, norm = _compute_digest_and_norm(update, plan_blocks(model_layout, layout))
+    digest, norm = compute_digest_and_norm(update, plan_blocks(model_layout, layout))
     _check_digest(digest, expected_digest)
     limit = min(max_norm, MAX_UPDATE_NORM)
     if not norm <= limit:
@@ -128,7 +128,7 @@ def _parse_update_layout(update: Buffer, expected: Layout) -> Layout:
     return layout
 
 
-def _compute_digest_and_norm(update: Buffer, blocks: Iterable[Block]) -> tuple[str, float]:
+def compute_digest_and_norm(update: Buffer, blocks: Iterable[Block]) -> tuple[str, float]:
     hasher = create_hasher()
     data = memoryview(update)
     hashed_size = 0

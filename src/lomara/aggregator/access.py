@@ -19,12 +19,19 @@ class Peer(NamedTuple):
     identity: Identity | None  # None in an insecure cluster, where everything is allowed.
     expiry_time: float  # Unix seconds.
 
+    @property
+    def is_gateway(self) -> bool:
+        return self.identity is not None and self.identity.role == "gateway"
+
 
 class AccessPolicy:
     """Each check raises LomaraError."""
 
-    def __init__(self, insecure: bool) -> None:
+    def __init__(self, insecure: bool, site: str = "") -> None:
+        """A gateway's worker serves only `site`."""
         self._insecure = insecure
+        self._site = site
+        self._gateway_only_sites: set[str] = set()
         self._revoked_serials: set[str] = set()
         self._revoked_boxes: set[str] = set()
         self._revoked_sites: set[str] = set()
@@ -34,13 +41,17 @@ class AccessPolicy:
         """Return whether the directory revokes anything new."""
         serials, boxes = set(directory.revoked_serials), set(directory.revoked_boxes)
         sites, users = set(directory.revoked_sites), set(directory.revoked_users)
+        gateway_only_sites = {
+            site for site, size in directory.gateway_sites.items() if size > 1 and not self._site
+        }
         is_known = (
-            serials <= self._revoked_serials
+            gateway_only_sites <= self._gateway_only_sites
+            and serials <= self._revoked_serials
             and boxes <= self._revoked_boxes
             and sites <= self._revoked_sites
             and users <= self._revoked_users
         )
-        self._revoked_users = users
+        self._revoked_users, self._gateway_only_sites = users, gateway_only_sites
         self._revoked_serials, self._revoked_boxes, self._revoked_sites = serials, boxes, sites
         return not is_known
 
@@ -58,6 +69,8 @@ class AccessPolicy:
             )
         if peer.identity.serial in self._revoked_serials:
             raise LomaraError("forbidden", f"certificate {peer.identity.serial} is revoked")
+        if peer.identity.role == "gateway" and peer.identity.name in self._revoked_boxes:
+            raise LomaraError("forbidden", f"gateway {peer.identity.name} is revoked")
         if peer.identity.role == "fleet" and peer.identity.name in self._revoked_users:
             raise LomaraError("forbidden", f"user {peer.identity.name} is revoked")
         if time.time() > peer.expiry_time:
@@ -69,5 +82,20 @@ class AccessPolicy:
             raise LomaraError("forbidden", f"the certificate is not that of box {box} of {site}")
         if box in self._revoked_boxes:
             raise LomaraError("forbidden", f"box {box} is revoked")
+        self._check_site_served(site)
+        if site in self._gateway_only_sites:
+            raise LomaraError(
+                "unavailable", f"site {site} has a min_sum_size, so its boxes must use its gateways"
+            )
+
+    def check_gateway(self, peer: Peer, site: str) -> None:
+        self.check_role(peer, "gateway")
+        if peer.identity is None or peer.identity.scope != site or self._site:
+            raise LomaraError("forbidden", f"the certificate is not that of a gateway of {site}")
+        self._check_site_served(site)
+
+    def _check_site_served(self, site: str) -> None:
+        if self._site not in ("", site):
+            raise LomaraError("forbidden", f"this gateway serves {self._site}, not {site}")
         if site in self._revoked_sites:
             raise LomaraError("forbidden", f"site {site} is revoked")

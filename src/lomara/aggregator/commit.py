@@ -6,15 +6,14 @@ to waiting: a new sum is built from the raw updates, and nothing is ever subtrac
 """
 
 from collections import Counter
-from collections.abc import Hashable
+from collections.abc import Callable, Hashable, Sequence
 from dataclasses import dataclass
 from itertools import islice
 from typing import Generic, TypeVar
 
 from lomara.core.outliers import partition_updates
 from lomara.protocol.box import Receipt, Rejection
-from lomara.protocol.link import SumOrigin, SumStored, SumVerdict, Update
-from lomara.protocol.values import Blob
+from lomara.protocol.link import SumStored, SumVerdict, Update
 
 MAX_BATCH_SIZE = 64
 RETRY_SECONDS = 0.2
@@ -38,11 +37,17 @@ class _Queue:
 class SumCommitter(Generic[Key]):
     """Only updates with equal keys share a sum. max_batch_size=1 replicates each update."""
 
-    def __init__(self, max_batch_size: int = MAX_BATCH_SIZE) -> None:
+    def __init__(
+        self,
+        max_batch_size: int = MAX_BATCH_SIZE,
+        partition: Callable[[Sequence[Update]], list[list[Update]]] = partition_updates,
+    ) -> None:
+        """`partition` divides updates into sums. Those that it leaves out keep waiting."""
+        self._partition = partition
         self._max_batch_size = max_batch_size
         self._queues: dict[Key, _Queue] = {}
         self._storing_counts: Counter[Key] = Counter()
-        self._unanswered: dict[str, tuple[Key, SumStored]] = {}  # By blob ID.
+        self._unanswered: dict[str, tuple[Batch[Key], SumStored]] = {}  # By blob ID.
 
     def count_waiting_updates(self, key: Key) -> int:
         return len(self._queues[key].updates) if key in self._queues else 0
@@ -54,7 +59,7 @@ class SumCommitter(Generic[Key]):
 
     def get_key(self, blob_id: str) -> Key | None:
         """Return the key of a sum that has no verdict yet."""
-        return self._unanswered[blob_id][0] if blob_id in self._unanswered else None
+        return self._unanswered[blob_id][0].key if blob_id in self._unanswered else None
 
     def add_update(self, key: Key, update: Update, flush_time: float) -> None:
         """Add a validated update, which waits for others until flush_time at most.
@@ -64,6 +69,10 @@ class SumCommitter(Generic[Key]):
         queue = self._queues.setdefault(key, _Queue({}, flush_time))
         queue.updates[update.lease] = update
         queue.flush_time = min(queue.flush_time, flush_time)
+
+    def advance_flush_time(self, key: Key, flush_time: float) -> None:
+        if queue := self._queues.get(key):
+            queue.flush_time = min(queue.flush_time, flush_time)
 
     def withdraw_update(self, key: Key, lease_id: str) -> bool:
         """Remove the update if it is waiting, and return whether it was."""
@@ -87,8 +96,10 @@ class SumCommitter(Generic[Key]):
         queue, batches = self._queues.get(key), []
         if queue is None or now < queue.retry_time:
             return []
-        while len(queue.updates) >= self._max_batch_size:
-            batches += self._take_batches(key, queue)
+        while len(queue.updates) >= self._max_batch_size and (
+            taken := self._take_batches(key, queue)
+        ):
+            batches += taken
         is_due = is_full or now >= queue.flush_time
         if queue.updates and is_due and key not in self._storing_counts:
             batches += self._take_batches(key, queue)
@@ -96,12 +107,10 @@ class SumCommitter(Generic[Key]):
             del self._queues[key]
         return batches
 
-    def record_stored(self, batch: Batch[Key], blob: Blob, origin: SumOrigin) -> SumStored:
-        """Return the report for the batch's sum, which is now fsynced on blob.nodes."""
+    def record_stored(self, batch: Batch[Key], report: SumStored) -> None:
+        """The batch's sum is fsynced on report.blob.nodes, and the caller sends the report."""
         self._finish_storing(batch)
-        report = SumStored(blob, batch.updates, origin)
-        self._unanswered[blob.id] = (batch.key, report)
-        return report
+        self._unanswered[report.blob.id] = (batch, report)
 
     def record_failure(self, batch: Batch[Key], now: float) -> None:
         self._finish_storing(batch)
@@ -111,13 +120,13 @@ class SumCommitter(Generic[Key]):
         """Return the final answers. A repeated verdict returns none."""
         if verdict.blob_id not in self._unanswered:
             return []
-        key, report = self._unanswered.pop(verdict.blob_id)
+        batch, _ = self._unanswered.pop(verdict.blob_id)
         answers: list[Receipt | Rejection] = [*map(Receipt, verdict.acknowledged)]
         answers += verdict.rejected
         decided = {answer.lease for answer in answers}
-        if undecided := [update for update in report.updates if update.lease not in decided]:
+        if undecided := [update for update in batch.updates if update.lease not in decided]:
             # Without a decided member the blob itself was refused, which could happen again.
-            self._return_updates(key, undecided, now if answers else now + RETRY_SECONDS)
+            self._return_updates(batch.key, undecided, now if answers else now + RETRY_SECONDS)
         return answers
 
     def list_unanswered_reports(self) -> list[SumStored]:
@@ -125,9 +134,11 @@ class SumCommitter(Generic[Key]):
         return [report for _, report in self._unanswered.values()]
 
     def _take_batches(self, key: Key, queue: _Queue) -> list[Batch[Key]]:
-        lease_ids = list(islice(queue.updates, self._max_batch_size))
-        groups = partition_updates([queue.updates.pop(lease_id) for lease_id in lease_ids])
-        self._storing_counts[key] += len(groups)
+        groups = self._partition(list(islice(queue.updates.values(), self._max_batch_size)))
+        for group in groups:
+            self._storing_counts[key] += 1
+            for update in group:
+                del queue.updates[update.lease]
         return [Batch(key, updates) for updates in groups]
 
     def _finish_storing(self, batch: Batch[Key]) -> None:

@@ -1,19 +1,21 @@
 """What the parts of one worker process share."""
 
-from dataclasses import dataclass, field
-from functools import cached_property
+from abc import ABC, abstractmethod
+from collections import OrderedDict
 
 from lomara.aggregator.access import AccessPolicy
 from lomara.aggregator.clock import ResponsiveClock
-from lomara.aggregator.link import LeaderLink
+from lomara.aggregator.link import LeaderLink, LinkListener, LinkSettings, create_link_settings
 from lomara.aggregator.load import LoadMonitor
 from lomara.aggregator.resolver import Resolver
 from lomara.aggregator.statistics import WorkerStatistics
-from lomara.aggregator.tickets import TicketSigner
+from lomara.aggregator.tickets import Ticket, TicketSigner
 from lomara.config import NodeConfig
-from lomara.protocol.link import Directory
+from lomara.protocol.link import Directory, LeaseOrder, Report
+from lomara.protocol.tensors import Layout, parse_layout
 from lomara.runtime.concurrency import BackgroundTasks, ThreadPool
 from lomara.storage.buffers import BufferPool
+from lomara.storage.memory_cache import MemoryCache
 from lomara.storage.node_blobs import NodeBlobs
 
 # Shares of a worker's memory budget. The rest is for merges and for transfer buffers.
@@ -22,27 +24,88 @@ CACHE_MEMORY_SHARE = 0.2
 SUM_MEMORY_SHARE = 0.1  # Once for sums being stored, and once for copies being received.
 # Threads of one large accumulation or merge.
 THREADS_PER_OPERATION = 2
+COMPUTE_THREAD_COUNT = 3
+_LAYOUT_COUNT = 1024
 
 
-@dataclass
-class WorkerContext:
-    config: NodeConfig
-    clock: ResponsiveClock
-    link: LeaderLink
-    directory: Directory
-    access: AccessPolicy
-    tickets: TicketSigner
-    resolver: Resolver
-    buffers: BufferPool
-    blobs: NodeBlobs
-    compute_threads: ThreadPool
-    tasks: BackgroundTasks
-    statistics: WorkerStatistics
-    load: LoadMonitor = field(default_factory=LoadMonitor)
+class IngestContext(ABC):
+    """What serving boxes needs, on a node and on a gateway alike."""
 
-    @cached_property
-    def time_scale(self) -> float:
-        return self.config.cluster.time_scale
+    memory_cache: MemoryCache  # load_model adds to it.
+
+    def __init__(
+        self,
+        settings: LinkSettings,
+        listener: LinkListener,
+        access: AccessPolicy,
+        memory_bytes: int,
+    ) -> None:
+        self.node = settings.node
+        self.time_scale = settings.time_scale
+        self.clock = ResponsiveClock()
+        self.link = LeaderLink(settings, self.clock, listener)
+        self.directory = Directory([], [], 1, [], [], [])
+        self.access = access
+        self.resolver = Resolver(self.send_report)
+        self.buffers = BufferPool(memory_bytes)
+        self.compute_threads = ThreadPool("compute", COMPUTE_THREAD_COUNT)
+        self.tasks = BackgroundTasks()
+        self.statistics = WorkerStatistics()
+        self.load = LoadMonitor()
+        self.layouts: OrderedDict[str, Layout] = OrderedDict()  # By model ID.
+
+    @abstractmethod
+    def decode_ticket(self, text: str) -> Ticket: ...
+
+    @abstractmethod
+    def issue_ticket(self, ticket: Ticket, order: LeaseOrder) -> str: ...
+
+    @abstractmethod
+    async def load_model(self, ticket: Ticket) -> memoryview:
+        """Return the checked bytes of the lease's base model."""
+
+    async def load_layout(self, ticket: Ticket) -> Layout:
+        if (layout := self.layouts.get(ticket.model.id)) is None:
+            model = self.memory_cache.get(ticket.model.id) or await self.load_model(ticket)
+            layout = await self.compute_threads.run(parse_layout, model)
+            self.layouts[ticket.model.id] = layout
+            if len(self.layouts) > _LAYOUT_COUNT:
+                self.layouts.popitem(last=False)
+        return layout
+
+    def send_report(self, report: Report) -> None:
+        """Report what a box has sent, or has caused."""
+        self.link.send_report(report)
 
     def get_memory_share(self, share: float) -> int:
         return int(self.buffers.budget_bytes * share)
+
+
+class WorkerContext(IngestContext):
+    """A worker of one of the cluster's own nodes also stores blobs and signs."""
+
+    def __init__(self, config: NodeConfig, listener: LinkListener) -> None:
+        access = AccessPolicy(config.cluster.insecure)
+        super().__init__(create_link_settings(config), listener, access, config.worker_memory_bytes)
+        self.config = config
+        self.directory.copy_count = config.cluster.copy_count
+        self.signer = TicketSigner(config.ticket_secret)
+        self.blobs = NodeBlobs(
+            config,
+            self.buffers,
+            self.get_memory_share(CACHE_MEMORY_SHARE),
+            lambda: self.directory,
+            self.link.send_report,
+        )
+        self.memory_cache = self.blobs.memory_cache
+
+    def decode_ticket(self, text: str) -> Ticket:
+        return self.signer.decode_ticket(text)
+
+    def issue_ticket(self, ticket: Ticket, order: LeaseOrder) -> str:
+        return self.signer.encode_ticket(
+            ticket, for_gateway=ticket.site in self.directory.gateway_sites
+        )
+
+    async def load_model(self, ticket: Ticket) -> memoryview:
+        return await self.blobs.load(ticket.model, ticket.job, is_shared=True)

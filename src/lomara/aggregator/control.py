@@ -7,7 +7,7 @@ from itertools import count
 import msgspec
 
 from lomara.aggregator.access import Peer
-from lomara.aggregator.context import WorkerContext
+from lomara.aggregator.context import IngestContext
 from lomara.aggregator.tickets import create_ticket
 from lomara.protocol.box import (
     PROTOCOL_VERSION,
@@ -21,10 +21,12 @@ from lomara.protocol.box import (
     Resolve,
     Revoke,
     SetSlices,
+    SiteGateways,
     Welcome,
     WorkerMessage,
 )
 from lomara.protocol.errors import RETRYABLE_CODES, LomaraError
+from lomara.protocol.gateways import group_gateways
 from lomara.protocol.link import (
     BoxJoined,
     BoxLeft,
@@ -138,7 +140,7 @@ _SCAN_INTERVAL_SECONDS = _get_timeout_seconds(MIN_HEARTBEAT_SECONDS)
 
 
 class ControlService:
-    def __init__(self, context: WorkerContext, bulk_address: str, max_box_count: int) -> None:
+    def __init__(self, context: IngestContext, bulk_address: str, max_box_count: int) -> None:
         self._context = context
         self._bulk_address = bulk_address
         self._max_box_count = max_box_count
@@ -150,6 +152,7 @@ class ControlService:
         self._next_scan_time = 0.0
         self._bulk_addresses: dict[str, str] = {}  # By worker name.
         self._control_addresses: list[str] = []
+        self._gateways: dict[str, SiteGateways] = {}  # By site.
 
     @property
     def box_count(self) -> int:
@@ -169,12 +172,25 @@ class ControlService:
     # Orders.
 
     def update_addresses(self, directory: Directory) -> None:
-        self._bulk_addresses = {worker.name: worker.bulk_address for worker in directory.workers}
+        self._bulk_addresses = {
+            worker.name: worker.bulk_address for worker in (*directory.workers, *directory.gateways)
+        }
         self._control_addresses = [
             worker.control_address
             for worker in directory.workers
             if worker.node not in directory.draining_nodes
         ]
+        addresses = (worker.control_address for worker in directory.gateways)
+        previous, self._gateways = (
+            self._gateways,
+            group_gateways(addresses, directory.gateway_sites),
+        )
+        changed = {
+            site: item for site, item in self._gateways.items() if item != previous.get(site)
+        }
+        for connection in list(self._by_box.values()) if changed else ():
+            if connection.site in changed:
+                connection.send(Heartbeat(changed[connection.site]))
 
     def welcome_box(self, order: WelcomeBox) -> None:
         connection = self._connections.get(order.connection)
@@ -195,6 +211,7 @@ class ControlService:
                 heartbeat_seconds,
                 self._bulk_address,
                 addresses,
+                self._gateways.get(connection.site),
                 answers_on_control=True,
             )
         )
@@ -233,7 +250,7 @@ class ControlService:
                 model_digest=terms.model.digest,
                 model_size=terms.model.size,
                 bulk_address=addresses.get(lease.upload_worker, self._bulk_address),
-                ticket=context.tickets.encode_ticket(ticket),
+                ticket=context.issue_ticket(ticket, lease),
                 buffer_tensors=terms.buffer_tensors,
                 commit_wall_time=context.link.frame_wall_time,
                 slices=lease.slices,
@@ -317,8 +334,8 @@ class ControlService:
     def _check_serving(self) -> None:
         context = self._context
         context.link.check_quorum()
-        if context.config.name in context.directory.draining_nodes:
-            raise LomaraError("unavailable", f"node {context.config.name} is draining")
+        if context.node in context.directory.draining_nodes:
+            raise LomaraError("unavailable", f"node {context.node} is draining")
 
     def _check_admission(self) -> None:
         self._check_serving()
@@ -355,7 +372,7 @@ class ControlService:
         if isinstance(message, Hello) == bool(connection.box):
             raise LomaraError("invalid", "expected a hello as the first message, and only then")
         if isinstance(message, Heartbeat):
-            connection.send(message)
+            connection.send(Heartbeat())
         elif isinstance(message, Hello):
             self._join(connection, message)
         elif parse_lease_id(message.lease)[0] != connection.box:
@@ -364,7 +381,7 @@ class ControlService:
             answer = self._context.resolver.resolve_lease(message.lease)
             answer.add_done_callback(lambda _: connection.send(answer.result()))
         else:
-            self._context.link.send_report(BoxSent(message))
+            self._context.send_report(BoxSent(message))
 
     def _join(self, connection: _Connection, hello: Hello) -> None:
         if hello.protocol_version != PROTOCOL_VERSION:

@@ -11,28 +11,26 @@ MAX_HOLD_SECONDS = 15.0  # Cluster seconds.
 _ADD_BYTES_PER_SECOND = 1e9
 _STORE_BYTES_PER_SECOND = 40e6
 _COMMIT_SECONDS = 0.4
+# Real seconds past its lease's deadline for which an update that cannot be stored is kept.
+_STORE_GRACE_SECONDS = 60.0
 
 
 class FlushRule:
     """A batch is stored when it is full or when its deadline has come.
 
     It is full when this worker expects no further update for it. Its deadline is the earliest of
-    its updates'. An update waits for hold_fraction of its lease's duration, which adds that
+    its updates'. An update waits for HOLD_FRACTION of its lease's duration, which adds that
     fraction to the spool in use, and for max_hold_seconds at most. It stops waiting in time for
-    its round, and margin_seconds earlier. Times are cluster seconds. See journal/update-cost.md.
+    its round. Times are cluster seconds. See journal/update-cost.md.
     """
 
     def __init__(
         self,
         time_scale: float,
         max_hold_seconds: float = MAX_HOLD_SECONDS,
-        hold_fraction: float = HOLD_FRACTION,
-        margin_seconds: float = 0.0,
     ) -> None:
         self._time_scale = time_scale
         self._max_hold_seconds = max_hold_seconds
-        self._hold_fraction = hold_fraction
-        self._margin_seconds = margin_seconds
         self._expected: dict[str, tuple[SumKey, float]] = {}  # With the deadline, by lease ID.
         self._expected_counts: Counter[SumKey] = Counter()
         self._due_times: dict[str, float] = {}  # The latest that a ticket has named, by job.
@@ -63,17 +61,21 @@ class FlushRule:
     def is_full(self, key: SumKey) -> bool:
         return key not in self._expected_counts
 
+    def is_abandoned(self, ticket: Ticket, now: float) -> bool:
+        """Whether to stop trying to store the lease's update."""
+        return now > ticket.deadline + _STORE_GRACE_SECONDS * self._time_scale
+
     def get_hold_seconds(self, ticket: Ticket, now: float, waiting_count: int) -> float:
         """Return how long the lease's update may wait with waiting_count others, or less than 0."""
         size = ticket.model.size
         store_seconds = self._time_scale * (_COMMIT_SECONDS + size / _STORE_BYTES_PER_SECOND)
         add_seconds = self._time_scale * waiting_count * size / _ADD_BYTES_PER_SECOND
-        end_time = now + store_seconds + self._margin_seconds
+        end_time = now + store_seconds
         # A round without a due time ahead may be waiting for this update.
         hold_seconds = store_seconds
         if (spare_seconds := self._due_times.get(ticket.job, 0.0) - end_time) > 0:
             lease_seconds = ticket.train_seconds + size / (ticket.uplink_mbps * BYTES_PER_MEGABIT)
-            hold_seconds = max(hold_seconds, self._hold_fraction * lease_seconds)
+            hold_seconds = max(hold_seconds, HOLD_FRACTION * lease_seconds)
             hold_seconds = min(hold_seconds, spare_seconds - add_seconds)
         # The lease's deadline can be the instant at which the update becomes stale.
         return min(hold_seconds, self._max_hold_seconds, ticket.deadline - end_time)

@@ -3,9 +3,10 @@
 import asyncio
 import contextlib
 import logging
+import ssl
 import time
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import NamedTuple, Protocol
 
 import aiohttp
@@ -30,6 +31,7 @@ from lomara.protocol.link import (
     WorkerInfo,
 )
 from lomara.runtime.concurrency import BackgroundTasks
+from lomara.transport.proxies import parse_proxy
 
 logger = logging.getLogger(__name__)
 
@@ -59,7 +61,25 @@ _encode = msgspec.msgpack.Encoder().encode
 _frame_decoder = msgspec.msgpack.Decoder(OrderFrame)
 
 
+class LinkSettings(NamedTuple):
+    node: str
+    time_scale: float
+    ssl_context: ssl.SSLContext
+    list_coordinators: Callable[[], Sequence[str]]  # host:port
+    proxy: str | None = None
+
+
+def create_link_settings(config: NodeConfig) -> LinkSettings:
+    def list_coordinators() -> list[str]:
+        return [config.get_address(node, COORDINATOR_PORT) for node in config.cluster.coordinators]
+
+    context = config.credentials.create_client_context()
+    return LinkSettings(config.name, config.cluster.time_scale, context, list_coordinators)
+
+
 class LinkListener(Protocol):
+    def get_info(self) -> WorkerInfo: ...
+
     def on_link_opened(self, is_new_session: bool) -> None:
         """Orders may have been lost. In a new session, so were the uncommitted reports."""
 
@@ -79,16 +99,16 @@ class _SentFrame(NamedTuple):
 class LeaderLink:
     def __init__(
         self,
-        config: NodeConfig,
+        settings: LinkSettings,
         clock: ResponsiveClock,
-        get_info: Callable[[], WorkerInfo],
         listener: LinkListener,
     ) -> None:
-        self._config = config
+        self._settings = settings
         self._clock = clock
-        self._get_info = get_info
         self._listener = listener
-        self._ssl_context = config.credentials.create_client_context()
+        proxy = parse_proxy(settings.proxy, "proxy") if settings.proxy else None
+        self._proxy_url = proxy.url if proxy else None
+        self._proxy_headers = proxy.headers if proxy else None
         self._tasks = BackgroundTasks()
         self._probes: dict[str, asyncio.Task[None]] = {}  # By coordinator address.
         self._link_task: asyncio.Task[None] | None = None
@@ -116,12 +136,12 @@ class LeaderLink:
 
     def check_quorum(self) -> None:
         if not self.has_quorum:
-            raise LomaraError("no_quorum", f"node {self._config.name} cannot reach a leader")
+            raise LomaraError("no_quorum", f"node {self._settings.node} cannot reach a leader")
 
     def get_cluster_time(self) -> float:
         """Cluster time stops without a leader, so the estimate runs on only briefly."""
         elapsed_seconds = min(time.monotonic() - self._frame_real_time, SUSPICION_SECONDS)
-        return self._frame_cluster_time + elapsed_seconds * self._config.cluster.time_scale
+        return self._frame_cluster_time + elapsed_seconds * self._settings.time_scale
 
     def send_report(self, report: Report) -> None:
         self._queued.append(report)
@@ -131,7 +151,7 @@ class LeaderLink:
 
     async def run(self) -> None:
         timeout = aiohttp.ClientTimeout()
-        connector = aiohttp.TCPConnector(ssl=self._ssl_context, limit=0)
+        connector = aiohttp.TCPConnector(ssl=self._settings.ssl_context, limit=0)
         async with aiohttp.ClientSession(connector=connector, timeout=timeout) as http:
             try:
                 while True:
@@ -169,8 +189,7 @@ class LeaderLink:
         is_linked = self._link_task is not None and not self._link_task.done()
         if self._get_trusted_seconds() > 0:
             return
-        for node in self._config.cluster.coordinators:
-            address = self._config.get_address(node, COORDINATOR_PORT)
+        for address in self._settings.list_coordinators():
             probe = self._probes.get(address)
             is_current = is_linked and address == self._leader_address
             if (probe is None or probe.done()) and not (
@@ -185,7 +204,10 @@ class LeaderLink:
         try:
             # A refused upgrade closes its connection; a plain request saves the TLS handshakes.
             timeout_seconds = PROBE_TIMEOUT_SECONDS * self._get_probe_factor()
-            async with asyncio.timeout(timeout_seconds), http.get(url) as response:
+            async with (
+                asyncio.timeout(timeout_seconds),
+                http.get(url, proxy=self._proxy_url, proxy_headers=self._proxy_headers) as response,
+            ):
                 await response.read()
             if response.status == 503:
                 if FAILOVER_HEADER in response.headers:
@@ -194,10 +216,12 @@ class LeaderLink:
             async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS):
                 socket = await http.ws_connect(
                     url,
+                    proxy=self._proxy_url,
+                    proxy_headers=self._proxy_headers,
                     max_msg_size=_MAX_FRAME_BYTES,
                     timeout=aiohttp.ClientWSTimeout(ws_close=0.01),
                 )
-                info, round_ids = self._get_info(), self._listener.get_merging_round_ids()
+                info, round_ids = self._listener.get_info(), self._listener.get_merging_round_ids()
                 hello = LinkHello(info, self._session, self._frame_cluster_time, round_ids)
                 await socket.send_bytes(_encode(hello))
                 frame = await _receive_frame(socket)

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import time
+from collections.abc import Sequence
 from typing import NamedTuple, Protocol
 
 from lomara.aggregation import (
@@ -11,23 +12,20 @@ from lomara.aggregation import (
     accumulate_terms_in_steps,
     get_sum_layout,
 )
-from lomara.aggregator.commit import MAX_BATCH_SIZE, Batch, SumCommitter
-from lomara.aggregator.context import SUM_MEMORY_SHARE, WorkerContext
+from lomara.aggregator.commit import Batch, SumCommitter
+from lomara.aggregator.context import IngestContext, WorkerContext
 from lomara.aggregator.flush import FlushRule
 from lomara.aggregator.tickets import SumKey, Ticket
 from lomara.protocol.box import Receipt, Rejection
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.link import SumOrigin, SumVerdict, Update
+from lomara.protocol.link import SumOrigin, SumStored, SumVerdict, Update
 from lomara.protocol.placement import is_merger_sole_adder
 from lomara.protocol.tensors import Layout
-from lomara.protocol.values import Blob
 from lomara.runtime.concurrency import ByteLimiter, StepRunner
 from lomara.storage.spool import Slot
 
 logger = logging.getLogger(__name__)
 
-# Real seconds past its lease's deadline for which an update that cannot be stored is kept.
-_STORE_GRACE_SECONDS = 60.0
 _TIMER_RESOLUTION_SECONDS = 0.002
 
 
@@ -39,18 +37,19 @@ class _Member(NamedTuple):
     answer: asyncio.Future[Receipt | Rejection | None]
 
 
-class _LostUpdateError(LomaraError):
-    def __init__(self, lease_id: str) -> None:
-        super().__init__("corrupt", f"the spool file of lease {lease_id} is lost or damaged")
-        self.lease_id = lease_id
+class UnusableUpdatesError(LomaraError):
+    """These updates of a batch can be in no sum of this worker. The others can."""
+
+    def __init__(self, lease_ids: list[str], message: str) -> None:
+        super().__init__("conflict", message)
+        self.lease_ids = lease_ids
 
 
 class SumStore(Protocol):
-    async def store_sum(self, total: memoryview, ticket: Ticket, updates: list[Update]) -> Blob:
-        """Return once the sum of `updates` is fsynced on f+1 nodes, or raise LomaraError.
-
-        `ticket` is that of one of the updates. The SumWriter then reports the blob to the leader.
-        """
+    async def store_sum(
+        self, total: memoryview, tickets: Sequence[Ticket], updates: list[Update]
+    ) -> SumStored:
+        """Return the leader's report once the sum is fsynced on f+1 nodes, or raise LomaraError."""
 
 
 class ReplicatedSumStore:
@@ -59,24 +58,34 @@ class ReplicatedSumStore:
     def __init__(self, context: WorkerContext) -> None:
         self._context = context
 
-    async def store_sum(self, total: memoryview, ticket: Ticket, updates: list[Update]) -> Blob:
-        context = self._context
+    async def store_sum(
+        self, total: memoryview, tickets: Sequence[Ticket], updates: list[Update]
+    ) -> SumStored:
+        context, ticket = self._context, tickets[0]
         # The job's name places the second copy on its merger, and the lease ID spreads them.
         key = ticket.job if is_merger_sole_adder(context.directory.workers) else ticket.lease
-        return await context.blobs.store(total, context.link.get_cluster_time(), key)
+        blob = await context.blobs.store(total, context.link.get_cluster_time(), key)
+        return SumStored(blob, updates, SumOrigin(ticket.model.id, ticket.task_ids))
 
 
 class SumWriter:
     """Performs the I/O that a SumCommitter decides, at the times that a FlushRule gives."""
 
-    def __init__(self, context: WorkerContext, rule: FlushRule, store: SumStore) -> None:
+    def __init__(
+        self,
+        context: IngestContext,
+        rule: FlushRule,
+        store: SumStore,
+        committer: SumCommitter[SumKey],
+        memory_bytes: int,
+    ) -> None:
+        """memory_bytes bounds the sums that are being stored."""
         self._context = context
         self._rule = rule
         self._store = store
-        group_commit = context.config.cluster.group_commit
-        self._committer: SumCommitter[SumKey] = SumCommitter(MAX_BATCH_SIZE if group_commit else 1)
+        self._committer = committer
         self._members: dict[str, _Member] = {}  # By lease ID.
-        self._limiter = ByteLimiter(context.get_memory_share(SUM_MEMORY_SHARE))
+        self._limiter = ByteLimiter(memory_bytes)
         self._steps = StepRunner()
         self._timers: dict[SumKey, tuple[float, asyncio.TimerHandle]] = {}  # With their times.
 
@@ -114,13 +123,15 @@ class SumWriter:
         if key is not None:
             self._start_batches(key)
 
-    def withdraw_update(self, lease_id: str) -> None:
-        """Keep an update out of every sum, which its presence would get refused."""
+    def withdraw_update(self, lease_id: str) -> bool:
+        """Keep an update out of every sum, and return whether it was waiting for one."""
         if key := self._rule.forget_update(lease_id):
             self._start_batches(key)
         member = self._members.get(lease_id)
-        if member and self._committer.withdraw_update(member.ticket.sum_key, lease_id):
-            self._finish_update(lease_id, None)
+        if not (member and self._committer.withdraw_update(member.ticket.sum_key, lease_id)):
+            return False
+        self._finish_update(lease_id, None)
+        return True
 
     def repeat_reports(self) -> None:
         for report in self._committer.list_unanswered_reports():
@@ -151,27 +162,25 @@ class SumWriter:
     async def _commit_batch(self, batch: Batch[SumKey]) -> None:
         context = self._context
         try:
-            blob = await self._store_sum(batch)
+            report = await self._store_sum(batch)
         except Exception as error:  # Whatever the cause, the updates must return to the queue.
             is_expected = isinstance(error, LomaraError)
             logger.warning("cannot store a sum: %s", error, exc_info=not is_expected)
             self._committer.record_failure(batch, time.monotonic())
-            if isinstance(error, _LostUpdateError):
-                self.withdraw_update(error.lease_id)
-            min_deadline = context.link.get_cluster_time()
-            min_deadline -= _STORE_GRACE_SECONDS * context.time_scale
+            for lease_id in error.lease_ids if isinstance(error, UnusableUpdatesError) else ():
+                self.withdraw_update(lease_id)
+            now = context.link.get_cluster_time()
             for update in batch.updates:
                 member = self._members.get(update.lease)
-                if member and member.ticket.deadline < min_deadline:
+                if member and self._rule.is_abandoned(member.ticket, now):
                     self.withdraw_update(update.lease)
         else:
             context.statistics.sum_count += 1
-            ticket = self._members[batch.updates[0].lease].ticket
-            origin = SumOrigin(ticket.model.id, ticket.task_ids)
-            context.link.send_report(self._committer.record_stored(batch, blob, origin))
+            self._committer.record_stored(batch, report)
+            context.link.send_report(report)
         self._start_batches(batch.key)
 
-    async def _store_sum(self, batch: Batch[SumKey]) -> Blob:
+    async def _store_sum(self, batch: Batch[SumKey]) -> SumStored:
         context = self._context
         context.link.check_quorum()
         members = [(self._members[update.lease], update.weight) for update in batch.updates]
@@ -180,7 +189,8 @@ class SumWriter:
         async with self._limiter.reserve(size, context.load.measure_commit_wait):
             total = context.buffers.allocate(size)
             await self._compute_sum(total, members)
-            return await self._store.store_sum(total, first.ticket, batch.updates)
+            tickets = [member.ticket for member, _ in members]
+            return await self._store.store_sum(total, tickets, batch.updates)
 
     async def _compute_sum(self, total: memoryview, members: list[tuple[_Member, float]]) -> None:
         """Add the updates in memory in one pass, and files one at a time to bound the memory."""
@@ -202,4 +212,6 @@ class SumWriter:
                 accumulate_checked_term(total, member.layout, term, member.digest, add=add)
             )
         except (OSError, LomaraError):
-            raise _LostUpdateError(member.ticket.lease) from None
+            lease_id = member.ticket.lease
+            message = f"the spool file of lease {lease_id} is lost or damaged"
+            raise UnusableUpdatesError([lease_id], message) from None

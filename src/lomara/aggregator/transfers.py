@@ -1,29 +1,26 @@
 """The requests of the bulk port: authorization, rate limits and downloads."""
 
 import time
+from collections.abc import Awaitable, Callable
 from functools import partial
 
 from lomara.aggregator.access import Peer
-from lomara.aggregator.context import SUM_MEMORY_SHARE, WorkerContext
-from lomara.aggregator.subtotals import SubtotalStore
+from lomara.aggregator.context import IngestContext
 from lomara.aggregator.sums import SumWriter
 from lomara.aggregator.tickets import Ticket
 from lomara.aggregator.uploads import UploadReceiver, is_ticket_expired
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.values import parse_lease_id
-from lomara.storage.blob_service import BlobService
 from lomara.transport.connection import Connection
 from lomara.transport.messages import (
-    AddSums,
     AnyRequest,
-    BlobRequest,
     Body,
     Download,
-    GetRange,
+    LeaseRequest,
+    ServerRequest,
     Upload,
 )
 from lomara.transport.server import RequestHandler, send_pending_frames
-from lomara.transport.stream import NODE_STREAM_WEIGHT
 from lomara.transport.turns import MAX_TURN_BYTES
 
 # A lease may start this many transfers a second on one worker.
@@ -37,19 +34,16 @@ _DOWNLOAD_PART_BYTES = MAX_TURN_BYTES
 class TransferService:
     def __init__(
         self,
-        context: WorkerContext,
+        context: IngestContext,
         uploads: UploadReceiver,
         sums: SumWriter,
-        subtotals: SubtotalStore,
+        handle_server_request: Callable[[Connection, Peer, ServerRequest], Awaitable[None]],
     ) -> None:
         self._context = context
         self._uploads = uploads
         self._sums = sums
-        self._blob_service = BlobService(
-            context.blobs, context.buffers, context.get_memory_share(SUM_MEMORY_SHARE)
-        )
-        self._subtotals = subtotals
-        self._box_requests: dict[Connection, tuple[Peer, Ticket]] = {}
+        self._handle_server_request = handle_server_request
+        self._box_requests: dict[Connection, tuple[Peer, Ticket, LeaseRequest]] = {}
         self._request_counts: dict[str, int] = {}  # By lease ID, in request_second.
         self._request_second = 0
 
@@ -58,9 +52,9 @@ class TransferService:
         return partial(self._handle_request, connection, peer)
 
     def abort_revoked_transfers(self) -> None:
-        for connection, (peer, ticket) in list(self._box_requests.items()):
+        for connection, (peer, ticket, request) in list(self._box_requests.items()):
             try:
-                self._check_access(peer, ticket)
+                self._check_access(peer, ticket, request)
             except LomaraError:
                 connection.abort()
 
@@ -68,25 +62,22 @@ class TransferService:
         self, connection: Connection, peer: Peer, request: AnyRequest
     ) -> None:
         context = self._context
-        if isinstance(request, BlobRequest | AddSums | GetRange):
-            context.access.check_role(peer, "node")
-            connection.stream.weight = NODE_STREAM_WEIGHT
-            if isinstance(request, BlobRequest):
-                await self._blob_service.handle_request(connection, request)
-            else:
-                await self._subtotals.handle_request(connection, request)
+        if not isinstance(request, LeaseRequest):
+            await self._handle_server_request(connection, peer, request)
             return
         connection.stream.batch_input()
-        ticket = context.tickets.decode_ticket(request.ticket)
-        self._check_access(peer, ticket)
+        ticket = context.decode_ticket(request.ticket)
+        self._check_access(peer, ticket, request)
         self._check_request_rate(ticket)
         if context.load.is_congested and isinstance(request, Download | Upload):
             with send_pending_frames(connection, _QUEUE_PENDING_SECONDS):
                 await context.load.wait_for_admission(is_upload=isinstance(request, Upload))
         context.link.check_quorum()
-        self._box_requests[connection] = (peer, ticket)
+        self._box_requests[connection] = (peer, ticket, request)
         try:
             if isinstance(request, Download):
+                if not peer.is_gateway:
+                    self._sums.expect_update(ticket)
                 await self._send_model(connection, ticket, request.offset)
             elif isinstance(request, Upload):
                 await self._uploads.handle_upload(connection, ticket, request)
@@ -95,8 +86,11 @@ class TransferService:
         finally:
             del self._box_requests[connection]
 
-    def _check_access(self, peer: Peer, ticket: Ticket) -> None:
-        self._context.access.check_box(peer, parse_lease_id(ticket.lease)[0], ticket.site)
+    def _check_access(self, peer: Peer, ticket: Ticket, request: LeaseRequest) -> None:
+        if peer.is_gateway and isinstance(request, Download):
+            self._context.access.check_gateway(peer, ticket.site)
+        else:
+            self._context.access.check_box(peer, parse_lease_id(ticket.lease)[0], ticket.site)
 
     def _check_request_rate(self, ticket: Ticket) -> None:
         second = int(time.monotonic())
@@ -113,11 +107,9 @@ class TransferService:
             raise LomaraError("lease_ended", f"lease {ticket.lease} is past its deadline")
         if offset > ticket.model.size:
             raise LomaraError("invalid", f"{offset=} exceeds the model's {ticket.model.size} bytes")
-        self._sums.expect_update(ticket)
-        blobs = self._context.blobs
-        if (model := blobs.memory_cache.get(ticket.model.id)) is None:
+        if (model := self._context.memory_cache.get(ticket.model.id)) is None:
             with send_pending_frames(connection):
-                model = await blobs.load(ticket.model, ticket.job, is_shared=True)
+                model = await self._context.load_model(ticket)
         self._context.load.record_transfer(is_upload=False)
         await connection.send_header_and_body(
             Body(len(model) - offset), model[offset:], self._count_download_part

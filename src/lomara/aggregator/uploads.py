@@ -6,20 +6,20 @@ from collections import OrderedDict
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
-from typing import TypeVar
 
 from lomara.aggregation import UpdateScanner, get_max_update_size, validate_update
 from lomara.aggregation.integers import list_integer_tensors, measure_integer_changes
-from lomara.aggregator.context import WorkerContext
+from lomara.aggregator.context import IngestContext
 from lomara.aggregator.sums import SumWriter
 from lomara.aggregator.tickets import Ticket
 from lomara.protocol.box import NoAnswer, Receipt, Rejection
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import Update, UpdateRejected
-from lomara.protocol.tensors import Layout, parse_layout
+from lomara.protocol.tensors import Layout
+from lomara.protocol.values import IntegerChanges
 from lomara.storage.spool import Slot, Spool, SpoolError
 from lomara.transport.connection import Connection
-from lomara.transport.messages import Continue, Failure, Pending, Received, Upload
+from lomara.transport.messages import Continue, Failure, Pending, Received, SumMember, Upload
 from lomara.transport.server import send_pending_frames
 
 # Real seconds past a lease's deadline for which its ticket starts transfers.
@@ -27,9 +27,7 @@ TICKET_GRACE_SECONDS = 5.0
 # Real seconds between the Pending frames before an answer, which often takes seconds.
 _ANSWER_PENDING_SECONDS = 1.5
 _RECENT_ANSWER_COUNT = 50_000
-_LAYOUT_COUNT = 1024
 
-_Value = TypeVar("_Value")
 Answer = Receipt | Rejection
 
 
@@ -45,15 +43,15 @@ class _Upload:
     outcome: asyncio.Task[Answer | Failure] | None = None  # Set once the last byte is in.
 
 
-def _get_min_deadline(context: WorkerContext) -> float:
+def _get_min_deadline(context: IngestContext) -> float:
     return context.link.get_cluster_time() - TICKET_GRACE_SECONDS * context.time_scale
 
 
-def is_ticket_expired(context: WorkerContext, ticket: Ticket) -> bool:
+def is_ticket_expired(context: IngestContext, ticket: Ticket) -> bool:
     return ticket.deadline < _get_min_deadline(context)
 
 
-def check_declared_values(ticket: Ticket, request: Upload) -> None:
+def check_declared_values(ticket: Ticket, request: Upload | SumMember) -> None:
     """Check what an upload's header declares. The messages repeat no text from the box."""
     if not ticket.train:
         raise LomaraError("invalid", "the lease is for evaluation only and takes no update")
@@ -75,6 +73,16 @@ def check_declared_values(ticket: Ticket, request: Upload) -> None:
             raise LomaraError("invalid", f"the update's affinity is not a {size} by {size} matrix")
 
 
+def create_update(
+    ticket: Ticket, request: Upload | SumMember, norm: float, integer_changes: IntegerChanges | None
+) -> Update:
+    count = request.sample_count
+    weight = float(min(count, ticket.max_sample_count))
+    return Update(
+        ticket.lease, count, weight, norm, request.scalars, request.affinity, integer_changes
+    )
+
+
 def _validate_upload(upload: _Upload, layout: Layout) -> float:
     """Return the update's norm."""
     return validate_update(
@@ -91,7 +99,7 @@ class UploadReceiver:
 
     def __init__(
         self,
-        context: WorkerContext,
+        context: IngestContext,
         spool: Spool,
         sums: SumWriter,
         send_answer: Callable[[Answer | NoAnswer], None],
@@ -103,7 +111,6 @@ class UploadReceiver:
         self._sums = sums
         self._uploads: dict[str, _Upload] = {}  # By lease ID.
         self._recent_answers: OrderedDict[str, Answer] = OrderedDict()
-        self._layouts: OrderedDict[str, Layout] = OrderedDict()  # By model ID.
 
     async def handle_upload(self, connection: Connection, ticket: Ticket, request: Upload) -> None:
         if await self._send_known_outcome(connection, ticket, request.answer_on_control):
@@ -112,7 +119,9 @@ class UploadReceiver:
             if is_ticket_expired(self._context, ticket):
                 raise LomaraError("lease_ended", f"lease {ticket.lease} is past its deadline")
             check_declared_values(ticket, request)
-            layout = await self._get_layout(connection, ticket)
+            if (layout := self._context.layouts.get(ticket.model.id)) is None:
+                with send_pending_frames(connection):
+                    layout = await self._context.load_layout(ticket)
             if request.size > (max_size := get_max_update_size(layout, ticket.encoding)):
                 raise LomaraError(
                     "too_large", f"the update has {request.size} bytes; the limit is {max_size}"
@@ -133,6 +142,15 @@ class UploadReceiver:
             await self._receive_body(connection, upload)
             upload.outcome = self._context.tasks.start(self._commit(upload, request, layout))
         await self._send_known_outcome(connection, ticket, request.answer_on_control)
+
+    def restore_upload(
+        self, ticket: Ticket, request: Upload, layout: Layout, slot: Slot
+    ) -> asyncio.Task[Answer | Failure]:
+        """Validate and commit an update that an earlier process received completely."""
+        scanner = UpdateScanner(layout, ticket.encoding)
+        upload = self._uploads[ticket.lease] = _Upload(ticket, request.digest, slot, scanner)
+        upload.outcome = self._context.tasks.start(self._commit(upload, request, layout))
+        return upload.outcome
 
     async def handle_query(self, connection: Connection, ticket: Ticket) -> None:
         if not await self._send_known_outcome(connection, ticket):
@@ -155,15 +173,6 @@ class UploadReceiver:
                 upload.connection.abort()
             else:
                 self._drop_upload(upload)
-
-    async def _get_layout(self, connection: Connection, ticket: Ticket) -> Layout:
-        layout = self._layouts.get(ticket.model.id)
-        if layout is None:
-            with send_pending_frames(connection):
-                model = await self._context.blobs.load(ticket.model, ticket.job, is_shared=True)
-                layout = await self._context.compute_threads.run(parse_layout, model)
-            _add_bounded(self._layouts, ticket.model.id, layout, _LAYOUT_COUNT)
-        return layout
 
     def _prepare_upload(self, ticket: Ticket, request: Upload, layout: Layout) -> _Upload:
         if upload := self._uploads.get(ticket.lease):
@@ -222,22 +231,13 @@ class UploadReceiver:
                 integer_changes = await context.compute_threads.run(
                     lambda: measure_integer_changes(upload.slot.map_data(), layout)
                 )
-            weight = float(min(request.sample_count, ticket.max_sample_count))
-            update = Update(
-                ticket.lease,
-                request.sample_count,
-                weight,
-                norm,
-                request.scalars,
-                request.affinity,
-                integer_changes,
-            )
+            update = create_update(ticket, request, norm, integer_changes)
             answer = await self._sums.commit_update(
                 ticket, layout, upload.slot, upload.digest, update
             )
             if answer is None:
                 answer = await asyncio.shield(context.resolver.resolve_lease(ticket.lease))
-            _add_bounded(self._recent_answers, ticket.lease, answer, _RECENT_ANSWER_COUNT)
+            self._record_answer(answer)
             return answer
         except OSError as error:
             return Failure("unavailable", f"cannot read the spool: {error.strerror}")
@@ -249,12 +249,17 @@ class UploadReceiver:
             self._drop_upload(upload)
 
     async def _reject_update(self, ticket: Ticket, error: LomaraError) -> Answer:
-        self._context.link.send_report(UpdateRejected(ticket.lease, error.code, error.message))
+        self._context.send_report(UpdateRejected(ticket.lease, error.code, error.message))
         answer = await asyncio.shield(self._context.resolver.resolve_lease(ticket.lease))
         if isinstance(answer, Rejection) and answer.code == error.code:
             answer = Rejection(ticket.lease, error.code, error.message)
-        _add_bounded(self._recent_answers, ticket.lease, answer, _RECENT_ANSWER_COUNT)
+        self._record_answer(answer)
         return answer
+
+    def _record_answer(self, answer: Answer) -> None:
+        self._recent_answers[answer.lease] = answer
+        if len(self._recent_answers) > _RECENT_ANSWER_COUNT:
+            self._recent_answers.popitem(last=False)
 
     async def _send_known_outcome(
         self, connection: Connection, ticket: Ticket, answer_on_control: bool = False
@@ -286,9 +291,3 @@ class UploadReceiver:
                 return
             self._context.link.check_quorum()
             connection.send_header(Pending())
-
-
-def _add_bounded(entries: OrderedDict[str, _Value], key: str, value: _Value, limit: int) -> None:
-    entries[key] = value
-    if len(entries) > limit:
-        entries.popitem(last=False)

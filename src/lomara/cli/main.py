@@ -25,6 +25,7 @@ from lomara.cli import (
     dashboard,
     family,
     fleet,
+    gateway,
     init,
     model,
     nodes,
@@ -54,6 +55,7 @@ app.command("down")(nodes.stop_cluster)
 app.command("backup")(backup.create_backup)
 app.command("restore")(backup.restore_backup)
 app.command("agent")(agent.start_agent)
+app.command("gateway")(gateway.start_gateway)
 app.command("fleet")(fleet.run_fleet)
 app.command("simulate")(simulate.simulate_workload)
 app.command("verify")(verify.verify_history)
@@ -61,6 +63,7 @@ app.command("status")(status.show_status)
 app.command("sites")(status.list_sites)
 app.command("tenants")(usage.list_tenants)
 app.command("usage")(usage.show_usage)
+app.command("gateways")(gateway.list_gateways)
 app.command("dashboard")(dashboard.run_dashboard)
 app.command("audit")(access.show_audit_log)
 app.add_typer(task.app, name="task")

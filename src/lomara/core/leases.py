@@ -18,7 +18,7 @@ from lomara.core.usage import record_stop, record_usage
 from lomara.protocol.box import Receipt, Rejection, Release
 from lomara.protocol.eligibility import is_job_offered
 from lomara.protocol.errors import ErrorCode, LomaraError
-from lomara.protocol.link import AnswerBox, DisconnectBox, RevokeLease
+from lomara.protocol.link import DisconnectBox, RevokeLease
 from lomara.protocol.values import create_lease_id, parse_lease_id
 
 # A box's receipts stay derivable until this many of its later leases have been rejected.
@@ -207,9 +207,6 @@ def decide_lease(context: Context, lease: Lease, rejection_code: ErrorCode | Non
             oldest_sequence = min(box.rejections)
             del box.rejections[oldest_sequence]
             box.receipt_floor = max(box.receipt_floor, oldest_sequence)
-    for worker_name in lease.waiting_workers:
-        if answer := get_answer(state, lease.id):
-            context.orders[worker_name].append(AnswerBox(answer))
     _release_spool(state, lease)
     context.observer.on_lease_decided(lease)
     if not lease.holding:

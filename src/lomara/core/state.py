@@ -51,7 +51,6 @@ class Lease(Record):
     task_ids: tuple[str, ...] = ()  # One per task. Empty in a lease stored without them.
     record_indexes: tuple[int, ...] = ()  # Likewise, into each task's list in task_records.
     sum_id: str = ""  # Of the sum for which a gateway has reserved its update.
-    waiting_workers: tuple[str, ...] = ()  # Those whose Resolve waits for that sum.
     active_seconds: float = 0.0  # From its start to its last stop, without suspensions.
     is_forfeited: bool = False  # That stop makes its time count as revoked.
 

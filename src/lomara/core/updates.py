@@ -19,12 +19,23 @@ from lomara.core.rounds import advance_round
 from lomara.core.state import ClusterState, Job, Lease, ManifestEntry, Round, Sum
 from lomara.core.task_records import get_lease_record, record_update
 from lomara.protocol.box import Evaluation, Rejection
+from lomara.protocol.gateways import is_gateway_worker
 from lomara.protocol.identifiers import UNASSIGNED_TASK_ID
-from lomara.protocol.link import AnswerBox, SumOrigin, SumStored, SumVerdict, Update, UpdateRejected
+from lomara.protocol.link import (
+    AnswerBox,
+    CheckHeldUpdate,
+    SumOrigin,
+    SumStored,
+    SumVerdict,
+    Update,
+    UpdateRejected,
+)
 from lomara.protocol.tasks import Member
 
 # The discount is not normalized away, so a round of stale updates takes a shorter step.
 STALENESS_EXPONENT = 0.5
+# Cluster seconds past its deadline for which an update waits for its gateway to return.
+GATEWAY_RESTART_SECONDS = 120.0
 
 
 def commit_sum(context: Context, report: SumStored) -> SumVerdict:
@@ -159,14 +170,17 @@ def reject_update(context: Context, report: UpdateRejected) -> None:
 
 
 def resolve_update(context: Context, worker_name: str, lease_id: str) -> None:
-    """Answer the worker now by abandoning an open update, or after the sum that has reserved it."""
-    lease = find_lease(context.state, lease_id)
-    if lease is not None and lease.decision == "open":
-        if not lease.sum_id:
+    """Abandon an open update and answer the worker, unless a gateway may still deliver it."""
+    state = context.state
+    lease = find_lease(state, lease_id)
+    if lease is not None and lease.decision == "open" and not lease.sum_id:
+        holder = lease.upload_worker
+        may_be_held = not lease.holding and holder != worker_name and is_gateway_worker(holder)
+        if may_be_held and holder in state.workers:
+            context.orders[holder].append(CheckHeldUpdate(lease_id))
+        elif not may_be_held or state.time > lease.deadline + GATEWAY_RESTART_SECONDS:
             revoke_lease(context, lease)
-        elif worker_name not in lease.waiting_workers:
-            lease.waiting_workers += (worker_name,)
-    if answer := get_answer(context.state, lease_id):
+    if answer := get_answer(state, lease_id):
         context.orders[worker_name].append(AnswerBox(answer))
 
 

@@ -16,13 +16,13 @@ from lomara.consensus.endpoints import create_etcd_client
 from lomara.consensus.keys import CLUSTER_KEY, GENERATION_KEY
 from lomara.consensus.membership import decode_cluster
 from lomara.consensus.messages import get_key
-from lomara.deployment.ports import find_listen_error
 from lomara.protocol.errors import LomaraError
 from lomara.runtime.children import stop_children
 from lomara.runtime.process import run_process
 from lomara.runtime.services import Service
 from lomara.runtime.toml import save_toml
 from lomara.security.expiry import NODE_REMEDY, list_expiry_warnings
+from lomara.transport.listener import find_listen_error
 
 logger = logging.getLogger("lomara.deployment.node")
 

@@ -2,27 +2,16 @@
 
 import secrets
 import socket
-from collections.abc import Iterable
 from pathlib import Path
 
 from lomara.protocol.addresses import LOOPBACK_HOST
 from lomara.protocol.errors import LomaraError
+from lomara.transport.listener import find_listen_error
 
 _FIRST_PORT = 10_240
 _END_PORT = 32_768
 _BLOCK_SIZE = 32
 _EPHEMERAL_RANGE_PATH = Path("/proc/sys/net/ipv4/ip_local_port_range")
-
-
-def find_listen_error(host: str, ports: Iterable[int]) -> str | None:
-    """Describe the first of `ports` on which a server cannot listen."""
-    family = socket.AF_INET6 if ":" in host else socket.AF_INET
-    for port in ports:
-        try:
-            socket.create_server((host, port), family=family).close()
-        except OSError as error:
-            return f"cannot listen on {host} port {port}: {error.strerror}"
-    return None
 
 
 def _read_ephemeral_ports() -> range:

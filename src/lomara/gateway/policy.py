@@ -63,9 +63,8 @@ class GatewayDirectory:
     def model_directory(self) -> Path:
         return self.path / "models"
 
-    @property
-    def held_directory(self) -> Path:
-        return self.path / "held"
+    def get_held_directory(self, worker_index: int) -> Path:
+        return self.path / "held" / f"worker-{worker_index}"
 
     def get_spool_directory(self, worker_index: int) -> Path:
         return self.path / "spool" / f"worker-{worker_index}"

@@ -106,5 +106,4 @@ def create_directory(
             if worker.info.site
         ),
         gateway_sites=state.gateway_sites.copy(),
-        link_count=len(state.workers),
     )

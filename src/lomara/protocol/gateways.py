@@ -48,6 +48,10 @@ def get_gateway_node_name(site: str, gateway: str) -> str:
     return f"{site}/{gateway}"
 
 
+def is_gateway_worker(worker_name: str) -> bool:
+    return worker_name.count("/") == 2
+
+
 def get_worker_protocol_name(worker_index: int) -> str:
     """Return the ALPN name that selects a worker's bulk port on its node's shared port."""
     return f"lomara-worker-{worker_index}."

@@ -210,7 +210,6 @@ class Directory(Tagged):
     revoked_users: tuple[str, ...] = ()  # Of all users, only a fleet may connect to a worker.
     gateways: tuple[WorkerInfo, ...] = ()  # The live workers of gateways.
     gateway_sites: dict[str, int] = field(default_factory=dict)  # As in the replicated state.
-    link_count: int = 0  # Of all workers, which sets the interval between frames.
 
 
 class LeaseTerms(Record):
@@ -284,7 +283,7 @@ class RevokeLease(Tagged):
 
 
 class AnswerBox(Tagged):
-    """The answer to a Resolve."""
+    """The answer to a Resolve. One about an update that a gateway may hold gets none yet."""
 
     answer: Receipt | Rejection
 
@@ -306,6 +305,12 @@ class MembersReserved(Tagged):
 
     sum_id: str
     excluded: list[str]
+
+
+class CheckHeldUpdate(Tagged):
+    """A box has asked another worker about this update. Resolve it unless the gateway holds it."""
+
+    lease: str
 
 
 class RoundDeadline(Record):
@@ -406,6 +411,7 @@ Order = (
     | AnswerBox
     | SumVerdict
     | MembersReserved
+    | CheckHeldUpdate
     | RoundDeadlines
     | AccumulateSums
     | CompactSums

@@ -1,10 +1,14 @@
 """Crash-safe writes, and reads of mapped files and logs."""
 
+import contextlib
+import fcntl
 import mmap
 import os
 import tempfile
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from pathlib import Path
+
+from lomara.protocol.errors import LomaraError
 
 
 def write_file_atomically(path: Path, content: bytes | memoryview, mode: int = 0o644) -> None:
@@ -34,6 +38,20 @@ def write_directory_atomically(directory: Path, files: Mapping[str, bytes]) -> N
         for subdirectory, _, _ in os.walk(root):
             sync_directory(Path(subdirectory))
         root.replace(directory)
+
+
+@contextlib.contextmanager
+def lock_directory(directory: Path, program_name: str) -> Iterator[None]:
+    """Exclude other processes, or raise "conflict"."""
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise LomaraError("conflict", f"another {program_name} is using {directory}") from None
+        yield
+    finally:
+        os.close(descriptor)
 
 
 def sync_directory(directory: Path) -> None:

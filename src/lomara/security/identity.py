@@ -24,9 +24,7 @@ class Identity(Struct, frozen=True):
     serial: str = ""  # The certificate's serial number, from format_serial.
 
     def can_speak_for(self, box: str, site: str) -> bool:
-        """Return whether the holder may use the leases of `box` of `site`."""
-        if self.role == "gateway":
-            return self.scope == site
+        """Return whether the holder may connect as `box` of `site`."""
         if box.startswith(SIMULATED_BOX_PREFIX):
             return self.role == "fleet"
         return self.role == "box" and self.name == box and self.scope == site

@@ -58,6 +58,10 @@ class Slot(ABC):
         """Return the complete upload. For a file this blocks, and takes memory while it is held."""
 
     @abstractmethod
+    def save(self, path: Path) -> None:
+        """Make the complete upload readable at a new path until it is released. This blocks."""
+
+    @abstractmethod
     def release(self) -> None:
         """Call once, when neither `receive` nor a reader of the data is running."""
 
@@ -130,6 +134,13 @@ class Spool:
         self._delete_free_files(idle_before=0.0)
         return _FileSlot(self, size, self._directory / str(next(self._file_numbers)))
 
+    def adopt_file(self, path: Path, size: int) -> Slot:
+        """Return a complete upload that Slot.save wrote, even if the spool has no space."""
+        slot_path = self._directory / str(next(self._file_numbers))
+        os.link(path, slot_path)
+        self._used_file_bytes += round_to_size_class(size)
+        return _FileSlot(self, size, slot_path)
+
     async def refresh_capacity(self) -> None:
         """Follow the free space of the disk, and delete the files that stay unused."""
         self._delete_free_files(idle_before=time.monotonic() - _IDLE_FILE_SECONDS)
@@ -198,6 +209,9 @@ class _MemorySlot(Slot):
     def map_data(self) -> memoryview:
         return self._data
 
+    def save(self, path: Path) -> None:
+        path.write_bytes(self._data)
+
     def release(self) -> None:
         capacity = round_to_size_class(self.size)
         self._spool._memory_bytes -= capacity
@@ -231,6 +245,9 @@ class _FileSlot(Slot):
                 raise SpoolError(errno.EIO, "the spool file is truncated")
             flags = mmap.MAP_SHARED | _MAP_POPULATE
             return memoryview(mmap.mmap(file.fileno(), self.size, flags, mmap.PROT_READ))
+
+    def save(self, path: Path) -> None:
+        os.link(self._path, path)
 
     def release(self) -> None:
         spool, capacity = self._spool, round_to_size_class(self.size)

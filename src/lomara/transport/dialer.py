@@ -6,6 +6,7 @@ import socket
 import ssl
 
 from lomara.protocol.addresses import parse_address
+from lomara.protocol.gateways import get_gateway_server_name, split_gateway_address
 from lomara.transport.proxies import Proxy
 from lomara.transport.stream import SocketStream
 from lomara.transport.tls import TlsStream
@@ -22,7 +23,11 @@ async def open_stream(
     local_host: str | None = None,
 ) -> SocketStream:
     """timeout_seconds is the stream's stall timeout. The caller bounds this call."""
+    site, address = split_gateway_address(address)
     host, port = parse_address(address)
+    server_name = host
+    if site:  # A gateway is inside the box's own network.
+        server_name, proxy = get_gateway_server_name(site), None
     if proxy is None:
         connected = await _connect_socket(host, port, local_host)
     else:
@@ -35,7 +40,7 @@ async def open_stream(
                 await request_tunnel(plain, proxy, address)
         if ssl_context is None:
             return SocketStream(connected, timeout_seconds)
-        closeable = stream = TlsStream(connected, timeout_seconds, ssl_context, host)
+        closeable = stream = TlsStream(connected, timeout_seconds, ssl_context, server_name)
         await stream.complete_handshake()
     except BaseException:
         closeable.close()

@@ -7,7 +7,7 @@ import select
 import socket
 import time
 from collections import deque
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable
 
 from lomara.runtime.concurrency import BackgroundTasks
 
@@ -22,6 +22,17 @@ _ACCEPT_RETRY_SECONDS = 0.5
 # How many of the newest clients stay when a backlog is shed.
 KEPT_CLIENT_COUNT = 64
 _POLLRDHUP: int = getattr(select, "POLLRDHUP", select.POLLHUP)
+
+
+def find_listen_error(host: str, ports: Iterable[int]) -> str | None:
+    """Describe the first of `ports` on which a server cannot listen."""
+    family = socket.AF_INET6 if ":" in host else socket.AF_INET
+    for port in ports:
+        try:
+            socket.create_server((host, port), family=family).close()
+        except OSError as error:
+            return f"cannot listen on {host} port {port}: {error.strerror}"
+    return None
 
 
 class Listener:

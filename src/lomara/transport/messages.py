@@ -10,10 +10,13 @@ from msgspec import Meta, Struct
 
 from lomara.protocol.box import Receipt, Rejection
 from lomara.protocol.errors import ErrorCode
-from lomara.protocol.link import RoundInputs
+from lomara.protocol.gateways import MAX_SUM_SIZE
+from lomara.protocol.link import RoundInputs, SumStored
 from lomara.protocol.values import (
     Affinity,
     Digest,
+    IntegerChanges,
+    NonNegativeFloat,
     NonNegativeInt,
     PositiveInt,
     TaskScalars,
@@ -58,6 +61,25 @@ class Query(Request, tag="query"):
     """Wait for the answer to an update that this worker has received completely."""
 
     ticket: str
+
+
+class SumMember(Struct, forbid_unknown_fields=True, gc=False):
+    """What a gateway declares about one update of its sum."""
+
+    ticket: str
+    sample_count: PositiveInt
+    norm: NonNegativeFloat
+    scalars: TaskScalars
+    affinity: Affinity | None
+    integer_changes: IntegerChanges | None
+
+
+class PutSum(Request, tag="put_sum"):
+    """Gateways only: check the weighted sum of these updates, and store it on f+1 nodes."""
+
+    size: PositiveInt
+    digest: Digest
+    members: Annotated[list[SumMember], Meta(min_length=1, max_length=MAX_SUM_SIZE)]
 
 
 class PutBlob(Request, tag="put_blob"):
@@ -133,6 +155,12 @@ class Stored(Reply, tag="stored"):
     """The copy is fsynced, or the stripe or the subtotal is in memory."""
 
 
+class SumAccepted(Reply, tag="sum_accepted"):
+    """The sum is fsynced on f+1 nodes. The gateway sends this signed report to the leader."""
+
+    report: SumStored
+
+
 class SourceFailed(Reply, tag="source_failed"):
     """A GetRange failed, because the server could not read this worker's subtotal."""
 
@@ -148,7 +176,18 @@ class Failure(Reply, tag="error"):
 
 
 BlobRequest = PutBlob | PutStripedBlob | PutStripe | GetBlob
-AnyRequest = Download | Upload | Query | BlobRequest | AddSums | GetRange
+LeaseRequest = Download | Upload | Query
+ServerRequest = PutSum | BlobRequest | AddSums | GetRange
+AnyRequest = LeaseRequest | ServerRequest
 AnyReply = (
-    Pending | Body | Continue | Received | Stored | SourceFailed | Failure | Receipt | Rejection
+    Pending
+    | Body
+    | Continue
+    | Received
+    | Stored
+    | SumAccepted
+    | SourceFailed
+    | Failure
+    | Receipt
+    | Rejection
 )

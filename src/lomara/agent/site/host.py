@@ -61,6 +61,7 @@ class SiteHost(BoxHost):
         """Return the protocol client, which inherits the unanswered updates on disk."""
         self._programs.bundle_cache.connector = connector
         box = Box(name, site, self.get_capacity(), self, connector)
+        box.require_gateway(self.policy.require_gateway)
         for files in self.state.recover_leases():
             box.restore_update(files.lease, files.close)
         return box

@@ -1,4 +1,4 @@
-"""A box's enrolment and the upkeep of its profile. Its private key never leaves it."""
+"""Enrolling a box or a gateway, and the upkeep of its profile. Its private key never leaves it."""
 
 import asyncio
 import dataclasses
@@ -6,6 +6,7 @@ import logging
 from collections.abc import Callable
 from datetime import UTC, datetime
 from pathlib import Path
+from typing import Literal
 
 from lomara.agent.connector import Connector
 from lomara.agent.site.egress import EgressLog
@@ -23,7 +24,7 @@ from lomara.security.certificates import (
 )
 from lomara.security.credentials import Credentials, create_anonymous_context
 from lomara.security.identity import Identity
-from lomara.security.profile import Profile
+from lomara.security.profile import PROFILE_FILE_NAME, Profile, load_profile
 
 logger = logging.getLogger(__name__)
 
@@ -34,24 +35,38 @@ _RENEWAL_RETRY_SECONDS = 60.0
 _COORDINATOR_CHECK_SECONDS = 600.0
 
 
-async def enrol_box(
-    directory: Path, token_text: str, box_name: str, proxy: str | None, egress_log: EgressLog
-) -> None:
-    """Exchange a site token for a certificate, and save the box's profile in `directory`."""
+async def load_or_enrol(
+    directory: Path,
+    token_text: str | None,
+    role: Literal["box", "gateway"],
+    name: str,
+    proxy: str | None,
+    egress_log: EgressLog,
+) -> Profile:
+    """Return the profile in `directory`. Without one, exchange a site token for a certificate."""
+    if (directory / PROFILE_FILE_NAME).exists():
+        return load_profile(directory)
+    if token_text is None:
+        raise LomaraError(
+            "unauthenticated",
+            f"{directory} has no identity: pass a site token with --token or LOMARA_TOKEN",
+        )
     token = decode_site_token(token_text)
-    validate_identity(Identity("box", box_name, token.site))
+    validate_identity(Identity(role, name, token.site))
+    coordinators = (role == "gateway" and token.shared_addresses) or tuple(token.coordinators)
     credentials = Credentials(directory)
     directory.mkdir(mode=0o700, exist_ok=True)
     write_file_atomically(credentials.authority_path, token.authority.encode())
     key = create_private_key()
-    request = api.EnrolRequest(token.secret, box_name, create_signing_request(key))
-    egress_log.record("enrolment", box=box_name, certificate_request=request.certificate_request)
+    request = api.EnrolRequest(token.secret, name, create_signing_request(key), role)
+    egress_log.record("enrolment", box=name, certificate_request=request.certificate_request)
     context = create_anonymous_context(credentials.authority_path)
-    async with Connector(token.coordinators, context, proxy=proxy) as connector:
+    async with Connector(coordinators, context, proxy=proxy) as connector:
         issued = await connector.send_request(routes.ENROL_BOX, request)
     credentials.save(token.authority, issued.certificate, key)
-    Profile(credentials, tuple(token.coordinators)).save()
-    logger.info("enrolled", extra={"box": box_name, "site": token.site, "serial": issued.serial})
+    Profile(credentials, coordinators).save()
+    logger.info("enrolled", extra={role: name, "site": token.site, "serial": issued.serial})
+    return load_profile(directory)
 
 
 async def maintain_certificate(

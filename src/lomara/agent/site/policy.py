@@ -85,6 +85,7 @@ class Policy(_Table):
     privacy: PrivacyRules | None = None
     state_directory: str = "lomara-agent"
     proxy: str | None = None
+    require_gateway: bool = False  # Without a live gateway of its site, the box stays idle.
     format_version: Literal[1] = 1
 
     def __post_init__(self) -> None:

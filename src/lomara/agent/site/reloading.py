@@ -47,6 +47,7 @@ def _apply_policy(policy: Policy | str, site: SiteHost, box: Box) -> None:
     if isinstance(policy, Policy) and policy != site.policy:
         old_policy = site.policy
         site.apply_policy(policy)
+        box.require_gateway(policy.require_gateway)
         box.abandon_leases(
             lambda grant: policy.select_rules(grant) != old_policy.select_rules(grant)
         )

@@ -8,12 +8,12 @@ from pathlib import Path
 from lomara.agent.connector import Connector
 from lomara.agent.site.egress import EgressLog
 from lomara.agent.site.host import SiteHost
-from lomara.agent.site.identity import enrol_box, follow_coordinators, maintain_certificate
+from lomara.agent.site.identity import follow_coordinators, load_or_enrol, maintain_certificate
 from lomara.agent.site.policy import Policy
 from lomara.agent.site.reloading import follow_policy
 from lomara.agent.site.storage import StateDirectory
 from lomara.protocol.errors import LomaraError
-from lomara.security.profile import PROFILE_FILE_NAME, Profile, load_profile
+from lomara.security.profile import Profile
 
 # A box joins without the trainers that take longer to import, and offers them later.
 _START_TIMEOUT_SECONDS = 15.0
@@ -40,15 +40,10 @@ async def open_site(policy: Policy) -> AsyncIterator[SiteHost]:
 async def run_agent(policy_path: Path, policy: Policy, token: str | None, box_name: str) -> None:
     """Serve leases until cancelled. A box without an identity first enrols as box_name."""
     async with open_site(policy) as site:
-        directory = site.state.identity_directory
-        if not (directory / PROFILE_FILE_NAME).exists():
-            if token is None:
-                raise LomaraError(
-                    "unauthenticated",
-                    f"{directory} has no identity: pass a site token with --token or LOMARA_TOKEN",
-                )
-            await enrol_box(directory, token, box_name, policy.proxy, site.egress_log)
-        await _serve_leases(site, load_profile(directory), policy_path)
+        profile = await load_or_enrol(
+            site.state.identity_directory, token, "box", box_name, policy.proxy, site.egress_log
+        )
+        await _serve_leases(site, profile, policy_path)
 
 
 async def _serve_leases(site: SiteHost, profile: Profile, policy_path: Path) -> None:

@@ -1,8 +1,6 @@
 """The agent's state directory."""
 
 import contextlib
-import fcntl
-import os
 import shutil
 import tempfile
 import time
@@ -18,7 +16,7 @@ from lomara.protocol.box import Grant
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.identifiers import FIRST_HISTORY_ID, get_submission_wall_time
 from lomara.protocol.tensors import compute_digest
-from lomara.runtime.files import write_file_atomically
+from lomara.runtime.files import lock_directory, write_file_atomically
 
 _RECORD_FILE_NAME = "lease.json"
 _TASK_RECORD_FILE_NAME = ".lomara-task.json"
@@ -100,17 +98,10 @@ class StateDirectory:
 
     @contextlib.contextmanager
     def lock(self) -> Iterator[None]:
-        descriptor = os.open(self.path, os.O_RDONLY)
-        try:
-            try:
-                fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            except BlockingIOError:
-                raise LomaraError("conflict", f"another agent is using {self.path}") from None
+        with lock_directory(self.path, "agent"):
             shutil.rmtree(self.exchange_directory, ignore_errors=True)
             self.exchange_directory.mkdir(mode=0o700, exist_ok=True)
             yield
-        finally:
-            os.close(descriptor)
 
     def list_private_paths(self) -> list[Path]:
         """Return what no sandbox may see as a whole."""

@@ -1,0 +1,50 @@
+"""The checks that a gateway's sum passes before it is stored."""
+
+import math
+from collections.abc import Sequence
+
+import numpy as np
+
+from lomara.aggregation.blocks import get_sum_layout, plan_blocks
+from lomara.aggregation.integers import list_integer_tensors
+from lomara.aggregation.validation import MAX_INTEGER_DELTA, compute_digest_and_norm
+from lomara.protocol.errors import LomaraError
+from lomara.protocol.link import Update
+from lomara.protocol.tensors import Buffer, Layout
+from lomara.protocol.tensors.layout import view_components
+from lomara.protocol.values import IntegerChanges
+
+# Norms are accumulated in float32 blocks, in which the squares of tiny values underflow.
+_RELATIVE_TOLERANCE = 1e-3
+_ABSOLUTE_TOLERANCE = 1e-15
+
+
+def validate_sum(
+    total: Buffer, model_layout: Layout, expected_digest: str, updates: Sequence[Update]
+) -> None:
+    """Check that `total` is a finite sum that updates with these weights and sizes can give.
+
+    `total` has the size of the model's sum. Raises "corrupt" for a wrong digest, else "invalid".
+    """
+    layout = get_sum_layout(model_layout)
+    digest, norm = compute_digest_and_norm(total, plan_blocks(model_layout, layout))
+    if digest != expected_digest:
+        raise LomaraError("corrupt", f"the sum's digest {digest} differs from the declared one")
+    if bytes(total[: len(layout.header)]) != layout.header:
+        raise LomaraError("invalid", "the sum does not have the model's tensors")
+    max_norm = math.fsum(item.weight * (item.norm + _ABSOLUTE_TOLERANCE) for item in updates)
+    if not norm <= max_norm * (1 + _RELATIVE_TOLERANCE):
+        raise LomaraError(
+            "invalid", f"the sum's norm {norm:.6g} exceeds the {max_norm:.6g} of its members"
+        )
+    changes = [(item.weight, item.integer_changes or IntegerChanges(0, 0)) for item in updates]
+    for name in list_integer_tensors(model_layout):
+        values = view_components(total, layout.tensors[name])
+        max_change = math.fsum(
+            weight * min(item.counter if values.size == 1 else item.table, MAX_INTEGER_DELTA)
+            for weight, item in changes
+        )
+        if not np.abs(values).max() <= max_change * (1 + _RELATIVE_TOLERANCE):
+            raise LomaraError(
+                "invalid", f"the sum changes integer tensor {name!r} by more than its members"
+            )

@@ -1,0 +1,98 @@
+"""Receiving a gateway's sum: the cluster checks it against its members before it stores it."""
+
+from lomara.aggregation import get_sum_layout
+from lomara.aggregation.sum_validation import validate_sum
+from lomara.aggregation.validation import MAX_UPDATE_NORM
+from lomara.aggregator.access import Peer
+from lomara.aggregator.context import SUM_MEMORY_SHARE, WorkerContext
+from lomara.aggregator.sums import ReplicatedSumStore
+from lomara.aggregator.tickets import Ticket
+from lomara.aggregator.uploads import check_declared_values, create_update
+from lomara.core.outliers import partition_updates
+from lomara.protocol.errors import LomaraError
+from lomara.protocol.link import SumStored, Update
+from lomara.protocol.tensors import Layout
+from lomara.runtime.concurrency import ByteLimiter
+from lomara.storage.spool import Slot, Spool
+from lomara.transport.connection import Connection
+from lomara.transport.messages import Continue, PutSum, SumAccepted
+from lomara.transport.server import send_pending_frames
+
+# A mean of norms that are each within a bound can exceed it by this relative rounding error.
+_NORM_TOLERANCE = 1e-9
+
+
+class GatewaySumReceiver:
+    """The reply is a signed report, which the gateway sends on its own link to the leader."""
+
+    def __init__(self, context: WorkerContext, spool: Spool) -> None:
+        self._context = context
+        self._spool = spool
+        self._store = ReplicatedSumStore(context)
+        self._limiter = ByteLimiter(context.get_memory_share(SUM_MEMORY_SHARE))
+
+    async def handle_request(self, connection: Connection, peer: Peer, request: PutSum) -> None:
+        context = self._context
+        context.link.check_quorum()
+        tickets = [context.decode_ticket(member.ticket) for member in request.members]
+        updates = self._check_members(peer, tickets, request)
+        with send_pending_frames(connection):
+            layout = await context.load_layout(tickets[0])
+            if context.load.is_congested:
+                await context.load.wait_for_admission(is_upload=True)
+        if request.size != (size := get_sum_layout(layout).size):
+            raise LomaraError("invalid", f"the sum has {request.size} bytes; expected {size}")
+        slot = self._spool.allocate(size)
+        if slot is None:
+            raise LomaraError("overloaded", f"the spool has no space for {size} bytes")
+        try:
+            connection.send_header(Continue(0))
+            await slot.receive(
+                connection, lambda part: context.load.record_bytes(len(part), is_upload=True)
+            )
+            with send_pending_frames(connection):
+                report = await self._store_sum(slot, layout, request.digest, tickets, updates)
+        finally:
+            slot.release()
+        report.signature = context.signer.sign_sum(report)
+        connection.send_header(SumAccepted(report))
+
+    def _check_members(self, peer: Peer, tickets: list[Ticket], request: PutSum) -> list[Update]:
+        """Apply the checks of an upload's header to each member."""
+        updates = []
+        for ticket, member in zip(tickets, request.members, strict=True):
+            self._context.access.check_gateway(peer, ticket.site)
+            check_declared_values(ticket, member)
+            if ticket.sum_key != tickets[0].sum_key:
+                raise LomaraError("invalid", "the members of the sum have different base models")
+            if member.norm > (limit := min(ticket.max_update_norm, MAX_UPDATE_NORM)) * (
+                1 + _NORM_TOLERANCE
+            ):
+                raise LomaraError(
+                    "invalid",
+                    f"a member's norm {member.norm:.6g} exceeds max_update_norm={limit:.6g}",
+                )
+            updates.append(create_update(ticket, member, member.norm, member.integer_changes))
+        if len({update.lease for update in updates}) < len(updates):
+            raise LomaraError("invalid", "the sum lists a lease twice")
+        # The leader judges whether a sum is an outlier by its smallest member.
+        if len(partition_updates(updates)) > 1:
+            raise LomaraError("invalid", "the members of the sum differ too much in size")
+        return updates
+
+    async def _store_sum(
+        self, slot: Slot, layout: Layout, digest: str, tickets: list[Ticket], updates: list[Update]
+    ) -> SumStored:
+        context = self._context
+
+        def load_sum(total: memoryview) -> None:
+            total[:] = slot.map_data()
+            validate_sum(total, layout, digest, updates)
+
+        async with self._limiter.reserve(slot.size, context.load.measure_commit_wait):
+            total = context.buffers.allocate(slot.size)
+            try:
+                await context.compute_threads.run(load_sum, total)
+            except OSError as error:
+                raise LomaraError("unavailable", f"cannot read the spool: {error}") from error
+            return await self._store.store_sum(total, tickets, updates)

@@ -1,0 +1,55 @@
+"""`lomara gateway` and `lomara gateways`."""
+
+import socket
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from lomara.cli.options import JsonOption, ProfileOption
+from lomara.cli.output import create_client, format_size, print_json, print_table
+
+
+def start_gateway(
+    policy: Annotated[
+        Path | None, typer.Argument(help="The gateway's policy file. Default: every default.")
+    ] = None,
+    token: Annotated[
+        str | None,
+        typer.Option(envvar="LOMARA_TOKEN", help="A site token. Needed on the first start only."),
+    ] = None,
+    name: Annotated[
+        str | None, typer.Option(help="The name to enrol under. Default: HOST_NAME-gateway.")
+    ] = None,
+) -> None:
+    """Run a site's gateway, which serves the site's boxes and sends only their sums onward."""
+    from lomara.gateway.policy import load_gateway_policy
+    from lomara.gateway.service import run_gateway
+    from lomara.runtime.process import run_process
+
+    gateway_policy = load_gateway_policy(policy)
+    gateway_name = name or f"{socket.gethostname()[:56]}-gateway"
+    run_process("gateway", lambda: run_gateway(gateway_policy, token, gateway_name))
+
+
+def list_gateways(profile: ProfileOption = None, as_json: JsonOption = False) -> None:
+    """List the gateways with their boxes and load."""
+    gateways = create_client(profile).list_gateways()
+    if as_json:
+        print_json(gateways)
+        return
+    print_table(
+        ("site", "gateway", "workers", "boxes", "load", "spool in use", "min_sum_size"),
+        [
+            (
+                gateway.site,
+                gateway.name,
+                gateway.worker_count or "offline",
+                gateway.box_count,
+                f"{gateway.load:.0%}",
+                f"{format_size(gateway.reserved_bytes)} of {format_size(gateway.spool_bytes)}",
+                gateway.min_sum_size or "",
+            )
+            for gateway in gateways
+        ],
+    )

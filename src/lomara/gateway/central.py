@@ -1,0 +1,133 @@
+"""A gateway's transfers with the cluster's own workers: models in, and sums out."""
+
+import math
+import ssl
+from collections.abc import Awaitable, Callable, Sequence
+from typing import TypeVar
+
+from lomara.aggregator.tickets import Ticket
+from lomara.protocol.errors import RETRYABLE_CODES, LomaraError
+from lomara.protocol.gateways import get_worker_protocol_name
+from lomara.protocol.link import Directory, SumStored, WorkerInfo
+from lomara.protocol.placement import rank_workers
+from lomara.protocol.tensors import create_hasher
+from lomara.transport.connection import Connection
+from lomara.transport.messages import (
+    AnyReply,
+    Body,
+    Continue,
+    Download,
+    PutSum,
+    Request,
+    SumAccepted,
+)
+from lomara.transport.pool import ConnectionPool, expect_reply, receive_reply
+
+_Result = TypeVar("_Result")
+
+TIMEOUT_SECONDS = 5.0  # Real seconds without progress.
+MAX_IDLE_COUNT = 8
+# A job's sums from all sites go to one worker for each part of this size in its model. Each of
+# those workers then keeps a subtotal in memory.
+MODEL_BYTES_PER_WORKER = 25e6
+
+
+class CentralClient:
+    def __init__(
+        self,
+        name: str,
+        create_ssl_context: Callable[[], ssl.SSLContext],
+        proxy: str | None,
+        get_directory: Callable[[], Directory],
+    ) -> None:
+        self._name = name
+        self._create_ssl_context = create_ssl_context
+        self._proxy = proxy
+        self._get_directory = get_directory
+        self._pools: dict[int, ConnectionPool] = {}  # By worker index, which ALPN carries.
+
+    def close(self) -> None:
+        for pool in self._pools.values():
+            pool.close()
+
+    async def fetch_model(self, ticket: Ticket, destination: memoryview) -> None:
+        """A lease's ticket is the gateway's only right to a model. Raise "unavailable"."""
+        offset, hasher = 0, create_hasher()
+
+        def consume_part(part: memoryview) -> None:
+            nonlocal offset
+            offset += len(part)
+            hasher.update(part)
+
+        async def receive_model(connection: Connection, reply: AnyReply) -> None:
+            if expect_reply(reply, Body).size != len(destination) - offset:
+                raise ConnectionError("the model's size differs from the ticket's")
+            await connection.receive_into(destination[offset:], consume_part)
+
+        workers = self._rank_workers(f"{self._name} {ticket.model.id}")
+        workers.sort(key=lambda worker: worker.node not in ticket.model.nodes)
+        try:
+            await self._send_request(workers, lambda: Download(ticket.text, offset), receive_model)
+        except LomaraError as error:
+            # Other boxes wait for this fetch, and their own tickets may be accepted.
+            raise LomaraError("unavailable", f"cannot fetch the model: {error.message}") from error
+        if hasher.hexdigest() != ticket.model.digest:
+            raise LomaraError("unavailable", f"the fetched model has digest {hasher.hexdigest()}")
+
+    async def put_sum(self, job: str, request: PutSum, total: memoryview) -> SumStored:
+        """Return the signed report, once the sum is fsynced on f+1 nodes."""
+
+        async def send_sum(connection: Connection, reply: AnyReply) -> SumStored:
+            expect_reply(reply, Continue)
+            await connection.send_body(total)
+            return expect_reply(await receive_reply(connection), SumAccepted).report
+
+        workers = self._rank_workers(job)
+        width = math.ceil(request.size / MODEL_BYTES_PER_WORKER)
+        preferred = {worker.name: worker for worker in workers[:width]}
+        workers[:width] = [preferred[name] for name in rank_workers(self._name, preferred)]
+        return await self._send_request(workers, lambda: request, send_sum)
+
+    def _rank_workers(self, key: str) -> list[WorkerInfo]:
+        directory = self._get_directory()
+        workers = {worker.name: worker for worker in directory.workers}
+        ranked = (workers[name] for name in rank_workers(key, workers))
+        return sorted(ranked, key=lambda worker: worker.node in directory.draining_nodes)
+
+    async def _send_request(
+        self,
+        workers: Sequence[WorkerInfo],
+        create_request: Callable[[], Request],
+        finish: Callable[[Connection, AnyReply], Awaitable[_Result]],
+    ) -> _Result:
+        """Try one worker of each node in turn, because a node's workers fail together."""
+        problem, failed_nodes = "no worker is live", set()
+        for worker in workers:
+            if worker.node in failed_nodes:
+                continue
+            pool = self._get_pool(int(worker.name.rpartition("/")[2]))
+            address = worker.shared_address or worker.bulk_address
+            try:
+                connection, reply = await pool.send_request(address, create_request())
+                with pool.use(connection):
+                    return await finish(connection, reply)
+            except OSError as error:
+                problem = f"{address}: {error!r}"
+                failed_nodes.add(worker.node)
+            except LomaraError as error:
+                if error.code not in RETRYABLE_CODES:
+                    raise
+                problem = f"{address}: {error.message}"
+        raise LomaraError("unavailable", problem)
+
+    def _get_pool(self, worker_index: int) -> ConnectionPool:
+        if worker_index not in self._pools:
+            context = self._create_ssl_context()
+            context.set_alpn_protocols([get_worker_protocol_name(worker_index)])
+            self._pools[worker_index] = ConnectionPool(
+                context,
+                timeout_seconds=TIMEOUT_SECONDS,
+                max_idle_count=MAX_IDLE_COUNT,
+                proxy=self._proxy,
+            )
+        return self._pools[worker_index]

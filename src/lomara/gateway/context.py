@@ -1,0 +1,87 @@
+"""What the parts of a gateway's worker share, and the reports that may leave the site."""
+
+from collections.abc import Callable
+
+from lomara.aggregator.access import AccessPolicy
+from lomara.aggregator.context import IngestContext
+from lomara.aggregator.link import LinkListener, LinkSettings
+from lomara.aggregator.tickets import Ticket, decode_site_ticket
+from lomara.gateway.central import CentralClient
+from lomara.gateway.models import ModelCache
+from lomara.gateway.policy import GatewayDirectory, GatewayPolicy
+from lomara.gateway.privacy import EvaluationPool
+from lomara.protocol import link
+from lomara.protocol.box import Evaluation, Resolve
+from lomara.protocol.gateway_api import GatewaySettings
+from lomara.protocol.gateways import get_gateway_node_name
+from lomara.security.profile import load_profile
+from lomara.storage.memory_cache import MemoryCache
+
+# Shares of the memory budget. A sum stays in memory while it crosses the wide-area link.
+UPLOAD_MEMORY_SHARE = 0.2
+CACHE_MEMORY_SHARE = 0.3
+SUM_MEMORY_SHARE = 0.3
+
+
+class GatewayContext(IngestContext):
+    def __init__(
+        self,
+        policy: GatewayPolicy,
+        directory: GatewayDirectory,
+        settings: GatewaySettings,
+        listener: LinkListener,
+    ) -> None:
+        credentials = directory.credentials
+        identity = credentials.load_identity()
+        node = get_gateway_node_name(identity.scope, identity.name)
+        link_settings = LinkSettings(
+            node,
+            settings.time_scale,
+            credentials.create_client_context(),
+            lambda: load_profile(credentials.directory).coordinators,
+            policy.proxy,
+        )
+        access = AccessPolicy(insecure=False, site=identity.scope)
+        super().__init__(link_settings, listener, access, policy.memory_budget_mb * 1_000_000)
+        self.policy = policy
+        self.site = identity.scope
+        self.central = CentralClient(
+            node, credentials.create_client_context, policy.proxy, lambda: self.directory
+        )
+        self.memory_cache = MemoryCache(self.get_memory_share(CACHE_MEMORY_SHARE), self.buffers)
+        self.models = ModelCache(
+            directory.model_directory, self.buffers, self.memory_cache, self.central
+        )
+        self.evaluations = EvaluationPool(policy.min_sum_size)
+        self.is_update_held: Callable[[str], bool] = lambda lease_id: False
+        self._ticket_key = settings.ticket_key
+
+    def decode_ticket(self, text: str) -> Ticket:
+        ticket = decode_site_ticket(self._ticket_key, text)
+        seconds = ticket.deadline - self.link.get_cluster_time() + self.policy.hold_seconds
+        if self.link.has_quorum:
+            self.models.retain_model(ticket.model.id, seconds / self.time_scale)
+        return ticket
+
+    def issue_ticket(self, ticket: Ticket, order: link.LeaseOrder) -> str:
+        if order.evaluate and self.policy.min_sum_size > 1:
+            self.evaluations.expect_evaluation(ticket.lease, ticket.model.id, ticket.deadline)
+        return order.ticket
+
+    async def load_model(self, ticket: Ticket) -> memoryview:
+        return await self.models.load_model(ticket)
+
+    def send_report(self, report: link.Report) -> None:
+        """Withhold what would abandon a held update, and what min_sum_size forbids."""
+        if isinstance(report, link.BoxSent):
+            message = report.message
+            if isinstance(message, Resolve) and self.is_update_held(message.lease):
+                return
+            if isinstance(message, Evaluation) and self.policy.min_sum_size > 1:
+                if (pooled := self.evaluations.add_evaluation(message)) is None:
+                    return
+                report = link.BoxSent(pooled)
+        elif isinstance(report, link.UpdateRejected) and self.policy.min_sum_size > 1:
+            message_text = "the site's gateway rejected the update; its box's log has the reason"
+            report = link.UpdateRejected(report.lease, report.code, message_text)
+        super().send_report(report)

@@ -1,0 +1,90 @@
+"""The updates that a gateway holds, on disk, so that it sends them after a restart.
+
+Nothing here is acknowledged, so only the members of a sum are fsynced: a damaged update fails its
+digest and is dropped.
+"""
+
+import logging
+from collections.abc import Collection
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from lomara.protocol.tensors import compute_digest
+from lomara.runtime.files import write_file_atomically
+from lomara.storage.spool import Slot
+from lomara.transport.messages import Upload
+
+logger = logging.getLogger(__name__)
+
+_RECORD_SUFFIX = ".json"
+_DATA_SUFFIX = ".update"
+_MEMBERS_SUFFIX = ".members"
+
+
+class _UpdateRecord(msgspec.Struct):
+    format_version: Literal[1]
+    lease: str
+    upload: Upload
+
+
+class _MembersRecord(msgspec.Struct):
+    format_version: Literal[1]
+    leases: list[str]
+
+
+class HeldUpdates:
+    """One worker's directory. Every method blocks, and may raise OSError."""
+
+    def __init__(self, directory: Path) -> None:
+        directory.mkdir(parents=True, exist_ok=True)
+        self._directory = directory
+
+    def save_update(self, lease_id: str, upload: Upload, slot: Slot) -> None:
+        self.delete_update(lease_id)
+        slot.save(self._get_path(lease_id, _DATA_SUFFIX))
+        record = msgspec.json.encode(_UpdateRecord(1, lease_id, upload))
+        self._get_path(lease_id, _RECORD_SUFFIX).write_bytes(record)
+
+    def delete_update(self, lease_id: str) -> None:
+        for suffix in (_RECORD_SUFFIX, _DATA_SUFFIX):
+            self._get_path(lease_id, suffix).unlink(missing_ok=True)
+
+    def save_members(self, sum_id: str, lease_ids: Collection[str]) -> None:
+        record = msgspec.json.encode(_MembersRecord(1, sorted(lease_ids)))
+        write_file_atomically(self._get_path(sum_id, _MEMBERS_SUFFIX), record)
+
+    def delete_members(self, sum_id: str) -> None:
+        self._get_path(sum_id, _MEMBERS_SUFFIX).unlink(missing_ok=True)
+
+    def load(self) -> tuple[dict[str, tuple[Upload, Path]], list[list[str]]]:
+        """Return the updates by lease ID, and the members of the sums that may have been sent.
+
+        Every other file is deleted. So are all updates if a sum's members cannot be read.
+        """
+        updates, groups, used_paths = {}, [], set()
+        for path in self._directory.glob(f"*{_RECORD_SUFFIX}"):
+            data_path = path.with_suffix(_DATA_SUFFIX)
+            try:
+                record = msgspec.json.decode(path.read_bytes(), type=_UpdateRecord)
+                if data_path.stat().st_size >= record.upload.size:
+                    updates[record.lease] = (record.upload, data_path)
+                    used_paths |= {path, data_path}
+            except (OSError, msgspec.DecodeError) as error:
+                logger.warning("dropping the held update %s: %s", path.name, error)
+        try:
+            for path in self._directory.glob(f"*{_MEMBERS_SUFFIX}"):
+                lease_ids = msgspec.json.decode(path.read_bytes(), type=_MembersRecord).leases
+                if updates.keys() & lease_ids:
+                    groups.append(lease_ids)
+                    used_paths.add(path)
+        except (OSError, msgspec.DecodeError) as error:
+            logger.warning("dropping every held update, whose sums are unknown: %s", error)
+            updates, groups, used_paths = {}, [], set()
+        for path in set(self._directory.iterdir()) - used_paths:
+            path.unlink()
+        return updates, groups
+
+    def _get_path(self, key: str, suffix: str) -> Path:
+        return self._directory / (compute_digest(key.encode()) + suffix)

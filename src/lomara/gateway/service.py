@@ -1,0 +1,83 @@
+"""The parent process of a gateway: enrols it, runs its workers and renews its certificate."""
+
+import asyncio
+import contextlib
+import logging
+import os
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from lomara.agent.connector import Connector
+from lomara.agent.site.egress import EgressLog
+from lomara.agent.site.identity import follow_coordinators, load_or_enrol, maintain_certificate
+from lomara.gateway.policy import GatewayDirectory, GatewayPolicy, find_source_host
+from lomara.gateway.worker import fetch_settings
+from lomara.protocol.errors import LomaraError
+from lomara.runtime.children import stop_children
+from lomara.runtime.files import lock_directory
+from lomara.runtime.services import Service
+from lomara.runtime.toml import save_toml
+from lomara.transport.listener import find_listen_error
+
+logger = logging.getLogger(__name__)
+
+STOP_TIMEOUT_SECONDS = 3.0
+
+
+async def run_gateway(policy: GatewayPolicy, token: str | None, name: str) -> None:
+    """Serve until cancelled. A gateway without an identity first enrols as `name`."""
+    directory = GatewayDirectory(Path(policy.state_directory))
+    directory.path.mkdir(mode=0o700, parents=True, exist_ok=True)
+    credentials = directory.credentials
+    with (
+        lock_directory(directory.path, "gateway"),
+        contextlib.closing(EgressLog(directory.get_egress_log_path("main"))) as egress_log,
+    ):
+        profile = await load_or_enrol(
+            credentials.directory, token, "gateway", name, policy.proxy, egress_log
+        )
+        host = policy.host or await asyncio.to_thread(
+            find_source_host, policy, profile.coordinators[0]
+        )
+        policy = replace(policy, host=host, listen_host=policy.listen_host or host)
+        if listen_error := find_listen_error(policy.listen_host or host, policy.ports):
+            raise LomaraError("conflict", f"{listen_error}; see `base_port` and `listen_host`")
+        await fetch_settings(policy, directory)  # A refusal ends the gateway with its cause.
+        save_toml(directory.effective_policy_path, policy)
+        _reassign_held_updates(directory, policy.worker_count)
+        workers = [
+            Service("lomara.gateway.worker", directory.path, index)
+            for index in range(policy.worker_count)
+        ]
+        site = credentials.load_identity().scope
+        logger.info("started", extra={"site": site, "host": host, "ports": list(policy.ports)})
+
+        def restart_workers() -> None:
+            for worker in workers:
+                worker.process.terminate()
+
+        context = credentials.create_client_context()
+        try:
+            async with (
+                Connector(profile.coordinators, context, proxy=policy.proxy) as connector,
+                asyncio.TaskGroup() as group,
+            ):
+                for worker in workers:
+                    group.create_task(worker.keep_running())
+                group.create_task(follow_coordinators(profile, connector))
+                group.create_task(
+                    maintain_certificate(credentials, connector, egress_log, restart_workers)
+                )
+        finally:
+            await stop_children([worker.process for worker in workers], STOP_TIMEOUT_SECONDS)
+
+
+def _reassign_held_updates(directory: GatewayDirectory, worker_count: int) -> None:
+    """Give the first worker what is held by those that a smaller worker_count has removed."""
+    kept = [directory.get_held_directory(index) for index in range(worker_count)]
+    kept[0].mkdir(parents=True, exist_ok=True)
+    for removed in set(kept[0].parent.iterdir()) - set(kept):
+        for path in removed.iterdir():
+            os.replace(path, kept[0] / path.name)
+        removed.rmdir()

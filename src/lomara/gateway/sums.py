@@ -1,0 +1,198 @@
+"""A gateway's sums: held on disk, agreed on with the leader, and stored by the cluster."""
+
+import asyncio
+import contextlib
+import logging
+import time
+from collections.abc import Sequence
+
+import msgspec
+
+from lomara.agent.site.egress import EgressLog
+from lomara.aggregator.commit import Batch, SumCommitter
+from lomara.aggregator.sums import SumWriter, UnusableUpdatesError
+from lomara.aggregator.tickets import SumKey, Ticket
+from lomara.gateway.context import SUM_MEMORY_SHARE, GatewayContext
+from lomara.gateway.flush import GatewayFlushRule
+from lomara.gateway.held import HeldUpdates
+from lomara.gateway.privacy import SumGroups, compute_sum_id, pool_updates
+from lomara.protocol import link
+from lomara.protocol.box import Receipt, Rejection
+from lomara.protocol.errors import RETRYABLE_CODES, LomaraError
+from lomara.protocol.gateways import MAX_SUM_SIZE
+from lomara.protocol.tensors import Layout, compute_digest
+from lomara.runtime.concurrency import ThreadPool
+from lomara.storage.spool import Slot
+from lomara.transport.messages import MAX_HEADER_BYTES, PutSum, SumMember, Upload
+
+logger = logging.getLogger(__name__)
+
+_DISK_THREAD_COUNT = 4
+_HEADER_FRACTION = 0.75  # Pooled values can take more digits than a member's own.
+
+
+def _describe_member(ticket: Ticket, update: link.Update) -> SumMember:
+    return SumMember(
+        ticket.text,
+        update.sample_count,
+        update.norm,
+        update.scalars,
+        update.affinity,
+        update.integer_changes,
+    )
+
+
+class CentralSumStore:
+    """Stores a sum by sending it to one of the cluster's own workers."""
+
+    def __init__(self, context: GatewayContext, egress_log: EgressLog) -> None:
+        self._context = context
+        self._egress_log = egress_log
+
+    async def store_sum(
+        self, total: memoryview, tickets: Sequence[Ticket], updates: list[link.Update]
+    ) -> link.SumStored:
+        context = self._context
+        if context.policy.min_sum_size > 1:
+            updates = pool_updates(updates)
+        digest = await context.compute_threads.run(compute_digest, total)
+        lease_ids = [update.lease for update in updates]
+        self._egress_log.record(
+            "sum", tasks=tickets[0].tasks, leases=lease_ids, size=len(total), digest=digest
+        )
+        request = PutSum(len(total), digest, list(map(_describe_member, tickets, updates)))
+        try:
+            return await context.central.put_sum(tickets[0].job, request, total)
+        except LomaraError as error:
+            if error.code in RETRYABLE_CODES:
+                raise
+            for lease_id in lease_ids:
+                message = f"the cluster refused the gateway's sum: {error.message}"
+                context.link.send_report(link.UpdateRejected(lease_id, error.code, message))
+            raise UnusableUpdatesError(lease_ids, error.message) from error
+
+
+class GatewaySumWriter(SumWriter):
+    def __init__(self, context: GatewayContext, held: HeldUpdates, egress_log: EgressLog) -> None:
+        policy = context.policy
+        self._gateway_rule = GatewayFlushRule(context.site, context.time_scale, policy.hold_seconds)
+        super().__init__(
+            context,
+            self._gateway_rule,
+            CentralSumStore(context, egress_log),
+            SumCommitter(MAX_SUM_SIZE, self._partition_updates),
+            context.get_memory_share(SUM_MEMORY_SHARE),
+        )
+        self.groups = SumGroups(policy.min_sum_size)
+        self._min_sum_size = policy.min_sum_size
+        self._held = held
+        self._threads = ThreadPool("held", _DISK_THREAD_COUNT)
+        self._has_deadlines = asyncio.Event()
+        self._held_lease_ids: set[str] = set()
+        self._reservations: dict[str, tuple[link.ReserveMembers, asyncio.Future[list[str]]]] = {}
+        context.is_update_held = self._held_lease_ids.__contains__
+
+    def close(self) -> None:
+        self._threads.close()
+
+    def expect_restored_update(self, ticket: Ticket) -> None:
+        self._held_lease_ids.add(ticket.lease)
+        self.expect_update(ticket)
+
+    def forget_restored_update(self, lease_id: str, _: object) -> None:
+        """Call once it has an outcome, which comes without a commit if its file is damaged."""
+        self._held_lease_ids.discard(lease_id)
+        self.withdraw_update(lease_id)
+
+    async def commit_update(
+        self, ticket: Ticket, layout: Layout, slot: Slot, digest: str, update: link.Update
+    ) -> Receipt | Rejection | None:
+        """A cancellation leaves the update on disk for the next process."""
+        lease_id = ticket.lease
+        self._held_lease_ids.add(lease_id)
+        upload = Upload(
+            ticket.text, slot.size, digest, update.sample_count, update.scalars, update.affinity
+        )
+        try:
+            await self._threads.run(self._held.save_update, lease_id, upload, slot)
+        except OSError as error:
+            logger.warning("cannot save an update, which a restart would lose: %s", error)
+        await self._has_deadlines.wait()
+        answer = await super().commit_update(ticket, layout, slot, digest, update)
+        self._held_lease_ids.discard(lease_id)
+        with contextlib.suppress(OSError):
+            await self._threads.run(self._held.delete_update, lease_id)
+            await self._release_group(lease_id, is_acknowledged=isinstance(answer, Receipt))
+        return answer
+
+    def set_deadlines(self, order: link.RoundDeadlines) -> None:
+        self._gateway_rule.deadlines = order.deadlines
+        self._has_deadlines.set()
+        self.review_updates()
+
+    def review_updates(self) -> None:
+        """Follow the rounds' deadlines, and give up the updates that no round accepts any more."""
+        context = self._context
+        now, tickets = context.link.get_cluster_time(), {}
+        for lease_id, member in list(self._members.items()):
+            if self._rule.is_abandoned(member.ticket, now):
+                self.withdraw_update(lease_id)
+            else:
+                tickets[member.ticket.sum_key] = member.ticket
+        for key, ticket in tickets.items():
+            seconds = self._rule.get_hold_seconds(ticket, now, 0) / context.time_scale
+            self._committer.advance_flush_time(key, time.monotonic() + seconds)
+            self._start_batches(key)
+
+    def record_reservation(self, order: link.MembersReserved) -> None:
+        if order.sum_id in self._reservations:
+            self._reservations.pop(order.sum_id)[1].set_result(order.excluded)
+
+    def repeat_reports(self) -> None:
+        super().repeat_reports()
+        for report, _ in self._reservations.values():
+            self._context.link.send_report(report)
+
+    def _partition_updates(self, updates: Sequence[link.Update]) -> list[list[link.Update]]:
+        members = (_describe_member(self._members[item.lease].ticket, item) for item in updates)
+        member_bytes = max(len(msgspec.json.encode(member)) for member in members)
+        max_size = max(1, int(_HEADER_FRACTION * MAX_HEADER_BYTES / member_bytes))
+        return self.groups.partition(updates, min(max_size, MAX_SUM_SIZE))
+
+    async def _store_sum(self, batch: Batch[SumKey]) -> link.SumStored:
+        """No byte leaves before the leader has reserved every member."""
+        self._context.link.check_quorum()
+        lease_ids = [update.lease for update in batch.updates]
+        sum_id, is_private = compute_sum_id(lease_ids), self._min_sum_size > 1
+        is_new_group = is_private and lease_ids[0] not in self.groups.fixed
+        if is_new_group:
+            await self._threads.run(self._held.save_members, sum_id, lease_ids)
+            self.groups.fix_members(lease_ids)
+        report = link.ReserveMembers(sum_id, lease_ids, is_exclusive=is_private)
+        reply: asyncio.Future[list[str]] = asyncio.get_running_loop().create_future()
+        self._reservations[sum_id] = (report, reply)
+        self._context.link.send_report(report)
+        if excluded := await asyncio.shield(reply):
+            if is_new_group:  # Nothing of it was sent, so the others can form another sum.
+                await self._threads.run(self._held.delete_members, sum_id)
+                for lease_id in lease_ids:
+                    del self.groups.fixed[lease_id]
+            raise UnusableUpdatesError(excluded, f"the leader excluded {len(excluded)} updates")
+        start_time = time.monotonic()
+        stored = await super()._store_sum(batch)
+        job = self._members[lease_ids[0]].ticket.job
+        self._gateway_rule.record_delivery(job, time.monotonic() - start_time)
+        return stored
+
+    async def _release_group(self, lease_id: str, *, is_acknowledged: bool) -> None:
+        """A sum whose bytes may have left cannot be sent without one of its members."""
+        members = self.groups.fixed.pop(lease_id, None)
+        if members is None:
+            return
+        remaining = self.groups.fixed.keys() & members
+        if not remaining:
+            await self._threads.run(self._held.delete_members, compute_sum_id(members))
+        for other_id in remaining if not is_acknowledged else ():
+            if self.withdraw_update(other_id):
+                message = "its sum lost a member, and min_sum_size forbids sending another"
+                self._context.link.send_report(link.UpdateRejected(other_id, "conflict", message))

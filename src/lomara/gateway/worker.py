@@ -1,0 +1,163 @@
+"""A gateway's worker: `python -m lomara.gateway.worker STATE_DIRECTORY INDEX`."""
+
+import argparse
+import asyncio
+import logging
+from contextlib import AsyncExitStack
+from functools import partial
+from pathlib import Path
+
+from lomara.agent.connector import Connector
+from lomara.agent.site.egress import EgressLog
+from lomara.aggregator.ingest import IngestWorker, ListenSettings
+from lomara.gateway.context import UPLOAD_MEMORY_SHARE, GatewayContext
+from lomara.gateway.held import HeldUpdates
+from lomara.gateway.policy import GatewayDirectory, GatewayPolicy
+from lomara.gateway.sums import GatewaySumWriter
+from lomara.protocol import link, routes
+from lomara.protocol.addresses import format_address
+from lomara.protocol.errors import LomaraError
+from lomara.protocol.gateway_api import GatewaySettings
+from lomara.protocol.gateways import MAX_HOLD_SECONDS, format_gateway_address
+from lomara.runtime.files import write_file_atomically
+from lomara.runtime.process import run_process
+from lomara.runtime.toml import load_toml
+from lomara.security.profile import load_profile
+from lomara.storage.spool import Spool
+
+logger = logging.getLogger(__name__)
+
+_SETTINGS_RETRY_SECONDS = 1.0
+
+
+class GatewayWorker(IngestWorker[GatewayContext, GatewaySumWriter]):
+    def __init__(
+        self,
+        policy: GatewayPolicy,
+        directory: GatewayDirectory,
+        settings: GatewaySettings,
+        index: int,
+    ) -> None:
+        assert policy.host is not None and policy.listen_host is not None
+        context = GatewayContext(policy, directory, settings, self)
+        self._held = HeldUpdates(directory.get_held_directory(index))
+        self._egress_log = EgressLog(directory.get_egress_log_path(f"worker-{index}"))
+        budget_mb = policy.spool_budget_mb
+        spool = Spool(
+            directory.get_spool_directory(index),
+            context.buffers,
+            context.get_memory_share(UPLOAD_MEMORY_SHARE),
+            budget_mb and budget_mb * 1_000_000 // policy.worker_count,
+            policy.worker_count,
+        )
+        ports = policy.ports[2 * index : 2 * index + 2]
+        control_address, bulk_address = (
+            format_gateway_address(context.site, format_address(policy.host, port))
+            for port in ports
+        )
+        info = link.WorkerInfo(
+            name=f"{context.node}/{index}",
+            node=context.node,
+            control_address=control_address,
+            bulk_address=bulk_address,
+            peer_address="",
+            spool_bytes=0,
+            site=context.site,
+            min_sum_size=policy.min_sum_size,
+        )
+        ssl_context = directory.credentials.create_server_context()
+        listen = ListenSettings(policy.listen_host, ports[0], ports[1], ssl_context)
+        sums = GatewaySumWriter(context, self._held, self._egress_log)
+        super().__init__(context, info, listen, spool, sums)
+
+    async def start(self, stack: AsyncExitStack) -> None:
+        context = self._context
+        for close in (
+            self._egress_log.close,
+            self._sums.close,
+            context.models.close,
+            context.central.close,
+        ):
+            stack.callback(close)
+        await self._restore_updates()
+
+    def on_order(self, order: link.Order) -> None:
+        match order:
+            case link.MembersReserved():
+                self._sums.record_reservation(order)
+            case link.RoundDeadlines():
+                self._sums.set_deadlines(order)
+            case link.CheckHeldUpdate(lease_id):
+                if not self._context.is_update_held(lease_id):
+                    self._context.resolver.resolve_lease(lease_id)
+            case _:
+                super().on_order(order)
+
+    async def maintain(self) -> None:
+        context = self._context
+        context.evaluations.forget_expired(context.link.get_cluster_time() - MAX_HOLD_SECONDS)
+        if context.link.has_quorum:
+            self._sums.review_updates()
+            try:
+                await context.models.delete_unused_files()
+            except OSError as error:
+                logger.warning("cannot delete unused models: %s", error)
+
+    async def _restore_updates(self) -> None:
+        """Before the link opens, so that no question about a held update abandons it."""
+        context = self._context
+        updates, groups = await asyncio.to_thread(self._held.load)
+        for lease_ids in groups:
+            self._sums.groups.fix_members(lease_ids)
+        for lease_id, (upload, path) in updates.items():
+            try:
+                ticket = context.decode_ticket(upload.ticket)
+                layout = await context.load_layout(ticket)
+                slot = self._spool.adopt_file(path, upload.size)
+            except (LomaraError, OSError) as error:
+                logger.warning("dropping the held update of %s: %s", lease_id, error)
+                self._held.delete_update(lease_id)
+                continue
+            self._sums.expect_restored_update(ticket)
+            outcome = self._uploads.restore_upload(ticket, upload, layout, slot)
+            outcome.add_done_callback(partial(self._sums.forget_restored_update, lease_id))
+        if updates:
+            logger.info("restored held updates", extra={"update_count": len(updates)})
+
+
+async def fetch_settings(policy: GatewayPolicy, directory: GatewayDirectory) -> GatewaySettings:
+    """Wait for the cluster. A refusal raises LomaraError."""
+    credentials = directory.credentials
+    context = credentials.create_client_context()
+    coordinators = load_profile(credentials.directory).coordinators
+    async with Connector(coordinators, context, proxy=policy.proxy) as connector:
+        while True:
+            try:
+                settings = await connector.send_request(routes.GET_GATEWAY_SETTINGS)
+                break
+            except LomaraError as error:
+                if error.code != "unavailable":
+                    raise
+                logger.warning("waiting for the cluster: %s", error.message)
+                await asyncio.sleep(_SETTINGS_RETRY_SECONDS)
+    write_file_atomically(credentials.client_authority_path, settings.client_authority.encode())
+    return settings
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description="Run one worker of a gateway.")
+    parser.add_argument("state_directory", type=Path)
+    parser.add_argument("index", type=int)
+    arguments = parser.parse_args()
+
+    async def run_worker() -> None:
+        directory = GatewayDirectory(arguments.state_directory)
+        policy = load_toml(directory.effective_policy_path, GatewayPolicy)
+        settings = await fetch_settings(policy, directory)
+        await GatewayWorker(policy, directory, settings, arguments.index).run()
+
+    run_process(f"gateway-{arguments.index}", run_worker)
+
+
+if __name__ == "__main__":
+    main()
