@@ -1,7 +1,6 @@
 import numpy as np
 import pytest
 
-from lomara.aggregator.transfers import MIN_FROZEN_MODEL_BYTES
 from lomara.protocol.tensors import compute_digest, serialize_tensors, view_tensors
 from lomara.simulation.ingest.model import IngestModel
 from lomara.simulation.ingest.run import IngestOptions, run_ingest
@@ -61,9 +60,9 @@ def test_every_version_is_right_through_spool_files_and_a_leader_kill(
     assert (report.updates_per_sum > 1) == group_commit
 
 
-def test_every_version_is_right_when_models_are_sent_without_a_copy() -> None:
+def test_every_version_is_right_without_tls() -> None:
     options = IngestOptions(
-        update_mb=1.5 * MIN_FROZEN_MODEL_BYTES / 1e6,
+        update_mb=5,
         box_count=6,
         seconds=1,
         insecure=True,

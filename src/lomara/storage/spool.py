@@ -44,7 +44,6 @@ class Slot(ABC):
     def __init__(self, size: int) -> None:
         self.size = size
         self.received_bytes = 0
-        self.progress_time = 0.0  # Monotonic, of the last increase of received_bytes.
 
     @abstractmethod
     async def receive(self, connection: Connection, consume: Consumer) -> None:
@@ -70,7 +69,6 @@ class Slot(ABC):
     ) -> None:
         def consume_part(part: memoryview) -> None:
             self.received_bytes += len(part)
-            self.progress_time = time.monotonic()
             consume(part)
 
         await connection.receive_into(buffer, consume_part)
