@@ -102,6 +102,7 @@ class MockFleet:
         self._lease_starts = {}  # Of the running leases, by ID.
         self._slot_counts = {}  # By box name.
         self._free_slot_counts = {}
+        self.egress_bytes = 0
         self.reports = SimpleNamespace(append=self._send_report)
         self.boxes = VirtualFleet(Population(workload), self.timeline, self, self._record_event)
 

@@ -33,7 +33,9 @@ def print_report(report: Report) -> None:
                 soft_wrap=True,
             )
     console.print(
-        f"\n{report.box_count:,} boxes, {report.lease_count:,} leases, "
+        f"\n{report.box_count:,} boxes, "
+        + f"{report.gateway_count:,} gateways, " * bool(report.gateway_count)
+        + f"{report.lease_count:,} leases, "
         f"{report.suspension_count:,} suspensions, "
         f"{report.duration_seconds:g} s; fleet scale {report.fleet_scale:g}, "
         f"size scale {report.size_scale:g}, time scale {report.time_scale:g}",
@@ -44,7 +46,7 @@ def print_report(report: Report) -> None:
     if report.is_broken:
         console.print("A promise is broken: these figures serve only for diagnosis.", style="red")
     for key, value in _format_metrics(report).items():
-        console.print(f"{key:<28}{value}")
+        console.print(f"{key:<31}{value}")
     console.print()
     for name, result in report.promises.items():
         verdict = Text(result.verdict, _VERDICT_STYLES[result.verdict])
@@ -64,6 +66,13 @@ def _format_percentiles(values: Percentiles | None) -> str:
     return f"p50 {values.p50:.2f}, p99 {values.p99:.2f}, max {values.max:.2f}" if values else "-"
 
 
+def _format_traffic(rate: float | None, box_upload_rate: float | None) -> str:
+    text = _format_number(rate, ",.2f")
+    if rate and box_upload_rate and box_upload_rate >= 1.05 * rate:
+        text += f" (1/{box_upload_rate / rate:.1f} of what boxes send)"
+    return text
+
+
 def _format_metrics(report: Report) -> dict[str, str]:
     metrics = {
         "worst_useful_share": _format_number(report.worst_useful_share),
@@ -78,8 +87,18 @@ def _format_metrics(report: Report) -> dict[str, str]:
         "updates_per_second": _format_number(report.updates_per_second, ",.1f"),
         "ingest_mb_per_second": _format_number(report.ingest_mb_per_second, ",.2f"),
         "cpu_ms_per_update": _format_number(report.cpu_ms_per_update, ",.2f"),
+        "box_upload_mb_per_second": _format_number(report.box_upload_mb_per_second, ",.2f"),
+        "box_download_mb_per_second": _format_number(report.box_download_mb_per_second, ",.2f"),
+        "central_ingress_mb_per_second": _format_traffic(
+            report.central_ingress_mb_per_second, report.box_upload_mb_per_second
+        ),
+        "central_egress_mb_per_second": _format_traffic(
+            report.central_egress_mb_per_second, report.box_upload_mb_per_second
+        ),
         "cpu_seconds_per_gb": _format_number(report.cpu_seconds_per_gb, ",.1f"),
         "peak_rss_mb": _format_number(report.peak_rss_mb, ",.0f"),
+        "gateway_cpu_seconds_per_gb": _format_number(report.gateway_cpu_seconds_per_gb, ",.1f"),
+        "gateway_peak_rss_mb": _format_number(report.gateway_peak_rss_mb, ",.0f"),
         "recomputed_version_count": _format_number(report.recomputed_version_count or None, ","),
     }
     return {key: value for key, value in metrics.items() if value != "-"}

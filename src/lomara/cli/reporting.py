@@ -7,7 +7,11 @@ from typing import TYPE_CHECKING, Annotated
 import msgspec
 import typer
 
+from lomara.cli.output import print_warning
+from lomara.protocol.errors import LomaraError
+
 if TYPE_CHECKING:
+    from lomara.simulation.workload import Workload
     from lomara.verification.report import Report
 
 WorkloadArgument = Annotated[
@@ -29,6 +33,31 @@ HistoryOption = Annotated[
 KeepDirectoryOption = Annotated[
     Path | None, typer.Option(help="Keep the nodes' disks and all logs in this directory.")
 ]
+GatewaysOption = Annotated[bool, typer.Option("--gateways", help="Give each site a gateway.")]
+HoldOption = Annotated[
+    float | None,
+    typer.Option("--hold-seconds", help="The gateways' hold_seconds. Default: their policy's."),
+]
+
+
+def choose_hold_seconds(
+    workload: "Workload", has_gateways: bool, hold_seconds: float | None = None
+) -> float | None:
+    """Return the hold time of the run's gateways, or None if it has none."""
+    from lomara.gateway.policy import DEFAULT_HOLD_SECONDS
+    from lomara.protocol.gateways import MAX_HOLD_SECONDS
+
+    if not has_gateways:
+        if hold_seconds is not None:
+            raise LomaraError("invalid", "--hold-seconds needs --gateways")
+        if any(event.is_gateway_fault for event in workload.events):
+            print_warning("Without --gateways, the workload's faults of gateways have no effect.")
+        return None
+    if hold_seconds is not None and not 0 <= hold_seconds <= MAX_HOLD_SECONDS:
+        raise LomaraError(
+            "invalid", f"--hold-seconds must be from 0 to {MAX_HOLD_SECONDS:g}, got {hold_seconds}"
+        )
+    return DEFAULT_HOLD_SECONDS if hold_seconds is None else hold_seconds
 
 
 def require_writable(*paths: Path | None) -> None:

@@ -10,11 +10,14 @@ import typer
 from lomara.cli.output import print_warning
 from lomara.cli.reporting import (
     FleetScaleOption,
+    GatewaysOption,
     HistoryOption,
+    HoldOption,
     ReportOption,
     SizeScaleOption,
     TimeScaleOption,
     WorkloadArgument,
+    choose_hold_seconds,
     finish_run,
     require_writable,
 )
@@ -25,6 +28,8 @@ def simulate_workload(
     fleet_scale: FleetScaleOption = 1.0,
     size_scale: SizeScaleOption = 1.0,
     time_scale: TimeScaleOption = 1.0,
+    gateways: GatewaysOption = False,
+    hold_seconds: HoldOption = None,
     server_spool_gb: Annotated[
         float | None, typer.Option(help="The spool of all servers together. Default: no limit.")
     ] = None,
@@ -53,15 +58,21 @@ def simulate_workload(
     scale = Scale(fleet_scale, size_scale, time_scale)
     workload = load_workload(workload_name, scale)
     servers = ServerCapacity(server_spool_gb, server_mbps, server_leases_per_second)
+    hold_seconds = choose_hold_seconds(workload, gateways, hold_seconds)
     require_writable(report_path, history_path)
     gc.disable()  # The history is millions of objects without cycles.
     with use_huge_pages():
-        simulator = Simulator(workload, scale, servers=servers)
+        simulator = Simulator(workload, scale, servers=servers, gateway_hold_seconds=hold_seconds)
         events = simulator.run()
     for resource, seconds in simulator.limited_seconds.items():
         print_warning(f"The servers limited the fleet by {resource} for {seconds:.0f} s.")
     gc.freeze()  # Otherwise the interpreter's last collection frees them one by one.
     if history_path is not None:
         write_history(history_path, events)
-    simulate = partial(simulate_alone, workload, process_count=os.cpu_count() or 1)
+    simulate = partial(
+        simulate_alone,
+        workload,
+        process_count=os.cpu_count() or 1,
+        gateway_hold_seconds=hold_seconds,
+    )
     finish_run(create_report(events, simulate_alone=simulate), report_path)

@@ -1,7 +1,7 @@
 """The seeded expansion of a workload's fleet into boxes. Every process computes the same one."""
 
 import random
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator, Sequence
 from typing import get_args
 
 import numpy as np
@@ -9,12 +9,27 @@ from msgspec import Struct
 from numpy.typing import NDArray
 
 from lomara.protocol.box import Capacity
+from lomara.protocol.errors import LomaraError
+from lomara.protocol.gateways import get_gateway_node_name
 from lomara.security.identity import SIMULATED_BOX_PREFIX
 from lomara.simulation.workload import ModelFamily, Workload, WorkloadEvent
 from lomara.verification.history import BoxUp
 
 MEDIAN_SAMPLE_COUNT = 20
 TRAINERS: tuple[str, ...] = get_args(ModelFamily)
+
+
+def get_site_name(site_index: int) -> str:
+    return f"site-{site_index}"
+
+
+def get_gateway_name(site: str) -> str:
+    return f"{site}-gateway"
+
+
+def get_gateway_node(site: str) -> str:
+    """Return the name of the site's gateway among the nodes of a history."""
+    return get_gateway_node_name(site, get_gateway_name(site))
 
 
 class SimulatedBox(Struct, frozen=True, gc=False):
@@ -98,9 +113,41 @@ class Population:
             if event.action in ("disconnect", "throttle")
         ]
 
-    def create_boxes(self, shard_index: int = 0, shard_count: int = 1) -> Iterator[SimulatedBox]:
-        """Yield the boxes whose index modulo shard_count is shard_index (from 0)."""
-        return map(self.create_box, range(shard_index, self.box_count, shard_count))
+    @property
+    def sites(self) -> dict[str, int]:
+        """The box count of each site that has boxes, by name. The largest is first."""
+        counts = np.bincount(self.site_indexes).tolist()
+        indexes = sorted(range(len(counts)), key=lambda index: -counts[index])
+        return {get_site_name(index): counts[index] for index in indexes if counts[index]}
+
+    def list_gateway_faults(self) -> list[tuple[WorkloadEvent, list[str]]]:
+        """Return each fault of gateways that starts within the run, with the names of its sites."""
+        workload, sites, faults = self.workload, np.array(list(self.sites)), []
+        for index, event in enumerate(workload.events):
+            if event.is_gateway_fault and event.at_seconds < workload.duration_seconds:
+                selected = sites[:1]
+                if event.fraction is not None:
+                    generator = np.random.default_rng([workload.seed, 1, index])
+                    mask = np.ones(len(sites), np.bool_)
+                    selected = sites[_select_subset(generator, mask, event.fraction)]
+                faults.append((event, selected.tolist()))
+        return faults
+
+    def create_boxes(
+        self, shard_index: int = 0, shard_count: int = 1, sites: Collection[str] = ()
+    ) -> Iterator[SimulatedBox]:
+        """Yield every shard_count-th box from shard_index on, among those of `sites` or of all."""
+        indexes: Sequence[int] = range(self.box_count)
+        if sites:
+            if unknown := sorted(set(sites) - self.sites.keys()):
+                raise LomaraError(
+                    "invalid",
+                    f"the workload has no box at {', '.join(unknown)}; its sites are "
+                    f"{get_site_name(0)} to {get_site_name(self.site_indexes.max())}",
+                )
+            site_indexes = self.site_indexes.tolist()
+            indexes = [index for index in indexes if get_site_name(site_indexes[index]) in sites]
+        return map(self.create_box, indexes[shard_index::shard_count])
 
     def create_box(self, index: int) -> SimulatedBox:
         events = [event for event, mask in self._box_events if mask[index]]
@@ -108,7 +155,7 @@ class Population:
         return SimulatedBox(
             index=index,
             name=f"{SIMULATED_BOX_PREFIX}{index}",
-            site=f"site-{self.site_indexes[index]}",
+            site=get_site_name(self.site_indexes[index]),
             capacity=Capacity(
                 slot_count=int(self.slot_counts[index]),
                 compute_units=float(self.compute_units[index]),

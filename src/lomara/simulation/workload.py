@@ -35,12 +35,13 @@ Spread = Annotated[float, Meta(ge=0, le=10)]
 Range = tuple[PositiveFloat, PositiveFloat]
 
 _SINGLE_NODE_TARGETS = ("leader", "follower", "aggregator")
+_GATEWAY_TARGETS = ("gateway", "gateways")  # The largest site's, or a fraction of the sites'.
 _TARGETS_BY_ACTION = {
-    "kill": (*_SINGLE_NODE_TARGETS, "minority"),
-    "pause": (*_SINGLE_NODE_TARGETS, "minority"),
-    "partition": (*_SINGLE_NODE_TARGETS, "minority"),
-    "wipe": _SINGLE_NODE_TARGETS,
-    "rollback": _SINGLE_NODE_TARGETS,
+    "kill": (*_SINGLE_NODE_TARGETS, "minority", *_GATEWAY_TARGETS),
+    "pause": (*_SINGLE_NODE_TARGETS, "minority", *_GATEWAY_TARGETS),
+    "partition": (*_SINGLE_NODE_TARGETS, "minority", *_GATEWAY_TARGETS),
+    "wipe": (*_SINGLE_NODE_TARGETS, *_GATEWAY_TARGETS),
+    "rollback": (*_SINGLE_NODE_TARGETS, *_GATEWAY_TARGETS),
     "disconnect": ("sites", "boxes"),
     "throttle": ("sites", "boxes"),
 }
@@ -140,8 +141,14 @@ class WorkloadEvent(Table, frozen=True):
         )
 
     @property
+    def is_gateway_fault(self) -> bool:
+        return self.action != "set_weight" and self.target in _GATEWAY_TARGETS
+
+    @property
     def is_node_fault(self) -> bool:
-        return self.action not in ("disconnect", "throttle", "set_weight")
+        """Whether it faults one of the cluster's own nodes."""
+        is_fault = self.action not in ("disconnect", "throttle", "set_weight")
+        return is_fault and not self.is_gateway_fault
 
 
 class Workload(Table, frozen=True):
@@ -330,6 +337,8 @@ def _validate_event(workload: Workload, label: str, event: WorkloadEvent) -> Non
     if event.action == "set_weight" and names.count(event.target) > 1:
         raise LomaraError("invalid", f"{label}: {event.target} names both a task and a tenant")
     required_keys = _PARAMETERS_BY_ACTION.get(event.action, ())
+    if event.is_gateway_fault and event.target == "gateways":
+        required_keys += ("fraction",)
     for key in ("age_seconds", "fraction", "factor", "weight"):
         if (getattr(event, key) is not None) != (key in required_keys):
             problem = "is required" if key in required_keys else "does not apply to this action"

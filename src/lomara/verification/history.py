@@ -154,6 +154,10 @@ class End(Line, tag="end"):
     fleet_scale: PositiveFloat = 1.0
     size_scale: PositiveFloat = 1.0  # Sizes and link rates in the history are multiplied by it.
     time_scale: PositiveFloat = 1.0
+    # Of the models, updates and sums between the cluster's own nodes and the sites, until `time`.
+    central_ingress_bytes: NonNegativeInt | None = None
+    central_egress_bytes: NonNegativeInt | None = None
+    gateway_count: NonNegativeInt = 0
 
 
 class Pending(Line, tag="pending", omit_defaults=True):

@@ -86,6 +86,7 @@ class Report(Struct, kw_only=True):
     clock_skew_seconds: float = 0.0  # The allowance with which exactly_once was judged.
     duration_seconds: float
     box_count: int
+    gateway_count: int = 0
     lease_count: int
     suspension_count: int = 0
     worst_useful_share: float | None
@@ -99,9 +100,16 @@ class Report(Struct, kw_only=True):
     online_ack_latency_seconds: Percentiles | None
     updates_per_second: float
     ingest_mb_per_second: float
+    box_upload_mb_per_second: float | None = None  # Complete uploads.
+    box_download_mb_per_second: float | None = None  # One model for each lease.
+    central_ingress_mb_per_second: float | None = None
+    central_egress_mb_per_second: float | None = None
     cpu_ms_per_update: float | None = None
     cpu_seconds_per_gb: float | None
     peak_rss_mb: float | None
+    # Of all gateways, which the server figures above leave out.
+    gateway_cpu_seconds_per_gb: float | None = None
+    gateway_peak_rss_mb: float | None = None
     recomputed_version_count: int
     tasks: dict[str, TaskReport]
 
@@ -111,6 +119,7 @@ def create_report(
     *,
     include_bound: bool = True,
     usage: ServerUsage | None = None,
+    gateway_usage: ServerUsage | None = None,
     clock_skew_seconds: float = 0.0,
     simulate_alone: SoloSimulator | None = None,
 ) -> Report:
@@ -146,6 +155,8 @@ def create_report(
     published_mb = sum(update_sizes.values())
     ack_latencies = np.maximum(0.0, leases.ack_times - leases.end_times)
     duration = run.end.time
+    sizes = np.array([run.tasks[start.tasks[0]].update_mb * 1e6 for start in leases.starts])
+    is_uploaded = leases.is_uploaded & (leases.end_times <= duration)
     return Report(
         is_broken=any(result.verdict == "broken" for result in promises.values()),
         promises=promises,
@@ -155,6 +166,7 @@ def create_report(
         clock_skew_seconds=clock_skew_seconds,
         duration_seconds=duration,
         box_count=len({box.box for box in run.declarations}),
+        gateway_count=run.end.gateway_count,
         lease_count=len(run.leases),
         suspension_count=int(leases.is_suspended.sum()),
         worst_useful_share=_find_least(task.worst_useful_share for task in tasks.values()),
@@ -179,13 +191,25 @@ def create_report(
         cpu_ms_per_update=usage.cpu_seconds * 1e3 / len(update_sizes)
         if usage and update_sizes
         else None,
-        cpu_seconds_per_gb=usage.cpu_seconds * 1e3 / published_mb
-        if usage and published_mb
-        else None,
+        box_upload_mb_per_second=_compute_mb_rate(sizes[is_uploaded].sum(), duration),
+        box_download_mb_per_second=_compute_mb_rate(sizes.sum(), duration),
+        central_ingress_mb_per_second=_compute_mb_rate(run.end.central_ingress_bytes, duration),
+        central_egress_mb_per_second=_compute_mb_rate(run.end.central_egress_bytes, duration),
+        cpu_seconds_per_gb=_compute_cpu_per_gb(usage, published_mb),
+        gateway_cpu_seconds_per_gb=_compute_cpu_per_gb(gateway_usage, published_mb),
+        gateway_peak_rss_mb=gateway_usage.peak_rss_mb if gateway_usage else None,
         peak_rss_mb=usage.peak_rss_mb if usage else None,
         recomputed_version_count=sum(version.sketch is not None for version in run.versions),
         tasks=tasks,
     )
+
+
+def _compute_mb_rate(byte_count: float | None, seconds: float) -> float | None:
+    return float(byte_count) / 1e6 / seconds if byte_count is not None and seconds > 0 else None
+
+
+def _compute_cpu_per_gb(usage: ServerUsage | None, published_mb: float) -> float | None:
+    return usage.cpu_seconds * 1e3 / published_mb if usage and published_mb else None
 
 
 def _classify_misses(

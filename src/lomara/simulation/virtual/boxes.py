@@ -1,10 +1,12 @@
 """Virtual boxes: they run leases by arithmetic, and write the history that real ones would."""
 
 import math
+from collections import defaultdict
 from itertools import count
 
 from msgspec import Struct
 
+from lomara.aggregator.tickets import Ticket
 from lomara.protocol.box import PROTOCOL_VERSION, Hello, LeaseOutcome, Release, Slices
 from lomara.protocol.link import (
     BoxJoined,
@@ -17,6 +19,7 @@ from lomara.protocol.link import (
 from lomara.protocol.uplink import MIN_UPDATE_FRACTIONS, divide_uplink, get_max_uplink
 from lomara.protocol.values import BYTES_PER_MEGABIT
 from lomara.simulation.population import Population, SimulatedBox
+from lomara.simulation.virtual.gateway import VirtualGateway
 from lomara.simulation.virtual.timeline import Timeline
 from lomara.simulation.virtual.worker import VirtualWorker
 from lomara.verification import history
@@ -45,6 +48,7 @@ class VirtualLease(Struct, gc=False):
     outcome: LeaseOutcome | None = None  # At wake_time. None: its upload starts then.
     abandon_time: float = math.inf  # Finite while its real link is too slow for its deadline.
     upload_rates: list[tuple[float, float]] | None = None
+    route: tuple[VirtualGateway, Ticket] | None = None  # None: it uploads to the centre.
 
     def advance(self, time: float) -> None:
         if self.uplink_mbps:
@@ -75,10 +79,11 @@ class VirtualLease(Struct, gc=False):
 
 
 class VirtualBox:
-    __slots__ = ("connection", "is_uplink_shared", "leases", "progress_time", "spec")
+    __slots__ = ("connection", "home", "is_uplink_shared", "leases", "progress_time", "spec")
 
-    def __init__(self, spec: SimulatedBox) -> None:
+    def __init__(self, spec: SimulatedBox, home: VirtualWorker | VirtualGateway) -> None:
         self.spec = spec
+        self.home = home  # It holds the box's control connection.
         self.connection = 0  # 0 while it is offline.
         # An upload's rate depends on the other uploads.
         self.is_uplink_shared = bool(spec.throttles) or spec.capacity.borrows_uplink
@@ -98,11 +103,14 @@ class VirtualFleet:
         self._worker = worker
         self._record = record
         self._end_time = population.workload.duration_seconds
-        self._boxes = {spec.name: VirtualBox(spec) for spec in population.create_boxes()}
+        self._boxes = {spec.name: VirtualBox(spec, worker) for spec in population.create_boxes()}
+        self._site_boxes: defaultdict[str, list[VirtualBox]] = defaultdict(list)
+        self.gateways: dict[str, VirtualGateway] = {}  # By worker name.
         self._connection_ids = count(1)
         self._online_boxes: dict[int, VirtualBox] = {}  # By connection.
         self.running_count = 0  # Suspended leases included.
         for box in self._boxes.values():
+            self._site_boxes[box.spec.site].append(box)
             timeline.schedule(0.0, self._connect, box)
             for start_time, end_time in box.spec.outages:
                 timeline.schedule(start_time, self._vanish, box)
@@ -125,8 +133,10 @@ class VirtualFleet:
                 continue
             if order.slices:
                 self._set_slices(box, order.slices)
+            if order.lease in box.leases:
+                continue  # It was moved from a failed gateway, which restart_uploads has handled.
             if now >= self._end_time:
-                self._worker.reports.append(BoxSent(Release(order.lease, "revoked")))
+                box.home.reports.append(BoxSent(Release(order.lease, "revoked")))
                 continue
             spec, uplink_mbps = box.spec, order.uplink_mbps
             self._record(
@@ -158,6 +168,11 @@ class VirtualFleet:
                 uplink_mbps,
                 now,
             )
+            gateway = self.gateways.get(order.upload_worker)
+            if gateway and gateway.is_running:
+                lease.route = (gateway, gateway.start_download(terms, order))
+            else:
+                self._worker.egress_bytes += terms.model.size
             self.running_count += 1
             self._schedule_event(lease)
 
@@ -171,12 +186,40 @@ class VirtualFleet:
         if lease := box.leases.get(lease_id):
             self._end_lease(lease, self._timeline.now, "revoked")
         elif box.connection:  # It has ended, or its grant was never sent.
-            self._worker.reports.append(BoxSent(Release(lease_id, "revoked")))
+            box.home.reports.append(BoxSent(Release(lease_id, "revoked")))
 
     def record_receipts(self, lease_ids: list[str]) -> None:
         now = self._timeline.now
         for lease_id in lease_ids:
             self._record(history.Ack(now, lease_id))
+
+    def set_home(self, site: str, home: VirtualWorker | VirtualGateway) -> None:
+        """Move the control connections of the site's boxes."""
+        for box in self._site_boxes[site]:
+            box.home = home
+            if box.connection:
+                self._join_home(box)
+
+    def leave_home(self, site: str, gateway: VirtualGateway) -> None:
+        """Move a failed gateway's boxes to the centre. Their Hellos replace the lost releases."""
+        if self._site_boxes[site][0].home is gateway:
+            self._worker.reports += [item for item in gateway.reports if type(item) is BoxSent]
+            self.set_home(site, self._worker)
+
+    def restart_uploads(self, site: str, gateway: VirtualGateway) -> None:
+        """Make the leases of a failed gateway upload to the centre, from the first byte."""
+        for box in self._site_boxes[site]:
+            for lease in box.leases.values():
+                if lease.route and lease.route[0] is gateway:
+                    lease.advance(max(self._timeline.now, lease.progress_time))
+                    lease.route = None
+                    lease.remaining_megabits = lease.terms.model.size / BYTES_PER_MEGABIT
+                    self._schedule_event(lease)
+
+    def get_upload_seconds(self, ticket: Ticket) -> float:
+        """Return how long the update takes with its box's whole uplink."""
+        capacity = self._boxes[ticket.lease.rpartition(":")[0]].spec.capacity
+        return ticket.model.size / BYTES_PER_MEGABIT / capacity.uplink_mbps
 
     def _set_slices(self, box: VirtualBox, slices: Slices) -> None:
         now = self._timeline.now
@@ -225,8 +268,15 @@ class VirtualFleet:
         train_seconds = work_seconds - download_seconds
         upload_seconds = lease.active_seconds - work_seconds
         release = Release(lease.id, outcome, None, download_seconds, train_seconds, upload_seconds)
-        self._worker.reports.append(BoxSent(release))
-        if outcome == "uploaded":
+        box.home.reports.append(BoxSent(release))
+        if lease.route is not None:
+            gateway, ticket = lease.route
+            if outcome == "uploaded":
+                update = self._worker.create_update(lease.terms, lease.id, box.spec.sample_count)
+                gateway.add_update(ticket, update)
+            else:
+                gateway.forget_update(lease.id)
+        elif outcome == "uploaded":
             self._worker.add_upload(lease.terms, lease.id, box.spec.sample_count)
         if box.is_uplink_shared:
             self._share_uplink(box, time)
@@ -258,12 +308,16 @@ class VirtualFleet:
             self._schedule_event(lease)
 
     def _connect(self, box: VirtualBox, time: float) -> None:
+        self._record(box.spec.create_up_event(time))
+        self._join_home(box)
+
+    def _join_home(self, box: VirtualBox) -> None:
         spec = box.spec
+        self._online_boxes.pop(box.connection, None)
         box.connection = next(self._connection_ids)
         self._online_boxes[box.connection] = box
-        self._record(spec.create_up_event(time))
-        hello = Hello(PROTOCOL_VERSION, spec.name, spec.site, spec.capacity, [], [])
-        self._worker.reports.append(BoxJoined(box.connection, hello))
+        hello = Hello(PROTOCOL_VERSION, spec.name, spec.site, spec.capacity, [*box.leases], [])
+        box.home.reports.append(BoxJoined(box.connection, hello))
 
     def _vanish(self, box: VirtualBox, time: float) -> None:
         for lease in box.leases.values():
@@ -277,7 +331,9 @@ class VirtualFleet:
         report = BoxLeft(box.spec.name, box.connection, DETECTION_SECONDS)
         self._online_boxes.pop(box.connection, None)
         box.connection = 0
-        self._timeline.schedule(time + DETECTION_SECONDS, self._report_silence, report)
+        self._timeline.schedule(time + DETECTION_SECONDS, _report_silence, (box.home, report))
 
-    def _report_silence(self, report: BoxLeft, _time: float) -> None:
-        self._worker.reports.append(report)
+
+def _report_silence(subject: tuple[VirtualWorker | VirtualGateway, BoxLeft], _time: float) -> None:
+    home, report = subject
+    home.reports.append(report)

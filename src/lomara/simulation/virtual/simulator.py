@@ -13,6 +13,7 @@ from lomara.protocol.tasks import ModelInfo
 from lomara.simulation.population import Population
 from lomara.simulation.virtual.boxes import VirtualFleet
 from lomara.simulation.virtual.servers import ServerCapacity
+from lomara.simulation.virtual.sites import VirtualSites
 from lomara.simulation.virtual.timeline import Subject, Timeline
 from lomara.simulation.virtual.worker import COPY_COUNT, NODE_NAMES, WORKER_INFO, VirtualWorker
 from lomara.simulation.workload import (
@@ -40,10 +41,11 @@ class Simulator:
         solo_task: str | None = None,
         *,
         servers: ServerCapacity | None = None,
+        gateway_hold_seconds: float | None = None,
     ) -> None:
         """`workload` is already scaled; `scale` is for the record and the servers.
 
-        Only solo_task is submitted."""
+        Only solo_task is submitted. With gateway_hold_seconds, each site has a gateway."""
         weight_changes = list_weight_changes(workload)
         if solo_task is not None:
             tasks = tuple(task for task in workload.tasks if task.name == solo_task)
@@ -54,7 +56,13 @@ class Simulator:
         self._record = self._events.append
         self.timeline = timeline = Timeline()
         self._worker = VirtualWorker(workload, timeline)
-        self._fleet = VirtualFleet(Population(workload), timeline, self._worker, self._record)
+        population = Population(workload)
+        self._fleet = VirtualFleet(population, timeline, self._worker, self._record)
+        self._sites: VirtualSites | None = None
+        if gateway_hold_seconds is not None:
+            self._sites = VirtualSites(
+                population, gateway_hold_seconds, timeline, self._worker, self._fleet, self._record
+            )
         self.controller = Controller(ClusterState(COPY_COUNT))
         self.controller.start_epoch(1, NODE_NAMES[0])
         servers = servers or ServerCapacity()
@@ -87,6 +95,10 @@ class Simulator:
         if time < self._workload.duration_seconds:
             self.timeline.schedule(time, callback, subject)
 
+    def get_central_bytes(self) -> tuple[int, int]:
+        """Return the centre's ingress and egress so far."""
+        return self._worker.ingress_bytes, self._worker.egress_bytes
+
     def run_until(self, time: float) -> None:
         self._run_tick()
         while self.timeline.now < time:
@@ -95,12 +107,19 @@ class Simulator:
     def run(self) -> list[history.Event]:
         """Run to the workload's end, let the running leases finish, and return the history."""
         self.run_until(self._workload.duration_seconds)
+        end = history.End(
+            self._workload.duration_seconds,
+            central_ingress_bytes=self._worker.ingress_bytes,
+            central_egress_bytes=self._worker.egress_bytes,
+            gateway_count=len(self._fleet.gateways),
+            **asdict(self._scale),
+        )
         for name, task in self.controller.state.tasks.items():
             if task.status == "running":  # No further grant may suspend a lease.
                 self.controller.apply(ChangeTask(name, "pause"))
-        while self._fleet.running_count or self._sealed_rounds or not self._worker.is_idle:
+        while self._fleet.running_count or self._sealed_rounds or not self._are_sums_committed():
             self._run_tick()
-        self._record(history.End(self._workload.duration_seconds, **asdict(self._scale)))
+        self._record(end)
         state = self.controller.state
         for name, task in state.tasks.items():
             job = state.jobs[task.job]
@@ -109,12 +128,15 @@ class Simulator:
             self._record(history.Pending(self.timeline.now, name, leases))
         return history.merge_histories([self._events])
 
+    def _are_sums_committed(self) -> bool:
+        return self._worker.is_idle and (self._sites is None or self._sites.is_idle)
+
     def _run_tick(self) -> None:
         self.timeline.run_tick()
         if self.timeline.now < self._outage_end_time:
             return
         controller, worker = self.controller, self._worker
-        if not worker.reports and self.timeline.now % IDLE_PLAN_SECONDS:
+        if not (worker.reports or self._sites) and self.timeline.now % IDLE_PLAN_SECONDS:
             return
         if resource := controller.get_server_limit():
             self.limited_seconds[resource] += self.timeline.now - controller.state.time
@@ -126,6 +148,8 @@ class Simulator:
             self._session,
             link.ReportFrame(self._sequence, reports, self._credits),
         )
+        if self._sites:
+            self._sites.send_frames(controller)
         if self._sealed_rounds:
             self._record_versions()
         controller.plan()
@@ -134,9 +158,15 @@ class Simulator:
             controller.plan()
         if error := controller.scheduler_guard.last_error:
             raise error
-        for orders in controller.take_output()[1].values():
-            for order in orders:
-                self._deliver(order)
+        for worker_name, orders in controller.take_output()[1].items():
+            gateway = self._fleet.gateways.get(worker_name)
+            if gateway is None or gateway.is_running:
+                for order in orders:
+                    self._deliver(order)
+                    if gateway:
+                        gateway.handle_order(order)
+                    elif type(order) is link.SumVerdict:
+                        worker.handle_verdict(order)
 
     def _deliver(self, order: link.Order) -> None:
         jobs = self.controller.state.jobs
@@ -146,7 +176,9 @@ class Simulator:
             self._fleet.send_slices(order)
         elif type(order) is link.SumVerdict:
             self._fleet.record_receipts(order.acknowledged)
-            self._worker.handle_verdict(order)
+        elif type(order) is link.WelcomeBox:
+            for lease_id in order.revoked:
+                self._fleet.revoke_lease(lease_id)
         elif type(order) is link.RevokeLease:
             self._fleet.revoke_lease(order.lease)
         elif type(order) is link.CompactSums:

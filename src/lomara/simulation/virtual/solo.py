@@ -14,10 +14,13 @@ MIN_PARALLEL_BOX_COUNT = 1000
 
 
 def simulate_alone(
-    workload: Workload, entitlements: dict[str, Entitlements], process_count: int = 1
+    workload: Workload,
+    entitlements: dict[str, Entitlements],
+    process_count: int = 1,
+    gateway_hold_seconds: float | None = None,
 ) -> list[float | None]:
     """Return the worst share of each task in `entitlements`."""
-    simulate = partial(_simulate_task, workload)
+    simulate = partial(_simulate_task, workload, gateway_hold_seconds)
     process_count = min(process_count, len(entitlements))
     if process_count <= 1 or workload.fleet.box_count < MIN_PARALLEL_BOX_COUNT:
         return list(map(simulate, entitlements, entitlements.values()))
@@ -25,5 +28,8 @@ def simulate_alone(
         return list(executor.map(simulate, entitlements, entitlements.values()))
 
 
-def _simulate_task(workload: Workload, name: str, entitlements: Entitlements) -> float | None:
-    return compute_solo_share(Simulator(workload, solo_task=name).run(), entitlements)
+def _simulate_task(
+    workload: Workload, gateway_hold_seconds: float | None, name: str, entitlements: Entitlements
+) -> float | None:
+    simulator = Simulator(workload, solo_task=name, gateway_hold_seconds=gateway_hold_seconds)
+    return compute_solo_share(simulator.run(), entitlements)

@@ -35,6 +35,8 @@ SumKey = tuple[str, str]  # Job name and base model ID.
 class VirtualWorker:
     def __init__(self, workload: Workload, timeline: Timeline) -> None:
         self.reports: list[Report] = []  # Not yet delivered to the controller.
+        # Between the centre and the sites. A download counts at its start, an upload at its end.
+        self.ingress_bytes = self.egress_bytes = 0
         self._timeline = timeline
         self._tasks = {task.name: task for task in workload.tasks}
         self._open_sums: dict[SumKey, list[Update]] = {}
@@ -51,6 +53,9 @@ class VirtualWorker:
         return Blob(blob_id, f"{self._blob_count:032x}", size, list(NODE_NAMES[:COPY_COUNT]))
 
     def add_upload(self, terms: LeaseTerms, lease_id: str, sample_count: int) -> None:
+        self.add_update(terms.job, terms.model, self.create_update(terms, lease_id, sample_count))
+
+    def create_update(self, terms: LeaseTerms, lease_id: str, sample_count: int) -> Update:
         weight = sample_count if sample_count < terms.max_sample_count else terms.max_sample_count
         update = Update(lease_id, sample_count, weight, 1.0, {})
         if len(terms.members) > 1:
@@ -58,13 +63,17 @@ class VirtualWorker:
             loss = math.exp(-terms.base_versions[0] / LOSS_DECAY_ROUND_COUNT)
             update.scalars = {task.name: {"loss": loss} for task in tasks}
             update.affinity = [[_get_affinity(row, column) for column in tasks] for row in tasks]
-        key = (terms.job, terms.model.id)
+        return update
+
+    def add_update(self, job_name: str, model: Blob, update: Update) -> None:
+        self.ingress_bytes += model.size
+        key = (job_name, model.id)
         if updates := self._open_sums.get(key):
             updates.append(update)
         else:
             self._open_sums[key] = [update]
             time = self._timeline.now + SUM_SECONDS
-            self._timeline.schedule(time, self._close_sum, (key, terms.model.size))
+            self._timeline.schedule(time, self._close_sum, (key, model.size))
 
     def _close_sum(self, subject: tuple[SumKey, int], _time: float) -> None:
         key, size = subject
