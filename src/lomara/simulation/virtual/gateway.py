@@ -8,6 +8,7 @@ from lomara.aggregator.tickets import SumKey, Ticket, create_ticket
 from lomara.gateway.flush import GatewayFlushRule
 from lomara.gateway.privacy import compute_sum_id
 from lomara.protocol import link
+from lomara.protocol.box import Resolve
 from lomara.protocol.gateways import MAX_SUM_SIZE
 from lomara.simulation.population import get_gateway_node
 from lomara.simulation.virtual.timeline import Timeline
@@ -76,6 +77,8 @@ class VirtualGateway:
             self._handle_reservation(order)
         elif type(order) is link.SumVerdict:
             self._handle_verdict(order)
+        elif type(order) is link.CheckHeldUpdate and order.lease not in self.held:
+            self.reports.append(link.BoxSent(Resolve(order.lease)))
 
     def _set_deadlines(self, order: link.RoundDeadlines) -> None:
         self._rule.deadlines = order.deadlines
@@ -143,5 +146,7 @@ class VirtualGateway:
             self._rule.record_delivery(ticket.job, time - start_time)
             blob = self._centre.create_blob(ticket.model.size)
             origin = link.SumOrigin(ticket.model.id, ticket.task_ids)
-            self.reports.append(self._committer.record_stored(batch, blob, origin))
+            report = link.SumStored(blob, batch.updates, origin)
+            self._committer.record_stored(batch, report)
+            self.reports.append(report)
             self._start_batches(batch.key, time)

@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass, field
 
+from lomara.core.updates import GATEWAY_RESTART_SECONDS
 from lomara.leadership.controller import Controller
 from lomara.protocol import link
 from lomara.protocol.box import Resolve
@@ -20,6 +21,7 @@ RECONNECT_SECONDS = 1.0
 _FAILOVER_SECONDS = {"pause": DETECTION_SECONDS, "partition": 4.0}
 # A box sends an unanswered update again with this part of its uplink, which it finds idle.
 RESEND_UPLINK_FRACTION = 0.5
+RESOLVE_INTERVAL_SECONDS = 10.0
 
 
 @dataclass(eq=False)
@@ -122,8 +124,10 @@ class VirtualSites:
         ticket = item.ticket
         if time < ticket.deadline:
             self._centre.add_update(ticket.job, ticket.model, item.update)
-        else:
-            self._centre.reports.append(link.BoxSent(Resolve(ticket.lease)))
+            return
+        self._centre.reports.append(link.BoxSent(Resolve(ticket.lease)))
+        if time <= ticket.deadline + GATEWAY_RESTART_SECONDS:
+            self._timeline.schedule(time + RESOLVE_INTERVAL_SECONDS, self._resend_update, item)
 
     def _end_fault(self, fault: _Fault, time: float) -> None:
         """A gateway always returns with a new session."""
