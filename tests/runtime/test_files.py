@@ -64,7 +64,7 @@ def test_byte_order_mark_and_crlf_are_accepted(path: Path, encoding: str, newlin
             'scalars = "auc"',
             "key `scalars`: expected an array of length at most 30, each item a name",
         ),
-        ("[config]\nlayers = [1]", "key `config.layers`: expected true or false or an integer"),
+        ("[config]\nlayers = {}", "key `config.layers`: expected true or false or an integer"),
         ('optimizer = "fedadam"', "key `optimizer`: expected a table, got 'fedadam'"),
         ("weight = 1,5", "invalid TOML"),
         ("weight = " + "[" * 100_000, "invalid TOML"),
@@ -89,7 +89,7 @@ def test_missing_key_is_named(path: Path) -> None:
 
 @pytest.mark.parametrize(
     ("content", "expected"),
-    [(TASK_FILE.encode("utf-16"), "expected UTF-8"), (b"#" * (MAX_TOML_BYTES + 1), "at most")],
+    [(TASK_FILE.encode("utf-16"), "save .* UTF-8"), (b"#" * (MAX_TOML_BYTES + 1), "at most")],
     ids=["utf-16", "oversized"],
 )
 def test_unreadable_content_is_refused(path: Path, content: bytes, expected: str) -> None:
