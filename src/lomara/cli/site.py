@@ -46,12 +46,14 @@ def show_status(
             "boxes": f"{sum(box.is_online for box in boxes)} online of {len(boxes)}",
             "hours": f"{'; '.join(hours.windows)} ({hours.time_zone})" if hours.windows else "all",
             "withdrawn from": rules.withdrawals,
-            **{
-                f"approved {digest}": f"by {item.actor}, {format_wall_time(item.wall_time)}"
-                for digest, item in rules.approvals.items()
-            },
         }
     )
+    if rules.approvals:
+        print()
+        print_table(
+            ("approved bundle", "by", "time"),
+            [(key, x.actor, format_wall_time(x.wall_time)) for key, x in rules.approvals.items()],
+        )
 
 
 @app.command("boxes")
