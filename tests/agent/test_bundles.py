@@ -5,13 +5,20 @@ import shutil
 import socket
 import textwrap
 
+import psutil
 import pytest
-from support.hospitals import open_hospital
+from support import scripted_worker
+from support.hospitals import MODEL, open_hospital
+from support.policies import write_policy
+from support.sites import has_exited, run_lease, run_site
 from support.waiting import wait_until
 
 from lomara.deployment.backup import create_backup
+from lomara.protocol.box import Revoke, SetSlices
 from lomara.protocol.bundles import compute_bundle_digest
 from lomara.protocol.errors import LomaraError
+from lomara.protocol.tensors import serialize_tensors
+from lomara.runtime.files import write_directory_atomically
 from lomara.storage.blob_store import BLOB_DIRECTORY_NAME, BlobStore
 
 pytestmark = pytest.mark.skipif(not shutil.which("bwrap"), reason="needs bubblewrap")
@@ -193,3 +200,43 @@ def test_changed_bundle_needs_its_own_approval(hospital):
     hospital.wait_for_task("fixed")
     manifests = [hospital.researcher.get_manifest("fixed", number) for number in (1, 2)]
     assert [manifest.updates[0].bundle for manifest in manifests] == [first, second]
+
+
+async def test_sandbox_is_suspended_and_killed_whole(worker, tmp_path):
+    worker.model = bytes(serialize_tensors(MODEL))
+    body = "    os.fork() or os.setsid(); print('started'); time.sleep(600)"
+    digest, state = "a" * 64, tmp_path / "lomara-agent"
+    write_directory_atomically(
+        state / "bundles" / digest, {"trainer.py": TRAINER.format(body=body).encode()}
+    )
+    log_path = state / f"trainer-logs/bundle-{digest[:12]}-data.log"
+    async with run_site(worker, write_policy(tmp_path, trainers={}, bundles={})):
+        known_processes = set(psutil.Process().children(recursive=True))
+        await worker.send_grant("box:1", trainer=f"bundle:{digest}")
+        await scripted_worker.wait_until(
+            lambda: log_path.exists() and log_path.read_text().count("started") == 2
+        )
+        children = set(psutil.Process().children(recursive=True)) - known_processes
+        trainers = [child for child in children if child.name().startswith("python")]
+        assert len(trainers) == 2
+
+        await worker.send_message(SetSlices({"box:1": 0.0}))
+        await scripted_worker.wait_until(lambda: {x.status() for x in trainers} == {"stopped"})
+        await worker.send_message(Revoke("box:1"))
+        await scripted_worker.wait_until(lambda: all(has_exited(x.pid) for x in children))
+
+
+@pytest.mark.parametrize("keys", [{}, {"bundles": {"digests": ["a" * 63 + "b"]}}])
+async def test_box_refuses_a_bundle_that_its_policy_excludes(worker, tmp_path, keys):
+    async with run_site(worker, write_policy(tmp_path, **keys)):
+        release = await run_lease(worker, "box:1", trainer="bundle:" + "a" * 64)
+
+    assert release.outcome == "refused"
+
+
+async def test_box_without_a_sandbox_offers_no_bundles(worker, tmp_path, monkeypatch, caplog):
+    monkeypatch.setenv("PATH", str(tmp_path))
+    async with run_site(worker, write_policy(tmp_path, bundles={})) as hello:
+        assert (hello.capacity.bundles, hello.capacity.trainers) == ((), ("trainer",))
+
+    assert "bubblewrap" in caplog.text

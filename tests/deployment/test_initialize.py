@@ -86,3 +86,17 @@ def test_insecure_node_refuses_a_public_listener(tmp_path: Path) -> None:
 
     with pytest.raises(LomaraError, match="loopback listen_host"):
         load_node_config(cluster.get_node_directory("node0"))
+
+
+def test_node_paths_start_at_the_home_directory(tmp_path: Path, monkeypatch) -> None:
+    monkeypatch.setenv("HOME", str(tmp_path))
+    settings = NodeSettings(data_directory="~/data", spool_directory="$HOME/spool")
+    cluster = create_cluster(tmp_path / "cluster", plan_nodes(1), settings=settings)
+
+    config = load_node_config(cluster.get_node_directory("node0"))
+
+    assert (config.data_directory, config.spool_directory) == (
+        tmp_path / "data",
+        tmp_path / "spool",
+    )
+    assert (tmp_path / "data/bootstrap").exists()

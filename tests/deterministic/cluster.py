@@ -7,6 +7,7 @@ import logging
 import math
 import random
 import sys
+import time
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from types import SimpleNamespace
@@ -246,12 +247,19 @@ class Cluster:
         raise AssertionError(f"no recovery: {stalled=}, {under_replicated=}")
 
 
+# The leader commits the wall-clock time, so that must be virtual too.
+VIRTUAL_TIME_MODULE = SimpleNamespace(
+    **vars(time) | {"time": lambda: 1e9 + asyncio.get_running_loop().time()}
+)
+
+
 def run_seed(seed: int, has_room: bool = False) -> Cluster:
     cluster = Cluster(seed, has_room)
     # Rounds of six boxes would never reach the production threshold for compaction.
     with (
         mock.patch.object(merging, "MAX_COMPACTION_SUM_COUNT", 2),
         # Real CPU time would make a run depend on the machine.
+        mock.patch.object(term, "time", VIRTUAL_TIME_MODULE),
         mock.patch.multiple(term, BATCH_CPU_SECONDS=math.inf, PLAN_STEP_SECONDS=math.inf),
         # A controller would recover from a scheduler's exception, and the seed would pass.
         mock.patch.object(scheduler_guard.logger, "error", side_effect=AssertionError),

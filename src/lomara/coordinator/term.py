@@ -191,8 +191,8 @@ class Term:
         self._advance_time()
         if state.copy_count != self._config.cluster.copy_count:
             controller.apply(SetCopyCount(self._config.cluster.copy_count))
-        if time.monotonic() >= self._next_wall_clock_time:
-            self._next_wall_clock_time = time.monotonic() + WALL_CLOCK_INTERVAL_SECONDS
+        if (now := asyncio.get_running_loop().time()) >= self._next_wall_clock_time:
+            self._next_wall_clock_time = now + WALL_CLOCK_INTERVAL_SECONDS
             for command in list_clock_commands(state, time.time()):
                 controller.apply(command)
         start_cpu_time = time.thread_time()
