@@ -148,6 +148,8 @@ class IngestWorker(ABC, Generic[_Context, _Sums]):
         return msgspec.structs.replace(
             self._context.statistics,
             box_count=self._control.box_count,
+            ingress_bytes=self._context.load.upload_bytes,
+            egress_bytes=self._context.load.download_bytes,
             spool_written_bytes=self._spool.written_bytes,
             buffer_bytes=self._context.buffers.used_bytes,
         )

@@ -85,6 +85,7 @@ class LoadMonitor:
         self._tick_time = time.monotonic()  # When the next tick is due.
         self._download_count = 0
         self._work = 0.0  # In this sample.
+        self.upload_bytes = self.download_bytes = 0  # Since the start.
         # (arrival time, future) of the transfers that wait. Uploads go first.
         self._uploads: deque[tuple[float, asyncio.Future[None]]] = deque()
         self._downloads: deque[tuple[float, asyncio.Future[None]]] = deque()
@@ -112,6 +113,10 @@ class LoadMonitor:
 
     def record_bytes(self, byte_count: int, *, is_upload: bool) -> None:
         """The leader charges a lease for its bytes in both directions, so the mean factor is 1."""
+        if is_upload:
+            self.upload_bytes += byte_count
+        else:
+            self.download_bytes += byte_count
         fraction = UPLOAD_COST_FRACTION if is_upload else 1 - UPLOAD_COST_FRACTION
         self._work += 2 * fraction * byte_count / NOMINAL_BYTES_PER_SECOND
 

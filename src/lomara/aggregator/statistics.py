@@ -2,13 +2,14 @@
 
 import asyncio
 import contextlib
+import time
+from collections.abc import Iterable
 
 import aiohttp
 import msgspec
-from msgspec import Struct
+from msgspec import Struct, field
 
-from lomara.config import ClusterConfig, get_control_offset
-from lomara.security.credentials import Credentials
+from lomara.security.profile import Profile
 
 STATISTICS_PATH = "/v1/statistics"
 _TIMEOUT_SECONDS = 2.0
@@ -17,40 +18,37 @@ _TIMEOUT_SECONDS = 2.0
 class WorkerStatistics(Struct):
     """Counters since the worker started."""
 
+    start_time: float = field(default_factory=time.time)  # Unix seconds.
     box_count: int = 0  # Connected now.
     acknowledged_count: int = 0
     acknowledged_bytes: int = 0
     sum_count: int = 0
     subtotal_count: int = 0  # Ranges of subtotals sent to other workers.
+    ingress_bytes: int = 0  # Of the updates and sums that boxes and gateways sent.
+    egress_bytes: int = 0  # Of the models that they downloaded.
     durable_bytes: int = 0
     spool_written_bytes: int = 0
     buffer_bytes: int = 0  # In use now.
 
 
 async def fetch_statistics(
-    cluster: ClusterConfig, credentials: Credentials
+    control_addresses: Iterable[str], profile: Profile
 ) -> dict[str, WorkerStatistics]:
-    """Return the counters of the workers that answer, by worker name."""
+    """Return the counters of the workers that answer, by address."""
     statistics: dict[str, WorkerStatistics] = {}
-    scheme = "http" if cluster.insecure else "https"
+    scheme = "http" if profile.insecure else "https"
 
-    async def fetch_worker(name: str, address: str) -> None:
+    async def fetch_worker(address: str) -> None:
         with contextlib.suppress(OSError, aiohttp.ClientError):
             async with session.get(f"{scheme}://{address}{STATISTICS_PATH}") as response:
-                statistics[name] = msgspec.json.decode(await response.read(), type=WorkerStatistics)
+                statistics[address] = msgspec.json.decode(
+                    await response.read(), type=WorkerStatistics
+                )
 
     async with aiohttp.ClientSession(
-        connector=aiohttp.TCPConnector(ssl=credentials.create_client_context()),
+        connector=aiohttp.TCPConnector(ssl=profile.credentials.create_client_context()),
         timeout=aiohttp.ClientTimeout(_TIMEOUT_SECONDS),
         raise_for_status=True,
     ) as session:
-        await asyncio.gather(
-            *(
-                fetch_worker(
-                    f"{node.name}/{index}", node.get_public_address(get_control_offset(index))
-                )
-                for node in cluster.aggregators
-                for index in node.worker_indexes
-            )
-        )
+        await asyncio.gather(*map(fetch_worker, control_addresses))
     return statistics

@@ -6,6 +6,7 @@ import typer
 
 from lomara.cli.reporting import (
     FleetScaleOption,
+    GatewaysOption,
     HistoryOption,
     KeepDirectoryOption,
     ReportOption,
@@ -28,6 +29,7 @@ def run_fault_campaign(
     ] = None,
     coordinators: Annotated[int, typer.Option(min=3, max=7)] = 3,
     aggregators: Annotated[int | None, typer.Option(min=3, help="Default: as many.")] = None,
+    gateways: GatewaysOption = False,
     fleet_scale: FleetScaleOption = 1.0,
     size_scale: SizeScaleOption = 1.0,
     time_scale: TimeScaleOption = 1.0,
@@ -41,11 +43,12 @@ def run_fault_campaign(
 
     import tomli_w
 
+    from lomara.gateway.policy import DEFAULT_HOLD_SECONDS
     from lomara.protocol.errors import LomaraError
     from lomara.runtime.logs import configure_logging
     from lomara.runtime.toml import read_toml
     from lomara.simulation.bench.workload import BenchOptions, run_workload
-    from lomara.simulation.faults.campaign import FAULT_KINDS, FaultCampaign
+    from lomara.simulation.faults.campaign import FAULT_KINDS, GATEWAY_FAULT_KINDS, FaultCampaign
     from lomara.simulation.workload import Scale, find_workload
     from lomara.verification.history import write_history
     from lomara.verification.report import PromiseResult
@@ -54,13 +57,18 @@ def run_fault_campaign(
     configure_logging("faults")
     scale = Scale(fleet_scale, size_scale, time_scale)
     duration_seconds = seconds * time_scale
-    campaign = FaultCampaign(seed, duration_seconds, fault or FAULT_KINDS, not fault)
+    # With gateways, about half of the faults are theirs.
+    kinds = fault or FAULT_KINDS + GATEWAY_FAULT_KINDS * 2 * gateways
+    if not gateways and (gateway_kinds := sorted(set(kinds) & set(GATEWAY_FAULT_KINDS))):
+        raise LomaraError("invalid", f"--fault {gateway_kinds[0]} needs --gateways")
+    campaign = FaultCampaign(seed, duration_seconds, kinds, not fault)
     options = BenchOptions(
         coordinator_count=coordinators,
         aggregator_count=aggregators,
         directory=directory,
         drive_faults=campaign.run,
         partitionable=campaign.has_partitions,
+        gateway_hold_seconds=DEFAULT_HOLD_SECONDS if gateways else None,
     )
     table = read_toml(find_workload(workload))
     table |= {"duration_seconds": duration_seconds, "events": []}

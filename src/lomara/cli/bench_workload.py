@@ -11,12 +11,15 @@ from lomara.cli.fleet import DrainOption
 from lomara.cli.options import ProfileOption
 from lomara.cli.reporting import (
     FleetScaleOption,
+    GatewaysOption,
     HistoryOption,
+    HoldOption,
     KeepDirectoryOption,
     ReportOption,
     SizeScaleOption,
     TimeScaleOption,
     WorkloadArgument,
+    choose_hold_seconds,
     finish_run,
     prepare_cluster_run,
     require_writable,
@@ -57,6 +60,8 @@ def run_bench_workload(
     group_commit: Annotated[
         bool, typer.Option(help="Replicate partial sums instead of each raw update.")
     ] = True,
+    gateways: GatewaysOption = False,
+    hold_seconds: HoldOption = None,
     fleet_scale: FleetScaleOption = 1.0,
     size_scale: SizeScaleOption = 1.0,
     time_scale: TimeScaleOption = 1.0,
@@ -67,8 +72,9 @@ def run_bench_workload(
     """Start a local cluster, run a workload's fleet and events, verify and report."""
     from lomara.simulation.bench.progress import show_progress
     from lomara.simulation.bench.workload import BenchOptions
-    from lomara.simulation.workload import Scale
+    from lomara.simulation.workload import Scale, load_workload
 
+    scale = Scale(fleet_scale, size_scale, time_scale)
     options = BenchOptions(
         coordinator_count=coordinators,
         aggregator_count=aggregators,
@@ -78,9 +84,11 @@ def run_bench_workload(
         drain_seconds=drain_seconds,
         directory=directory,
         group_commit=group_commit,
+        gateway_hold_seconds=choose_hold_seconds(
+            load_workload(workload, scale), gateways, hold_seconds
+        ),
         show_progress=show_progress,
     )
-    scale = Scale(fleet_scale, size_scale, time_scale)
     _run_and_report(workload, scale, options, report_path, history_path)
 
 
@@ -105,7 +113,8 @@ def run_demo(
     path = BUILTIN_DIRECTORY / "demo.toml"
     workload = load_workload(path)
     console.print(
-        f"Starting 3 nodes, {workload.fleet.box_count} boxes and {len(workload.tasks)} tasks. "
+        f"Starting 3 nodes, the largest hospital's gateway, {workload.fleet.box_count} boxes and "
+        f"{len(workload.tasks)} tasks. "
         f"{workload.duration_seconds:g} s of training take "
         f"{workload.duration_seconds / time_scale:.0f} s; then the last leases finish.",
         soft_wrap=True,
@@ -113,6 +122,8 @@ def run_demo(
     options = BenchOptions(
         directory=directory,
         drive_faults=partial(drive_demo_faults, workload),
+        gateway_hold_seconds=choose_hold_seconds(workload, has_gateways=True),
+        max_gateway_count=1,
         show_progress=show_progress,
     )
     _run_and_report(path, scale, options, report_path, history_path)
@@ -131,7 +142,7 @@ def drive_workload(
     size_scale: SizeScaleOption = 1.0,
     time_scale: TimeScaleOption = 1.0,
 ) -> None:
-    """Submit and observe a workload's tasks on a running cluster. Node faults are not applied.
+    """Submit and observe a workload's tasks on a running cluster. Faults are not applied.
 
     Run `lomara fleet` beside it, then pass all histories to `lomara verify`.
     """

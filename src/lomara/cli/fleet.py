@@ -28,6 +28,10 @@ DrainOption = Annotated[
 def run_fleet(
     workload: WorkloadArgument,
     shard: Annotated[str, typer.Option(help="I/N: run part I of N, counted from 0.")] = "0/1",
+    site: Annotated[
+        list[str] | None,
+        typer.Option(help="Divide only this site's boxes among the shards. Can be repeated."),
+    ] = None,
     profile: Annotated[
         Path, typer.Option(help="The cluster's fleet profile directory.")
     ] = DEFAULT_CLUSTER_DIRECTORY / "fleet",
@@ -67,6 +71,7 @@ def run_fleet(
         start_time=start_time,
         source_host=source_address,
         drain_seconds=drain_seconds,
+        sites=tuple(site or ()),
     )
     scaled_workload = load_workload(workload, Scale(fleet_scale, size_scale, time_scale))
     if not profile.exists():

@@ -1,38 +1,31 @@
 """A whole cluster on this machine, for `lomara up`, benchmarks and tests."""
 
-import contextlib
-import os
-import signal
-import subprocess
 import sys
 import time
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Collection, Sequence
 from pathlib import Path
 from typing import Any, Self
 
 import msgspec
-import psutil
 
 from lomara.client import Client
 from lomara.config import COORDINATOR_PORT, ClusterConfig, NodeConfig, NodeSpec, load_node_config
 from lomara.consensus.advice import START_FAILURE_PREFIX
 from lomara.consensus.binary import find_node_etcd
 from lomara.consensus.peers import get_advice_path, read_advice
+from lomara.deployment.groups import ProcessGroups
 from lomara.deployment.initialize import ClusterDirectory, create_cluster, plan_nodes
 from lomara.deployment.node import find_node_pid
 from lomara.deployment.ports import PortAllocator
 from lomara.protocol.api import ClusterStatus
 from lomara.protocol.errors import LomaraError
-from lomara.runtime.children import ChildProcess, get_group_options, start_child
-from lomara.runtime.files import read_last_line
+from lomara.runtime.children import get_group_options
 
 NODE_MODULE = "lomara.deployment.node"
-LOG_FILE_NAME = "node.log"
 READY_TIMEOUT_SECONDS = 90.0
-STOP_TIMEOUT_SECONDS = 10.0
 
 
-class LocalCluster:
+class LocalCluster(ProcessGroups):
     """Each node is one process group. As a context manager, starts the nodes and kills them.
 
     The nodes also end when this process ends, however it does, unless they are detached.
@@ -44,10 +37,10 @@ class LocalCluster:
         ports: PortAllocator | None = None,
         aggregator_cores: Collection[int] = (),
     ) -> None:
+        super().__init__()
         self.directory = directory
         self.ports = ports or PortAllocator()
-        self._aggregator_cores = aggregator_cores
-        self._children: dict[str, ChildProcess] = {}
+        self.aggregator_cores = aggregator_cores
 
     @classmethod
     def create(
@@ -120,24 +113,13 @@ class LocalCluster:
         with Client(profile, coordinators=addresses, retry_seconds=0) as client:
             return client.get_status()
 
-    def get_log_path(self, name: str) -> Path:
-        return self.directory.get_node_directory(name) / LOG_FILE_NAME
+    def get_node_directory(self, name: str) -> Path:
+        return self.directory.get_node_directory(name)
 
     def get_node_pid(self, name: str) -> int | None:
-        """Return the ID of the node's parent process, which is also that of its process group."""
-        if child := self._children.get(name):
-            return child.pid if child.poll() is None else None
+        if name in self._children:
+            return super().get_node_pid(name)
         return find_node_pid(self.directory.get_node_directory(name))
-
-    def list_processes(self, name: str | None = None) -> list[psutil.Process]:
-        """Return the processes of one node, or of all, etcd included."""
-        processes = []
-        for node_name in [name] if name else self.node_names:
-            if pid := self.get_node_pid(node_name):
-                with contextlib.suppress(psutil.NoSuchProcess):
-                    parent = psutil.Process(pid)
-                    processes += [parent, *parent.children(recursive=True)]
-        return processes
 
     def start(self, *, detach: bool = False) -> None:
         """Start the nodes that are not running, without waiting for them."""
@@ -149,14 +131,10 @@ class LocalCluster:
     def start_node(self, name: str, *, detach: bool = False, module: str = NODE_MODULE) -> None:
         """`module` may name one of the node's servers, to run only that."""
         command = [sys.executable, "-m", module, str(self.directory.get_node_directory(name))]
-        start: Callable[..., ChildProcess] = subprocess.Popen if detach else start_child
-        is_aggregator = self._aggregator_cores and self.config.get_node(name).is_aggregator
-        options = get_group_options(self._aggregator_cores if is_aggregator else ())
+        is_aggregator = self.aggregator_cores and self.config.get_node(name).is_aggregator
+        options = get_group_options(self.aggregator_cores if is_aggregator else ())
         get_advice_path(self._load_node_config(name)).unlink(missing_ok=True)
-        with self.get_log_path(name).open("ab") as log:
-            self._children[name] = start(
-                command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, **options
-            )
+        self._start_group(name, command, options, detach=detach)
 
     def wait_until_ready(
         self, timeout: float = READY_TIMEOUT_SECONDS, *, is_starting: bool = False
@@ -167,10 +145,8 @@ class LocalCluster:
         """
         deadline = time.monotonic() + timeout
         while True:
-            for name, child in self._children.items():
-                if child.poll():
-                    last_line = read_last_line(self.get_log_path(name))
-                    raise LomaraError("unavailable", f"{name} exited: {last_line}")
+            self._check_children()
+            for name in self._children:
                 advice = read_advice(self._load_node_config(name)) if is_starting else ""
                 if advice.startswith(START_FAILURE_PREFIX):
                     raise LomaraError("unavailable", advice)
@@ -190,32 +166,6 @@ class LocalCluster:
                 )
             time.sleep(0.1)
 
-    def pause_node(self, name: str) -> None:
-        self._signal_node(name, signal.SIGSTOP)
-
-    def resume_node(self, name: str) -> None:
-        self._signal_node(name, signal.SIGCONT)
-
-    def kill_nodes(self, names: Sequence[str]) -> None:
-        """SIGKILL every process of the nodes at once, and wait until they have exited."""
-        processes = [process for name in names for process in self.list_processes(name)]
-        for name in names:
-            self._signal_node(name, signal.SIGKILL)
-        _wait_for_exit(processes, STOP_TIMEOUT_SECONDS)
-        for name in names:
-            if child := self._children.pop(name, None):
-                child.wait()
-
-    def stop_nodes(self, names: Sequence[str]) -> None:
-        """Shut the nodes down in order, as an init system would."""
-        processes = [process for name in names for process in self.list_processes(name)]
-        for name in names:
-            if pid := self.get_node_pid(name):
-                self.resume_node(name)
-                os.kill(pid, signal.SIGTERM)
-        _wait_for_exit(processes, STOP_TIMEOUT_SECONDS)
-        self.kill_nodes(names)
-
     def close(self) -> None:
         """Kill the nodes that this object started, and release the ports."""
         self.kill_nodes(list(self._children))
@@ -223,11 +173,6 @@ class LocalCluster:
 
     def _load_node_config(self, name: str) -> NodeConfig:
         return load_node_config(self.directory.get_node_directory(name))
-
-    def _signal_node(self, name: str, signal_number: signal.Signals) -> None:
-        if pid := self.get_node_pid(name):
-            with contextlib.suppress(ProcessLookupError):
-                os.killpg(pid, signal_number)
 
 
 def _describe_unready_nodes(status: ClusterStatus, nodes: Sequence[NodeSpec]) -> str:
@@ -240,14 +185,3 @@ def _describe_unready_nodes(status: ClusterStatus, nodes: Sequence[NodeSpec]) ->
     }
     names = [n.name for n in nodes if ready_worker_counts.get(n.name) != len(n.worker_indexes)]
     return f"waiting for {', '.join(names)}" if names else ""
-
-
-def _wait_for_exit(processes: Sequence[psutil.Process], timeout: float) -> None:
-    deadline = time.monotonic() + timeout
-    for process in processes:
-        # A container's init may never reap an orphan, so a zombie without threads has exited.
-        with contextlib.suppress(psutil.NoSuchProcess):
-            while time.monotonic() < deadline and (
-                process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1
-            ):
-                time.sleep(0.005)

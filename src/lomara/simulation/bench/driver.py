@@ -11,7 +11,9 @@ from msgspec.structs import asdict, replace
 
 from lomara.client import Client
 from lomara.protocol.errors import LomaraError
+from lomara.protocol.gateways import MAX_HOLD_SECONDS
 from lomara.runtime.concurrency import call_in_thread, run_with_background
+from lomara.simulation.bench.traffic import TrafficMonitor
 from lomara.simulation.bench.versions import VersionObserver
 from lomara.simulation.clock import WorkloadClock
 from lomara.simulation.models import ModelCatalog
@@ -61,6 +63,8 @@ class WorkloadDriver:
         self._models = {name: catalog.create_initial_model(name) for name in self._weights}
         for name, model in self._models.items():
             self.observer.add_task(name, model)
+        self.gateway_count = len(self.client.list_gateways())
+        self._traffic = TrafficMonitor(self.client)
 
     def _prepare_cluster(self) -> None:
         time_scale = self.client.get_status().time_scale
@@ -84,14 +88,15 @@ class WorkloadDriver:
             await run_with_background(
                 clock.sleep_until(self.workload.duration_seconds),
                 self._change_weights(clock),
+                self._traffic.run(),
                 *(self._run_task(task, clock) for task in self.workload.tasks),
                 *(self._read_versions(address, clock) for address in self._addresses),
             )
-            self._record(history.End(self.workload.duration_seconds, **asdict(self._scale)))
             # No further grant may suspend a lease that the last window needs.
             running = [name for name in self._submitted_tasks if name not in self._stopped_tasks]
             await asyncio.gather(
-                *(call_in_thread(self.client.pause_task, name) for name in running)
+                self._record_end(),
+                *(call_in_thread(self.client.pause_task, name) for name in running),
             )
             await wait_for_fleet()
             await asyncio.gather(*(self._drain_task(name, clock) for name in self._submitted_tasks))
@@ -104,10 +109,23 @@ class WorkloadDriver:
                 *(self._poll_versions(address, clock) for address in self._addresses),
             )
 
+    async def _record_end(self) -> None:
+        await self._traffic.take_sample()
+        self._record(
+            history.End(
+                self.workload.duration_seconds,
+                central_ingress_bytes=self._traffic.ingress_bytes,
+                central_egress_bytes=self._traffic.egress_bytes,
+                gateway_count=self.gateway_count,
+                **asdict(self._scale),
+            )
+        )
+
     async def wait_for_idle_fleet(self, clock: WorkloadClock) -> None:
         """Wait for the drain of shards that run elsewhere: they disconnect when it is over."""
         longest_lease = max((t.max_staleness + 1) * t.round_seconds for t in self.workload.tasks)
-        while clock.get_delay(self.workload.duration_seconds + longest_lease) > 0:
+        drain_seconds = longest_lease + MAX_HOLD_SECONDS * bool(self.gateway_count)
+        while clock.get_delay(self.workload.duration_seconds + drain_seconds) > 0:
             if (await call_in_thread(self.client.get_status)).online_box_count == 0:
                 return
             await asyncio.sleep(1)

@@ -10,6 +10,7 @@ from rich.text import Text
 
 from lomara.protocol.api import ClusterStatus, TaskSummary
 from lomara.protocol.errors import LomaraError
+from lomara.protocol.gateway_api import GatewayStatus
 from lomara.runtime.concurrency import call_in_thread
 from lomara.simulation.bench.driver import WorkloadDriver
 from lomara.simulation.clock import WorkloadClock
@@ -49,6 +50,8 @@ async def show_progress(driver: WorkloadDriver, clock: WorkloadClock, events: li
                 tasks = await call_in_thread(client.list_tasks)
                 # The leader visits every blob for a status.
                 status = await call_in_thread(client.get_status) if is_shown else None
+                has_gateways = is_shown and driver.gateway_count
+                gateways = await call_in_thread(client.list_gateways) if has_gateways else []
             except LomaraError:
                 continue
             refresh_count += 1
@@ -56,7 +59,7 @@ async def show_progress(driver: WorkloadDriver, clock: WorkloadClock, events: li
             _announce_splits(time, groups, tasks)
             if status is None:
                 continue
-            summary = "draining; " * (time > duration) + _summarize_status(status, tasks)
+            summary = "draining; " * (time > duration) + _summarize_status(status, tasks, gateways)
             if console.is_terminal:
                 heading = Text(f"\n{min(time, duration):.0f} of {duration:g} s: {summary}")
                 live.update(Group(heading, _create_table(driver, tasks)), refresh=True)
@@ -74,9 +77,13 @@ def _announce_splits(time: float, groups: dict[str, list[str]], tasks: list[Task
     groups.update(current)
 
 
-def _summarize_status(status: ClusterStatus, tasks: list[TaskSummary]) -> str:
+def _summarize_status(
+    status: ClusterStatus, tasks: list[TaskSummary], gateways: list[GatewayStatus]
+) -> str:
+    behind_gateways = f" ({sum(item.box_count for item in gateways):,} behind gateways)"
     return (
-        f"leader {status.leader or 'none'}, {status.online_box_count:,} boxes online, "
+        f"leader {status.leader or 'none'}, "
+        f"{status.online_box_count:,} boxes online{behind_gateways * bool(gateways)}, "
         f"{status.lease_count:,} leases, {sum(t.acknowledged_count for t in tasks):,} updates, "
         f"{sum(task.latest.number for task in tasks):,} versions"
     )

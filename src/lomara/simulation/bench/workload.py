@@ -18,8 +18,10 @@ from lomara.simulation.bench.driver import WorkloadDriver
 from lomara.simulation.bench.shards import LocalFleet, choose_shard_count
 from lomara.simulation.bench.usage import UsageMonitor
 from lomara.simulation.clock import WorkloadClock
+from lomara.simulation.faults.gateways import GatewayPlan
 from lomara.simulation.faults.injector import FaultInjector, has_partitions, run_cluster
-from lomara.simulation.workload import Scale, find_workload, load_workload
+from lomara.simulation.population import Population
+from lomara.simulation.workload import Scale, Workload, find_workload, load_workload
 from lomara.verification.history import (
     Event,
     Recorder,
@@ -49,6 +51,8 @@ class BenchOptions:
     group_commit: bool = True
     drive_faults: FaultSchedule | None = None  # None: the workload's node faults.
     partitionable: bool = False  # Whether drive_faults needs the partition proxy.
+    gateway_hold_seconds: float | None = None  # None: no site has a gateway.
+    max_gateway_count: int | None = None  # The largest sites have them. None: every site.
     show_progress: ProgressDisplay | None = None
 
 
@@ -68,7 +72,9 @@ def run_workload(
         with (
             run_cluster(
                 directory / "cluster",
-                partitionable=options.partitionable or has_partitions(workload.events),
+                partitionable=options.partitionable
+                or has_partitions(e for e in workload.events if e.is_node_fault),
+                gateway_plan=_plan_gateways(workload, scale, options),
                 coordinator_count=options.coordinator_count,
                 aggregator_count=aggregator_count,
                 worker_count=options.worker_count
@@ -90,7 +96,11 @@ def run_workload(
                 is_drain_limited=options.drain_seconds < math.inf,
             )
             fleet.wait_until_connected()
-            with UsageMonitor(injector.cluster.list_processes) as monitor:
+            gateways = injector.gateways
+            with (
+                UsageMonitor(injector.cluster.list_processes) as monitor,
+                UsageMonitor(gateways.list_processes if gateways else list) as gateway_monitor,
+            ):
                 clock = WorkloadClock(time.time() + _START_DELAY_SECONDS, scale.time_scale)
                 fleet.send_start_time(clock.start_time)
                 try:
@@ -99,7 +109,19 @@ def run_workload(
                     if options.directory is not None:
                         write_history(directory / "driver.jsonl", merge_histories([events]))
         events = merge_histories([events, *map(read_history, fleet.history_paths)])
-    return create_report(events, usage=monitor.get_usage()), events
+    gateway_usage = gateway_monitor.get_usage() if gateways else None
+    return create_report(events, usage=monitor.get_usage(), gateway_usage=gateway_usage), events
+
+
+def _plan_gateways(workload: Workload, scale: Scale, options: BenchOptions) -> GatewayPlan | None:
+    if options.gateway_hold_seconds is None:
+        return None
+    sites = list(Population(workload).sites.items())[: options.max_gateway_count]
+    return GatewayPlan(
+        {site: _choose_worker_count(box_count, 1, scale.time_scale) for site, box_count in sites},
+        options.gateway_hold_seconds,
+        options.partitionable or has_partitions(e for e in workload.events if e.is_gateway_fault),
+    )
 
 
 async def _drive_run(
@@ -113,7 +135,8 @@ async def _drive_run(
     duration_seconds = driver.workload.duration_seconds
     if options.drive_faults is None:
         due_events = [e for e in driver.workload.events if e.at_seconds < duration_seconds]
-        faults = injector.run_events(due_events, clock, events.append)
+        gateway_faults = Population(driver.workload).list_gateway_faults()
+        faults = injector.run_events(due_events, clock, events.append, gateway_faults)
     else:
         faults = options.drive_faults(injector, clock, events.append)
     # Faults keep being undone during the drain, which may need their nodes.

@@ -28,9 +28,11 @@ logger = logging.getLogger(__name__)
 
 # Real seconds.
 FAULT_SECONDS = (0.2, 4.0)
+GATEWAY_FAULT_SECONDS = (0.2, 8.0)  # Some outlast the gateway's session.
 RECOVERY_TIMEOUT_SECONDS = 90.0
 FINAL_RECOVERY_SECONDS = 20.0  # No fault starts this close to the end of the run.
 INTERRUPTION_PROBABILITY = 0.4  # That the next fault starts before the cluster has recovered.
+MIN_GATEWAY_BOX_FRACTION = 0.95  # Of the online boxes, after a recovery.
 
 _CRASH_PATTERN = re.compile("the (process|scheduler) failed")
 _TARGETS = ("leader", "follower", "aggregator", "minority")
@@ -47,14 +49,24 @@ FAULT_KINDS = (
     "pause:majority",
     "kill:all",
 )
+# `gateway` is that of a random site, and `gateways` are those of all sites.
+GATEWAY_FAULT_KINDS = (
+    *(
+        f"{action}:{target}"
+        for action in ("kill", "pause", "partition", "wipe", "rollback")
+        for target in ("gateway", "gateways")
+    ),
+    *(f"{action}:gateway" for action in (*_DIRECTIONS, "crash")),
+)
 
 
 class FaultCampaign:
     def __init__(
         self, seed: int, end_seconds: float, kinds: Sequence[str], interrupt_recovery: bool
     ) -> None:
-        if unknown := sorted(set(kinds) - set(FAULT_KINDS)):
-            raise LomaraError("invalid", f"unknown faults {unknown}; expected {FAULT_KINDS}")
+        known_kinds = FAULT_KINDS + GATEWAY_FAULT_KINDS
+        if unknown := sorted(set(kinds) - set(known_kinds)):
+            raise LomaraError("invalid", f"unknown faults {unknown}; expected {known_kinds}")
         self._random = random.Random(seed)
         self._end_seconds = end_seconds
         self._kinds = kinds
@@ -84,8 +96,10 @@ class FaultCampaign:
             await run.inject_fault(action, target)
             self.injected_kinds.append(kind)
         await run.wait_for_recovery()
-        for name in injector.cluster.node_names:
-            lines = injector.cluster.get_log_path(name).read_text(errors="replace").splitlines()
+        gateway_names = injector.gateways.node_names if injector.gateways else []
+        for name in injector.cluster.node_names + gateway_names:
+            log_path = injector.get_groups(name).get_log_path(name)
+            lines = log_path.read_text(errors="replace").splitlines()
             self.crashes += [f"{name}: {line}" for line in lines if _CRASH_PATTERN.search(line)]
 
 
@@ -106,23 +120,24 @@ class _CampaignRun:
 
     async def inject_fault(self, action: str, target: str) -> None:
         async with contextlib.AsyncExitStack() as stack:
-            images = None
+            images, gateways = None, self._select_gateways(target)
             if action == "rollback":
-                copying = self._injector.copy_disks(self._cluster.node_names)
+                copying = self._injector.copy_disks(gateways or self._cluster.node_names)
                 images = await stack.enter_async_context(copying)
                 await asyncio.sleep(self._random.uniform(*FAULT_SECONDS))
-            nodes = await self._select_nodes(target)
+            nodes = gateways or await self._select_nodes(target)
             logger.info("injecting %s:%s", action, target, extra={"nodes": nodes})
             if action == "crash":
                 self._kill_process(nodes[0])
                 return
-            if action in ("wipe", "rollback"):
+            if action in ("wipe", "rollback") and not gateways:
                 self._has_unaudited_disk = True
                 if target == "all":
                     await stack.enter_async_context(self._hold_fault("kill", nodes))
                     nodes = (self._random.choice(nodes),)
             await stack.enter_async_context(self._hold_fault(action, nodes, images))
-            await asyncio.sleep(self._random.uniform(*FAULT_SECONDS))
+            seconds = GATEWAY_FAULT_SECONDS if gateways else FAULT_SECONDS
+            await asyncio.sleep(self._random.uniform(*seconds))
 
     @contextlib.asynccontextmanager
     async def _hold_fault(
@@ -137,6 +152,12 @@ class _CampaignRun:
         self._injector.end_fault(action, nodes)
         logger.info("ended %s", action, extra={"nodes": nodes})
 
+    def _select_gateways(self, target: str) -> tuple[str, ...]:
+        if self._injector.gateways is None or target not in ("gateway", "gateways"):
+            return ()
+        names = self._injector.gateways.node_names
+        return tuple(names) if target == "gateways" else (self._random.choice(names),)
+
     async def _select_nodes(self, target: str) -> tuple[str, ...]:
         if target == "all":
             return tuple(self._cluster.node_names)
@@ -146,7 +167,7 @@ class _CampaignRun:
         return await self._injector.select_nodes(target)
 
     def _kill_process(self, name: str) -> None:
-        if children := self._cluster.list_processes(name)[1:]:
+        if children := self._injector.get_groups(name).list_processes(name)[1:]:
             process = self._random.choice(children)
             with contextlib.suppress(psutil.NoSuchProcess):
                 process.kill()
@@ -162,6 +183,8 @@ class _CampaignRun:
             # Until a node has listed its blobs, the leader believes in the copies that it lost.
             await asyncio.sleep(SECOND_INVENTORY_DELAY_SECONDS + 1)
             self._has_unaudited_disk = False
+        if self._injector.gateways:
+            await _wait_until(self._are_gateways_used, "boxes are not back at their gateways")
         await _wait_until(self._are_all_voters, "an etcd member is not a voter")
         await _wait_until(self._are_blobs_replicated, "blobs lack copies")
         await _wait_until(partial(self._has_version_since, start_time), "no version is published")
@@ -170,6 +193,13 @@ class _CampaignRun:
         async with connect_operator(self._cluster.directory) as operator:
             statuses = await operator.get_member_statuses()
         return all(status and status.state == "voter" for status in statuses.values())
+
+    async def _are_gateways_used(self) -> bool:
+        assert self._injector.gateways is not None
+        wait = self._injector.gateways.wait_until_ready
+        gateways = await asyncio.to_thread(wait, RECOVERY_TIMEOUT_SECONDS)
+        online_count = (await self._injector.wait_for_leader()).online_box_count
+        return sum(item.box_count for item in gateways) >= MIN_GATEWAY_BOX_FRACTION * online_count
 
     async def _are_blobs_replicated(self) -> bool:
         return (await self._injector.wait_for_leader()).under_replicated_blob_count == 0

@@ -1,4 +1,4 @@
-"""Empty and old disks for the nodes of a local cluster."""
+"""Empty and old disks for the nodes and gateways of a local cluster."""
 
 import contextlib
 import os
@@ -6,20 +6,30 @@ import shutil
 from pathlib import Path
 
 from lomara.config import load_node_config
+from lomara.gateway.policy import GatewayDirectory
 from lomara.storage.blob_store import BLOB_DIRECTORY_NAME
+
+
+def _list_data_directories(node_directory: Path) -> list[Path]:
+    """An image holds the first. The others are caches and spools."""
+    gateway = GatewayDirectory(node_directory)
+    if gateway.effective_policy_path.exists():
+        held, spool = gateway.get_held_directory(0), gateway.get_spool_directory(0)
+        return [held.parent, spool.parent, gateway.model_directory]
+    config = load_node_config(node_directory)
+    return [config.data_directory, config.spool_directory]
 
 
 def wipe_disk(node_directory: Path) -> None:
     """Delete a stopped node's data. Its configuration and credentials stay."""
-    config = load_node_config(node_directory)
-    for directory in (config.data_directory, config.spool_directory):
+    for directory in _list_data_directories(node_directory):
         if directory.exists():
             shutil.rmtree(directory)
 
 
 def copy_disk(node_directory: Path, image_directory: Path) -> None:
     """Copy a node's data, also while it runs. Blobs are immutable, so they are hard-linked."""
-    data_directory = load_node_config(node_directory).data_directory
+    data_directory = _list_data_directories(node_directory)[0]
     image_directory.mkdir(parents=True)
     for parent, directory_names, file_names in os.walk(data_directory):
         directory_names.sort()  # etcd's database before its WAL, which must not be the older.
@@ -35,4 +45,4 @@ def copy_disk(node_directory: Path, image_directory: Path) -> None:
 def roll_back_disk(node_directory: Path, image_directory: Path) -> None:
     """Replace a stopped node's data with an image from copy_disk, which is consumed."""
     wipe_disk(node_directory)
-    image_directory.rename(load_node_config(node_directory).data_directory)
+    image_directory.rename(_list_data_directories(node_directory)[0])

@@ -1,4 +1,4 @@
-"""Applies the node faults of a workload to a local cluster."""
+"""Applies a workload's faults of nodes and gateways to a local cluster."""
 
 import asyncio
 import contextlib
@@ -8,12 +8,15 @@ from collections.abc import AsyncIterator, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
+from lomara.deployment.groups import ProcessGroups
 from lomara.deployment.local import LocalCluster
 from lomara.protocol.api import ClusterStatus
 from lomara.protocol.errors import LomaraError
 from lomara.simulation.clock import WorkloadClock
 from lomara.simulation.faults.disks import copy_disk, roll_back_disk, wipe_disk
+from lomara.simulation.faults.gateways import GatewayPlan, LocalGateways
 from lomara.simulation.faults.proxy import Direction, Partition, PartitionProxy
+from lomara.simulation.population import get_gateway_node
 from lomara.simulation.workload import WorkloadEvent
 from lomara.verification.history import FaultEnd, FaultStart, Recorder
 
@@ -25,7 +28,9 @@ def has_partitions(events: Iterable[WorkloadEvent]) -> bool:
 
 
 @contextlib.contextmanager
-def run_cluster(path: Path, *, partitionable: bool, **options: Any) -> Iterator["FaultInjector"]:
+def run_cluster(
+    path: Path, *, partitionable: bool, gateway_plan: GatewayPlan | None = None, **options: Any
+) -> Iterator["FaultInjector"]:
     """Create and start a cluster with a fleet profile; `options` go to LocalCluster.create.
 
     A partitionable cluster sends all traffic between nodes through a proxy, which costs CPU.
@@ -34,42 +39,67 @@ def run_cluster(path: Path, *, partitionable: bool, **options: Any) -> Iterator[
         path, separate_peer_ports=partitionable, with_fleet=True, **options
     )
     with contextlib.ExitStack() as stack:
-        proxy = stack.enter_context(PartitionProxy(cluster.config.nodes)) if partitionable else None
-        yield FaultInjector(stack.enter_context(cluster), proxy)
+        proxy = gateways = tunnel_port = None
+        if gateway_plan and gateway_plan.partitionable:
+            tunnel_port = cluster.ports.allocate_range(1)
+        if partitionable or tunnel_port:
+            proxy = stack.enter_context(PartitionProxy(cluster.config.nodes, tunnel_port))
+        stack.enter_context(cluster)
+        if gateway_plan:
+            gateways = stack.enter_context(LocalGateways(cluster, gateway_plan, tunnel_port))
+        yield FaultInjector(cluster, proxy, gateways)
 
 
 class FaultInjector:
-    def __init__(self, cluster: LocalCluster, proxy: PartitionProxy | None = None) -> None:
+    def __init__(
+        self,
+        cluster: LocalCluster,
+        proxy: PartitionProxy | None = None,
+        gateways: LocalGateways | None = None,
+    ) -> None:
         self.cluster = cluster
+        self.gateways = gateways
         self._proxy = proxy
         self._partitions: list[Partition] = []
         self._faulty_nodes: list[str] = []  # Once per active fault.
         self._selection_lock = asyncio.Lock()
 
     async def run_events(
-        self, events: Iterable[WorkloadEvent], clock: WorkloadClock, record: Recorder
+        self,
+        events: Iterable[WorkloadEvent],
+        clock: WorkloadClock,
+        record: Recorder,
+        gateway_faults: Iterable[tuple[WorkloadEvent, list[str]]] = (),
     ) -> None:
-        """Apply the node faults among `events` at their times. Returns when the last has ended.
+        """Apply the node faults among `events`, and gateway_faults at their sites, on time.
 
-        Cancelling it leaves the active faults in place.
+        It returns when the last has ended. Cancelling it leaves the active faults in place.
         """
         async with asyncio.TaskGroup() as tasks:
             for event in events:
                 if event.is_node_fault:
-                    tasks.create_task(self._run_event(event, clock, record))
+                    tasks.create_task(self._run_event(event, (), clock, record))
+            for event, sites in gateway_faults if self.gateways else ():
+                nodes = tuple(map(get_gateway_node, sites))
+                tasks.create_task(self._run_event(event, nodes, clock, record))
+
+    def get_groups(self, name: str) -> ProcessGroups:
+        """Return what runs the node or gateway."""
+        return self.gateways if self.gateways and "/" in name else self.cluster
 
     async def _run_event(
-        self, event: WorkloadEvent, clock: WorkloadClock, record: Recorder
+        self, event: WorkloadEvent, nodes: tuple[str, ...], clock: WorkloadClock, record: Recorder
     ) -> None:
+        """Without `nodes`, the event's target selects them at its time."""
         async with contextlib.AsyncExitStack() as stack:
             images = None
             if event.age_seconds is not None:
                 await clock.sleep_until(event.at_seconds - event.age_seconds)
-                # The target is not known yet, so every disk is copied.
-                images = await stack.enter_async_context(self.copy_disks(self.cluster.node_names))
+                copying = self.copy_disks(nodes or self.cluster.node_names)
+                images = await stack.enter_async_context(copying)
             await clock.sleep_until(event.at_seconds)
             async with self._selection_lock:
-                nodes = await self.select_nodes(event.target)
+                nodes = nodes or await self.select_nodes(event.target)
                 await self.start_fault(event.action, nodes, images=images)
         start_time = clock.get_time()
         record(FaultStart(start_time, event.action, nodes))
@@ -84,7 +114,7 @@ class FaultInjector:
         images = Path(tempfile.mkdtemp(prefix="images-", dir=self.cluster.directory.path))
         try:
             for name in nodes:
-                directory = self.cluster.directory.get_node_directory(name)
+                directory = self.get_groups(name).get_node_directory(name)
                 await asyncio.to_thread(copy_disk, directory, images / name)
             yield images
         finally:
@@ -129,16 +159,17 @@ class FaultInjector:
     ) -> None:
         """`direction` applies to a partition, and `images`, from copy_disks, to a rollback."""
         self._faulty_nodes += nodes
+        groups = self.get_groups(nodes[0]) if nodes else self.cluster
         if action == "pause":
             for name in nodes:
-                self.cluster.pause_node(name)
+                groups.pause_node(name)
         elif action == "partition":
-            pids = tuple(pid for name in nodes if (pid := self.cluster.get_node_pid(name)))
+            pids = tuple(pid for name in nodes if (pid := groups.get_node_pid(name)))
             self._set_partitions([*self._partitions, Partition(tuple(nodes), pids, direction)])
         else:
-            await asyncio.to_thread(self.cluster.kill_nodes, nodes)
+            await asyncio.to_thread(groups.kill_nodes, nodes)
         for name in nodes:
-            directory = self.cluster.directory.get_node_directory(name)
+            directory = groups.get_node_directory(name)
             if action == "wipe":
                 await asyncio.to_thread(wipe_disk, directory)
             elif action == "rollback":
@@ -150,10 +181,11 @@ class FaultInjector:
             self._set_partitions([item for item in self._partitions if item.nodes != tuple(nodes)])
         for name in nodes:
             self._faulty_nodes.remove(name)
+            groups = self.get_groups(name)
             if action == "pause":
-                self.cluster.resume_node(name)
-            elif name not in self._faulty_nodes and self.cluster.get_node_pid(name) is None:
-                self.cluster.start_node(name)
+                groups.resume_node(name)
+            if name not in self._faulty_nodes and groups.get_node_pid(name) is None:
+                groups.start_node(name)
 
     def _set_partitions(self, partitions: list[Partition]) -> None:
         if self._proxy is None:

@@ -1,9 +1,11 @@
 """Processes that forward every node's peer ports and can hold back traffic between nodes.
 
-Like a real partition it reports no error: bytes wait, and arrive when the partition heals.
+Like a real partition it reports no error: bytes wait, and arrive when the partition heals. One more
+process is an HTTP CONNECT proxy for gateways, which holds back the traffic of isolated gateways.
 """
 
 import contextlib
+import re
 import select
 import socket
 import subprocess
@@ -27,6 +29,7 @@ Direction = Literal["both", "outbound", "inbound"]  # What the isolated nodes lo
 
 BUFFER_BYTES = 262_144
 POLL_SECONDS = 0.02
+_CONNECT_PATTERN = re.compile(rb"CONNECT \S+:(\d+) ")
 
 
 class Partition(msgspec.Struct, frozen=True):
@@ -38,8 +41,9 @@ class Partition(msgspec.Struct, frozen=True):
 class PartitionProxy:
     """Starts and controls a process for each node that has peer ports, each with its own GIL."""
 
-    def __init__(self, nodes: Sequence[NodeSpec]) -> None:
-        nodes = [node for node in nodes if node.peer_base_port is not None]
+    def __init__(self, nodes: Sequence[NodeSpec], tunnel_port: int | None = None) -> None:
+        targets: list[NodeSpec | int] = [node for node in nodes if node.peer_base_port is not None]
+        targets += filter(None, [tunnel_port])
         self._processes = [
             start_child(
                 [sys.executable, "-m", __name__],
@@ -47,9 +51,9 @@ class PartitionProxy:
                 stdout=subprocess.PIPE,
                 start_new_session=True,
             )
-            for _ in nodes
+            for _ in targets
         ]
-        self._send_messages(nodes)
+        self._send_messages(targets)
 
     def __enter__(self) -> Self:
         return self
@@ -117,7 +121,8 @@ class _Connection:
         self._client = client
         self._filters = filters
 
-    def forward(self, port: int) -> None:
+    def forward(self, port: int | None) -> None:
+        """Without a port, the client's CONNECT request names one on this machine."""
         with self._client, contextlib.suppress(OSError):
             self.inode = get_peer_inode(self._client)
             hangup = select.poll()
@@ -126,10 +131,20 @@ class _Connection:
             while self._is_blocked(is_reply=False) or self._is_blocked(is_reply=True):
                 if hangup.poll(POLL_SECONDS * 1000):
                     return
-            with socket.create_connection((LOOPBACK_HOST, port)) as server:
+            with socket.create_connection((LOOPBACK_HOST, port or self._read_port())) as server:
+                if port is None:
+                    self._client.sendall(b"HTTP/1.1 200 OK\r\n\r\n")
                 replies = _start_thread(self._copy_bytes, server, self._client, True)
                 self._copy_bytes(self._client, server, False)
                 replies.join()
+
+    def _read_port(self) -> int:
+        request = b""
+        while not request.endswith(b"\r\n\r\n") and (data := self._client.recv(BUFFER_BYTES)):
+            request += data
+        if (match := _CONNECT_PATTERN.match(request)) is None:
+            raise ConnectionError("expected a CONNECT request")
+        return int(match[1])
 
     def _copy_bytes(self, source: socket.socket, target: socket.socket, is_reply: bool) -> None:
         with contextlib.suppress(OSError):
@@ -156,7 +171,7 @@ def _start_thread(function: Callable[..., None], *arguments: object) -> threadin
 
 
 def _accept_connections(
-    listener: socket.socket, node: str, port: int, filters: list[_Filter]
+    listener: socket.socket, node: str, port: int | None, filters: list[_Filter]
 ) -> None:
     while True:
         client, _ = listener.accept()
@@ -164,14 +179,19 @@ def _accept_connections(
 
 
 def main() -> None:
-    """Read the node, then lists of partitions, as JSON lines, and acknowledge each."""
+    """Read a node or the tunnel's port, then lists of partitions, and acknowledge each line."""
     tune_process()
     filters: list[_Filter] = []
-    node = msgspec.json.decode(sys.stdin.readline(), type=NodeSpec)
-    assert node.peer_base_port is not None
-    for offset in range(node.port_count):
-        listener = socket.create_server((LOOPBACK_HOST, node.peer_base_port + offset))
-        _start_thread(_accept_connections, listener, node.name, node.base_port + offset, filters)
+    target = msgspec.json.Decoder(NodeSpec | int).decode(sys.stdin.readline())
+    if isinstance(target, int):
+        listener = socket.create_server((LOOPBACK_HOST, target))
+        _start_thread(_accept_connections, listener, "", None, filters)
+    else:
+        assert target.peer_base_port is not None
+        for offset in range(target.port_count):
+            listener = socket.create_server((LOOPBACK_HOST, target.peer_base_port + offset))
+            port = target.base_port + offset
+            _start_thread(_accept_connections, listener, target.name, port, filters)
     print("ready", flush=True)
     for line in sys.stdin:
         filters[:] = map(_Filter, msgspec.json.decode(line, type=list[Partition]))

@@ -13,6 +13,7 @@ from pathlib import Path
 
 from lomara.agent.connector import Connector
 from lomara.protocol.errors import LomaraError
+from lomara.protocol.gateways import MAX_HOLD_SECONDS
 from lomara.security.profile import Profile
 from lomara.simulation.clock import WorkloadClock
 from lomara.simulation.fleet.box import FleetBox, ShardContext
@@ -38,6 +39,7 @@ class ShardOptions:
     start_time: str = "now"  # Unix seconds of workload time 0, "now", or "-" for a line of stdin.
     source_host: str | None = None
     drain_seconds: float = math.inf  # Workload seconds.
+    sites: tuple[str, ...] = ()  # The shards divide the boxes of these sites. Empty: of all.
 
 
 async def run_shard(workload: Workload, profile: Profile, options: ShardOptions) -> None:
@@ -62,19 +64,20 @@ async def run_shard(workload: Workload, profile: Profile, options: ShardOptions)
             writer.record,
             WorkloadClock(math.inf, options.time_scale),
         )
-        specs = Population(workload).create_boxes(options.index, options.count)
+        specs = Population(workload).create_boxes(options.index, options.count, options.sites)
         boxes = [FleetBox(spec, context) for spec in specs]
         stack.push_async_callback(_stop_boxes, boxes)
         await _connect_boxes(boxes, options.time_scale)
         print(READY_LINE, flush=True)
         start_time = await _get_start_time(options.start_time)
         context.clock = WorkloadClock(start_time, options.time_scale)
-        await _run_boxes(boxes, context.clock, workload.duration_seconds, options.drain_seconds)
+        await _run_boxes(boxes, context, workload.duration_seconds, options.drain_seconds)
 
 
 async def _run_boxes(
-    boxes: list[FleetBox], clock: WorkloadClock, duration_seconds: float, drain_seconds: float
+    boxes: list[FleetBox], context: ShardContext, duration_seconds: float, drain_seconds: float
 ) -> None:
+    clock = context.clock
     async with asyncio.TaskGroup() as group:
         tasks = [group.create_task(box.run_outages()) for box in boxes]
         tasks += [group.create_task(box.run_throttles()) for box in boxes]
@@ -83,7 +86,10 @@ async def _run_boxes(
             task.cancel()
     # The last window's device time is useful only if its leases finish.
     await _wait_for_all((box.box.drain() for box in boxes), drain_seconds / clock.time_scale)
-    await _wait_for_all((box.box.wait_for_answers() for box in boxes), _ANSWER_TIMEOUT_SECONDS)
+    answer_seconds = _ANSWER_TIMEOUT_SECONDS
+    if context.connector.gateway_authority:  # A gateway may hold the last updates.
+        answer_seconds += min(drain_seconds, MAX_HOLD_SECONDS) / clock.time_scale
+    await _wait_for_all((box.box.wait_for_answers() for box in boxes), answer_seconds)
 
 
 async def _wait_for_all(waits: Iterable[Awaitable[None]], timeout_seconds: float) -> None:

@@ -162,7 +162,8 @@ def measure_ingest(cluster: LocalCluster, options: IngestOptions) -> IngestRepor
         versions = watcher.versions[: final_model.version + 1]
         prefixes = results[0].model_prefixes
         prefixes[final_model.version] = bytes(final_model.content[: model.prefix_size])
-        statistics = asyncio.run(fetch_statistics(cluster.config, client.profile.credentials))
+        addresses = [worker.control_address for worker in client.get_status().workers]
+        statistics = asyncio.run(fetch_statistics(addresses, client.profile))
     updates = [update for result in results for update in result.updates]
     violations = list(_check_versions(model, versions, prefixes, updates))
     return _create_report(
