@@ -3,9 +3,6 @@
 import contextlib
 import dataclasses
 import re
-import socket
-import socketserver
-import threading
 import time
 from collections.abc import Callable, Iterator
 from datetime import timedelta
@@ -16,10 +13,10 @@ import numpy as np
 import pytest
 from support.agents import run_agent
 from support.policies import MARKER, write_policy
+from support.proxies import run_proxy
 
 from lomara.client import Client, TaskSpec
 from lomara.deployment.local import LocalCluster
-from lomara.protocol.addresses import parse_address
 from lomara.protocol.values import parse_lease_id
 from lomara.security.certificates import (
     Authority,
@@ -196,41 +193,11 @@ def test_agent_saves_the_current_coordinators(cluster, client, tmp_path):
         wait_until(lambda: load_profile(directory).coordinators == expected)
 
 
-class TunnelHandler(socketserver.StreamRequestHandler):
-    """An HTTP CONNECT proxy that records its targets."""
-
-    def handle(self) -> None:
-        target = self.rfile.readline().split()[1].decode()
-        while self.rfile.readline().strip():
-            pass
-        self.server.targets.add(target)
-        with socket.create_connection(parse_address(target)) as upstream:
-            self.wfile.write(b"HTTP/1.1 200 OK\r\n\r\n")
-            thread = threading.Thread(target=relay_bytes, args=(upstream, self.connection))
-            thread.start()
-            relay_bytes(self.connection, upstream)
-            thread.join()
-
-
-def relay_bytes(source: socket.socket, destination: socket.socket) -> None:
-    with contextlib.suppress(OSError):
-        while data := source.recv(65536):
-            destination.sendall(data)
-    with contextlib.suppress(OSError):
-        destination.shutdown(socket.SHUT_RDWR)
-
-
 def test_agent_works_through_an_http_proxy(client, tmp_path):
-    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), TunnelHandler) as proxy:
-        proxy.targets = set()
-        threading.Thread(target=proxy.serve_forever).start()
-        try:
-            url = f"http://127.0.0.1:{proxy.server_address[1]}"
-            submit_task(client, "proxied")
-            with run_agent(write_policy(tmp_path / "proxied", proxy=url), create_token(client)):
-                assert wait_for_end(client, "proxied") == [1]
-        finally:
-            proxy.shutdown()
+    with run_proxy() as proxy:
+        submit_task(client, "proxied")
+        with run_agent(write_policy(tmp_path / "proxied", proxy=proxy.url), create_token(client)):
+            assert wait_for_end(client, "proxied") == [1]
 
     coordinators = set(client.profile.coordinators)
     control_addresses = {worker.control_address for worker in client.get_status().workers}

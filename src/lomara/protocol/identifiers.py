@@ -5,7 +5,6 @@ a name nor a counter identifies anything that outlives those events.
 """
 
 import secrets
-import time
 
 # The ID of every task that was submitted before tasks had IDs. No later task gets it, so together
 # with the task's name it is unique too.
@@ -17,8 +16,8 @@ COUNTER_RANGE = 10**9
 _HISTORY_IDS = range(10**6, 10**9)
 
 
-def create_task_id() -> str:
-    return f"{time.time_ns() // 10**6}-{secrets.token_hex(8)}"
+def create_task_id(wall_time: float) -> str:
+    return f"{int(wall_time * 1000)}-{secrets.token_hex(8)}"
 
 
 def get_submission_wall_time(task_id: str) -> float:

@@ -1,5 +1,7 @@
 """The leader's part of the requests that transfer blobs. It handles only their metadata."""
 
+import time
+
 import msgspec
 
 from lomara.coordinator.api.calls import Action, Call, Change, Query
@@ -97,7 +99,7 @@ def list_storage_targets(call: Call) -> StorageTargets:
 
 def submit_task(call: Call) -> Change:
     command = call.decode_body(SubmitTask)
-    command.task_id = create_task_id()
+    command.task_id = create_task_id(time.time())
     spec, model = command.spec, command.model
     call.check_tenant(spec.tenant)
     scheduler = call.controller.scheduler

@@ -1,0 +1,132 @@
+"""A real gateway on a real cluster, with scripted boxes. Each test has its own site and task."""
+
+import asyncio
+import shutil
+
+import numpy as np
+import pytest
+from support.gateways import submit_task
+from support.waiting import wait_until
+
+from lomara.protocol.box import Receipt, Rejection, Release, Resolve
+
+
+async def start_leases(create_box, site, count):
+    boxes = [await create_box(site, index) for index in range(count)]
+    for box in boxes:
+        await box.connect()
+    for box in boxes:
+        await box.start_lease()
+    return boxes
+
+
+async def wait_for(condition):
+    await asyncio.to_thread(wait_until, condition)
+
+
+async def cancel_and_pull(client, task):
+    """Return the mean step of the one version, which has every acknowledged update."""
+    client.cancel_task(task)
+    await wait_for(lambda: client.get_version(task).number == 1)
+    tensors = client.pull_model(task).to_numpy()
+    assert tensors["count"] == 6
+    assert np.ptp(tensors["weight"]) == 0
+    return tensors["weight"][0] - 1
+
+
+async def test_updates_leave_as_one_sum_once_no_other_is_expected(
+    client, start_gateway, create_box
+):
+    gateway = start_gateway("one", worker_count=2)
+    submit_task(client, "one")
+    boxes = await start_leases(create_box, "one", 3)
+
+    uploads = [
+        await box.upload(step, count)
+        for box, step, count in zip(boxes, (1, 2, 4), (10, 20, 70), strict=True)
+    ]
+
+    for box, upload in zip(boxes, uploads, strict=True):
+        assert await upload.wait_for_answer() == Receipt(box.grant.lease)
+    assert gateway.list_sent_sums() == [{"one-0", "one-1", "one-2"}]
+    assert await cancel_and_pull(client, "one") == pytest.approx(3.3)
+    assert gateway.count_held_updates() == 0
+
+
+async def test_restarted_gateway_sends_what_it_held_without_the_member_that_went_elsewhere(
+    client, start_gateway, create_box
+):
+    gateway = start_gateway("restart")
+    submit_task(client, "restart")
+    *boxes, _ = await start_leases(create_box, "restart", 4)
+    for box, step in zip(boxes, (1, 2, 6), strict=True):
+        await box.upload(step)
+    await wait_for(lambda: gateway.count_held_updates() == 3)
+    await wait_for(lambda: client.get_status().lease_count == 1)
+    gateway.kill()
+    first, second, _ = boxes
+    await first.connect(first.connector.control_addresses[0], (first.grant.lease,))
+    resent = await first.upload(1, address=first.welcome.bulk_address)
+    assert await resent.wait_for_answer() == Receipt(first.grant.lease)
+    # A question does not abandon an update that the gateway may still send.
+    await second.connect(second.connector.control_addresses[0], (second.grant.lease,))
+    second.send(Resolve(second.grant.lease))
+
+    await asyncio.to_thread(gateway.start)
+
+    assert await second.receive(Receipt | Rejection) == Receipt(second.grant.lease)
+    assert gateway.list_sent_sums() == [{"restart-1", "restart-2"}]
+    assert await cancel_and_pull(client, "restart") == pytest.approx(3)
+
+
+async def test_old_disk_counts_nothing_twice_and_an_empty_one_gives_a_rejection(
+    client, start_gateway, create_box, tmp_path
+):
+    gateway = start_gateway("disk")
+    held_directory = gateway.directory / "state" / "held"
+    submit_task(client, "disk")
+    first, second, lost, _ = await start_leases(create_box, "disk", 4)
+    await first.upload(1)
+    await second.upload(3)
+    await wait_for(lambda: gateway.count_held_updates() == 2)
+    shutil.copytree(held_directory, tmp_path / "image")
+    await lost.upload(20)
+    await wait_for(lambda: gateway.count_held_updates() == 3)
+    await wait_for(lambda: client.get_status().lease_count == 1)
+
+    for _ in range(2):
+        gateway.kill()
+        shutil.rmtree(held_directory)
+        shutil.copytree(tmp_path / "image", held_directory)
+        await wait_for(lambda: gateway.count_workers() == 0)
+        await asyncio.to_thread(gateway.start)
+        await wait_for(lambda: gateway.count_held_updates() == 0)
+
+    await lost.connect(lost.connector.control_addresses[0], (lost.grant.lease,))
+    lost.send(Resolve(lost.grant.lease))
+    assert isinstance(await lost.receive(Receipt | Rejection), Rejection)
+    assert gateway.list_sent_sums() == [{"disk-0", "disk-1"}]
+    assert await cancel_and_pull(client, "disk") == pytest.approx(2)
+
+
+async def test_min_sum_size_holds_back_a_small_sum_and_closes_the_centre(
+    client, start_gateway, create_box
+):
+    gateway = start_gateway("private", min_sum_size=3, hold_seconds=0)
+    submit_task(client, "private")
+    *boxes, failing = await start_leases(create_box, "private", 4)
+    uploads = [await box.upload(1, loss=loss) for box, loss in zip(boxes, (1, 2), strict=False)]
+    failing.send(Release(failing.grant.lease, "failed"))
+    await wait_for(lambda: gateway.count_held_updates() == 2)
+    outsider = await create_box("private", 4)
+    with pytest.raises(ConnectionError, match="must use its gateways"):
+        await outsider.connect(outsider.connector.control_addresses[0])
+    assert gateway.list_sent_sums() == []
+
+    uploads.append(await boxes[2].upload(4, loss=6))
+
+    for upload in uploads:
+        assert isinstance(await upload.wait_for_answer(), Receipt)
+    assert gateway.list_sent_sums() == [{"private-0", "private-1", "private-2"}]
+    assert await cancel_and_pull(client, "private") == pytest.approx(2)
+    assert client.get_version("private").metrics == {"loss": pytest.approx(3)}

@@ -1,0 +1,105 @@
+"""When a gateway sends a sum, and what min_sum_size lets leave."""
+
+import random
+
+import pytest
+
+from lomara.gateway.flush import compute_send_time
+from lomara.gateway.policy import load_gateway_policy
+from lomara.gateway.privacy import EvaluationPool, SumGroups, pool_updates
+from lomara.protocol.box import Evaluation
+from lomara.protocol.errors import LomaraError
+from lomara.protocol.link import RoundDeadline, Update
+
+DEADLINE = RoundDeadline(due_time=300.0, round_seconds=300.0, min_base_version=3, is_final=False)
+
+
+def get_send_time(now, base_version=5, phase=0.5, deadline=DEADLINE):
+    return compute_send_time(
+        now, deadline, base_version, 150.0, delivery_seconds=10.0, spread_seconds=40.0, phase=phase
+    )
+
+
+def create_update(lease, norm=1.0, weight=10, loss=1.0):
+    return Update(lease, weight, float(weight), norm, {"task": {"loss": loss}})
+
+
+def list_groups(groups, updates):
+    return [{update.lease for update in group} for group in groups.partition(updates, 100)]
+
+
+def test_round_has_the_fewest_send_times_and_sites_differ():
+    assert {get_send_time(now) for now in range(270)} == {120.0, 270.0}
+    assert [get_send_time(200, phase=phase) for phase in (0.0, 0.99)] == [290.0, 250.4]
+
+
+def test_late_update_waits_for_the_next_round_only_if_that_accepts_it():
+    assert get_send_time(280) == 420.0
+    assert get_send_time(280, base_version=3) == 290.0
+    assert get_send_time(295, base_version=3) == 295
+    assert get_send_time(280, deadline=RoundDeadline(300.0, 300.0, 3, is_final=True)) == 290.0
+
+
+def test_round_that_waits_gets_the_update_at_once():
+    assert get_send_time(17, deadline=RoundDeadline(0.0, 300.0, 3, False)) == 17
+
+
+def test_outlier_and_repeated_box_do_not_fill_a_sum():
+    updates = [create_update("a:1"), create_update("a:2"), create_update("b:1", norm=1e6)]
+
+    assert list_groups(SumGroups(2), updates) == []
+    assert list_groups(SumGroups(2), [*updates, create_update("c:1")]) == [{"a:1", "a:2", "c:1"}]
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_sums_that_leave_are_equal_or_disjoint_through_losses_and_retries(seed):
+    generator, groups = random.Random(seed), SumGroups(3)
+    waiting, sent = {}, set()
+    for index in range(200):
+        waiting[f"box{index}:1"] = create_update(f"box{index}:1")
+        if generator.random() < 0.2:
+            del waiting[generator.choice(sorted(waiting))]
+        for members in list_groups(groups, list(waiting.values())) if index % 4 == 0 else ():
+            groups.fix_members(members)
+            sent.add(frozenset(members))
+            for lease_id in members if generator.random() < 0.5 else ():
+                del waiting[lease_id]
+
+    assert len(sent) > 10 and min(map(len, sent)) >= 3
+    assert sum(map(len, sent)) == len(frozenset().union(*sent))
+
+
+def test_pooled_members_keep_the_totals_and_hide_each_box():
+    updates = [create_update("a:1", 1.0, 10, loss=2.0), create_update("b:1", 3.0, 30, loss=6.0)]
+    updates[0].scalars["task"]["accuracy"] = 0.5
+
+    pooled = pool_updates(updates)
+
+    assert [(item.lease, item.weight) for item in pooled] == [("a:1", 10), ("b:1", 30)]
+    assert [(item.norm, item.scalars) for item in pooled] == [(2.5, {"task": {"loss": 5.0}})] * 2
+
+
+def test_evaluation_leaves_only_as_a_mean_of_distinct_boxes():
+    pool = EvaluationPool(2)
+    results = []
+    for lease_id, count, loss in (("a:1", 9, 9.0), ("a:2", 10, 1.0), ("b:1", 30, 5.0)):
+        pool.expect_evaluation(lease_id, "model", 100.0)
+        results.append(pool.add_evaluation(Evaluation(lease_id, count, {"task": {"loss": loss}})))
+
+    assert results == [None, None, Evaluation("b:1", 40, {"task": {"loss": 4.0}})]
+
+
+@pytest.mark.parametrize(
+    ("text", "message"),
+    [
+        ("min_sum_sise = 3", "min_sum_size"),
+        ("hold_seconds = 9000", "hold_seconds"),
+        ("base_port = 65535", "65535"),
+        ('proxy = "socks5://host:1"', "proxy"),
+    ],
+)
+def test_policy_error_names_the_key(tmp_path, text, message):
+    (tmp_path / "gateway.toml").write_text(text)
+
+    with pytest.raises(LomaraError, match=message):
+        load_gateway_policy(tmp_path / "gateway.toml")
