@@ -78,13 +78,13 @@ def test_each_task_keeps_its_share_when_the_leader_is_killed_at_each_split():
         workload = replace(workload, events=(*workload.events, kill))
 
     simulator = Simulator(workload)
+    simulator.run_until(workload.duration_seconds)  # The drain splits every job.
+    final_groups = sorted(sorted(job.tasks) for job in simulator.controller.state.jobs.values())
     events = simulator.run()
     report = create_report(events, include_bound=False)
 
     assert sum(isinstance(event, FaultStart) for event in events) == len(EXPECTED_GROUPS)
-    assert sorted(sorted(job.tasks) for job in simulator.controller.state.jobs.values()) == sorted(
-        group for groups in EXPECTED_GROUPS.values() for group in groups
-    )
+    assert final_groups == sorted(group for groups in EXPECTED_GROUPS.values() for group in groups)
     assert report.promises["share"].verdict == "kept", report.promises
     assert not report.is_broken, report.promises
 

@@ -92,12 +92,7 @@ class WorkloadDriver:
                 *(self._run_task(task, clock) for task in self.workload.tasks),
                 *(self._read_versions(address, clock) for address in self._addresses),
             )
-            # No further grant may suspend a lease that the last window needs.
-            running = [name for name in self._submitted_tasks if name not in self._stopped_tasks]
-            await asyncio.gather(
-                self._record_end(),
-                *(call_in_thread(self.client.pause_task, name) for name in running),
-            )
+            await asyncio.gather(*map(self._pause_task, self._submitted_tasks))
             await wait_for_fleet()
             await asyncio.gather(*(self._drain_task(name, clock) for name in self._submitted_tasks))
             await self.observer.wait_until_recorded()
@@ -199,6 +194,14 @@ class WorkloadDriver:
                 await self._wait_for_turn(address)
                 with contextlib.suppress(LomaraError):
                     since_time = await self.observer.poll_versions(client, since_time, clock)
+
+    async def _pause_task(self, name: str) -> None:
+        """No further grant may suspend a lease that the last window needs."""
+        try:
+            await call_in_thread(self.client.pause_task, name)
+        except LomaraError as error:
+            if error.code != "conflict":  # The task has already ended.
+                raise
 
     async def _drain_task(self, name: str, clock: WorkloadClock) -> None:
         """Cancel the task. Publishing its waiting updates proves that they were stored."""
