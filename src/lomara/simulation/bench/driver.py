@@ -92,7 +92,7 @@ class WorkloadDriver:
                 *(self._run_task(task, clock) for task in self.workload.tasks),
                 *(self._read_versions(address, clock) for address in self._addresses),
             )
-            await asyncio.gather(*map(self._pause_task, self._submitted_tasks))
+            await asyncio.gather(self._record_end(), *map(self._pause_task, self._submitted_tasks))
             await wait_for_fleet()
             await asyncio.gather(*(self._drain_task(name, clock) for name in self._submitted_tasks))
             await self.observer.wait_until_recorded()
