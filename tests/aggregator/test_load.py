@@ -46,7 +46,7 @@ async def test_late_event_loop_queues_transfers_and_admits_uploads_first():
 
     runner = asyncio.create_task(monitor.run())
     await asyncio.sleep(0)
-    time.sleep(load.TICK_SECONDS + 2 * load.MAX_LAG_SECONDS)
+    time.sleep(load.TICK_SECONDS + 2 * load.MAX_ITERATION_SECONDS)
     assert monitor.is_congested
 
     await asyncio.gather(*map(start_transfer, [False, True] * 50))

@@ -13,6 +13,7 @@ from collections.abc import Callable, Iterator
 from msgspec.structs import replace
 
 from lomara.protocol.link import Credits
+from lomara.runtime.concurrency import MAX_ITERATION_SECONDS, AdmissionPacer
 
 # The capacity that a worker assumes until it has been busy, if leases or bytes were its only work.
 # Measurements scale both by one factor.
@@ -23,8 +24,8 @@ UPLOAD_COST_FRACTION = 2 / 3
 
 # Real seconds.
 TICK_SECONDS = 0.05
-# A new transfer waits while the event loop is later than this.
-MAX_LAG_SECONDS = 0.1
+# An upload ends work in progress, so it overtakes the downloads that arrived this much earlier.
+UPLOAD_PRIORITY_SECONDS = 5.0
 SAMPLE_SECONDS = 0.5
 COST_HISTORY_SECONDS = 10.0
 DELAY_HISTORY_SECONDS = 2.0
@@ -34,9 +35,8 @@ TARGET_DELAY_SECONDS = 1.0
 HALVING_DELAY_SECONDS = 10.0
 
 # The nominal capacity counts as much as a steady load of this fraction of it.
-_PRIOR_WORK = 0.02
-# Queued transfers that start in each iteration of the event loop, however late it is.
-MIN_BATCH_SIZE = 8
+_PRIOR_WORK = 0.005
+MAX_BATCH_SIZE = 64  # Queued transfers that start in one iteration of the event loop.
 MIN_MERGE_COUNT = 2
 MAX_MERGE_COUNT = 32
 
@@ -44,8 +44,8 @@ MAX_MERGE_COUNT = 32
 class CreditEstimator:
     """Fits utilization = cost * work by least squares. Work is in units of nominal capacity.
 
-    A sample without transfers has no weight, so neither idle costs nor a mass reconnection shrink
-    the credits.
+    Busy samples weigh most, and those without transfers nothing, so neither idle costs nor a mass
+    reconnection shrink the credits.
     """
 
     def __init__(self) -> None:
@@ -57,8 +57,9 @@ class CreditEstimator:
         self, seconds: float, work: float, utilization: float, delay_seconds: float
     ) -> None:
         step = -math.expm1(-seconds / COST_HISTORY_SECONDS)
-        self._mean_product += step * (work * utilization - self._mean_product)
-        self._mean_square += step * (work * work - self._mean_square)
+        weighted_work = work * utilization**2
+        self._mean_product += step * (weighted_work * utilization - self._mean_product)
+        self._mean_square += step * (weighted_work * work - self._mean_square)
         step = -math.expm1(-seconds / DELAY_HISTORY_SECONDS)
         self._delay_seconds += step * (delay_seconds - self._delay_seconds)
 
@@ -86,7 +87,7 @@ class LoadMonitor:
         self._download_count = 0
         self._work = 0.0  # In this sample.
         self.upload_bytes = self.download_bytes = 0  # Since the start.
-        # (arrival time, future) of the transfers that wait. Uploads go first.
+        # (arrival time, future) of the transfers that wait.
         self._uploads: deque[tuple[float, asyncio.Future[None]]] = deque()
         self._downloads: deque[tuple[float, asyncio.Future[None]]] = deque()
         self._has_queue = asyncio.Event()
@@ -95,7 +96,7 @@ class LoadMonitor:
     @property
     def is_congested(self) -> bool:
         """Whether a new transfer must call wait_for_admission."""
-        return self._has_queue.is_set() or self._get_lag_seconds() > MAX_LAG_SECONDS
+        return self._has_queue.is_set() or self._get_lag_seconds() > MAX_ITERATION_SECONDS
 
     def get_credits(self) -> Credits:
         return replace(self._credits, download_count=self._download_count)
@@ -167,18 +168,15 @@ class LoadMonitor:
         self._credits = self._estimator.compute_credits()
 
     async def _run_admissions(self) -> None:
-        """Admit a batch in each iteration of the event loop, and adapt its size to their time."""
+        pacer, uploads, downloads = AdmissionPacer(MAX_BATCH_SIZE), self._uploads, self._downloads
         while True:
             await self._has_queue.wait()
-            batch_size = MIN_BATCH_SIZE
-            while self._uploads or self._downloads:
-                for _ in range(batch_size):
-                    if queue := self._uploads or self._downloads:
-                        _, future = queue.popleft()
-                        if not future.done():
-                            future.set_result(None)
-                start_time = time.monotonic()
-                await asyncio.sleep(0)
-                is_late = time.monotonic() - start_time > MAX_LAG_SECONDS
-                batch_size = max(MIN_BATCH_SIZE, batch_size // 2) if is_late else batch_size + 1
+            while uploads or downloads:
+                is_download_due = downloads and (
+                    not uploads or downloads[0][0] < uploads[0][0] - UPLOAD_PRIORITY_SECONDS
+                )
+                _, future = (downloads if is_download_due else uploads).popleft()
+                if not future.done():
+                    future.set_result(None)
+                    await pacer.count_start()
             self._has_queue.clear()

@@ -16,12 +16,15 @@ UNLIMITED_CREDITS = Credits(math.inf, math.inf, 2**31)
 MIN_LEASE_SECONDS = 2.0
 # A worker gets no grant while the leases whose downloads it has not started consume this much of
 # its credits, and this much of its time. A burst of grants thus cannot outrun its measurements.
-MAX_BACKLOG_LOAD = 0.1
+MAX_BACKLOG_LOAD = 0.05
 MIN_BACKLOG_SECONDS = 1.0
 # Some grants never lead to a download, so the backlog of a worker whose queue is shorter than
 # IDLE_QUEUE_SECONDS decays by 1/e in this many real seconds.
 IDLE_QUEUE_SECONDS = 0.2
 BACKLOG_DECAY_SECONDS = 10.0
+# Within this margin of its credits, the mean of a worker's pool decides instead. A lease that left
+# its box's home worker for a slightly emptier one would cost a handshake when time is shortest.
+POOLING_MARGIN = 0.3
 # The running means cover about this many of a job's leases.
 HISTORY_LENGTH = 100
 
@@ -72,12 +75,16 @@ class Account:
         self.backlog_count += self.credits.download_count is not None
 
     @property
-    def has_credit(self) -> bool:
+    def pressure(self) -> float:
+        """The greater of the load and the backlog, as a fraction of its limit."""
         load = self.load
-        backlog_load = load * self.backlog_count / max(1, len(self.leases))
-        # load / lease_rate is the worker's time for one lease.
-        is_backlog_brief = load * self.backlog_count <= MIN_BACKLOG_SECONDS * self.lease_rate
-        return load < 1 and (backlog_load <= MAX_BACKLOG_LOAD or is_backlog_brief)
+        if not (self.leases and self.backlog_count):
+            return load
+        backlog_load = load * self.backlog_count / len(self.leases)
+        backlog_seconds = load * self.backlog_count / self.lease_rate
+        return max(
+            load, min(backlog_load / MAX_BACKLOG_LOAD, backlog_seconds / MIN_BACKLOG_SECONDS)
+        )
 
     @property
     def load(self) -> float:
@@ -99,6 +106,8 @@ class CreditLedger(StateObserver):
         self._state = state
         self.accounts: defaultdict[str, Account] = defaultdict(Account)  # By worker name.
         self._usages: dict[str, _JobUsage] = {}  # By job name.
+        # By site: the mean pressure of its workers, and for how many more calls it serves.
+        self._pool_pressures: dict[str | None, tuple[float, int]] = {}
         self._refresh_time = state.time
         for box in state.boxes.values():
             for lease in box.leases.values():
@@ -106,7 +115,25 @@ class CreditLedger(StateObserver):
                     self.on_lease_started(lease)
 
     def has_credit(self, worker_name: str, upload_bytes: int) -> bool:
-        return self.accounts[worker_name].has_credit and self.has_spool(worker_name, upload_bytes)
+        pressure = self.accounts[worker_name].pressure
+        return self.has_spool(worker_name, upload_bytes) and (
+            pressure < 1 - POOLING_MARGIN
+            or (pressure < 1 + POOLING_MARGIN and self._get_pool_pressure(worker_name) < 1)
+        )
+
+    def _get_pool_pressure(self, worker_name: str) -> float:
+        state = self._state
+        site = state.workers[worker_name].info.site
+        pressure, use_count = self._pool_pressures.get(site, (0.0, 0))
+        if not use_count:
+            pressures = [
+                min(self.accounts[name].pressure, 1 + POOLING_MARGIN)
+                for name, worker in state.workers.items()
+                if worker.info.site == site and worker.info.node not in state.draining_nodes
+            ]
+            pressure, use_count = sum(pressures) / max(1, len(pressures)), len(pressures) or 1
+        self._pool_pressures[site] = (pressure, use_count - 1)
+        return pressure
 
     def has_spool(self, worker_name: str, upload_bytes: int) -> bool:
         worker = self._state.workers[worker_name]

@@ -17,6 +17,8 @@ _Result = TypeVar("_Result")
 # The real seconds for which a StepRunner holds the event loop at a time.
 _MIN_TURN_SECONDS = 0.002
 _MAX_TURN_SECONDS = 0.02
+# The real seconds of an iteration of the event loop beyond which deferrable work waits.
+MAX_ITERATION_SECONDS = 0.04
 
 
 class ThreadPool:
@@ -61,6 +63,28 @@ class StepRunner:
                 # Matching the time of the loop's other work gives computations half of it.
                 other_seconds = time.perf_counter() - end_time
                 self._turn_seconds = min(max(other_seconds, _MIN_TURN_SECONDS), _MAX_TURN_SECONDS)
+
+
+class AdmissionPacer:
+    """Spreads the starts of deferrable work so that iterations of the event loop stay short.
+
+    Other work needs many iterations, so their length is its latency.
+    """
+
+    def __init__(self, max_batch_size: int) -> None:
+        self._max_batch_size = self._batch_size = max_batch_size
+        self._started_count = 0
+
+    async def count_start(self) -> None:
+        """Call after each start. After the last of a batch, this waits for the next iteration."""
+        self._started_count += 1
+        if self._started_count >= self._batch_size:
+            self._started_count, start_time = 0, time.monotonic()
+            await asyncio.sleep(0)
+            if time.monotonic() - start_time > MAX_ITERATION_SECONDS:
+                self._batch_size = max(1, self._batch_size // 2)
+            else:
+                self._batch_size = min(self._batch_size + 1, self._max_batch_size)
 
 
 class BackgroundTasks:

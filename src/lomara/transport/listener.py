@@ -9,7 +9,7 @@ import time
 from collections import deque
 from collections.abc import Awaitable, Callable, Iterable
 
-from lomara.runtime.concurrency import BackgroundTasks
+from lomara.runtime.concurrency import AdmissionPacer, BackgroundTasks
 
 logger = logging.getLogger(__name__)
 
@@ -76,7 +76,7 @@ class Listener:
             accepted.close()
 
     async def _accept_connections(self) -> None:
-        loop = asyncio.get_running_loop()
+        loop, pacer = asyncio.get_running_loop(), AdmissionPacer(MAX_HANDSHAKE_COUNT)
         while True:
             await self._slots.acquire()
             try:
@@ -86,6 +86,7 @@ class Listener:
                 loop.call_later(_ACCEPT_RETRY_SECONDS, self._slots.release)
             else:
                 self._tasks.start(self._hold_slot(self._tasks.start(self._open(accepted))))
+                await pacer.count_start()
 
     async def _accept(self) -> socket.socket:
         """uvloop's sock_accept always waits, which allows one client per iteration of the loop."""
