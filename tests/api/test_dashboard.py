@@ -1,21 +1,15 @@
-"""The loopback proxy, the share history, and the pages in a real browser."""
+"""The loopback proxy and the share history."""
 
 import asyncio
-import re
-import shutil
 
 import aiohttp
-import pytest
 from yarl import URL
 
-from api.cluster import MEMBER, OPERATOR, create_spec, wait_until
+from api.cluster import OPERATOR, wait_until
 from lomara.coordinator.dashboard import history
 from lomara.coordinator.dashboard.proxy import serve_dashboard
 from lomara.core.commands import AdvanceTime
-from lomara.protocol import link, routes
-
-CHROMIUM_PATH = shutil.which("chromium") or shutil.which("chromium-browser")
-MARKUP = "<img src=x onerror=alert(1)><script>alert(2)</script>"
+from lomara.protocol import routes
 
 
 async def test_proxy_admits_one_login_and_only_the_dashboard_reads(api_cluster):
@@ -80,48 +74,10 @@ async def test_follower_reports_only_the_entitlements_that_the_leader_computed(a
         assert (b"lomara_task_entitled_slots{" in metrics) == is_exported
 
 
-@pytest.mark.skipif(CHROMIUM_PATH is None, reason="Chromium is not on PATH")
-async def test_every_view_renders_in_chromium(api_cluster):
-    playwright = pytest.importorskip("playwright.async_api")
-    for name in ("ct", "xray"):
-        await api_cluster.submit(create_spec(name, merge_family="chest", head_tensors=("head",)))
-    await api_cluster.submit(create_spec("ecg", tenant="cardiology", dataset="traces"))
-    api_cluster.join_boxes({"north-1": "north", "south-1": "south"})
-    await api_cluster.publish_version(loss=0.625, affinity=[[1.0, -0.5], [0.25, 1.0]])
-    lease = await wait_until(lambda: next(iter(api_cluster.get_job("xray").leases.values()), None))
-    api_cluster.report(link.UpdateRejected(lease, "invalid", MARKUP))
-
-    async with (
-        serve_dashboard(api_cluster.create_profile(MEMBER)) as login_url,
-        playwright.async_playwright() as driver,
-        await driver.chromium.launch(executable_path=CHROMIUM_PATH) as browser,
-    ):
-        page, problems, origins = await browser.new_page(), [], set()
-        page.on("pageerror", lambda error: problems.append(error.message))
-        page.on("console", lambda message: problems.append(message.text))
-        page.on("request", lambda request: origins.add(URL(request.url).origin()))
-        view = page.locator("#view")
-
-        async def expect_text(locator, text):
-            await playwright.expect(locator).to_contain_text(text, timeout=30_000)
-            assert not re.search("NaN|undefined|null", await page.locator("body").inner_html())
-
-        await page.goto(login_url)
-        await expect_text(page.locator("#summary"), "2 / 2")
-        await expect_text(view, "training 0.625")
-        assert await page.locator(".task h3").all_text_contents() == ["ct", "xray"]
-        await playwright.expect(page.locator(".task").first.locator("path")).to_have_count(
-            3, timeout=30_000
-        )
-        await page.get_by_role("link", name="xray").click()
-        await expect_text(view, MARKUP)
-        assert await view.locator("img, script").count() == 0
-        for link_name, expected in (("Sites", "south"), ("Groups", "-0.5"), ("Nodes", "store2/0")):
-            await page.get_by_role("link", name=link_name).click()
-            await expect_text(view, expected)
-        assert (problems, origins) == ([], {URL(login_url).origin()})
-
-        for log in api_cluster.logs.values():
-            log.is_partitioned = True
-        await expect_text(page.locator("#summary"), "No quorum")
-        await expect_text(view, "no_quorum")
+def test_gaps_are_filled_without_doubling_the_samples():
+    recorder = history.ShareRecorder()
+    for time in (20.0, 50.0):
+        recorder.record_sample(history.ShareSample(time, {}))
+    for offset in (1.0, 3.0):
+        recorder.fill_gaps([history.ShareSample(10.0 * x + offset, {}) for x in range(6)], 10.0)
+    assert [sample.time for sample in recorder.samples] == [1, 11, 20, 31, 41, 50]

@@ -1,60 +1,81 @@
-// The views of the cluster and the fleet.
+// The health of the nodes and gateways.
 
-import { createBar, createElement, createTable, createTile, formatBytes, formatCount, formatPercent } from "./elements.js";
+import { createAlert, createBadge, createBar, createLink, createSection, createTable, createTile, createTiles } from "./elements.js";
+import { formatBytes, formatCount, formatPercent, formatPlural, formatRatio, formatTime, MISSING } from "./format.js";
 
-const UNHEALTHY_ROLES = ["no_quorum", "unreachable"];
+const SERVER_RESOURCE_NAMES = { spool: "spool space", leases: "lease rate", bytes: "bandwidth", merges: "aggregation" };
+
+const getProblem = (node) => node.problem || (node.role === "no_quorum" ? "no quorum" : "");
+const createSpoolBar = ({ reserved_bytes: reserved, spool_bytes: total }) =>
+  createBar(reserved / total, `${formatBytes(reserved)} / ${formatBytes(total)}`);
+const createLoadBar = ({ load }) => createBar(load, formatPercent(load));
+
+// These are shown above every view.
+export function renderAlerts(status, gateways) {
+  const offlineNames = gateways.filter((gateway) => !gateway.worker_count).map(({ name, site }) => `${name} at ${site}`);
+  const gatewayAlert = offlineNames.length > 0 && createAlert("bad", `Offline gateways: ${offlineNames.join(", ")}.`);
+  if (status.caller.role === "site_admin") {
+    return [status.leader === null && createAlert("bad", "The consortium's servers have no quorum, and grant no leases."), gatewayAlert];
+  }
+  return [
+    status.nodes.filter((node) => node.problem).map((node) => createAlert("bad", createLink("nodes", `Node ${node.name}`), `: ${node.problem}.`)),
+    gatewayAlert,
+    status.advice.map((text) => createAlert(status.leader === null ? "bad" : "warning", text)),
+  ];
+}
 
 export function renderSummary(status) {
-  const underReplicatedCount = status.under_replicated_blob_count;
-  const tiles = [
-    createTile("Leader", status.leader ?? "no quorum", status.leader === null ? "bad" : ""),
-    createTile("Boxes online", `${formatCount(status.online_box_count)} / ${formatCount(status.box_count)}`),
-    createTile("Tasks", formatCount(status.task_count)),
-    createTile("Running leases", formatCount(status.lease_count)),
-    createTile("Aggregator workers", formatCount(status.workers.length)),
-    createTile("Under-replicated blobs", formatCount(underReplicatedCount), underReplicatedCount ? "bad" : ""),
-  ];
-  return [createElement("div", "tiles", ...tiles), ...status.advice.map((text) => createElement("div", "alert", text))];
+  const { nodes, leader, server_limit: limit, under_replicated_blob_count: underReplicatedCount } = status;
+  const healthyCount = nodes.filter((node) => !getProblem(node)).length;
+  const load = Math.max(0, ...status.workers.map((worker) => worker.load));
+  return createTiles(
+    createTile("Boxes online", formatCount(status.online_box_count), `of ${formatCount(status.box_count)}`),
+    createTile("Running leases", formatCount(status.lease_count), `of ${formatPlural(status.task_count, "task")}`),
+    createTile("Healthy nodes", formatRatio(healthyCount, nodes.length), leader ? `${leader} leads` : "no quorum", healthyCount < nodes.length ? "bad" : ""),
+    limit
+      ? createTile("Servers limit the fleet", SERVER_RESOURCE_NAMES[limit] ?? limit, "tasks share it by weight", "warning")
+      : createTile("Server load", formatPercent(load), "of the busiest worker"),
+    createTile("Under-replicated blobs", formatCount(underReplicatedCount), `of ${formatCount(status.blob_count)}`, underReplicatedCount ? "bad" : ""),
+  );
 }
 
-export async function renderSites(fetchJson) {
-  const { sites } = await fetchJson("sites");
-  sites.sort((first, second) => first.name.localeCompare(second.name, "en", { numeric: true }));
-  const updateCounts = sites.map((site) => Object.values(site.update_counts).reduce((total, count) => total + count, 0));
-  const largestCount = Math.max(...updateCounts);
-  const rows = sites.map((site, index) => [
-    site.name,
-    createBar(site.online_box_count, site.box_count, `${formatCount(site.online_box_count)} / ${formatCount(site.box_count)}`),
-    createBar(site.busy_slot_count, site.online_slot_count, formatPercent(site.busy_slot_count / (site.online_slot_count || 1))),
-    createBar(updateCounts[index], largestCount, formatCount(updateCounts[index])),
-    (updateCounts[index] / (site.box_count || 1)).toFixed(1),
-    Object.keys(site.update_counts).length,
-  ]);
-  return [
-    createElement("h2", "", "Participation by site"),
-    createTable(["Site", "Boxes online", "Busy slots", "Acknowledged updates", "Updates per box", "Tasks"], rows),
+export function createGatewayTable(gateways) {
+  const createCell = (createLiveCell) => (gateway) => (gateway.worker_count ? createLiveCell(gateway) : MISSING);
+  const columns = [
+    ["Gateway", (gateway) => gateway.name],
+    ["Health", (gateway) => (gateway.worker_count ? createBadge("up", "good") : createBadge("offline", "bad"))],
+    ["Site", (gateway) => createLink(`sites/${gateway.site}`, gateway.site)],
+    ["Workers", (gateway) => gateway.worker_count, "number"],
+    ["Boxes", (gateway) => formatCount(gateway.box_count), "number"],
+    ["Least sum", (gateway) => gateway.min_sum_size ?? MISSING, "number"],
+    ["Load", createCell(createLoadBar)],
+    ["Reserved spool", createCell(createSpoolBar)],
+    ["Certificate expires", (gateway) => formatTime(gateway.certificate_expiry_wall_time)],
   ];
+  return createTable(columns, gateways, (gateway) => gateway.name);
 }
 
-export async function renderNodes(statusRequest) {
-  const { nodes, workers } = await statusRequest;
-  const nodeRows = nodes.map((node) => [
-    node.name,
-    createElement("b", UNHEALTHY_ROLES.includes(node.role) ? "bad" : "good", node.role + (node.draining ? ", draining" : "")),
-    createElement("span", node.worker_count ? "" : "bad", node.worker_count),
-    formatCount(node.blob_count),
-    formatBytes(node.blob_bytes),
-  ]);
-  const workerRows = workers.map((worker) => [
-    worker.name,
-    worker.control_address,
-    formatCount(worker.box_count),
-    createBar(worker.reserved_bytes, worker.spool_bytes, `${formatBytes(worker.reserved_bytes)} / ${formatBytes(worker.spool_bytes)}`),
-  ]);
+export async function renderNodes({ status, gateways }) {
+  const nodeColumns = [
+    ["Node", (node) => node.name],
+    ["Health", (node) => createBadge(getProblem(node) || (node.draining ? "draining" : "up"), getProblem(node) ? "bad" : node.draining ? "warning" : "good")],
+    ["Role", (node) => (["no_quorum", "unreachable"].includes(node.role) ? "coordinator" : node.role)],
+    ["Live workers", (node) => node.worker_count, "number"],
+    ["Blobs", (node) => formatCount(node.blob_count), "number"],
+    ["Stored", (node) => formatBytes(node.blob_bytes), "number"],
+    ["Certificate expires", (node) => formatTime(node.certificate_expiry_wall_time)],
+  ];
+  const workerColumns = [
+    ["Worker", (worker) => worker.name],
+    ["Control address", (worker) => worker.control_address],
+    ["Boxes", (worker) => formatCount(worker.box_count), "number"],
+    ["Load", createLoadBar],
+    ["Reserved spool", createSpoolBar],
+  ];
   return [
-    createElement("h2", "", "Nodes"),
-    createTable(["Node", "Role", "Live workers", "Blobs", "Stored"], nodeRows),
-    createElement("h2", "", "Aggregator workers"),
-    createTable(["Worker", "Control address", "Boxes", "Reserved spool"], workerRows),
+    renderSummary(status),
+    createSection("Nodes", `Epoch ${status.epoch}, as ${status.node} reports it.`, createTable(nodeColumns, status.nodes, (node) => node.name)),
+    createSection("Aggregator workers", "", createTable(workerColumns, status.workers, (worker) => worker.name)),
+    gateways.length > 0 && createSection("Gateways", "", createGatewayTable(gateways)),
   ];
 }

@@ -1,82 +1,79 @@
 // DOM builders. Strings become text nodes and are never parsed as markup.
 
-const CHART_WIDTH = 300;
-const CHART_MARGIN = { left: 38, right: 2, top: 6, bottom: 15 };
-const integerFormat = new Intl.NumberFormat("en", { maximumFractionDigits: 0 });
-const compactFormat = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
-
-export const formatCount = (value) => integerFormat.format(value);
-export const formatCompact = (value) => compactFormat.format(value);
-export const formatPercent = (value) => (value === null ? "–" : `${Math.floor(100 * value + 1e-9)}%`);
-export const formatSeconds = (value) => `${formatCount(value)} s`;
-
-export function formatBytes(byteCount) {
-  const exponent = Math.min(4, Math.floor(Math.log10(Math.max(1, byteCount)) / 3));
-  return `${formatCompact(byteCount / 1000 ** exponent)} ${["B", "kB", "MB", "GB", "TB"][exponent]}`;
-}
-
+// Children may be nested arrays. null, false and "" are omitted.
 export function createElement(tag, className, ...children) {
   const element = document.createElement(tag);
-  element.className = className;
-  element.append(...children);
+  if (className) element.className = className;
+  element.append(...flattenChildren(children));
   return element;
 }
 
-export function createTile(label, value, className = "") {
-  return createElement(
-    "div",
-    "card",
-    createElement("div", "muted", label),
-    createElement("div", `value ${className}`, value),
-  );
+export function flattenChildren(children) {
+  return children.flat(Infinity).filter((child) => child !== null && child !== false && child !== "");
 }
 
-export function createTable(headings, rows) {
-  const createRow = (tag, cells) => createElement("tr", "", ...cells.map((cell) => createElement(tag, "", cell)));
-  const table = createElement("table", "", createRow("th", headings), ...rows.map((row) => createRow("td", row)));
-  return createElement("div", "card", table);
-}
-
-export function createBar(value, maximum, label) {
-  const bar = Object.assign(document.createElement("progress"), { max: maximum || 1, value });
-  return createElement("span", "", bar, label);
-}
-
-function createSvgElement(tag, attributes, ...children) {
-  const element = document.createElementNS("http://www.w3.org/2000/svg", tag);
-  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
-  element.append(...children);
+// A refresh matches an element with the sibling that has the same key.
+export function setKey(key, element) {
+  element.dataset.key = key;
   return element;
 }
 
-// Each of `lines` is {className, values}, with one value or null for each of `positions`.
-export function createChart(positions, lines, { height, formatPosition, includeZero = false }) {
-  const values = lines.flatMap((line) => line.values).filter((value) => value !== null);
-  if (values.length === 0) return createElement("p", "muted", "No data yet.");
-  const minimum = includeZero ? 0 : Math.min(...values);
-  const maximum = Math.max(...values);
-  const [left, right] = [CHART_MARGIN.left, CHART_WIDTH - CHART_MARGIN.right];
-  const [top, bottom] = [CHART_MARGIN.top, height - CHART_MARGIN.bottom];
-  const [first, last] = [positions[0], positions.at(-1)];
-  const scaleX = (position) => left + ((right - left) * (position - first)) / (last - first || 1);
-  const scaleY = (value) => bottom - ((bottom - top) * (value - minimum)) / (maximum - minimum || 1);
-  const createLabel = (x, y, anchor, text) => createSvgElement("text", { x, y, "text-anchor": anchor }, text);
-  const createPath = (line) => {
-    const points = line.values.flatMap((value, index) =>
-      value === null ? [] : `${scaleX(positions[index]).toFixed(1)} ${scaleY(value).toFixed(1)}`,
-    );
-    // Repeating the first point makes a single point visible.
-    return points.length ? createSvgElement("path", { class: line.className, d: `M${points[0]}L${points.join("L")}` }) : [];
-  };
-  return createSvgElement(
-    "svg",
-    { class: "chart", role: "img", viewBox: `0 0 ${CHART_WIDTH} ${height}` },
-    ...[...new Set([minimum, maximum])].flatMap((value) => [
-      createSvgElement("line", { x1: left, x2: right, y1: scaleY(value), y2: scaleY(value) }),
-      createLabel(left - 4, scaleY(value) + 3, "end", formatCompact(value)),
-    ]),
-    createLabel(left, height - 3, "start", formatPosition(first)),
-    createLabel(right, height - 3, "end", formatPosition(last)),
-    ...lines.flatMap(createPath),
-  );
+export function createLink(path, ...children) {
+  return Object.assign(createElement("a", "", children), { href: `#${path}` });
+}
+
+export const createBadge = (text, className = "") => createElement("span", `badge ${className}`, text);
+export const createNote = (...children) => createElement("p", "muted", children);
+export const createCode = (text) => createElement("code", "", text);
+export const createAlert = (className, ...children) => createElement("div", `alert ${className}`, children);
+export const createEmptyState = (...children) => createElement("div", "card empty", children);
+
+export function createSection(title, description, ...children) {
+  const heading = createElement("div", "heading", createElement("h2", "", title), description && createNote(description));
+  return setKey(title, createElement("section", "", heading, children));
+}
+
+export function createTitle(title, ...badges) {
+  return createElement("div", "title", createElement("h2", "", title), badges);
+}
+
+export const createTiles = (...tiles) => createElement("div", "tiles", tiles);
+
+export function createTile(label, value, detail = "", className = "") {
+  const lines = [["muted", label], [`value ${className}`, value], ["muted", detail]];
+  return setKey(label, createElement("div", "card", lines.map(([name, text]) => createElement("div", name, text))));
+}
+
+// Each of `columns` is [heading, createCell, className], or false to omit it.
+export function createTable(columns, items, getKey) {
+  const shownColumns = columns.filter(Boolean);
+  const headings = shownColumns.map(([heading, , className]) => createElement("th", className, heading));
+  const rows = items.map((item) => {
+    const cells = shownColumns.map(([, createCell, className]) => createElement("td", className, createCell(item)));
+    return setKey(getKey(item), createElement("tr", "", cells));
+  });
+  const head = createElement("thead", "", createElement("tr", "", headings));
+  const table = createElement("table", "", head, createElement("tbody", "", rows));
+  return setKey("table", Object.assign(createElement("div", "card table", table), { tabIndex: 0 }));
+}
+
+export function createFill(fraction, className = "") {
+  const fill = createElement("span", `fill ${className}`);
+  fill.style.width = `${(100 * Math.min(1, fraction || 0)).toFixed(1)}%`;
+  return fill;
+}
+
+export function createBar(fraction, label, className = "") {
+  return createElement("span", "meter", createElement("span", "bar", createFill(fraction, className)), label);
+}
+
+export function createDetails(summary, value) {
+  const content = createElement("pre", "", JSON.stringify(value, (_, item) => item ?? undefined, 2));
+  return createElement("details", "", createElement("summary", "", summary), content);
+}
+
+// Choosing an option opens its path. Each of `options` is [path, label, isSelected].
+export function createSelect(label, options) {
+  const elements = options.map(([path, text, isSelected]) => setKey(path, new Option(text, path, isSelected, isSelected)));
+  return createElement("label", "muted", label, createElement("select", "", elements));
 }

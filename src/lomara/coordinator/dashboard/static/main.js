@@ -1,12 +1,38 @@
 // Renders the view that the URL's fragment names, and refreshes it while the page is visible.
 
-import { renderNodes, renderSites, renderSummary } from "./cluster_views.js";
-import { createElement, formatSeconds } from "./elements.js";
-import { renderGroups, renderTask, renderTasks } from "./task_views.js";
+import { renderAlerts, renderNodes } from "./cluster_views.js";
+import { createAlert, createElement, createEmptyState, createLink, flattenChildren } from "./elements.js";
+import { renderFamilies } from "./family_views.js";
+import { formatTime } from "./format.js";
+import { patchChildren } from "./patch.js";
+import { renderSite, renderSites } from "./site_views.js";
+import { renderTask } from "./task_view.js";
+import { renderTasks } from "./task_views.js";
+import { renderTenants, renderUsage } from "./tenant_views.js";
 
 const REFRESH_INTERVAL_MS = 3000;
 const REQUEST_TIMEOUT_MS = 15000;
+// After any other failure, the page keeps what it shows.
+const FINAL_ERROR_CODES = ["invalid", "unauthenticated", "forbidden", "not_found"];
 
+// The first view of a role is its default.
+const USAGE_VIEW = { name: "usage", title: "Usage", render: renderUsage };
+const CONSORTIUM_VIEWS = [
+  { name: "tasks", title: "Tasks", render: renderTasks, renderItem: renderTask },
+  { name: "tenants", title: "Tenants", render: renderTenants },
+  { name: "sites", title: "Sites", render: renderSites, renderItem: renderSite },
+  USAGE_VIEW,
+  { name: "families", title: "Merge families", render: renderFamilies },
+  { name: "nodes", title: "Nodes", render: renderNodes },
+];
+const SITE_ADMIN_VIEWS = [
+  { name: "sites", title: "Your site", render: (context) => renderSite(context, context.status.caller.scope) },
+  USAGE_VIEW,
+];
+
+const viewElement = document.getElementById("view");
+let cluster = null; // The latest status and gateways.
+let updateTime = null;
 let latestRefreshId = 0;
 let refreshTimer;
 
@@ -14,42 +40,76 @@ async function fetchJson(path) {
   // The path is relative because the loopback proxy serves the page under a prefix.
   const response = await fetch(`../v1/${path}`, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
   const body = await response.json();
-  if (!response.ok) throw new Error(body.message);
+  if (!response.ok) throw Object.assign(new Error(body.message.replace(`${body.code}: `, "")), { code: body.code });
   return body;
 }
 
-function renderView(view, argument, statusRequest) {
-  if (view === "sites") return renderSites(fetchJson);
-  if (view === "groups") return renderGroups(fetchJson);
-  if (view === "nodes") return renderNodes(statusRequest);
-  return argument ? renderTask(fetchJson, argument) : renderTasks(fetchJson);
+async function fetchCluster() {
+  const status = await fetchJson("status");
+  // During an upgrade, a coordinator of the previous release may answer.
+  status.caller ??= cluster?.status.caller ?? { name: "", role: "", scope: "" };
+  const canListGateways = status.caller.role !== "member" && status.leader !== null;
+  const listing = canListGateways ? await fetchJson("gateways").catch(() => null) : null;
+  return { status, gateways: listing?.gateways ?? cluster?.gateways ?? [] };
 }
 
-async function refreshPage() {
+function patchRegion(selector, ...children) {
+  patchChildren(document.querySelector(selector), flattenChildren(children));
+}
+
+function renderHeader(views, currentView, { name, role, scope }) {
+  const links = views.map((view) => Object.assign(createLink(view.name, view.title), { ariaCurrent: view === currentView ? "page" : null }));
+  patchRegion("nav", links);
+  const description = [role.replace("_", " "), scope].filter(Boolean).join(" of ");
+  patchRegion("#session", name !== role && createElement("b", "", name), createElement("span", "", description));
+}
+
+function showContent(path, content) {
+  const isNewPage = viewElement.dataset.path !== path;
+  if (isNewPage) viewElement.replaceChildren();
+  patchRegion("#view", content);
+  viewElement.dataset.path = path;
+  if (isNewPage) scrollTo(0, history.state?.scrollY ?? 0);
+}
+
+// A navigation does not wait for the status, which is slow while a coordinator is down.
+async function refreshPage(isNavigation = false) {
   const refreshId = ++latestRefreshId;
   clearTimeout(refreshTimer);
-  const fragment = location.hash.slice(1) || "tasks";
-  const [view, argument] = fragment.split("/");
-  for (const link of document.querySelectorAll("nav a")) link.setAttribute("aria-current", link.hash === `#${view}`);
-
-  const statusRequest = fetchJson("status");
-  const renderError = (error) => [createElement("div", "alert", error.message)];
-  const [connection, summary, content] = await Promise.all([
-    statusRequest.then(
-      (status) => `${status.node} · epoch ${status.epoch} · cluster time ${formatSeconds(status.cluster_time)}`,
-      () => "disconnected",
-    ),
-    statusRequest.then(renderSummary, renderError),
-    renderView(view, argument, statusRequest).catch(renderError),
-  ]);
+  const [path, query] = location.hash.slice(1).split("?");
+  const [viewName, item] = path.split("/");
+  let content, failure;
+  try {
+    if (!isNavigation || !cluster) cluster = await fetchCluster();
+    if (refreshId !== latestRefreshId) return;
+    const { caller } = cluster.status;
+    const views = caller.role === "site_admin" ? SITE_ADMIN_VIEWS : CONSORTIUM_VIEWS;
+    const view = views.find(({ name }) => name === viewName) ?? views[0];
+    const render = (item && view.renderItem) || view.render;
+    renderHeader(views, view, caller);
+    document.title = `${render === view.render ? view.title : item} · Lomara`;
+    content = await render({ ...cluster, fetchJson, query: new URLSearchParams(query) }, item);
+  } catch (error) {
+    failure = error;
+  }
   if (refreshId !== latestRefreshId) return;
-  document.getElementById("connection").textContent = connection;
-  document.getElementById("summary").replaceChildren(...summary);
-  document.getElementById("view").replaceChildren(...content);
-  document.getElementById("view").dataset.fragment = fragment;
+  const isStale = failure !== undefined && !FINAL_ERROR_CODES.includes(failure.code) && viewElement.dataset.path === path && updateTime !== null;
+  patchRegion(
+    "#alerts",
+    cluster && renderAlerts(cluster.status, cluster.gateways),
+    isStale && createAlert("warning", `This page is from ${formatTime(updateTime)}, and cannot be refreshed: ${failure.message}.`),
+  );
+  if (!isStale) {
+    showContent(path, content ?? [createEmptyState(`This page cannot be shown: ${failure.message}.`)]);
+    updateTime = failure ? null : Date.now() / 1000;
+  }
   if (!document.hidden) refreshTimer = setTimeout(refreshPage, REFRESH_INTERVAL_MS);
 }
 
-addEventListener("hashchange", refreshPage);
-document.addEventListener("visibilitychange", refreshPage);
+history.scrollRestoration = "manual";
+// The back button returns to where a link was followed.
+addEventListener("click", (event) => event.target.closest("a") && history.replaceState({ scrollY }, ""));
+addEventListener("change", (event) => (location.hash = event.target.value));
+addEventListener("hashchange", () => refreshPage(true));
+document.addEventListener("visibilitychange", () => refreshPage());
 refreshPage();

@@ -1,0 +1,44 @@
+// Updates the page in place. An element that stays keeps its scroll position, focus and selection.
+
+// Siblings with equal keys are matched in order.
+const getKey = (node) => `${node.nodeName}/${node.dataset?.key ?? ""}`;
+
+function patchAttributes(current, next) {
+  for (const { name } of [...current.attributes]) {
+    if (name !== "open" && !next.hasAttribute(name)) current.removeAttribute(name);
+  }
+  for (const { name, value } of next.attributes) {
+    if (current.getAttribute(name) === value) continue;
+    // The content security policy refuses a style attribute, but not the CSSOM.
+    if (name === "style") current.style.cssText = value;
+    else current.setAttribute(name, value);
+  }
+}
+
+export function patchNode(current, next) {
+  if (current.nodeType === Node.TEXT_NODE) {
+    const selection = getSelection();
+    if (current.data !== next.data && (selection.isCollapsed || !selection.containsNode(current, true))) {
+      current.data = next.data;
+    }
+    return;
+  }
+  current.chartOptions = next.chartOptions;
+  patchAttributes(current, next);
+  patchChildren(current, [...next.childNodes]);
+}
+
+export function patchChildren(parent, nextChildren) {
+  const candidates = Map.groupBy([...parent.childNodes].reverse(), getKey);
+  const children = nextChildren.map((next) => {
+    const current = candidates.get(getKey(next))?.pop();
+    if (current) patchNode(current, next);
+    return current ?? next;
+  });
+  for (const obsolete of [...candidates.values()].flat()) obsolete.remove();
+  let cursor = parent.firstChild;
+  for (const child of children) {
+    if (child === cursor) cursor = cursor.nextSibling;
+    else parent.insertBefore(child, cursor);
+  }
+}

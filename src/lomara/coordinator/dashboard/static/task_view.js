@@ -1,0 +1,173 @@
+// One task's page.
+
+import {
+  createAlert,
+  createBadge,
+  createBar,
+  createCode,
+  createDetails,
+  createElement,
+  createEmptyState,
+  createNote,
+  createSection,
+  createTable,
+  createTile,
+  createTiles,
+  createTitle,
+  setKey,
+} from "./elements.js";
+import { createSplitList } from "./family_views.js";
+import {
+  compareText,
+  formatAmount,
+  formatBytes,
+  formatClusterTime,
+  formatCount,
+  formatDuration,
+  formatMetric,
+  formatPercent,
+  formatPlural,
+  formatRatio,
+  formatSentence,
+  formatTime,
+  MISSING,
+} from "./format.js";
+import { formatShare, isUnderShare } from "./shares.js";
+import { createShareChart, createTaskBadge, createVersionCharts, getMetric, listMetricNames } from "./task_charts.js";
+
+const PAGE_SIZE = 1000;
+const MAX_KEPT_VERSION_COUNT = 101; // The pinned ones and the best one.
+
+async function fetchVersions(fetchJson, path) {
+  const { versions } = await fetchJson(`${path}/versions?limit=${PAGE_SIZE}`);
+  if (versions.length < PAGE_SIZE) return versions;
+  const oldest = await fetchJson(`${path}/versions?since=-1&limit=${MAX_KEPT_VERSION_COUNT}`);
+  return [...oldest.versions.filter((version) => version.number < versions[0].number), ...versions];
+}
+
+function createExplanation({ stall, share, status }) {
+  if (stall) return createAlert("bad", createElement("b", "", "Stalled. "), [stall, share.reason].map(formatSentence).join(" "));
+  if (status !== "running" || !share.reason) return null;
+  const className = isUnderShare(share.window_share) ? "warning" : "neutral";
+  return createAlert(className, createElement("b", "", "Why it gets no more leases: "), `${share.reason}.`);
+}
+
+function createTaskTiles(task) {
+  const { share, spec, privacy, open_round: round } = task;
+  const isRunning = task.status === "running";
+  const shareDetail = share.window_share > 1.05 ? "and idle slots besides" : "of its entitlement";
+  const roundAge = formatDuration(Math.round(task.cluster_time - round.open_time));
+  const aborts = round.abort_count ? `, ${formatCount(round.abort_count)} aborted` : "";
+  return createTiles(
+    isRunning && createTile("Share", formatShare(share.window_share), shareDetail, isUnderShare(share.window_share) ? "warning" : ""),
+    isRunning && createTile("Slots held", formatAmount(share.running_slot_count), `${formatAmount(share.entitled_slot_count)} entitled`),
+    isRunning && createTile("Dominant share", formatPercent(share.dominant_share), `of the fleet's ${share.dominant_resource}`),
+    isRunning && createTile("Boxes in the round", formatCount(round.box_count), `needs ${formatCount(round.min_box_count)}; open for ${roundAge}${aborts}`),
+    isRunning && createTile("Eligible boxes", formatCount(share.eligible_box_count), `${formatBytes(task.info.update_bytes)} per update`),
+    createTile("Version", spec.max_versions ? formatRatio(task.latest.number, spec.max_versions) : formatCount(task.latest.number), formatTime(task.latest.publish_wall_time)),
+    privacy &&
+      createTile(
+        "Privacy budget",
+        `ε ${formatAmount(privacy.epsilon)} / ${formatAmount(spec.privacy.max_epsilon)}`,
+        createBar(privacy.epsilon / spec.privacy.max_epsilon, `until v${privacy.last_version}`),
+      ),
+  );
+}
+
+// getTraining and getEvaluation return an item's metrics by name.
+function listMetricColumns(items, getTraining, getEvaluation) {
+  return [[getTraining, "Training"], [getEvaluation, "Held-out"]].flatMap(([getValues, label]) =>
+    listMetricNames(items.map(getValues)).map((name) => [`${label} ${name}`, (item) => formatMetric(getMetric(getValues(item), name)), "number"]),
+  );
+}
+
+function createVersionTable(status, task, versions) {
+  const createLabel = (version) => [
+    `v${version.number} `,
+    version.pinned && createBadge("pinned", "primary"),
+    version.number === task.best_version && createBadge("best", "good"),
+  ];
+  const formatPublication = (version) =>
+    version.publish_wall_time ? formatTime(version.publish_wall_time) : formatClusterTime(status, version.publish_time);
+  const formatLag = (version) => (version.number ? formatDuration((version.publish_time - version.due_time) / status.time_scale) : MISSING);
+  const columns = [
+    ["Version", createLabel],
+    ["Published", formatPublication],
+    ...listMetricColumns(versions, (version) => version.metrics, (version) => version.evaluation),
+    task.privacy && ["ε spent", (version) => formatMetric(version.epsilon), "number"],
+    ["Updates", (version) => formatCount(version.update_count), "number"],
+    ["Publish lag", formatLag, "number"],
+    ["Model", (version) => (version.retained ? "retained" : createElement("span", "muted", "deleted"))],
+    ["Digest", (version) => createCode(version.digest)],
+  ];
+  return createTable(columns, versions.toReversed(), (version) => version.number);
+}
+
+function createSiteTable(sites) {
+  const formatErrors = (site) => Object.entries(site.error_counts).map(([name, count]) => `${formatCount(count)} ${name}`).join(", ");
+  const formatSource = (scalars, noun) => (scalars ? `v${scalars.version}, ${formatPlural(scalars.report_count, noun)}` : MISSING);
+  const columns = [
+    ["Site", (site) => site.site],
+    ["Updates", (site) => formatCount(site.update_count), "number"],
+    ...listMetricColumns(sites, (site) => site.training?.values, (site) => site.evaluation?.values),
+    sites.some((site) => site.training) && ["Training from", (site) => formatSource(site.training, "update")],
+    sites.some((site) => site.evaluation) && ["Held-out from", (site) => formatSource(site.evaluation, "evaluation")],
+    ["Errors", (site) => formatErrors(site) || MISSING],
+  ];
+  sites.sort((first, second) => compareText(first.site, second.site));
+  return sites.length ? createTable(columns, sites, (site) => site.site) : createEmptyState("No site has contributed yet.");
+}
+
+function createErrorTable(status, task) {
+  const describeLast = (name, describe) => (Object.hasOwn(task.last_errors, name) ? describe(task.last_errors[name]) : MISSING);
+  const columns = [
+    ["Type", (name) => name],
+    ["Leases", (name) => formatCount(task.error_counts[name]), "number"],
+    ["Last time", (name) => describeLast(name, (source) => formatClusterTime(status, source.time))],
+    ["Last box", (name) => describeLast(name, (source) => `${source.box} at ${source.site}`)],
+  ];
+  return [
+    createTable(columns, Object.keys(task.error_counts), (name) => name),
+    task.last_rejection && createNote(`Last rejection: ${task.last_rejection}`),
+  ];
+}
+
+function createChangeTable(status, task) {
+  const columns = [
+    ["From", (change) => [`v${change.from_version} `, task.pending_changes.includes(change) && createBadge("pending")]],
+    ["Requested", (change) => formatClusterTime(status, change.request_time)],
+    ["Change", (change) => createCode(JSON.stringify(change.changes))],
+  ];
+  return createTable(columns, [...task.changes, ...task.pending_changes].reverse(), (change) => change.request_time);
+}
+
+export async function renderTask({ status, fetchJson }, name) {
+  const path = `tasks/${encodeURIComponent(name)}`;
+  const [task, history, versions, { sites }] = await Promise.all([
+    fetchJson(path),
+    fetchJson("shares"),
+    fetchVersions(fetchJson, path),
+    fetchJson(`${path}/sites`),
+  ]);
+  const facts = [`Tenant ${task.tenant}`, `weight ${formatMetric(task.weight)}`, `dataset ${task.spec.dataset}`];
+  if (task.group.length > 1) facts.push(`merged with ${task.group.filter((other) => other !== name).join(", ")}`);
+  const charts = [createShareChart(status, history, task), ...createVersionCharts(task, versions)];
+  const explanation = createExplanation(task);
+  return [
+    createTitle(task.name, createTaskBadge(task), task.privacy && createBadge("differential privacy", "primary")),
+    createNote(facts.join(" · ")),
+    createTaskTiles(task),
+    explanation && setKey("explanation", explanation),
+    createSection(
+      "Share and quality",
+      "Point at a chart, or use the arrow keys, to read earlier values.",
+      createElement("div", "cards wide", charts.map((chart) => setKey(chart.dataset.key, createElement("div", "card", chart)))),
+    ),
+    createSection("Versions", "", createVersionTable(status, task, versions)),
+    createSection("Sites", task.privacy ? "A task with differential privacy has no metrics." : "Each site's latest weighted means.", createSiteTable(sites)),
+    Object.keys(task.error_counts).length > 0 && createSection("Errors", "", createErrorTable(status, task)),
+    task.splits.length > 0 && createSection("Splits", "", createElement("div", "card", createSplitList(task.splits))),
+    task.changes.length + task.pending_changes.length > 0 && createSection("Changes", "", createChangeTable(status, task)),
+    createSection("Settings", "", createElement("div", "card", createDetails("The task's spec", task.spec))),
+  ];
+}

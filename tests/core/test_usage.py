@@ -1,0 +1,177 @@
+"""The account of device time and bytes, the sites' metrics and the record of splits."""
+
+from datetime import UTC, datetime
+
+import pytest
+from core.test_state_machine import FAMILY, Scenario
+from msgspec.structs import astuple
+
+from lomara.core import commands
+from lomara.core.metrics import compute_means
+from lomara.core.state import RoundSummary
+from lomara.grouping.decision import decide_split, explain_split
+from lomara.leadership.formats import decode_snapshot, encode_snapshot
+from lomara.protocol import link
+from lomara.protocol.box import Capacity, Evaluation, Hello, PrivacyRules, Release
+
+START_TIME = datetime(2026, 12, 31, 23, 58, tzinfo=UTC).timestamp()
+
+
+def join_box(scenario, box, site="site", running=(), **keys):
+    capacity = Capacity(2, 4.0, 10.0, 50.0, ("data",), ("trainer",), None, 1, **keys)
+    scenario.report(link.BoxJoined(1, Hello(1, box, site, capacity, list(running), [])))
+
+
+@pytest.fixture
+def scenario():
+    scenario = Scenario()
+    scenario.apply(commands.SetWallTime(START_TIME))
+    join_box(scenario, "a")
+    return scenario
+
+
+def get_usage(state, task="task"):
+    """Return (device seconds, revoked seconds, upload bytes, download bytes) by month and site."""
+    return {
+        (month, site): astuple(usage)
+        for records in state.task_records.values()
+        for record in records
+        if record.spec.name == task
+        for month, sites in record.usage.items()
+        for site, usage in sites.items()
+    }
+
+
+def test_usage_is_kept_by_month_and_site_after_a_deletion_and_a_snapshot(scenario):
+    scenario.submit()
+    join_box(scenario, "b", "north")
+    first, second = scenario.grant("a"), scenario.grant("b")
+    scenario.advance(30)
+    scenario.upload(first)
+    scenario.report(link.BoxSent(Release(first, "uploaded")))
+    scenario.publish()
+    scenario.advance(40)
+    scenario.report(link.BoxSent(Release(second, "failed", "KeyError", download_seconds=1.0)))
+    for action in ("cancel", "delete"):
+        scenario.apply(commands.ChangeTask("task", action))
+
+    state, _ = decode_snapshot(encode_snapshot(scenario.state, b""))
+
+    assert get_usage(state) == {
+        ("2026-12", "site"): (30, 0, 100, 100),
+        ("2027-01", "north"): (130, 0, 0, 100),
+    }
+
+
+@pytest.mark.parametrize(
+    ("outcome", "is_resumed", "expected"),
+    [
+        ("uploaded", True, (14, 0, 100, 100)),
+        ("uploaded", False, (10, 0, 100, 100)),
+        ("expired", True, (0, 14, 0, 0)),
+    ],
+)
+def test_suspended_time_is_excluded(scenario, outcome, is_resumed, expected):
+    scenario.submit()
+    lease = scenario.grant("a")
+    scenario.advance(10)
+    scenario.apply(commands.ChangeSlices("a", {lease: 0.0}))
+    scenario.advance(25)
+    if is_resumed:
+        scenario.apply(commands.ChangeSlices("a", {lease: 5.0}))
+    scenario.advance(4)
+    scenario.report(link.BoxSent(Release(lease, outcome)))
+
+    assert get_usage(scenario.state) == {("2026-12", "site"): expected}
+
+
+@pytest.mark.parametrize(("is_cancelled", "expected"), [(False, (0, 10)), (True, (10, 0))])
+def test_revoked_lease_is_device_time_only_of_a_cancelled_task(scenario, is_cancelled, expected):
+    scenario.submit()
+    lease = scenario.grant("a")
+    scenario.advance(10)
+    if is_cancelled:
+        scenario.apply(commands.ChangeTask("task", "cancel"))
+        scenario.apply(commands.ChangeTask("task", "delete"))
+    scenario.apply(commands.PreemptLease(lease))
+    scenario.advance(3)
+    scenario.report(link.BoxSent(Release(lease, "revoked")))
+
+    assert get_usage(scenario.state) == {("2026-12", "site"): (*expected, 0, 0)}
+
+
+@pytest.mark.parametrize(("running_count", "expected_seconds"), [(0, 6), (1, 35)])
+def test_time_stops_when_a_box_vanishes_unless_it_kept_the_lease(
+    scenario, running_count, expected_seconds
+):
+    scenario.submit()
+    lease = scenario.grant("a")
+    scenario.advance(10)
+    scenario.report(link.BoxLeft(1, "a", 4.0))
+    scenario.advance(20)
+    join_box(scenario, "a", running=[lease] * running_count)
+    scenario.advance(5)
+    scenario.report(link.BoxSent(Release(lease, "failed")))
+
+    assert get_usage(scenario.state) == {("2026-12", "site"): (expected_seconds, 0, 0, 0)}
+
+
+def test_merged_lease_is_divided_by_tenant_and_task_weights(scenario):
+    scenario.apply(commands.SetWeight("tenant", "large", 6.0))
+    scenario.submit("x", tenant="large", merge_tenants=("small",), **FAMILY)
+    scenario.submit("y", tenant="small", merge_tenants=("large",), **FAMILY)
+    scenario.submit("other", tenant="large")
+    scenario.compose("x")
+    lease = scenario.grant("a", "x")
+    scenario.advance(40)
+    scenario.upload(lease)
+
+    assert get_usage(scenario.state, "x") == {("2026-12", "site"): (30, 0, 90, 75)}
+    assert get_usage(scenario.state, "y") == {("2026-12", "site"): (10, 0, 30, 25)}
+
+
+def test_site_means_omit_a_site_that_requires_several_boxes(scenario):
+    scenario.submit(min_updates=2, evaluation_box_count=4, retain_versions=1)
+    join_box(scenario, "c", "north")
+    join_box(scenario, "d", "strict", privacy=PrivacyRules(min_boxes=2))
+    for box, weight, loss in (("a", 1, 1.0), ("b", 3, 2.0), ("c", 1, 5.0), ("d", 1, 9.0)):
+        lease, scalars = scenario.grant(box), {"task": {"loss": loss, "undeclared": 1.0}}
+        scenario.report(link.BoxSent(Evaluation(lease, weight, scalars)))
+        update = link.Update(lease, weight, weight, 1.0, scalars)
+        scenario.report(link.SumStored(scenario.create_blob(), [update]))
+    task, expected = scenario.state.tasks["task"], {"site": {"loss": 1.75}, "north": {"loss": 5.0}}
+    evaluations = task.versions[0].site_evaluations
+    assert {site: compute_means(item.means) for site, item in evaluations.items()} == expected
+    assert task.site_metrics == {}
+
+    scenario.publish()
+
+    assert {site: compute_means(item.means) for site, item in task.site_metrics.items()} == expected
+    assert task.versions[0].site_evaluations == {}
+
+
+def test_each_task_records_when_and_why_its_job_was_split(scenario):
+    for name in "xyz":
+        scenario.submit(name, **FAMILY)
+    scenario.compose("x")
+    scenario.upload(scenario.grant("a", "x"))
+    scenario.publish("x")
+    scenario.apply(commands.ChangeTask("z", "pause"))
+    for _ in range(2):
+        scenario.apply(commands.SplitJob([["x", "y"]], "they help each other"))
+
+    assert [astuple(split) for split in scenario.state.tasks["x"].splits] == [
+        ([["x", "y"], ["z"]], 1, START_TIME + 60, "task z was paused"),
+        ([["x", "y"]], 1, START_TIME + 60, "they help each other"),
+    ]
+    assert len(scenario.state.tasks["z"].splits) == 1
+
+
+def test_explanation_has_the_measurements_of_the_decision():
+    affinity = [[1.0, 0.5, -0.25], [0.5, 1.0, -0.25], [-0.25, -0.25, 1.0]]
+    summaries = [RoundSummary(affinity, 100, [loss] * 3) for loss in (2.0, 1.8, 1.6, 1.5)]
+
+    explanation = explain_split("xyz", summaries, decide_split("xyz", summaries))
+
+    assert "-25% in 4 rounds" in explanation
+    assert "0.500 within and -0.250 between groups" in explanation
