@@ -156,6 +156,7 @@ class ApiCluster:
         self.drivers, self.logs, self.workers, self.worker_infos = {}, {}, {}, {}
         self._contexts = {None: create_anonymous_context(directory.node_authority_path)}
         self._connection_ids = itertools.count(1)
+        self.silent_nodes = set()  # The aggregators that send no heartbeats.
 
     @property
     def leader(self):
@@ -224,7 +225,8 @@ class ApiCluster:
     async def send_heartbeats(self):
         while True:
             for node in AGGREGATORS if self.leader else ():
-                self.report(node=node)
+                if node not in self.silent_nodes:
+                    self.report(node=node)
             await asyncio.sleep(0.1)
 
     def join_boxes(self, sites_by_box, capacity=CAPACITY):
@@ -241,14 +243,14 @@ class ApiCluster:
     def get_job(self, task):
         return self.state.jobs[self.state.tasks[task].job]
 
-    async def acknowledge_update(self, task="xray", loss=0.5, affinity=None):
+    async def acknowledge_update(self, task="xray", scalars=None, affinity=None):
         """Complete one of the task's leases, and return its ID."""
         job = self.get_job(task)
         if job.model_id is None:
             self.report(link.JobComposed(job.name, job.open_round.id, self.store_blob(b"model")))
         lease = await wait_until(lambda: next(iter(job.leases.values()), None))
-        scalars = {name: {"loss": loss} for name in job.tasks}
-        update = link.Update(lease, 10, 10.0, 1.0, scalars, affinity)
+        task_scalars = dict.fromkeys(job.tasks, scalars or {"loss": 0.5})
+        update = link.Update(lease, 10, 10.0, 1.0, task_scalars, affinity)
         release = link.BoxSent(Release(lease, "uploaded"))
         self.report(release, link.SumStored(self.store_blob(b"sum"), [update]))
         return lease

@@ -4,13 +4,12 @@ import asyncio
 import re
 from datetime import UTC, datetime
 
-from support.hospitals import ZERO_MODEL
+from support.three_sites import ZERO_MODEL
 
 from api.browser import open_dashboard, requires_chromium
 from api.cluster import OPERATOR, SITE_ADMIN, create_spec, wait_until
 from lomara.core.commands import EnrolBox
 from lomara.core.site_state import Usage
-
 from lomara.protocol import link, routes
 
 pytestmark = requires_chromium
@@ -29,7 +28,9 @@ async def test_tenants_are_compared_now_and_for_a_past_month(api_cluster):
     record = next(iter(api_cluster.state.task_records.values()))[0]
     record.usage["2001-02"] = {"north": Usage(7200.0, 0.0, 3 * 10**9, 0)}
 
-    async with open_dashboard(api_cluster.create_profile(OPERATOR), fragment="tenants") as dashboard:
+    async with open_dashboard(
+        api_cluster.create_profile(OPERATOR), fragment="tenants"
+    ) as dashboard:
         await dashboard.expect_text(dashboard.get_row("radiology"), "75% of compute")
         await dashboard.expect_text(dashboard.get_row("cardiology"), "50% of slots")
         await dashboard.open_link("Usage", "No lease ended in")
@@ -43,7 +44,7 @@ async def test_site_administrator_lands_on_its_own_site(api_cluster):
     await api_cluster.submit()
     api_cluster.join_boxes({"north-1": "north", "north-2": "north", "south-1": "south"})
     await wait_until(lambda: len(api_cluster.get_job("xray").leases) == 3)
-    api_cluster.report(link.BoxLeft(2, "north-2", 0.0))
+    api_cluster.report(link.BoxLeft("north-2", 2, 0.0))
     await enrol_gateways(api_cluster)
     await api_cluster.call(routes.WITHDRAW_SITE, site="north", task="xray")
     await api_cluster.call(routes.PAUSE_SITE, site="north")
@@ -97,4 +98,6 @@ async def test_share_chart_keeps_its_start_through_a_restart_of_every_node(start
 
     async with open_dashboard(client.profile) as dashboard:
         start_label = dashboard.view.locator(".x-axis span").first
-        await dashboard.expect_text(start_label, re.compile("|".join(f"{x:%T}" for x in start_times)))
+        await dashboard.expect_text(
+            start_label, re.compile("|".join(f"{x:%T}" for x in start_times))
+        )

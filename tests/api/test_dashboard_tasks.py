@@ -60,7 +60,7 @@ async def test_share_is_capped_and_a_task_that_cannot_publish_is_stalled(api_clu
         assert await card.locator(".problem").inner_text()
 
         window_shares.append(2.34)
-        api_cluster.report(link.BoxLeft(1, "north-1", 0.0))
+        api_cluster.report(link.BoxLeft("north-1", 1, 0.0))
         await dashboard.expect_text(card.locator(".badge.bad"), "stalled")
         await dashboard.expect_text(card, "A version needs 2 boxes, and 1 can run it.")
         await dashboard.open_link("xray", "Stalled. A version needs 2 boxes")

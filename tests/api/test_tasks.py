@@ -105,7 +105,7 @@ async def test_versions_manifests_and_retention(api_cluster):
     await api_cluster.submit(create_spec(retain_versions=2))
     api_cluster.join_boxes({"north-1": "north"})
     for number in (1, 2, 3):
-        await api_cluster.publish_version(model=b"model%d" % number, loss=1 / number)
+        await api_cluster.publish_version(model=b"model%d" % number, scalars={"loss": 1 / number})
 
     async def list_numbers(route, **query):
         versions = (await api_cluster.call(route, query, task="xray")).json["versions"]

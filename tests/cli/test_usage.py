@@ -6,7 +6,7 @@ import sys
 from datetime import UTC, datetime
 
 import pytest
-from support.hospitals import BOX_NAMES, ZERO_MODEL, create_spec, run_hospitals
+from support.three_sites import BOX_NAMES, ZERO_MODEL, create_spec, run_three_sites
 from support.waiting import wait_until
 
 from lomara.client import Client
@@ -20,7 +20,7 @@ USERS = {"maya": ("member", "tenant"), "omar": ("member", "other"), "sam": ("sit
 def clients(cluster, tmp_path_factory):
     """Clients by user name, after the tasks `public` and `private` have finished."""
     directory = tmp_path_factory.mktemp("hospitals")
-    with run_hospitals(cluster, directory) as operator:
+    with run_three_sites(cluster, directory) as operator:
         privacy = PrivacySpec(clip_norm=1.0, max_epsilon=8.0)
         operator.submit_task(create_spec("public", evaluation_box_count=3), ZERO_MODEL)
         operator.submit_task(create_spec("private", tenant="other", privacy=privacy), ZERO_MODEL)
@@ -94,8 +94,8 @@ def test_sites_have_metrics_unless_the_task_is_private(clients):
 def test_member_sets_only_the_weights_of_its_own_tasks(clients):
     maya = clients["maya"]
     assert "has weight 3" in run_command(maya, "weight task public 3")
-    assert "forbidden" in run_command(maya, "weight task private 3")
-    assert "forbidden" in run_command(maya, "weight tenant tenant 3")
+    assert "only tasks of tenant" in run_command(maya, "weight task private 3")
+    assert "needs one of the roles" in run_command(maya, "weight tenant tenant 3")
     weights = clients["operator"].admin.list_weights()
     assert weights["task"] == {"public": 3.0, "private": 1.0}
     assert [tenant.name for tenant in maya.list_tenants()] == ["tenant"]

@@ -107,7 +107,7 @@ def test_time_stops_when_a_box_vanishes_unless_it_kept_the_lease(
     scenario.submit()
     lease = scenario.grant("a")
     scenario.advance(10)
-    scenario.report(link.BoxLeft(1, "a", 4.0))
+    scenario.report(link.BoxLeft("a", 1, 4.0))
     scenario.advance(20)
     join_box(scenario, "a", running=[lease] * running_count)
     scenario.advance(5)

@@ -28,15 +28,24 @@ function createPlot({ positions, lines }, minimum, maximum, selectedIndex) {
   const scale = (value, low, high) => (high > low ? (100 * (value - low)) / (high - low) : 50);
   const getX = (index) => scale(positions[index], first, last).toFixed(2);
   const getPoint = (value, index) => `${getX(index)} ${(100 - scale(value, minimum, maximum)).toFixed(2)}`;
-  const createPath = (className, points) => createSvgElement("path", { class: className, d: `M${points[0]}L${points.join("L")}` });
+  const createPath = (className, points) =>
+    createSvgElement("path", { class: className, d: `M${points[0]}L${points.join("L")}` });
   const paths = lines.flatMap(({ className, values }) => {
     const markedIndex = selectedIndex ?? values.findLastIndex((value) => value !== null);
     const points = values.flatMap((value, index) => (value === null ? [] : getPoint(value, index)));
-    const marker = values[markedIndex] === null ? [] : createPath(`marker ${className}`, [getPoint(values[markedIndex], markedIndex)]);
+    const marker =
+      values[markedIndex] === null
+        ? []
+        : createPath(`marker ${className}`, [getPoint(values[markedIndex], markedIndex)]);
     return [createPath(`line ${className}`, points)].concat(marker);
   });
-  if (selectedIndex !== null) paths.push(createPath("cursor", [`${getX(selectedIndex)} 0`, `${getX(selectedIndex)} 100`]));
-  return createSvgElement("svg", { viewBox: "0 0 100 100", preserveAspectRatio: "none", "aria-hidden": true }, ...paths);
+  if (selectedIndex !== null)
+    paths.push(createPath("cursor", [`${getX(selectedIndex)} 0`, `${getX(selectedIndex)} 100`]));
+  return createSvgElement(
+    "svg",
+    { viewBox: "0 0 100 100", preserveAspectRatio: "none", "aria-hidden": true },
+    ...paths,
+  );
 }
 
 // Each of `lines` is {label, className, values}, with one value or null for each of `positions`.
@@ -61,9 +70,17 @@ export function createChart(options) {
   const largest = values.reduce((first, second) => Math.max(first, second));
   const maximum = options.includesZero ? roundUp(largest) : largest;
   const minimum = options.includesZero ? 0 : values.reduce((first, second) => Math.min(first, second));
-  const createAxis = (name, labels) => createElement("div", name, [...new Set(labels)].map((text) => createElement("span", "", text)));
+  const createAxis = (name, labels) =>
+    createElement(
+      "div",
+      name,
+      [...new Set(labels)].map((text) => createElement("span", "", text)),
+    );
   chart.append(
-    createAxis("y-axis", minimum < maximum ? [formatValue(maximum, minimum), formatValue(minimum, maximum)] : [formatValue(maximum)]),
+    createAxis(
+      "y-axis",
+      minimum < maximum ? [formatValue(maximum, minimum), formatValue(minimum, maximum)] : [formatValue(maximum)],
+    ),
     createElement("div", "plot", createPlot({ positions, lines }, minimum, maximum, selectedIndex)),
     createAxis("x-axis", [formatPosition(0), formatPosition(positions.length - 1)]),
   );
@@ -73,7 +90,8 @@ export function createChart(options) {
 function moveCursor(chart, position) {
   const previous = cursor?.chart;
   cursor = chart && { chart, key: chart.chartOptions.key, position };
-  for (const item of new Set([previous, chart])) if (item?.chartOptions) patchNode(item, createChart(item.chartOptions));
+  for (const item of new Set([previous, chart]))
+    if (item?.chartOptions) patchNode(item, createChart(item.chartOptions));
 }
 
 function followPointer(event) {
@@ -89,7 +107,12 @@ function followKey(event) {
   if (!positions) return;
   const lastIndex = positions.length - 1;
   const index = cursor?.chart === event.target ? findNearestIndex(positions, cursor.position) : lastIndex;
-  const nextIndex = { ArrowLeft: Math.max(0, index - 1), ArrowRight: Math.min(lastIndex, index + 1), Home: 0, End: lastIndex }[event.key];
+  const nextIndex = {
+    ArrowLeft: Math.max(0, index - 1),
+    ArrowRight: Math.min(lastIndex, index + 1),
+    Home: 0,
+    End: lastIndex,
+  }[event.key];
   if (nextIndex === undefined) return;
   event.preventDefault();
   moveCursor(event.target, positions[nextIndex]);

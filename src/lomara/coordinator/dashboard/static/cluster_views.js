@@ -1,6 +1,15 @@
 // The health of the nodes and gateways.
 
-import { createAlert, createBadge, createBar, createLink, createSection, createTable, createTile, createTiles } from "./elements.js";
+import {
+  createAlert,
+  createBadge,
+  createBar,
+  createLink,
+  createSection,
+  createTable,
+  createTile,
+  createTiles,
+} from "./elements.js";
 import { formatBytes, formatCount, formatPercent, formatPlural, formatRatio, formatTime, MISSING } from "./format.js";
 
 const SERVER_RESOURCE_NAMES = { spool: "spool space", leases: "lease rate", bytes: "bandwidth", merges: "aggregation" };
@@ -12,13 +21,20 @@ const createLoadBar = ({ load }) => createBar(load, formatPercent(load));
 
 // These are shown above every view.
 export function renderAlerts(status, gateways) {
-  const offlineNames = gateways.filter((gateway) => !gateway.worker_count).map(({ name, site }) => `${name} at ${site}`);
+  const offlineNames = gateways
+    .filter((gateway) => !gateway.worker_count)
+    .map(({ name, site }) => `${name} at ${site}`);
   const gatewayAlert = offlineNames.length > 0 && createAlert("bad", `Offline gateways: ${offlineNames.join(", ")}.`);
   if (status.caller.role === "site_admin") {
-    return [status.leader === null && createAlert("bad", "The consortium's servers have no quorum, and grant no leases."), gatewayAlert];
+    return [
+      status.leader === null && createAlert("bad", "The consortium's servers have no quorum, and grant no leases."),
+      gatewayAlert,
+    ];
   }
   return [
-    status.nodes.filter((node) => node.problem).map((node) => createAlert("bad", createLink("nodes", `Node ${node.name}`), `: ${node.problem}.`)),
+    status.nodes
+      .filter((node) => node.problem)
+      .map((node) => createAlert("bad", createLink("nodes", `Node ${node.name}`), `: ${node.problem}.`)),
     gatewayAlert,
     status.advice.map((text) => createAlert(status.leader === null ? "bad" : "warning", text)),
   ];
@@ -31,11 +47,26 @@ export function renderSummary(status) {
   return createTiles(
     createTile("Boxes online", formatCount(status.online_box_count), `of ${formatCount(status.box_count)}`),
     createTile("Running leases", formatCount(status.lease_count), `of ${formatPlural(status.task_count, "task")}`),
-    createTile("Healthy nodes", formatRatio(healthyCount, nodes.length), leader ? `${leader} leads` : "no quorum", healthyCount < nodes.length ? "bad" : ""),
+    createTile(
+      "Healthy nodes",
+      formatRatio(healthyCount, nodes.length),
+      leader ? `${leader} leads` : "no quorum",
+      healthyCount < nodes.length ? "bad" : "",
+    ),
     limit
-      ? createTile("Servers limit the fleet", SERVER_RESOURCE_NAMES[limit] ?? limit, "tasks share it by weight", "warning")
+      ? createTile(
+          "Servers limit the fleet",
+          SERVER_RESOURCE_NAMES[limit] ?? limit,
+          "tasks share it by weight",
+          "warning",
+        )
       : createTile("Server load", formatPercent(load), "of the busiest worker"),
-    createTile("Under-replicated blobs", formatCount(underReplicatedCount), `of ${formatCount(status.blob_count)}`, underReplicatedCount ? "bad" : ""),
+    createTile(
+      "Under-replicated blobs",
+      formatCount(underReplicatedCount),
+      `of ${formatCount(status.blob_count)}`,
+      underReplicatedCount ? "bad" : "",
+    ),
   );
 }
 
@@ -58,7 +89,14 @@ export function createGatewayTable(gateways) {
 export async function renderNodes({ status, gateways }) {
   const nodeColumns = [
     ["Node", (node) => node.name],
-    ["Health", (node) => createBadge(getProblem(node) || (node.draining ? "draining" : "up"), getProblem(node) ? "bad" : node.draining ? "warning" : "good")],
+    [
+      "Health",
+      (node) =>
+        createBadge(
+          getProblem(node) || (node.draining ? "draining" : "up"),
+          getProblem(node) ? "bad" : node.draining ? "warning" : "good",
+        ),
+    ],
     ["Role", (node) => (["no_quorum", "unreachable"].includes(node.role) ? "coordinator" : node.role)],
     ["Live workers", (node) => node.worker_count, "number"],
     ["Blobs", (node) => formatCount(node.blob_count), "number"],
@@ -74,8 +112,16 @@ export async function renderNodes({ status, gateways }) {
   ];
   return [
     renderSummary(status),
-    createSection("Nodes", `Epoch ${status.epoch}, as ${status.node} reports it.`, createTable(nodeColumns, status.nodes, (node) => node.name)),
-    createSection("Aggregator workers", "", createTable(workerColumns, status.workers, (worker) => worker.name)),
+    createSection(
+      "Nodes",
+      `Epoch ${status.epoch}, as ${status.node} reports it.`,
+      createTable(nodeColumns, status.nodes, (node) => node.name),
+    ),
+    createSection(
+      "Aggregator workers",
+      "",
+      createTable(workerColumns, status.workers, (worker) => worker.name),
+    ),
     gateways.length > 0 && createSection("Gateways", "", createGatewayTable(gateways)),
   ];
 }

@@ -29,7 +29,12 @@ export const createAlert = (className, ...children) => createElement("div", `ale
 export const createEmptyState = (...children) => createElement("div", "card empty", children);
 
 export function createSection(title, description, ...children) {
-  const heading = createElement("div", "heading", createElement("h2", "", title), description && createNote(description));
+  const heading = createElement(
+    "div",
+    "heading",
+    createElement("h2", "", title),
+    description && createNote(description),
+  );
   return setKey(title, createElement("section", "", heading, children));
 }
 
@@ -40,8 +45,19 @@ export function createTitle(title, ...badges) {
 export const createTiles = (...tiles) => createElement("div", "tiles", tiles);
 
 export function createTile(label, value, detail = "", className = "") {
-  const lines = [["muted", label], [`value ${className}`, value], ["muted", detail]];
-  return setKey(label, createElement("div", "card", lines.map(([name, text]) => createElement("div", name, text))));
+  const lines = [
+    ["muted", label],
+    [`value ${className}`, value],
+    ["muted", detail],
+  ];
+  return setKey(
+    label,
+    createElement(
+      "div",
+      "card",
+      lines.map(([name, text]) => createElement("div", name, text)),
+    ),
+  );
 }
 
 // Each of `columns` is [heading, createCell, className], or false to omit it.
@@ -49,7 +65,9 @@ export function createTable(columns, items, getKey) {
   const shownColumns = columns.filter(Boolean);
   const headings = shownColumns.map(([heading, , className]) => createElement("th", className, heading));
   const rows = items.map((item) => {
-    const cells = shownColumns.map(([, createCell, className]) => createElement("td", className, createCell(item)));
+    const cells = shownColumns.map(([key, createCell, className]) =>
+      setKey(key, createElement("td", className, createCell(item))),
+    );
     return setKey(getKey(item), createElement("tr", "", cells));
   });
   const head = createElement("thead", "", createElement("tr", "", headings));
@@ -68,12 +86,18 @@ export function createBar(fraction, label, className = "") {
 }
 
 export function createDetails(summary, value) {
-  const content = createElement("pre", "", JSON.stringify(value, (_, item) => item ?? undefined, 2));
+  const content = createElement(
+    "pre",
+    "",
+    JSON.stringify(value, (_, item) => item ?? undefined, 2),
+  );
   return createElement("details", "", createElement("summary", "", summary), content);
 }
 
 // Choosing an option opens its path. Each of `options` is [path, label, isSelected].
 export function createSelect(label, options) {
-  const elements = options.map(([path, text, isSelected]) => setKey(path, new Option(text, path, isSelected, isSelected)));
+  const elements = options.map(([path, text, isSelected]) =>
+    setKey(path, new Option(text, path, isSelected, isSelected)),
+  );
   return createElement("label", "muted", label, createElement("select", "", elements));
 }

@@ -1,6 +1,14 @@
 // Merge families: their groups, splits and affinities.
 
-import { createBadge, createCode, createElement, createEmptyState, createNote, createSection, setKey } from "./elements.js";
+import {
+  createBadge,
+  createCode,
+  createElement,
+  createEmptyState,
+  createNote,
+  createSection,
+  setKey,
+} from "./elements.js";
 import { formatSentence, formatTime } from "./format.js";
 
 const createGroupBadges = (groups) => groups.map((group) => createBadge(group.join(" + "), "primary"));
@@ -30,14 +38,22 @@ function createAffinityMatrix({ affinity, affinity_tasks: tasks }) {
   const createHeading = (text) => createElement("th", "", text);
   const rows = affinity.map((row, index) => createElement("tr", "", createHeading(tasks[index]), row.map(createCell)));
   const table = createElement("table", "matrix", createElement("tr", "", ["", ...tasks].map(createHeading)), rows);
-  return [createElement("div", "scroller", table), createNote("Affinity: how much each column's task helps each row's task.")];
+  return [
+    createElement("div", "scroller", table),
+    createNote("Affinity: how much each column's task helps each row's task."),
+  ];
 }
 
 function createFamilyCard(family) {
   const card = createElement(
     "article",
     "card",
-    createElement("div", "row", createElement("h3", "", family.name), createBadge(family.measuring ? "measuring affinity" : "decided")),
+    createElement(
+      "div",
+      "row",
+      createElement("h3", "", family.name),
+      createBadge(family.measuring ? "measuring affinity" : "decided"),
+    ),
     createElement("p", "", createElement("span", "muted", "Training as "), createGroupBadges(family.groups)),
     family.affinity.length ? createAffinityMatrix(family) : createNote("No affinity is measured yet."),
     family.splits.length > 0 && createSplitList(family.splits),

@@ -13,7 +13,8 @@ export const compareText = new Intl.Collator("en", { numeric: true }).compare;
 export const formatCount = (value) => integerFormat.format(value);
 export const formatRatio = (part, total) => `${formatCount(part)} / ${formatCount(total)}`;
 export const formatAmount = (value) => (value >= 100 ? integerFormat : amountFormat).format(value);
-export const formatPlural = (count, noun, plural = `${noun}s`) => `${formatCount(count)} ${count === 1 ? noun : plural}`;
+export const formatPlural = (count, noun, plural = `${noun}s`) =>
+  `${formatCount(count)} ${count === 1 ? noun : plural}`;
 export const formatMonth = (month) => monthFormat.format(new Date(`${month}-01T00:00Z`));
 export const formatSentence = (text) => text && `${text[0].toUpperCase()}${text.slice(1)}.`;
 
@@ -46,9 +47,15 @@ export function formatBytes(byteCount) {
 }
 
 export function formatDuration(seconds) {
-  const units = [[86400, "d"], [3600, "h"], [60, "min"]];
+  const units = [
+    [86400, "d"],
+    [3600, "h"],
+    [60, "min"],
+  ];
   const [size, unit] = units.find(([size]) => seconds >= 2 * size) ?? [1, "s"];
-  return seconds > 0 && seconds < 0.01 ? "<0.01 s" : `${Number((seconds / size).toPrecision(seconds < 1 ? 2 : 3))} ${unit}`;
+  return seconds > 0 && seconds < 0.01
+    ? "<0.01 s"
+    : `${Number((seconds / size).toPrecision(seconds < 1 ? 2 : 3))} ${unit}`;
 }
 
 // Formats Unix seconds in the browser's time zone, without the date if it is today.

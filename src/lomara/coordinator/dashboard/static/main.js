@@ -58,7 +58,9 @@ function patchRegion(selector, ...children) {
 }
 
 function renderHeader(views, currentView, { name, role, scope }) {
-  const links = views.map((view) => Object.assign(createLink(view.name, view.title), { ariaCurrent: view === currentView ? "page" : null }));
+  const links = views.map((view) =>
+    Object.assign(createLink(view.name, view.title), { ariaCurrent: view === currentView ? "page" : null }),
+  );
   patchRegion("nav", links);
   const description = [role.replace("_", " "), scope].filter(Boolean).join(" of ");
   patchRegion("#session", name !== role && createElement("b", "", name), createElement("span", "", description));
@@ -93,11 +95,19 @@ async function refreshPage(isNavigation = false) {
     failure = error;
   }
   if (refreshId !== latestRefreshId) return;
-  const isStale = failure !== undefined && !FINAL_ERROR_CODES.includes(failure.code) && viewElement.dataset.path === path && updateTime !== null;
+  const isStale =
+    failure !== undefined &&
+    !FINAL_ERROR_CODES.includes(failure.code) &&
+    viewElement.dataset.path === path &&
+    updateTime !== null;
   patchRegion(
     "#alerts",
     cluster && renderAlerts(cluster.status, cluster.gateways),
-    isStale && createAlert("warning", `This page is from ${formatTime(updateTime)}, and cannot be refreshed: ${failure.message}.`),
+    isStale &&
+      createAlert(
+        "warning",
+        `This page is from ${formatTime(updateTime)}, and cannot be refreshed: ${failure.message}.`,
+      ),
   );
   if (!isStale) {
     showContent(path, content ?? [createEmptyState(`This page cannot be shown: ${failure.message}.`)]);

@@ -13,11 +13,22 @@ export const formatShare = (share) => (share === null ? MISSING : formatPercent(
 
 export function createShareBadge(share) {
   if (share === null) return createBadge("no entitlement");
-  return createBadge(share < 1 ? `${formatShare(share)} of share` : "full share", isUnderShare(share) ? "warning" : "good");
+  return createBadge(
+    share < 1 ? `${formatShare(share)} of share` : "full share",
+    isUnderShare(share) ? "warning" : "good",
+  );
 }
 
 export function createSlotChart(status, history, options) {
   const formatPosition = (index) =>
-    history.wall_times?.[index] ? formatTime(history.wall_times[index]) : formatClusterTime(status, history.times[index]);
-  return createChart({ positions: history.times, formatPosition, formatValue: formatAmount, includesZero: true, ...options });
+    history.wall_times?.[index]
+      ? formatTime(history.wall_times[index])
+      : formatClusterTime(status, history.times[index]);
+  return createChart({
+    positions: history.times,
+    formatPosition,
+    formatValue: formatAmount,
+    includesZero: true,
+    ...options,
+  });
 }

@@ -39,7 +39,10 @@ export async function renderSites({ status, fetchJson }) {
   const columns = [
     ["Site", (site) => (status.caller.role === "member" ? site.name : createLink(`sites/${site.name}`, site.name))],
     ["State", (site) => createSiteBadge(site, site.online_box_count)],
-    ["Boxes online", (site) => createBar(site.online_box_count / site.box_count, formatRatio(site.online_box_count, site.box_count))],
+    [
+      "Boxes online",
+      (site) => createBar(site.online_box_count / site.box_count, formatRatio(site.online_box_count, site.box_count)),
+    ],
     ["Busy slots", (site) => createBar(getBusyFraction(site), formatPercent(getBusyFraction(site)))],
     ["Acknowledged updates", (site) => createBar(countUpdates(site) / largestCount, formatCount(countUpdates(site)))],
     ["Updates per box", (site) => (countUpdates(site) / site.box_count).toFixed(1), "number"],
@@ -71,28 +74,39 @@ function createBoxTable(boxes) {
 function createTaskTable(tasks) {
   const createState = (task) => {
     if (task.is_withdrawn) return createBadge("withdrawn", "warning");
-    return task.needs_approval ? createBadge("needs approval", "warning") : createBadge(task.status, task.status === "running" ? "good" : "");
+    return task.needs_approval
+      ? createBadge("needs approval", "warning")
+      : createBadge(task.status, task.status === "running" ? "good" : "");
   };
   const columns = [
     ["Task", ({ spec }) => spec.name],
     ["State", createState],
     ["Tenant", ({ spec }) => spec.tenant],
     ["Dataset", ({ spec }) => spec.dataset],
-    ["Code", ({ spec }) => (spec.bundle ? ["bundle ", createCode(spec.bundle.slice(0, SHORT_DIGEST_LENGTH))] : spec.trainer)],
-    tasks.some(({ spec }) => spec.privacy) && ["Privacy", ({ spec }) => (spec.privacy ? `ε ≤ ${spec.privacy.max_epsilon}` : MISSING)],
+    [
+      "Code",
+      ({ spec }) => (spec.bundle ? ["bundle ", createCode(spec.bundle.slice(0, SHORT_DIGEST_LENGTH))] : spec.trainer),
+    ],
+    tasks.some(({ spec }) => spec.privacy) && [
+      "Privacy",
+      ({ spec }) => (spec.privacy ? `ε ≤ ${spec.privacy.max_epsilon}` : MISSING),
+    ],
     ["Updates", (task) => formatCount(task.update_count), "number"],
     ["First lease", (task) => formatTime(task.first_wall_time)],
     ["Last lease", (task) => formatTime(task.last_wall_time)],
     ["Config", ({ spec }) => createDetails("spec", spec)],
   ];
   const getKey = (task) => `${task.spec.name}/${task.id}`;
-  return tasks.length ? createTable(columns, tasks, getKey) : createEmptyState("No task has asked for this site's data.");
+  return tasks.length
+    ? createTable(columns, tasks, getKey)
+    : createEmptyState("No task has asked for this site's data.");
 }
 
 function createControlTable(rules) {
   const { windows, time_zone: timeZone } = rules.hours;
   const approvals = Object.entries(rules.approvals).map(
-    ([digest, approval]) => `${digest.slice(0, SHORT_DIGEST_LENGTH)} (${approval.actor}, ${formatTime(approval.wall_time)})`,
+    ([digest, approval]) =>
+      `${digest.slice(0, SHORT_DIGEST_LENGTH)} (${approval.actor}, ${formatTime(approval.wall_time)})`,
   );
   const controls = [
     ["Paused", rules.is_paused ? "yes" : "no", rules.is_paused ? "site resume" : "site pause"],
@@ -120,19 +134,34 @@ export async function renderSite({ status, gateways, fetchJson }, name) {
   const onlineCount = boxes.filter((box) => box.is_online).length;
   const offlineCount = boxes.length - onlineCount;
   const runningCount = new Set(boxes.flatMap((box) => box.running_tasks)).size;
-  const waitingNames = (tasks ?? []).filter((task) => task.needs_approval && !task.is_withdrawn).map((task) => task.spec.name);
+  const waitingNames = (tasks ?? [])
+    .filter((task) => task.needs_approval && !task.is_withdrawn)
+    .map((task) => task.spec.name);
   const ownGateways = gateways.filter((gateway) => gateway.site === name);
   const approvalAlert = createAlert("warning", `Waiting for the site to approve its code: ${waitingNames.join(", ")}.`);
   return [
     createTitle(name, createSiteBadge(rules, onlineCount)),
     createTiles(
-      createTile("Boxes online", formatRatio(onlineCount, boxes.length), offlineCount ? createElement("span", "bad", `${formatCount(offlineCount)} offline`) : ""),
-      createTile("Busy slots", formatRatio(totals?.busy_slot_count ?? 0, totals?.online_slot_count ?? 0), `${formatPlural(runningCount, "task")} running`),
+      createTile(
+        "Boxes online",
+        formatRatio(onlineCount, boxes.length),
+        offlineCount ? createElement("span", "bad", `${formatCount(offlineCount)} offline`) : "",
+      ),
+      createTile(
+        "Busy slots",
+        formatRatio(totals?.busy_slot_count ?? 0, totals?.online_slot_count ?? 0),
+        `${formatPlural(runningCount, "task")} running`,
+      ),
       createTile("Updates sent", formatCount(totals ? countUpdates(totals) : 0), "acknowledged, in all"),
     ),
     waitingNames.length > 0 && setKey("approvals", approvalAlert),
     createSection("Boxes", "Offline ones first.", createBoxTable(boxes)),
-    tasks && createSection("Tasks", "Everything that has run on the site's data or asks for it, deleted tasks too.", createTaskTable(tasks)),
+    tasks &&
+      createSection(
+        "Tasks",
+        "Everything that has run on the site's data or asks for it, deleted tasks too.",
+        createTaskTable(tasks),
+      ),
     ownGateways.length > 0 && createSection("Gateways", "", createGatewayTable(ownGateways)),
     createSection("Controls", "The dashboard is read-only.", createControlTable(rules)),
   ];

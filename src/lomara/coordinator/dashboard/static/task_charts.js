@@ -42,14 +42,22 @@ export function createVersionCharts(task, versions, className, maxCount = Infini
       emptyText: task.latest.number ? "The boxes report no metrics." : "No version is published yet.",
     });
   if (task.latest.epsilon !== null) {
-    return [create("Privacy", [{ label: "ε spent", className: "primary", values: versions.map((version) => version.epsilon) }])];
+    return [
+      create("Privacy", [
+        { label: "ε spent", className: "primary", values: versions.map((version) => version.epsilon) },
+      ]),
+    ];
   }
   const names = listMetricNames(versions.flatMap((version) => [version.metrics, version.evaluation]));
   if (names.length === 0) return [create("Metrics", [])];
   return names.slice(0, maxCount).map((name) =>
     create(name, [
       { label: "training", className: "primary", values: versions.map((version) => getMetric(version.metrics, name)) },
-      { label: "held-out", className: "secondary", values: versions.map((version) => getMetric(version.evaluation, name)) },
+      {
+        label: "held-out",
+        className: "secondary",
+        values: versions.map((version) => getMetric(version.evaluation, name)),
+      },
     ]),
   );
 }

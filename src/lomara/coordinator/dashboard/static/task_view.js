@@ -46,7 +46,8 @@ async function fetchVersions(fetchJson, path) {
 }
 
 function createExplanation({ stall, share, status }) {
-  if (stall) return createAlert("bad", createElement("b", "", "Stalled. "), [stall, share.reason].map(formatSentence).join(" "));
+  if (stall)
+    return createAlert("bad", createElement("b", "", "Stalled. "), [stall, share.reason].map(formatSentence).join(" "));
   if (status !== "running" || !share.reason) return null;
   const className = isUnderShare(share.window_share) ? "warning" : "neutral";
   return createAlert(className, createElement("b", "", "Why it gets no more leases: "), `${share.reason}.`);
@@ -59,12 +60,38 @@ function createTaskTiles(task) {
   const roundAge = formatDuration(Math.round(task.cluster_time - round.open_time));
   const aborts = round.abort_count ? `, ${formatCount(round.abort_count)} aborted` : "";
   return createTiles(
-    isRunning && createTile("Share", formatShare(share.window_share), shareDetail, isUnderShare(share.window_share) ? "warning" : ""),
-    isRunning && createTile("Slots held", formatAmount(share.running_slot_count), `${formatAmount(share.entitled_slot_count)} entitled`),
-    isRunning && createTile("Dominant share", formatPercent(share.dominant_share), `of the fleet's ${share.dominant_resource}`),
-    isRunning && createTile("Boxes in the round", formatCount(round.box_count), `needs ${formatCount(round.min_box_count)}; open for ${roundAge}${aborts}`),
-    isRunning && createTile("Eligible boxes", formatCount(share.eligible_box_count), `${formatBytes(task.info.update_bytes)} per update`),
-    createTile("Version", spec.max_versions ? formatRatio(task.latest.number, spec.max_versions) : formatCount(task.latest.number), formatTime(task.latest.publish_wall_time)),
+    isRunning &&
+      createTile(
+        "Share",
+        formatShare(share.window_share),
+        shareDetail,
+        isUnderShare(share.window_share) ? "warning" : "",
+      ),
+    isRunning &&
+      createTile(
+        "Slots held",
+        formatAmount(share.running_slot_count),
+        `${formatAmount(share.entitled_slot_count)} entitled`,
+      ),
+    isRunning &&
+      createTile("Dominant share", formatPercent(share.dominant_share), `of the fleet's ${share.dominant_resource}`),
+    isRunning &&
+      createTile(
+        "Boxes in the round",
+        formatCount(round.box_count),
+        `needs ${formatCount(round.min_box_count)}; open for ${roundAge}${aborts}`,
+      ),
+    isRunning &&
+      createTile(
+        "Eligible boxes",
+        formatCount(share.eligible_box_count),
+        `${formatBytes(task.info.update_bytes)} per update`,
+      ),
+    createTile(
+      "Version",
+      spec.max_versions ? formatRatio(task.latest.number, spec.max_versions) : formatCount(task.latest.number),
+      formatTime(task.latest.publish_wall_time),
+    ),
     privacy &&
       createTile(
         "Privacy budget",
@@ -76,8 +103,15 @@ function createTaskTiles(task) {
 
 // getTraining and getEvaluation return an item's metrics by name.
 function listMetricColumns(items, getTraining, getEvaluation) {
-  return [[getTraining, "Training"], [getEvaluation, "Held-out"]].flatMap(([getValues, label]) =>
-    listMetricNames(items.map(getValues)).map((name) => [`${label} ${name}`, (item) => formatMetric(getMetric(getValues(item), name)), "number"]),
+  return [
+    [getTraining, "Training"],
+    [getEvaluation, "Held-out"],
+  ].flatMap(([getValues, label]) =>
+    listMetricNames(items.map(getValues)).map((name) => [
+      `${label} ${name}`,
+      (item) => formatMetric(getMetric(getValues(item), name)),
+      "number",
+    ]),
   );
 }
 
@@ -89,11 +123,16 @@ function createVersionTable(status, task, versions) {
   ];
   const formatPublication = (version) =>
     version.publish_wall_time ? formatTime(version.publish_wall_time) : formatClusterTime(status, version.publish_time);
-  const formatLag = (version) => (version.number ? formatDuration((version.publish_time - version.due_time) / status.time_scale) : MISSING);
+  const formatLag = (version) =>
+    version.number ? formatDuration((version.publish_time - version.due_time) / status.time_scale) : MISSING;
   const columns = [
     ["Version", createLabel],
     ["Published", formatPublication],
-    ...listMetricColumns(versions, (version) => version.metrics, (version) => version.evaluation),
+    ...listMetricColumns(
+      versions,
+      (version) => version.metrics,
+      (version) => version.evaluation,
+    ),
     task.privacy && ["ε spent", (version) => formatMetric(version.epsilon), "number"],
     ["Updates", (version) => formatCount(version.update_count), "number"],
     ["Publish lag", formatLag, "number"],
@@ -104,22 +143,33 @@ function createVersionTable(status, task, versions) {
 }
 
 function createSiteTable(sites) {
-  const formatErrors = (site) => Object.entries(site.error_counts).map(([name, count]) => `${formatCount(count)} ${name}`).join(", ");
-  const formatSource = (scalars, noun) => (scalars ? `v${scalars.version}, ${formatPlural(scalars.report_count, noun)}` : MISSING);
+  const formatErrors = (site) =>
+    Object.entries(site.error_counts)
+      .map(([name, count]) => `${formatCount(count)} ${name}`)
+      .join(", ");
+  const formatSource = (scalars, noun) =>
+    scalars ? `v${scalars.version}, ${formatPlural(scalars.report_count, noun)}` : MISSING;
   const columns = [
     ["Site", (site) => site.site],
     ["Updates", (site) => formatCount(site.update_count), "number"],
-    ...listMetricColumns(sites, (site) => site.training?.values, (site) => site.evaluation?.values),
+    ...listMetricColumns(
+      sites,
+      (site) => site.training?.values,
+      (site) => site.evaluation?.values,
+    ),
     sites.some((site) => site.training) && ["Training from", (site) => formatSource(site.training, "update")],
     sites.some((site) => site.evaluation) && ["Held-out from", (site) => formatSource(site.evaluation, "evaluation")],
     ["Errors", (site) => formatErrors(site) || MISSING],
   ];
   sites.sort((first, second) => compareText(first.site, second.site));
-  return sites.length ? createTable(columns, sites, (site) => site.site) : createEmptyState("No site has contributed yet.");
+  return sites.length
+    ? createTable(columns, sites, (site) => site.site)
+    : createEmptyState("No site has contributed yet.");
 }
 
 function createErrorTable(status, task) {
-  const describeLast = (name, describe) => (Object.hasOwn(task.last_errors, name) ? describe(task.last_errors[name]) : MISSING);
+  const describeLast = (name, describe) =>
+    Object.hasOwn(task.last_errors, name) ? describe(task.last_errors[name]) : MISSING;
   const columns = [
     ["Type", (name) => name],
     ["Leases", (name) => formatCount(task.error_counts[name]), "number"],
@@ -161,13 +211,22 @@ export async function renderTask({ status, fetchJson }, name) {
     createSection(
       "Share and quality",
       "Point at a chart, or use the arrow keys, to read earlier values.",
-      createElement("div", "cards wide", charts.map((chart) => setKey(chart.dataset.key, createElement("div", "card", chart)))),
+      createElement(
+        "div",
+        "cards wide",
+        charts.map((chart) => setKey(chart.dataset.key, createElement("div", "card", chart))),
+      ),
     ),
     createSection("Versions", "", createVersionTable(status, task, versions)),
-    createSection("Sites", task.privacy ? "A task with differential privacy has no metrics." : "Each site's latest weighted means.", createSiteTable(sites)),
+    createSection(
+      "Sites",
+      task.privacy ? "A task with differential privacy has no metrics." : "Each site's latest weighted means.",
+      createSiteTable(sites),
+    ),
     Object.keys(task.error_counts).length > 0 && createSection("Errors", "", createErrorTable(status, task)),
     task.splits.length > 0 && createSection("Splits", "", createElement("div", "card", createSplitList(task.splits))),
-    task.changes.length + task.pending_changes.length > 0 && createSection("Changes", "", createChangeTable(status, task)),
+    task.changes.length + task.pending_changes.length > 0 &&
+      createSection("Changes", "", createChangeTable(status, task)),
     createSection("Settings", "", createElement("div", "card", createDetails("The task's spec", task.spec))),
   ];
 }

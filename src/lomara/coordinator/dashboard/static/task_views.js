@@ -1,7 +1,15 @@
 // The list of tasks. Every view takes the page's context and returns a list of elements.
 
 import { renderSummary } from "./cluster_views.js";
-import { createCode, createElement, createEmptyState, createLink, createNote, createSection, setKey } from "./elements.js";
+import {
+  createCode,
+  createElement,
+  createEmptyState,
+  createLink,
+  createNote,
+  createSection,
+  setKey,
+} from "./elements.js";
 import { compareText, formatPlural, formatSentence } from "./format.js";
 import { isUnderShare } from "./shares.js";
 import { createShareChart, createTaskBadge, createVersionCharts } from "./task_charts.js";
@@ -18,7 +26,12 @@ function createTaskCard(status, task, history, versions) {
   const card = createElement(
     "article",
     "card task",
-    createElement("div", "row", createElement("h3", "", createLink(`tasks/${task.name}`, task.name)), createTaskBadge(task)),
+    createElement(
+      "div",
+      "row",
+      createElement("h3", "", createLink(`tasks/${task.name}`, task.name)),
+      createTaskBadge(task),
+    ),
     createNote(facts.join(" · ")),
     createShareChart(status, history, task, "small"),
     createVersionCharts(task, versions, "small", 1),

@@ -11,7 +11,15 @@ import {
   createTile,
   createTiles,
 } from "./elements.js";
-import { formatAmount, formatBytes, formatCount, formatMetric, formatMonth, formatPercent, formatPlural } from "./format.js";
+import {
+  formatAmount,
+  formatBytes,
+  formatCount,
+  formatMetric,
+  formatMonth,
+  formatPercent,
+  formatPlural,
+} from "./format.js";
 import { createShareBadge, createSlotChart } from "./shares.js";
 
 const COLOR_COUNT = 8;
@@ -31,7 +39,9 @@ function createDivision(label, tenants, field, slotCount) {
     const fraction = tenant[field] / slotCount || 0;
     const fill = createFill(fraction, tenant.className);
     fill.title = `${tenant.name}: ${formatPercent(fraction)}`;
-    fill.append(createElement("span", "", fraction >= 0.13 && `${tenant.name} `, fraction >= 0.04 && formatPercent(fraction)));
+    fill.append(
+      createElement("span", "", fraction >= 0.13 && `${tenant.name} `, fraction >= 0.04 && formatPercent(fraction)),
+    );
     return fill;
   });
   return [createElement("span", "muted", label), createElement("div", "bar stacked", fills)];
@@ -57,7 +67,11 @@ export async function renderTenants({ status, fetchJson }) {
     ["Running tasks", (tenant) => formatCount(tenant.running_task_count), "number"],
     ["Slots held", (tenant) => formatAmount(tenant.running_slot_count), "number"],
     ["Entitled", (tenant) => formatAmount(tenant.entitled_slot_count), "number"],
-    ...["compute", "uplink"].map((name) => [`Fleet ${name}`, (tenant) => formatPercent(tenant.resource_shares[name]), "number"]),
+    ...["compute", "uplink"].map((name) => [
+      `Fleet ${name}`,
+      (tenant) => formatPercent(tenant.resource_shares[name]),
+      "number",
+    ]),
     [
       "Dominant share",
       ({ dominant_share: share, dominant_resource: resource, className }) =>
@@ -77,7 +91,11 @@ export async function renderTenants({ status, fetchJson }) {
         createDivision("Entitled", tenants, "entitled_slot_count", slotCount),
       ),
       createTable(columns, tenants, (tenant) => tenant.name),
-      createElement("div", "card", createSlotChart(status, history, { key: "tenants", title: "Slots held", lines, className: "large" })),
+      createElement(
+        "div",
+        "card",
+        createSlotChart(status, history, { key: "tenants", title: "Slots held", lines, className: "large" }),
+      ),
     ),
   ];
 }
@@ -98,7 +116,10 @@ function createUsageTable(rows, dimensions) {
 
 export async function renderUsage({ fetchJson, query }) {
   const grouping = query.get("by") ?? "tenant,task";
-  const parameters = new URLSearchParams({ group_by: grouping, ...(query.has("month") && { month: query.get("month") }) });
+  const parameters = new URLSearchParams({
+    group_by: grouping,
+    ...(query.has("month") && { month: query.get("month") }),
+  });
   const { month, rows, recorded_months: recordedMonths } = await fetchJson(`usage?${parameters}`);
   const months = [...new Set([month, ...recordedMonths])].sort().reverse();
   const getPath = (month, grouping) => `usage?month=${month}&by=${grouping}`;
@@ -110,8 +131,14 @@ export async function renderUsage({ fetchJson, query }) {
       createElement(
         "div",
         "controls",
-        createSelect("Month", months.map((other) => [getPath(other, grouping), formatMonth(other), other === month])),
-        createSelect("By", GROUPINGS.map(([other, label]) => [getPath(month, other), label, other === grouping])),
+        createSelect(
+          "Month",
+          months.map((other) => [getPath(other, grouping), formatMonth(other), other === month]),
+        ),
+        createSelect(
+          "By",
+          GROUPINGS.map(([other, label]) => [getPath(month, other), label, other === grouping]),
+        ),
       ),
       createTiles(
         createTile("Device time", formatHours(getTotal("device_seconds")), "slot-hours"),
@@ -119,7 +146,9 @@ export async function renderUsage({ fetchJson, query }) {
         createTile("Uploaded", formatBytes(getTotal("upload_bytes")), "updates, from boxes"),
         createTile("Downloaded", formatBytes(getTotal("download_bytes")), "models, to boxes"),
       ),
-      rows.length ? createUsageTable(rows, grouping.split(",")) : createEmptyState(`No lease ended in ${formatMonth(month)}.`),
+      rows.length
+        ? createUsageTable(rows, grouping.split(","))
+        : createEmptyState(`No lease ended in ${formatMonth(month)}.`),
     ),
   ];
 }
