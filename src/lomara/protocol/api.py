@@ -69,7 +69,7 @@ class Health(Struct):
 
 class Endpoints(Struct):
     control_addresses: list[str]
-    coordinator_addresses: tuple[str, ...] = ()  # For a gateway: shared ports, where they exist.
+    coordinator_addresses: tuple[str, ...] = ()  # For boxes and gateways, with shared ports.
     gateways: dict[str, SiteGateways] = {}  # By site: those that the caller may use.
     gateway_authority: str = ""  # The CA of gateways' certificates, in PEM.
 

@@ -1,6 +1,7 @@
 """The site token, with which a new box finds the cluster, authenticates it and enrols."""
 
 import base64
+from collections.abc import Sequence
 
 import msgspec
 
@@ -15,6 +16,15 @@ class SiteToken(msgspec.Struct, frozen=True):
     authority: str  # The node CA's certificate in PEM: the only trust anchor for coordinators.
     secret: str
     shared_addresses: tuple[str, ...] = ()  # The coordinators, as gateways reach them.
+
+
+def select_coordinators(
+    role: str, addresses: Sequence[str], shared_addresses: Sequence[str]
+) -> tuple[str, ...]:
+    """A box tries both kinds of port, because its firewall may allow either."""
+    if role == "gateway" and shared_addresses:
+        return tuple(shared_addresses)
+    return tuple(dict.fromkeys([*addresses, *shared_addresses]))
 
 
 def encode_site_token(token: SiteToken) -> str:

@@ -11,7 +11,7 @@ from typing import Literal
 from lomara.agent.connector import Connector
 from lomara.agent.site.egress import EgressLog
 from lomara.protocol import api, routes
-from lomara.protocol.enrolment import decode_site_token
+from lomara.protocol.enrolment import decode_site_token, select_coordinators
 from lomara.protocol.errors import LomaraError
 from lomara.runtime.files import write_file_atomically
 from lomara.security.certificates import (
@@ -53,7 +53,7 @@ async def load_or_enrol(
         )
     token = decode_site_token(token_text)
     validate_identity(Identity(role, name, token.site))
-    coordinators = (role == "gateway" and token.shared_addresses) or tuple(token.coordinators)
+    coordinators = select_coordinators(role, token.coordinators, token.shared_addresses)
     credentials = Credentials(directory)
     directory.mkdir(mode=0o700, exist_ok=True)
     write_file_atomically(credentials.authority_path, token.authority.encode())

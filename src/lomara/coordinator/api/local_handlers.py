@@ -21,6 +21,7 @@ from lomara.coordinator.dashboard.history import ShareRecorder, ShareSample
 from lomara.coordinator.dashboard.tenants import list_tenants
 from lomara.coordinator.driver import Driver
 from lomara.protocol import api
+from lomara.protocol.enrolment import select_coordinators
 from lomara.protocol.errors import RETRYABLE_CODES, LomaraError
 from lomara.protocol.gateways import group_gateways
 from lomara.protocol.usage_api import TenantList
@@ -110,8 +111,10 @@ class LocalHandlers:
             raise LomaraError("unavailable", "no aggregator worker is live")
         assert identity is not None
         cluster = self._node.cluster
-        if identity.role == "gateway":
-            return api.Endpoints(addresses, list_shared_addresses(state, self._node))
+        coordinators = cluster.coordinator_addresses
+        if identity.role in ("box", "gateway"):
+            shared_addresses = list_shared_addresses(state, self._node)
+            coordinators = select_coordinators(identity.role, coordinators, shared_addresses)
         sites = {
             site: size
             for site, size in state.gateway_sites.items()
@@ -119,7 +122,7 @@ class LocalHandlers:
         }
         gateways = group_gateways((x.info.control_address for x in state.workers.values()), sites)
         authority = self._node.credentials.client_authority_path.read_text() if gateways else ""
-        return api.Endpoints(addresses, cluster.coordinator_addresses, gateways, authority)
+        return api.Endpoints(addresses, coordinators, gateways, authority)
 
     async def list_sites(self, request: web.Request, identity: Identity | None) -> api.SiteList:
         assert identity is not None
