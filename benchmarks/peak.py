@@ -19,9 +19,9 @@ import tempfile
 from functools import partial
 from pathlib import Path
 
-import msgspec
 import numpy as np
 import psutil
+from msgspec.structs import replace
 
 from lomara.runtime.toml import save_toml
 from lomara.simulation.bench.workload import BenchOptions, run_workload
@@ -48,8 +48,29 @@ def create_workload(arguments: argparse.Namespace) -> Workload:
         events.append(
             WorkloadEvent(arguments.fall_seconds, "disconnect", "boxes", fraction=fraction)
         )
-    return msgspec.structs.replace(
-        load_workload(arguments.workload), duration_seconds=arguments.seconds, events=tuple(events)
+    workload, factor = load_workload(arguments.workload), arguments.load_factor
+    classes = [
+        replace(
+            item,
+            uplink_mbps=tuple(factor * mbps for mbps in item.uplink_mbps),
+            downlink_mbps=tuple(factor * mbps for mbps in item.downlink_mbps),
+        )
+        for item in workload.fleet.classes
+    ]
+    tasks = [
+        replace(
+            task,
+            train_seconds=task.train_seconds / factor,
+            round_seconds=task.round_seconds / factor,
+        )
+        for task in workload.tasks
+    ]
+    return replace(
+        workload,
+        duration_seconds=arguments.seconds,
+        fleet=replace(workload.fleet, classes=tuple(classes)),
+        tasks=tuple(tasks),
+        events=tuple(events),
     )
 
 
@@ -128,6 +149,9 @@ def main() -> None:
     parser.add_argument("--workload", default="consortium")
     parser.add_argument("--seconds", type=float, default=800.0)
     parser.add_argument("--fleet-scale", type=float, default=0.25)
+    parser.add_argument(
+        "--load-factor", type=float, default=1.0, help="divides every duration of the tasks"
+    )
     parser.add_argument("--size-scale", type=float, default=0.002)
     parser.add_argument("--time-scale", type=float, default=4.0)
     parser.add_argument("--worker-cores", type=int, default=0)

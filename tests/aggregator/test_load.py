@@ -37,19 +37,19 @@ def test_work_other_than_transfers_leaves_the_credits_of_an_idle_worker():
     assert estimate_capacity((600, 0.0, 1.0, 0.0)) >= 1
 
 
-async def test_late_event_loop_queues_transfers_and_admits_uploads_first():
+async def test_late_event_loop_queues_transfers_and_admits_work_in_progress_first():
     monitor, admitted = LoadMonitor(), []
 
-    async def start_transfer(is_upload):
-        await monitor.wait_for_admission(is_upload=is_upload)
-        admitted.append(is_upload)
+    async def start_step(step):
+        await monitor.wait_for_admission(step)
+        admitted.append(step)
 
     runner = asyncio.create_task(monitor.run())
     await asyncio.sleep(0)
     time.sleep(load.TICK_SECONDS + 2 * load.MAX_ITERATION_SECONDS)
     assert monitor.is_congested
 
-    await asyncio.gather(*map(start_transfer, [False, True] * 50))
+    await asyncio.gather(*map(start_step, ["download", "upload", "turn"] * 50))
     runner.cancel()
 
-    assert admitted == [True] * 50 + [False] * 50
+    assert admitted == ["turn"] * 50 + ["upload"] * 50 + ["download"] * 50

@@ -39,7 +39,7 @@ class GatewaySumReceiver:
         with send_pending_frames(connection):
             layout = await context.load_layout(tickets[0])
             if context.load.is_congested:
-                await context.load.wait_for_admission(is_upload=True)
+                await context.load.wait_for_admission("upload")
         if request.size != (size := get_sum_layout(layout).size):
             raise LomaraError("invalid", f"the sum has {request.size} bytes; expected {size}")
         slot = self._spool.allocate(size)

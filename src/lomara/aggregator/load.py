@@ -1,4 +1,4 @@
-"""Measures a worker's load, derives its credits, and queues new transfers behind all other work.
+"""Measures a worker's load, derives its credits, and queues boxes' transfers behind other work.
 
 See journal/credits.md.
 """
@@ -9,11 +9,15 @@ import math
 import time
 from collections import deque
 from collections.abc import Callable, Iterator
+from typing import Literal
 
 from msgspec.structs import replace
 
 from lomara.protocol.link import Credits
 from lomara.runtime.concurrency import MAX_ITERATION_SECONDS, AdmissionPacer
+
+# The start of a box's transfer, or the next part of one in progress.
+Step = Literal["turn", "upload", "download"]
 
 # The capacity that a worker assumes until it has been busy, if leases or bytes were its only work.
 # Measurements scale both by one factor.
@@ -24,8 +28,8 @@ UPLOAD_COST_FRACTION = 2 / 3
 
 # Real seconds.
 TICK_SECONDS = 0.05
-# An upload ends work in progress, so it overtakes the downloads that arrived this much earlier.
-UPLOAD_PRIORITY_SECONDS = 5.0
+# Queued work is served as if it had arrived this much later, so that what has begun ends first.
+_HANDICAP_SECONDS: dict[Step, float] = {"turn": 0.0, "upload": 2.0, "download": 5.0}
 SAMPLE_SECONDS = 0.5
 COST_HISTORY_SECONDS = 10.0
 DELAY_HISTORY_SECONDS = 2.0
@@ -36,7 +40,7 @@ HALVING_DELAY_SECONDS = 10.0
 
 # The nominal capacity counts as much as a steady load of this fraction of it.
 _PRIOR_WORK = 0.005
-MAX_BATCH_SIZE = 64  # Queued transfers that start in one iteration of the event loop.
+MAX_BATCH_SIZE = 64  # Queued steps that start in one iteration of the event loop.
 MIN_MERGE_COUNT = 2
 MAX_MERGE_COUNT = 32
 
@@ -78,7 +82,7 @@ class CreditEstimator:
 
 
 class LoadMonitor:
-    """Heartbeats, commits and merges never wait here, so a queue delays only new transfers."""
+    """Heartbeats, commits and merges never wait here, so a queue delays only boxes' transfers."""
 
     def __init__(self) -> None:
         self._estimator = CreditEstimator()
@@ -87,25 +91,31 @@ class LoadMonitor:
         self._download_count = 0
         self._work = 0.0  # In this sample.
         self.upload_bytes = self.download_bytes = 0  # Since the start.
-        # (arrival time, future) of the transfers that wait.
-        self._uploads: deque[tuple[float, asyncio.Future[None]]] = deque()
-        self._downloads: deque[tuple[float, asyncio.Future[None]]] = deque()
+        # The arrival times and futures of those that wait.
+        self._queues: dict[Step, deque[tuple[float, asyncio.Future[None]]]] = {
+            step: deque() for step in _HANDICAP_SECONDS
+        }
         self._has_queue = asyncio.Event()
         self._commit_wait_times: dict[object, float] = {}  # In arrival order.
 
     @property
     def is_congested(self) -> bool:
-        """Whether a new transfer must call wait_for_admission."""
+        """Whether a transfer must call wait_for_admission."""
         return self._has_queue.is_set() or self._get_lag_seconds() > MAX_ITERATION_SECONDS
 
     def get_credits(self) -> Credits:
         return replace(self._credits, download_count=self._download_count)
 
-    async def wait_for_admission(self, *, is_upload: bool) -> None:
+    async def wait_for_admission(self, step: Step) -> None:
         future = asyncio.get_running_loop().create_future()
-        (self._uploads if is_upload else self._downloads).append((time.monotonic(), future))
+        self._queues[step].append((time.monotonic(), future))
         self._has_queue.set()
         await future
+
+    async def wait_for_turn(self) -> None:
+        """A paced transfer costs little to start, so each of its large parts waits here too."""
+        if self.is_congested:
+            await self.wait_for_admission("turn")
 
     def record_transfer(self, *, is_upload: bool) -> None:
         fraction = UPLOAD_COST_FRACTION if is_upload else 1 - UPLOAD_COST_FRACTION
@@ -143,7 +153,7 @@ class LoadMonitor:
 
     def _get_queue_seconds(self) -> float:
         now = time.monotonic()
-        arrival_times = [queue[0][0] for queue in (self._uploads, self._downloads) if queue]
+        arrival_times = [queue[0][0] for queue in self._queues.values() if queue]
         return now - min([next(iter(self._commit_wait_times.values()), now), *arrival_times])
 
     async def _take_sample(self, get_accept_seconds: Callable[[], float]) -> None:
@@ -168,14 +178,12 @@ class LoadMonitor:
         self._credits = self._estimator.compute_credits()
 
     async def _run_admissions(self) -> None:
-        pacer, uploads, downloads = AdmissionPacer(MAX_BATCH_SIZE), self._uploads, self._downloads
+        pacer, queues = AdmissionPacer(MAX_BATCH_SIZE), self._queues
         while True:
             await self._has_queue.wait()
-            while uploads or downloads:
-                is_download_due = downloads and (
-                    not uploads or downloads[0][0] < uploads[0][0] - UPLOAD_PRIORITY_SECONDS
-                )
-                _, future = (downloads if is_download_due else uploads).popleft()
+            while steps := [step for step, queue in queues.items() if queue]:
+                step = min(steps, key=lambda step: queues[step][0][0] + _HANDICAP_SECONDS[step])
+                _, future = queues[step].popleft()
                 if not future.done():
                     future.set_result(None)
                     await pacer.count_start()

@@ -66,12 +66,15 @@ class TransferService:
             await self._handle_server_request(connection, peer, request)
             return
         connection.stream.batch_input()
+        connection.wait_for_turn = context.load.wait_for_turn
         ticket = context.decode_ticket(request.ticket)
         self._check_access(peer, ticket, request)
         self._check_request_rate(ticket)
         if context.load.is_congested and isinstance(request, Download | Upload):
             with send_pending_frames(connection, _QUEUE_PENDING_SECONDS):
-                await context.load.wait_for_admission(is_upload=isinstance(request, Upload))
+                await context.load.wait_for_admission(
+                    "upload" if isinstance(request, Upload) else "download"
+                )
         context.link.check_quorum()
         self._box_requests[connection] = (peer, ticket, request)
         try:

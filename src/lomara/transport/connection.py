@@ -19,6 +19,7 @@ _HEADER_READ_BYTES = 4096  # One read takes a whole ordinary header.
 # writes. Each READ_BYTES of a read count as that many: an upload to memory would otherwise outrun
 # one that also waits for a file.
 _OPERATIONS_PER_TURN = 4
+_MIN_QUEUED_BYTES = 256 * 1024  # The rest of a smaller body does not wait for its turn.
 
 _Header = TypeVar("_Header")
 # Called with consecutive parts of a body. A part is valid only during the call.
@@ -48,6 +49,8 @@ class Connection:
 
     def __init__(self, stream: SocketStream) -> None:
         self.stream = stream
+        # Awaited whenever a large body continues after a wait for the peer.
+        self.wait_for_turn: Callable[[], Awaitable[None]] | None = None
         self._operation_count = 0
         self._read_ahead = b""  # Received with a header, and after it.
 
@@ -82,7 +85,7 @@ class Connection:
                 has_waited = await self.stream.drain()
             data = data[size:]
             if has_waited:
-                self._operation_count = 0
+                await self._resume_body(len(data))
             else:
                 await self._yield_if_due(1)
 
@@ -146,7 +149,12 @@ class Connection:
             if operation_count >= 2 * _OPERATIONS_PER_TURN:  # The wait is one of its turns.
                 await self._yield_if_due(operation_count - _OPERATIONS_PER_TURN)
             await stream.wait_until_readable(remaining)
-            self._operation_count = 0
+            await self._resume_body(remaining)
+
+    async def _resume_body(self, remaining_bytes: int) -> None:
+        self._operation_count = 0
+        if self.wait_for_turn is not None and remaining_bytes >= _MIN_QUEUED_BYTES:
+            await self.wait_for_turn()
 
     async def _yield_if_due(self, operation_count: int) -> None:
         turn_count, self._operation_count = divmod(
