@@ -102,10 +102,11 @@ STOPPING_AGENT = """
 import asyncio, pathlib, sys
 from lomara.agent.site.policy import TrainerPolicy
 from lomara.agent.site.processes import TrainerProcess
+from lomara.agent.site.programs import Program
 
 async def main():
     policy = TrainerPolicy(entry="trainers", directory=sys.argv[1])
-    process = TrainerProcess(policy, 1, pathlib.Path(sys.argv[2]))
+    process = TrainerProcess(Program("trainer", policy), 1, pathlib.Path(sys.argv[2]))
     await process.wait_until_loaded()
     process.set_stopped(True)
     await asyncio.sleep(600)
