@@ -50,6 +50,13 @@ groups:
         annotations:
           summary: "{{ $labels.worker }} has no spool space for new uploads, or a full disk."
 
+      - alert: LomaraServersLimitFleet
+        expr: max by (resource) (lomara_server_limit) == 1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The servers limit the fleet by {{ $labels.resource }}. See `lomara status`."
+
       - alert: LomaraTaskUnderShare
         expr: max by (task, tenant) (lomara_task_window_share < 0.9 and lomara_task_running == 1)
         for: 5m
