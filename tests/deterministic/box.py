@@ -20,6 +20,8 @@ class Box:
     def __init__(self, cluster, name, capacity):
         self.cluster = cluster
         self.name = name
+        self.site = "site"
+        self.may_resend = True
         self.capacity = capacity
         self.machine = Machine(name)
         self.running = {}
@@ -43,11 +45,13 @@ class Box:
         generator = self.cluster.generator
         while True:
             await asyncio.sleep(generator.uniform(0, 0.3))
-            worker = generator.choice(list(self.cluster.workers.values()))
+            worker = generator.choice(self.cluster.list_workers(self))
             self.socket, other_end = Socket.create_pair(generator, self.machine, worker.machine)
             worker.accept_box(other_end)
             self.send(
-                Hello(1, self.name, "site", self.capacity, [*self.running], sorted(self.uploaded))
+                Hello(
+                    1, self.name, self.site, self.capacity, [*self.running], sorted(self.uploaded)
+                )
             )
             try:
                 await self._receive_messages()
@@ -129,12 +133,11 @@ class Box:
             return
         self.uploaded.add(lease_id)
         self.send(Release(lease_id, "uploaded"))
-        workers = self.cluster.workers
-        workers[order.upload_worker].accept_upload(self, terms, lease_id)
+        self.cluster.workers[order.upload_worker].accept_upload(self, terms, order)
         # Duplicates go to other workers, at any time before or after the receipt.
-        while generator.random() < 0.2:
+        while self.may_resend and generator.random() < 0.2:
             await asyncio.sleep(generator.choice((0, 0.05, 2)))
-            generator.choice(list(workers.values())).accept_upload(self, terms, lease_id)
+            generator.choice(self.cluster.list_workers(self)).accept_upload(self, terms, order)
         while lease_id in self.uploaded:
             await asyncio.sleep(generator.uniform(0, 4))
             if lease_id in self.uploaded:

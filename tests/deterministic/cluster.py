@@ -10,6 +10,7 @@ import sys
 import time
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 from types import SimpleNamespace
 from unittest import mock
 
@@ -51,6 +52,7 @@ class Cluster:
         for box in self.boxes[1:] if has_room else ():
             box.capacity = replace(box.capacity, max_suspended_leases=generator.randint(1, 2))
         self.fault_count = 0
+        self.fault_tasks = []  # They end before the recovery begins.
         self._blob_numbers = itertools.count()
         self._tasks = asyncio.TaskGroup()
 
@@ -64,6 +66,13 @@ class Cluster:
     def create_blob(self, cluster_time):
         number = str(next(self._blob_numbers))
         return Blob(create_blob_id(cluster_time, number), number, 1000, [])
+
+    def list_workers(self, box):
+        return list(self.workers.values())
+
+    def _start_servers(self):
+        for machine in self.machines.values():
+            self._start_node(machine)
 
     def _start_node(self, machine):
         machine.is_up = True
@@ -206,8 +215,7 @@ class Cluster:
     async def run(self):
         loop = asyncio.get_running_loop()
         async with self._tasks:
-            for machine in self.machines.values():
-                self._start_node(machine)
+            self._start_servers()
             for box in self.boxes:
                 self.start_task(box.run())
             for _ in range(2):
@@ -221,6 +229,7 @@ class Cluster:
                 await self._inject_node_fault()
                 self.fault_count += 1
             disturbance.cancel()
+            await asyncio.gather(*self.fault_tasks)
             await self._wait_for_recovery()
             self.auditor.check_exactly_once()
             if self.store.snapshot[0]:
@@ -253,8 +262,8 @@ VIRTUAL_TIME_MODULE = SimpleNamespace(
 )
 
 
-def run_seed(seed: int, has_room: bool = False) -> Cluster:
-    cluster = Cluster(seed, has_room)
+def run_seed(seed: int, has_room: bool = False, cluster_class: type = Cluster) -> Cluster:
+    cluster = cluster_class(seed, has_room)
     # Rounds of six boxes would never reach the production threshold for compaction.
     with (
         mock.patch.object(merging, "MAX_COMPACTION_SUM_COUNT", 2),
@@ -269,10 +278,10 @@ def run_seed(seed: int, has_room: bool = False) -> Cluster:
     return cluster
 
 
-def _summarize_seed(seed: int) -> Counter:
+def _summarize_seed(cluster_class: type, seed: int) -> Counter:
     logging.disable(logging.WARNING)
     try:
-        cluster = run_seed(seed, has_room=seed % 2 == 1)
+        cluster = run_seed(seed, seed % 2 == 1, cluster_class)
     except Exception as error:
         print(f"seed {seed} failed: {getattr(error, 'exceptions', error)!r}", flush=True)
         return Counter(failed=1)
@@ -286,9 +295,15 @@ def _summarize_seed(seed: int) -> Counter:
     )
 
 
-if __name__ == "__main__":
+def run_seeds(cluster_class: type) -> None:
     seeds = range(int(sys.argv[1]), int(sys.argv[2]) + 1)
     with ProcessPoolExecutor(int(sys.argv[3]) if len(sys.argv) > 3 else None) as pool:
-        totals = sum(pool.map(_summarize_seed, seeds, chunksize=5), Counter())
+        totals = sum(
+            pool.map(partial(_summarize_seed, cluster_class), seeds, chunksize=5), Counter()
+        )
     print(dict(totals))
     sys.exit(totals["failed"] > 0)
+
+
+if __name__ == "__main__":
+    run_seeds(Cluster)

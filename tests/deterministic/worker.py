@@ -52,25 +52,40 @@ class Worker:
             if driver.is_leader and target.is_connected() and self.machine.is_connected():
                 socket, other_end = Socket.create_pair(generator, self.machine, target)
                 hello = link.LinkHello(self.info, self._session, self._time)
-                self.cluster.start_task(self._serve(driver.get_term(), other_end, hello), name)
+                rights = self._create_rights(driver)
+                self.cluster.start_task(
+                    self._serve(driver.get_term(), other_end, hello, rights), name
+                )
                 with contextlib.suppress(TimeoutError):
                     await self._receive_frames(socket)
                 socket.close()
                 self._link = None
 
+    def _create_rights(self, driver):
+        return None
+
+    def _start_batches(self):
+        for key in self._committer.list_keys():
+            for batch in self._committer.take_batches(key, self._time):
+                self._start_task(self._store_sum(batch))
+
+    def _repeat_reports(self):
+        for report in self._committer.list_unanswered_reports():
+            self._report(report)
+
     @staticmethod
-    async def _serve(term, socket, hello):
-        with contextlib.suppress(LomaraError):
-            await serve_link(term, socket, hello)
+    async def _serve(term, socket, hello, rights):
+        try:
+            await serve_link(term, socket, hello, rights)
+        except LomaraError as error:
+            assert error.code != "forbidden", error
         socket.close()
 
     async def _run_timers(self):
         for step in itertools.count():
             await asyncio.sleep(0.4)
             await self.machine.wait_until_resumed()
-            for key in self._committer.list_keys():
-                for batch in self._committer.take_batches(key, self._time):
-                    self._start_task(self._store_sum(batch))
+            self._start_batches()
             if self._link:
                 self._link.send(msgspec.msgpack.encode(link.ReportFrame(self._sequence, [])))
             for _, socket in self._boxes.values() if step % 5 == 0 else ():
@@ -92,8 +107,7 @@ class Worker:
                 self._link = socket
                 for report_frame in self._unconfirmed:
                     socket.send(msgspec.msgpack.encode(report_frame))
-                for report in self._committer.list_unanswered_reports():
-                    self._report(report)
+                self._repeat_reports()
             committed = frame.committed_sequence
             self._unconfirmed = [x for x in self._unconfirmed if x.sequence > committed]
             for order in frame.orders:
@@ -172,7 +186,8 @@ class Worker:
                     blob.nodes.append(machine.name)
                 return blob
 
-    def accept_upload(self, box, terms, lease):
+    def accept_upload(self, box, terms, order):
+        lease = order.lease
         if self.machine.is_up and lease not in self._uploaders:
             self._uploaders[lease] = box
             update = link.Update(lease, 3, 3.0, 1.0, {})

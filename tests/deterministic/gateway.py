@@ -1,0 +1,176 @@
+"""A gateway around the production GatewaySumWriter, whose disk and transfers are models."""
+
+import asyncio
+import contextlib
+import math
+from dataclasses import dataclass, field
+from types import SimpleNamespace
+
+from deterministic.environment import draw_delay
+from deterministic.worker import Worker
+from lomara.aggregator.statistics import WorkerStatistics
+from lomara.aggregator.tickets import TicketSigner, create_ticket
+from lomara.coordinator.gateway_link import GatewayRights
+from lomara.gateway.sums import GatewaySumWriter
+from lomara.protocol import link
+from lomara.protocol.box import Resolve
+from lomara.protocol.errors import LomaraError
+from lomara.security.identity import Identity
+
+SIGNER = TicketSigner(b"secret")
+SLOT = SimpleNamespace(size=1000)
+
+
+@dataclass
+class Disk:
+    """The interface of HeldUpdates."""
+
+    tickets: dict = field(default_factory=dict)  # By lease ID.
+    groups: dict = field(default_factory=dict)  # Lease IDs by sum ID.
+
+    def copy(self):
+        return Disk(self.tickets.copy(), self.groups.copy())
+
+    def save_update(self, lease_id, upload, slot):
+        self.tickets[lease_id] = upload.ticket
+
+    def delete_update(self, lease_id):
+        self.tickets.pop(lease_id, None)
+
+    def save_members(self, sum_id, lease_ids):
+        self.groups[sum_id] = list(lease_ids)
+
+    def delete_members(self, sum_id):
+        self.groups.pop(sum_id, None)
+
+
+class SumWriter(GatewaySumWriter):
+    async def _compute_sum(self, total, members):
+        """A sum's contents are its members' weights."""
+
+
+class Gateway(Worker):
+    def __init__(self, cluster, machine, site, policy):
+        super().__init__(cluster, machine)
+        node = f"{site}/{machine.name}"
+        self.info = link.WorkerInfo(
+            f"{node}/0",
+            node,
+            "host:1",
+            "host:2",
+            "",
+            0,
+            site=site,
+            min_sum_size=policy.min_sum_size,
+        )
+        self._identity = Identity("gateway", machine.name, site)
+        threads = SimpleNamespace(run=self._call_later)
+        self._context = SimpleNamespace(
+            policy=policy,
+            site=site,
+            time_scale=1.0,
+            get_memory_share=lambda share: 10**9,
+            link=SimpleNamespace(
+                send_report=self._report,
+                get_cluster_time=lambda: self._time,
+                check_quorum=self._check_link,
+            ),
+            tasks=SimpleNamespace(start=self._start_task),
+            statistics=WorkerStatistics(),
+            load=SimpleNamespace(measure_commit_wait=contextlib.nullcontext),
+            buffers=SimpleNamespace(allocate=bytes),
+            compute_threads=threads,
+            central=SimpleNamespace(put_sum=self._put_sum),
+        )
+        egress_log = SimpleNamespace(record=lambda *arguments, **fields: None)
+        self._sums = SumWriter(self._context, machine.disk, egress_log)
+        self._sums._threads = threads
+        self._started_lease_ids = set()
+        for lease_ids in machine.disk.groups.values():
+            self._sums.groups.fix_members(lease_ids)
+        for ticket in map(SIGNER.decode_ticket, list(machine.disk.tickets.values())):
+            self._sums.expect_restored_update(ticket)
+            self._start_commit(ticket)
+
+    def _start_task(self, coroutine):
+        """A timer of a crashed process can still fire here."""
+        if self.cluster.workers.get(self.info.name) is self:
+            super()._start_task(coroutine)
+        else:
+            coroutine.close()
+
+    def _create_rights(self, driver):
+        return GatewayRights(driver.controller.state, self._identity, math.inf, SIGNER)
+
+    def _check_link(self):
+        if self._link is None:
+            raise LomaraError("no_quorum", "the gateway has no link")
+
+    async def _call_later(self, function, *arguments):
+        await asyncio.sleep(draw_delay(self.cluster.generator))
+        await self.machine.wait_until_resumed()
+        return function(*arguments)
+
+    def _report(self, report):
+        message = getattr(report, "message", None)
+        if not (isinstance(message, Resolve) and self._context.is_update_held(message.lease)):
+            super()._report(report)
+
+    def _repeat_reports(self):
+        self._sums.repeat_reports()
+        self._report(link.SpoolChanged(10**12))
+
+    def _start_batches(self):
+        self._sums.forget_expired_leases()
+        if self._link is not None:
+            self._sums.review_updates()
+
+    def _execute_order(self, order):
+        match order:
+            case link.GrantLeases(leases=leases):
+                for lease in leases:
+                    self._sums.expect_update(SIGNER.decode_ticket(lease.ticket))
+            case link.RoundDeadlines():
+                self._sums.set_deadlines(order)
+            case link.MembersReserved():
+                self._sums.record_reservation(order)
+            case link.SumVerdict():
+                self._sums.apply_verdict(order)
+            case link.CheckHeldUpdate(lease_id):
+                self._report(link.BoxSent(Resolve(lease_id)))
+            case link.RevokeLease(lease_id):
+                self._sums.withdraw_update(lease_id)
+            case link.AnswerBox(answer):
+                self._sums.withdraw_update(answer.lease)
+            case link.Directory() | link.WelcomeBox() | link.DisconnectBox() | link.SendSlices():
+                pass
+            case _:
+                raise AssertionError(f"a gateway received {order}")
+        super()._execute_order(order)
+
+    def accept_upload(self, box, terms, order):
+        if self.machine.is_up and order.lease not in self._started_lease_ids:
+            ticket = create_ticket(terms, order, box.site)
+            self._start_commit(SIGNER.decode_ticket(SIGNER.encode_ticket(ticket)))
+
+    def _start_commit(self, ticket):
+        async def commit_update():
+            update = link.Update(ticket.lease, 3, 3.0, 1.0, {})
+            if answer := await self._sums.commit_update(ticket, None, SLOT, "", update):
+                self._send_to_box(ticket.lease, answer)
+                self.cluster.auditor.record_answer(answer)
+            self._started_lease_ids.remove(ticket.lease)
+
+        self._started_lease_ids.add(ticket.lease)
+        self.cluster.start_task(commit_update(), self.machine.name)
+
+    async def _put_sum(self, job, request, total):
+        tickets = [SIGNER.decode_ticket(member.ticket) for member in request.members]
+        updates = [link.Update(ticket.lease, 3, 3.0, 1.0, {}) for ticket in tickets]
+        self.cluster.record_sent_sum(frozenset(update.lease for update in updates))
+        blob = await self._store({update.lease: update.weight for update in updates})
+        if self.cluster.generator.random() < 0.1:
+            raise LomaraError("unavailable", "the reply was lost")
+        report = link.SumStored(blob, updates, link.SumOrigin(tickets[0].model.id, ()))
+        report.signature = SIGNER.sign_sum(report)
+        return report

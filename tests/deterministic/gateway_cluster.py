@@ -1,0 +1,90 @@
+"""A seeded run with gateways: `python -m deterministic.gateway_cluster FIRST_SEED LAST_SEED`."""
+
+import asyncio
+from types import SimpleNamespace
+from unittest import mock
+
+from deterministic.cluster import FAULT_SECONDS, Cluster, run_seeds
+from deterministic.environment import Machine
+from deterministic.gateway import Disk, Gateway
+from lomara.aggregator import sums
+from lomara.gateway import sums as gateway_sums
+from lomara.gateway.policy import GatewayPolicy
+
+SITE = "north"
+SITE_BOX_COUNT = 4  # The other boxes have no gateway.
+_CLOCK = SimpleNamespace(monotonic=lambda: asyncio.get_running_loop().time())
+
+
+class GatewayCluster(Cluster):
+    def __init__(self, seed, has_room=False):
+        super().__init__(seed, has_room)
+        generator = self.generator
+        self.policy = GatewayPolicy(
+            min_sum_size=generator.choice((1, 1, 2)), hold_seconds=generator.choice((0, 1, 150))
+        )
+        self.gateway_machines = [
+            Machine(f"gateway{index}", Disk()) for index in range(generator.choice((1, 2)))
+        ]
+        self.sent_sums = {}  # The members of the last sum that left the site, by lease ID.
+        for box in self.boxes[:SITE_BOX_COUNT]:
+            box.site, box.may_resend = SITE, self.policy.min_sum_size == 1
+
+    def list_workers(self, box):
+        """A site's boxes prefer its gateways, and with a min_sum_size use nothing else."""
+        gateways = [worker for worker in self.workers.values() if worker.info.site == box.site]
+        others = [worker for worker in self.workers.values() if not worker.info.site]
+        return gateways * 6 + others if box.may_resend else gateways
+
+    def record_sent_sum(self, members):
+        if self.policy.min_sum_size > 1:
+            assert len({lease.partition(":")[0] for lease in members}) >= self.policy.min_sum_size
+            for lease in members:
+                earlier = self.sent_sums.get(lease, members)
+                assert earlier == members, f"sums {set(earlier)} and {set(members)} overlap"
+        self.sent_sums |= dict.fromkeys(members, members)
+
+    async def run(self):
+        with (
+            mock.patch.multiple(
+                sums, time=_CLOCK, get_sum_layout=lambda _: SimpleNamespace(size=0)
+            ),
+            mock.patch.object(gateway_sums, "time", _CLOCK),
+        ):
+            await super().run()
+
+    def _start_servers(self):
+        super()._start_servers()
+        for machine in self.gateway_machines:
+            self._start_gateway(machine)
+            self.fault_tasks.append(self.start_task(self._inject_gateway_faults(machine)))
+
+    def _start_gateway(self, machine):
+        machine.is_up = True
+        gateway = Gateway(self, machine, SITE, self.policy)
+        self.workers[gateway.info.name] = gateway
+        self.start_task(gateway.run(), machine.name)
+
+    async def _inject_gateway_faults(self, machine):
+        generator, images = self.generator, []
+        while asyncio.get_running_loop().time() < FAULT_SECONDS:
+            for _ in range(generator.randint(2, 12)):
+                await asyncio.sleep(0.5)
+                images.append(machine.disk.copy())
+            action = generator.choice(("crash", "wipe", "rollback", "pause", "mute", "deafen"))
+            if is_stopped := action in ("crash", "wipe", "rollback"):
+                self._cancel_tasks(machine.name)
+                machine.is_up = False
+                disks = {"wipe": Disk(), "rollback": generator.choice(images[-4:])}
+                machine.disk = disks.get(action, machine.disk).copy()
+            machine.is_paused = action == "pause"
+            machine.can_send, machine.can_receive = action != "mute", action != "deafen"
+            await asyncio.sleep(generator.choice((0.1, 1, 2, 7)))
+            machine.is_paused, machine.can_send, machine.can_receive = False, True, True
+            if is_stopped:
+                self._start_gateway(machine)
+            self.fault_count += 1
+
+
+if __name__ == "__main__":
+    run_seeds(GatewayCluster)

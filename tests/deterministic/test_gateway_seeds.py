@@ -1,0 +1,30 @@
+"""The seeded faults, with gateways that crash, pause, are cut off and lose their disks."""
+
+import os
+
+import pytest
+
+from deterministic.cluster import run_seed
+from deterministic.gateway_cluster import GatewayCluster
+
+SEED_COUNT = 40 if os.environ.get("CI") else 20
+
+
+@pytest.mark.parametrize("has_room", [False, True])
+def test_promises_and_min_sum_size_hold_with_faulty_gateways(has_room):
+    seeds = range(has_room, SEED_COUNT, 2)
+    clusters = [run_seed(seed, has_room, GatewayCluster) for seed in seeds]
+
+    for min_sum_size in (1, 2):
+        assert any(
+            cluster.auditor.answers.get(lease)
+            for cluster in clusters
+            if cluster.policy.min_sum_size == min_sum_size
+            for lease in cluster.sent_sums
+        )
+
+
+def test_seed_with_gateways_replays_the_same_log():
+    first, second = (run_seed(1, cluster_class=GatewayCluster) for _ in range(2))
+
+    assert first.store.batches == second.store.batches
