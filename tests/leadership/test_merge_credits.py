@@ -51,7 +51,7 @@ def leader():
 
 def test_merges_start_a_few_at_a_time_until_all_publish(leader):
     deliveries = leader.collect_deliveries(link.MergeRound, 61)
-    assert leader.controller.get_server_limit() == "merges"
+    assert leader.controller.get_server_limit() == "aggregations"
 
     while deliveries:
         assert max(Counter(node for node, _ in deliveries).values()) <= MERGE_COUNT

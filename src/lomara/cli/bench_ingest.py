@@ -28,7 +28,7 @@ def run_ingest_benchmark(
     memory_mb: Annotated[int, typer.Option(min=1, help="Each worker's memory budget.")] = 2000,
     kill: Annotated[
         Literal["leader", "aggregator"] | None,
-        typer.Option(help="Kill the leading or the merging node during a merge."),
+        typer.Option(help="Kill the leader or the reducer's node during a round's aggregation."),
     ] = None,
     report: ReportOption = None,
 ) -> None:

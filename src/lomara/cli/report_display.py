@@ -15,6 +15,32 @@ _PROMISE_LABELS = {
     "minimum": "4. No round is published under its minimum",
     "minority": "5. A cut-off minority grants and publishes nothing",
 }
+_METRIC_LEGENDS = {
+    "worst_useful_share": "the least value in the column `useful`",
+    "worst_share": "the least value in the column `share`",
+    "updates_per_hour": "of one task: the weighted geometric mean, after 600 s",
+    "updates_per_hour_bound": "the most that any scheduler could reach",
+    "slow_box_participation": "the least value in the column `slow`",
+    "publish_lag_seconds": "from a round's due time to its version",
+    "lease_gap_seconds": "the longest time with free slots and no grant",
+    "ack_latency_seconds": "from an upload's end to its receipt",
+    "online_ack_latency_seconds": "the same, of boxes that stayed online",
+    "updates_per_second": "of all tasks together",
+    "ingest_mb_per_second": "the bytes of those updates",
+    "cpu_ms_per_update": "real CPU time of all servers, etcd included",
+    "box_upload_mb_per_second": "sent by all boxes",
+    "box_download_mb_per_second": "received by all boxes",
+    "central_ingress_mb_per_second": "into the consortium's own nodes",
+    "central_egress_mb_per_second": "out of them",
+    "cpu_seconds_per_gb": "the servers' CPU time again, over the updates' bytes",
+    "peak_rss_mb": "the memory of all servers",
+    "recomputed_version_count": "models that were checked against their updates",
+}
+_TASK_LEGEND = """\
+share    device time over entitlement in the task's worst 600 s; promised: 0.90
+useful   the same, of the leases whose update was acknowledged
+slow     slow boxes' part of its updates, over their part of its boxes; 1 is even"""
+_QUALITY_LEGEND = "quality  on held-out data, at the first and the last version; higher is better"
 _VERDICT_STYLES = {"kept": "green", "broken": "bold red", "not evaluated": "yellow"}
 
 
@@ -22,6 +48,9 @@ def print_report(report: Report) -> None:
     console = Console(markup=False, emoji=False, highlight=False)
     if report.tasks:
         console.print(_create_task_table(report))
+        console.print(f"\n{_TASK_LEGEND}", style="dim", soft_wrap=True)
+        if any(task.quality for task in report.tasks.values()):
+            console.print(_QUALITY_LEGEND, style="dim", soft_wrap=True)
     for task_name, task in report.tasks.items():
         if task.exclusion:
             console.print(f"{escape_controls(task_name)} is unsatisfiable: {task.exclusion}")
@@ -41,12 +70,19 @@ def print_report(report: Report) -> None:
         f"size scale {report.size_scale:g}, time scale {report.time_scale:g}",
         soft_wrap=True,
     )
+    for note in _list_scale_notes(report):
+        console.print(note, style="dim")
     if report.clock_skew_seconds:
         console.print(f"Receipts were judged with clock_skew_seconds={report.clock_skew_seconds:g}")
     if report.is_broken:
         console.print("A promise is broken: these figures serve only for diagnosis.", style="red")
     for key, value in _format_metrics(report).items():
-        console.print(f"{key:<31}{value}")
+        legend = _METRIC_LEGENDS.get(key, "")
+        if key == "updates_per_second":
+            legend += f": {3600 * report.updates_per_second:,.0f} an hour"
+        line = Text.assemble(f"{key:<31}{value:<8}  ", (legend, "dim"))
+        line.rstrip()
+        console.print(line, soft_wrap=True)
     console.print()
     for name, result in report.promises.items():
         verdict = Text(result.verdict, _VERDICT_STYLES[result.verdict])
@@ -56,6 +92,20 @@ def print_report(report: Report) -> None:
             console.print(f"     {escape_controls(violation)}", soft_wrap=True)
         if unlisted_count := result.violation_count - len(result.violations):
             console.print(f"     and {unlisted_count:,} more")
+
+
+def _list_scale_notes(report: Report) -> list[str]:
+    notes = []
+    if report.time_scale != 1:
+        notes.append(
+            f"Hours and seconds are the workload's: {report.time_scale:g} pass in each real one."
+        )
+    if report.size_scale < 1 and report.cpu_seconds_per_gb is not None:
+        notes.append(
+            f"Bytes are those really sent, {report.size_scale:g} of the workload's. The fixed cost "
+            "of such small updates inflates CPU time per GB: see cpu_ms_per_update."
+        )
+    return notes
 
 
 def _format_number(value: float | None, specifier: str = ".3f") -> str:

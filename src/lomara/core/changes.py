@@ -46,7 +46,7 @@ def plan_change(
     if number < open_version:
         raise LomaraError(
             "conflict",
-            f"version {number} of task {name!r} is published or being merged; "
+            f"version {number} of task {name!r} is published or being aggregated; "
             f"from_version must be at least {open_version}",
         )
     patches = {name: patch}

@@ -121,7 +121,7 @@ class Controller:
 
     def get_server_limit(self) -> ServerResource | None:
         """Return the servers' resource that limits the fleet. Only a leader knows it."""
-        return self._allocator.resource or ("merges" if self._merger.waiting_count else None)
+        return self._allocator.resource or ("aggregations" if self._merger.waiting_count else None)
 
     def explain_share(self, task_name: str) -> ShareStatus:
         share, allocator = self._explain_scheduled_share(task_name), self._allocator

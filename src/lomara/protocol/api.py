@@ -40,7 +40,7 @@ HTTP_STATUS_BY_CODE: dict[ErrorCode, int] = {
 PageSize = Annotated[int, Meta(ge=1, le=MAX_PAGE_SIZE)]
 CertificateRequestPem = Annotated[str, Meta(max_length=16384)]
 UserRole = Literal["operator", "member", "site_admin", "monitor", "fleet"]
-ServerResource = Literal["spool", "leases", "bytes", "merges"]
+ServerResource = Literal["spool", "leases", "bytes", "aggregations"]
 RevocationKind = Literal["serial", "box", "site", "user"]
 
 
@@ -85,7 +85,7 @@ class WorkerStatus(Struct):
     # work, per real second. None until the leader has heard them.
     leases_per_second: float | None = None
     bytes_per_second: float | None = None
-    merge_count: int | None = None
+    aggregation_count: int | None = None  # Rounds at once.
     load: float = 0.0  # The fraction of its lease and byte credits that running leases consume.
     queue_seconds: float = 0.0  # Real seconds for which new transfers and sums wait.
 

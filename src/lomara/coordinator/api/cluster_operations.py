@@ -20,8 +20,8 @@ _LIMIT_ADVICE: dict[api.ServerResource, str] = {
     "node with `lomara cluster add`.",
     "bytes": "the workers move all the bytes per second that they can. Use a smaller `encoding`, "
     "or add a node with `lomara cluster add`.",
-    "merges": "rounds wait for a worker to aggregate them. Add workers, or add a node with "
-    "`lomara cluster add`.",
+    "aggregations": "rounds wait for a worker to aggregate them. Add workers, or add a node "
+    "with `lomara cluster add`.",
 }
 
 
@@ -101,7 +101,7 @@ def _describe_worker(worker: Worker, account: Account) -> api.WorkerStatus:
     if credits is not UNLIMITED_CREDITS:
         status.leases_per_second = credits.leases_per_second
         status.bytes_per_second = credits.bytes_per_second
-        status.merge_count = credits.merge_count
+        status.aggregation_count = credits.merge_count
         status.load, status.queue_seconds = max(0.0, account.load), credits.queue_seconds
     return status
 

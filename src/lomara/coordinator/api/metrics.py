@@ -142,7 +142,7 @@ def _collect_credit_metrics(status: api.ClusterStatus) -> Iterator[Metric]:
         "resource",
         {resource: resource == status.server_limit for resource in get_args(api.ServerResource)},
     )
-    workers = [worker for worker in status.workers if worker.merge_count is not None]
+    workers = [worker for worker in status.workers if worker.aggregation_count is not None]
     for attribute, description in (
         ("load", "The fraction of the lease and byte credits that is consumed."),
         ("leases_per_second", "Lease credits."),

@@ -46,7 +46,7 @@ async def _kill_merging_leader(
             node = (await call_in_thread(lambda: next(versions))).node
             announce_event(
                 clock.get_time(),
-                f"{nodes[0]} was killed while merging {task.name} version {number}; "
+                f"{nodes[0]} was killed before it published {task.name} version {number}; "
                 f"{node} published it",
             )
     if event.duration_seconds is not None:

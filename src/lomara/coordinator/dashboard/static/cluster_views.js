@@ -12,7 +12,12 @@ import {
 } from "./elements.js";
 import { formatBytes, formatCount, formatPercent, formatPlural, formatRatio, formatTime, MISSING } from "./format.js";
 
-const SERVER_RESOURCE_NAMES = { spool: "spool space", leases: "lease rate", bytes: "bandwidth", merges: "aggregation" };
+const SERVER_RESOURCE_NAMES = {
+  spool: "spool space",
+  leases: "lease rate",
+  bytes: "bandwidth",
+  aggregations: "aggregation",
+};
 
 const getProblem = (node) => node.problem || (node.role === "no_quorum" ? "no quorum" : "");
 const createSpoolBar = ({ reserved_bytes: reserved, spool_bytes: total }) =>

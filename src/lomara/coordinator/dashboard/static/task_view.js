@@ -45,12 +45,33 @@ async function fetchVersions(fetchJson, path) {
   return [...oldest.versions.filter((version) => version.number < versions[0].number), ...versions];
 }
 
+function describeOutlook(outlook) {
+  const conflicts = outlook.conflicting_tasks.length
+    ? ` It competes with ${outlook.conflicting_tasks.join(", ")}.`
+    : "";
+  return [
+    createElement("b", "", "What it can expect: "),
+    `${formatShare(outlook.expected_share)} of its entitlement, which is ${formatPercent(outlook.fleet_fraction)} of the online slots.`,
+    outlook.limiting_setting && [" The setting that limits it is ", createCode(outlook.limiting_setting), "."],
+    conflicts,
+  ];
+}
+
 function createExplanation({ stall, share, status }) {
-  if (stall)
-    return createAlert("bad", createElement("b", "", "Stalled. "), [stall, share.reason].map(formatSentence).join(" "));
-  if (status !== "running" || !share.reason) return null;
-  const className = isUnderShare(share.window_share) ? "warning" : "neutral";
-  return createAlert(className, createElement("b", "", "Why it gets no more leases: "), `${share.reason}.`);
+  const paragraphs = [
+    stall && [createElement("b", "", "Stalled. "), formatSentence(stall)],
+    status === "running" &&
+      share.reason && [createElement("b", "", "Why it gets no more leases: "), `${share.reason}.`],
+    share.outlook && describeOutlook(share.outlook),
+  ].filter(Boolean);
+  const className = stall ? "bad" : isUnderShare(share.window_share) ? "warning" : "neutral";
+  return (
+    paragraphs.length > 0 &&
+    createAlert(
+      className,
+      paragraphs.map((content) => createElement("p", "", content)),
+    )
+  );
 }
 
 function createTaskTiles(task) {

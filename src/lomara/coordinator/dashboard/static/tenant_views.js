@@ -63,6 +63,11 @@ export async function renderTenants({ status, fetchJson }) {
   const columns = [
     ["Tenant", (tenant) => [createElement("i", `swatch ${tenant.className}`), tenant.name]],
     ["Share", (tenant) => createShareBadge(tenant.window_share)],
+    [
+      "Dominant share",
+      ({ dominant_share: share, dominant_resource: resource, className }) =>
+        createBar(share / largestShare, `${formatPercent(share)} of ${resource}`, className),
+    ],
     ["Weight", (tenant) => formatMetric(tenant.weight), "number"],
     ["Running tasks", (tenant) => formatCount(tenant.running_task_count), "number"],
     ["Slots held", (tenant) => formatAmount(tenant.running_slot_count), "number"],
@@ -72,11 +77,6 @@ export async function renderTenants({ status, fetchJson }) {
       (tenant) => formatPercent(tenant.resource_shares[name]),
       "number",
     ]),
-    [
-      "Dominant share",
-      ({ dominant_share: share, dominant_resource: resource, className }) =>
-        createBar(share / largestShare, `${formatPercent(share)} of ${resource}`, className),
-    ],
   ];
   const lines = tenants.map((tenant) => createTenantLine(tenant, tasks, history));
   const scope = status.caller.role === "member" ? " Other tenants are not shown to a member." : "";
