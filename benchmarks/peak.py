@@ -118,7 +118,12 @@ def summarize_run(
     run, time_scale = index_history(events), arguments.time_scale
     end_time = arguments.fall_seconds or arguments.seconds
     leases = list(run.leases.values())
-    receipt_count = sum(WARM_UP_SECONDS <= (item.ack_time or 0) < end_time for item in leases)
+    receipt_sizes = [
+        run.tasks[item.start.tasks[0]].update_mb
+        for item in leases
+        if WARM_UP_SECONDS <= (item.ack_time or 0) < end_time
+    ]
+    real_seconds = (end_time - WARM_UP_SECONDS) / time_scale
     # Leases whose boxes stayed online for a minute past their end, before the drain.
     online = [
         item.ack_time is not None
@@ -129,7 +134,8 @@ def summarize_run(
     lags = [item.time - item.due_time for item in run.versions if item.due_time < arguments.seconds]
     limited_times = [time for time, resource in limits if resource]
     summary: dict[str, object] = {
-        "receipts_per_real_second": receipt_count / (end_time - WARM_UP_SECONDS) * time_scale,
+        "receipts_per_real_second": len(receipt_sizes) / real_seconds,
+        "mb_per_real_second": sum(receipt_sizes) / real_seconds,
         "acknowledged_fraction": np.mean(online),
         "max_publish_lag": max(lags, default=None),
         "max_real_publish_lag": max(lags, default=0.0) / time_scale,

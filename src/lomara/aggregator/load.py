@@ -23,8 +23,10 @@ Step = Literal["turn", "upload", "download"]
 # Measurements scale both by one factor.
 NOMINAL_LEASES_PER_SECOND = 1000.0
 NOMINAL_BYTES_PER_SECOND = 1e9
-# An upload is also validated, summed and stored, so it is this part of a lease's cost.
+# An upload is also validated, summed and stored, so it is this part of a lease's fixed cost, and
+# this part of the cost of its bytes. A new fleet downloads first, which must not flatter a worker.
 UPLOAD_COST_FRACTION = 2 / 3
+UPLOAD_BYTE_COST_FRACTION = 0.85
 
 # Real seconds.
 TICK_SECONDS = 0.05
@@ -128,7 +130,7 @@ class LoadMonitor:
             self.upload_bytes += byte_count
         else:
             self.download_bytes += byte_count
-        fraction = UPLOAD_COST_FRACTION if is_upload else 1 - UPLOAD_COST_FRACTION
+        fraction = UPLOAD_BYTE_COST_FRACTION if is_upload else 1 - UPLOAD_BYTE_COST_FRACTION
         self._work += 2 * fraction * byte_count / NOMINAL_BYTES_PER_SECOND
 
     @contextlib.contextmanager
