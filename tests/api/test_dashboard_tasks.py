@@ -7,7 +7,7 @@ import pytest
 
 from api.browser import open_dashboard, playwright, requires_chromium
 from api.cluster import MEMBER, create_spec, wait_until
-from lomara.protocol import link, routes
+from lomara.protocol import api, link, routes
 from lomara.protocol.tasks import PrivacySpec
 
 pytestmark = requires_chromium
@@ -49,6 +49,7 @@ async def test_share_is_capped_and_a_task_that_cannot_publish_is_stalled(api_clu
     def explain_fixed_share(name):
         share = explain_share(name)
         share.window_share = window_shares[-1]
+        share.outlook = api.Outlook(1.0, 0.25, 0.75, "max_staleness", [])
         return share
 
     monkeypatch.setattr(controller, "explain_share", explain_fixed_share)
@@ -64,6 +65,7 @@ async def test_share_is_capped_and_a_task_that_cannot_publish_is_stalled(api_clu
         await dashboard.expect_text(card.locator(".badge.bad"), "stalled")
         await dashboard.expect_text(card, "A version needs 2 boxes, and 1 can run it.")
         await dashboard.open_link("xray", "Stalled. A version needs 2 boxes")
+        await dashboard.expect_text(dashboard.view, "75% of its entitlement, which is 25% of the")
         assert await dashboard.view.locator(".good").count() == 0
         assert "234" not in await dashboard.view.locator(".tiles").inner_text()
 

@@ -44,6 +44,8 @@ def compute_demand(state: ClusterState, job: Job) -> JobDemand:
 def refresh_demand(context: Context, job: Job, *, changed: bool = False) -> None:
     """Recompute job.demand, and notify the observer if it differs or `changed` is set."""
     demand = compute_demand(context.state, job)
+    if demand != job.demand:
+        job.demand_time = context.state.time
     if changed or demand != job.demand:
         job.demand = demand
         context.observer.on_job_changed(job)

@@ -187,6 +187,7 @@ class Job(Struct):
     abort_count: int = 0
     magnitudes: dict[str, BoxMagnitude] = {}  # By box name. They are what defines an outlier.
     task_ids: tuple[str, ...] = ()  # One per task. Empty in a job stored without them.
+    demand_time: float = 0.0  # When `demand` last changed.
 
 
 class Version(Struct):

@@ -28,10 +28,10 @@ def describe_stall(state: ClusterState, task: Task, share: ShareStatus) -> str:
     if share.eligible_box_count < required_count:
         return f"a version needs {required_count} boxes, and {share.eligible_box_count} can run it"
     # A round's own clock restarts when it is aborted, and a lease may last for several rounds.
-    idle_seconds = state.time - task.versions[-1].publish_time
+    idle_seconds = state.time - max(task.versions[-1].publish_time, job.demand_time)
     if idle_seconds > (spec.max_staleness + 2) * spec.round_seconds:
         return (
-            f"{idle_seconds:.0f} s after its last version, the round has {len(current.boxes)} of "
-            f"the {required_count} boxes that it needs"
+            f"after {idle_seconds:.0f} s of training, the round has {len(current.boxes)} of the "
+            f"{required_count} boxes that it needs"
         )
     return ""

@@ -55,7 +55,7 @@ export function formatDuration(seconds) {
   const [size, unit] = units.find(([size]) => seconds >= 2 * size) ?? [1, "s"];
   return seconds > 0 && seconds < 0.01
     ? "<0.01 s"
-    : `${Number((seconds / size).toPrecision(seconds < 1 ? 2 : 3))} ${unit}`;
+    : `${Number((seconds / size).toPrecision(seconds / size < 10 ? 2 : 3))} ${unit}`;
 }
 
 // Formats Unix seconds in the browser's time zone, without the date if it is today.

@@ -100,7 +100,7 @@ function createTaskTiles(task) {
       createTile(
         "Boxes in the round",
         formatCount(round.box_count),
-        `needs ${formatCount(round.min_box_count)}; open for ${roundAge}${aborts}`,
+        `needs ${formatCount(round.min_box_count)}; ${roundAge} old${aborts}`,
       ),
     isRunning &&
       createTile(

@@ -19,8 +19,11 @@ const CARD_VERSION_COUNT = 30;
 const MAX_VERSION_COUNT = 18000;
 
 function createTaskCard(status, task, history, versions) {
-  const facts = [task.tenant, `v${task.latest.number}`, formatPlural(task.acknowledged_count, "update")];
-  if (task.group.length > 1) facts.push("merged");
+  const progress =
+    task.group.length > 1
+      ? `merged with ${task.group.length - 1} more`
+      : formatPlural(task.acknowledged_count, "update");
+  const facts = [task.tenant, `v${task.latest.number}`, progress];
   const isLimited = task.status === "running" && isUnderShare(task.share.window_share);
   const problem = formatSentence(task.stall || (isLimited ? task.share.reason : ""));
   const card = createElement(

@@ -1,0 +1,41 @@
+"""Why a task publishes no version."""
+
+from core.test_state_machine import FAMILY, Scenario
+
+from lomara.coordinator.api.stalls import describe_stall
+from lomara.core.commands import ChangeTask
+from lomara.protocol.api import ShareStatus
+
+
+def get_stall(scenario):
+    return describe_stall(scenario.state, scenario.state.tasks["task"], ShareStatus(1, 1, 2.34, 3))
+
+
+def test_round_under_its_minimum_stalls_only_while_the_task_runs():
+    scenario = Scenario()
+    scenario.submit(min_updates=2, abort_seconds=100)
+    scenario.upload(scenario.grant("a"))
+    scenario.advance(240)
+    assert get_stall(scenario) == ""
+    scenario.advance(1)
+    assert "after 241 s of training, the round has 1 of the 2 boxes" in get_stall(scenario)
+    for action in ("pause", "resume"):
+        scenario.advance(1000)
+        scenario.apply(ChangeTask("task", action))
+        assert get_stall(scenario) == ""
+
+
+def test_round_that_is_not_aggregated_stalls():
+    scenario = Scenario()
+    scenario.submit()
+    scenario.upload(scenario.grant("a"))
+    scenario.advance(60)
+    assert get_stall(scenario) == ""
+    scenario.advance(61)
+    assert get_stall(scenario) == "version 1 has waited 61 s for the aggregators"
+
+
+def test_incomplete_family_stalls():
+    scenario = Scenario()
+    scenario.submit(merge_size=2, **FAMILY)
+    assert get_stall(scenario) == "its merge family has 1 of merge_size=2 tasks"
