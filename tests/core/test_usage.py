@@ -7,6 +7,7 @@ from core.test_state_machine import FAMILY, Scenario
 from msgspec.structs import astuple
 
 from lomara.core import commands
+from lomara.core.leases import count_running_leases
 from lomara.core.metrics import compute_means
 from lomara.core.state import RoundSummary
 from lomara.grouping.decision import decide_split, explain_split
@@ -165,6 +166,17 @@ def test_each_task_records_when_and_why_its_job_was_split(scenario):
         ([["x", "y"]], 1, START_TIME + 60, "they help each other"),
     ]
     assert len(scenario.state.tasks["z"].splits) == 1
+
+
+def test_lease_that_a_split_shares_is_counted_once(scenario):
+    for name in "xy":
+        scenario.submit(name, **FAMILY)
+    scenario.compose("x")
+    scenario.grant("a", "x")
+    scenario.apply(commands.SplitJob([["x"], ["y"]]))
+    scenario.grant("b", "y")
+
+    assert count_running_leases(scenario.state) == 2
 
 
 def test_explanation_has_the_measurements_of_the_decision():

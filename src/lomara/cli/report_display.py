@@ -25,15 +25,17 @@ _METRIC_LEGENDS = {
     "lease_gap_seconds": "the longest time with free slots and no grant",
     "ack_latency_seconds": "from an upload's end to its receipt",
     "online_ack_latency_seconds": "the same, of boxes that stayed online",
-    "updates_per_second": "of all tasks together",
+    "updates_per_second": "of all tasks together, with those published in the drain",
     "ingest_mb_per_second": "the bytes of those updates",
     "cpu_ms_per_update": "real CPU time of all servers, etcd included",
-    "box_upload_mb_per_second": "sent by all boxes",
-    "box_download_mb_per_second": "received by all boxes",
+    "box_upload_mb_per_second": "sent by all boxes before the drain",
+    "box_download_mb_per_second": "the models of all leases",
     "central_ingress_mb_per_second": "into the consortium's own nodes",
     "central_egress_mb_per_second": "out of them",
     "cpu_seconds_per_gb": "the servers' CPU time again, over the updates' bytes",
     "peak_rss_mb": "the memory of all servers",
+    "gateway_cpu_seconds_per_gb": "the CPU time of all gateways, over the updates' bytes",
+    "gateway_peak_rss_mb": "the memory of all gateways",
     "recomputed_version_count": "models that were checked against their updates",
 }
 _TASK_LEGEND = """\
@@ -63,7 +65,8 @@ def print_report(report: Report) -> None:
             )
     console.print(
         f"\n{report.box_count:,} boxes, "
-        + f"{report.gateway_count:,} gateways, " * bool(report.gateway_count)
+        + f"{report.gateway_count:,} gateway{'s' * (report.gateway_count > 1)}, "
+        * bool(report.gateway_count)
         + f"{report.lease_count:,} leases, "
         f"{report.suspension_count:,} suspensions, "
         f"{report.duration_seconds:g} s; fleet scale {report.fleet_scale:g}, "
@@ -79,7 +82,7 @@ def print_report(report: Report) -> None:
     for key, value in _format_metrics(report).items():
         legend = _METRIC_LEGENDS.get(key, "")
         if key == "updates_per_second":
-            legend += f": {3600 * report.updates_per_second:,.0f} an hour"
+            legend = f"{3600 * report.updates_per_second:,.0f} an hour {legend}"
         line = Text.assemble(f"{key:<31}{value:<8}  ", (legend, "dim"))
         line.rstrip()
         console.print(line, soft_wrap=True)

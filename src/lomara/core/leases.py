@@ -46,6 +46,21 @@ def get_job_leases(state: ClusterState, job: Job) -> Iterator[Lease]:
         yield state.boxes[box].leases[lease_id]
 
 
+def count_running_leases(state: ClusterState) -> int:
+    """A lease that was granted before a split is in several jobs, ahead of their own leases."""
+    own_count, inherited_ids = 0, set()
+    for job in state.jobs.values():
+        own_count += state.tasks[job.tasks[0]].running_count
+        for box, lease_id in job.leases.items():
+            lease = state.boxes[box].leases[lease_id]
+            if lease.job == job.name:
+                break
+            if lease.running:
+                own_count -= 1
+                inherited_ids.add(lease_id)
+    return own_count + len(inherited_ids)
+
+
 def get_base_version(lease: Lease, job: Job) -> int:
     return lease.base_versions[lease.tasks.index(job.tasks[0])]
 

@@ -6,6 +6,7 @@ from lomara.config import NodeConfig, NodeSpec
 from lomara.coordinator.api.calls import Action, Call, Change, Query
 from lomara.coordinator.dashboard.history import ShareSample, create_sample
 from lomara.core.commands import SetDraining
+from lomara.core.leases import count_running_leases
 from lomara.core.state import ClusterState, Worker
 from lomara.leadership.controller import Controller
 from lomara.leadership.credits import UNLIMITED_CREDITS, Account
@@ -70,7 +71,7 @@ def summarize_cluster(controller: Controller, node: NodeConfig) -> api.ClusterSt
         box_count=len(state.boxes),
         online_box_count=sum(len(worker.boxes) for worker in state.workers.values()),
         task_count=len(state.tasks),
-        lease_count=sum(state.tasks[job.tasks[0]].running_count for job in state.jobs.values()),
+        lease_count=count_running_leases(state),
         blob_count=len(state.blobs),
         under_replicated_blob_count=len(under_replicated),
         advice=advice,

@@ -42,7 +42,7 @@ async def _kill_merging_leader(
         record(FaultStart(start_time, event.action, nodes))
         if is_merging:
             number = task.latest.number + 1
-            versions = client.watch_task(task.name, since=task.latest.number)
+            versions = client.watch_task(task.name, task.latest.number, on_warning=lambda _: None)
             node = (await call_in_thread(lambda: next(versions))).node
             announce_event(
                 clock.get_time(),

@@ -51,7 +51,7 @@ export function renderSummary(status) {
   const load = Math.max(0, ...status.workers.map((worker) => worker.load));
   return createTiles(
     createTile("Boxes online", formatCount(status.online_box_count), `of ${formatCount(status.box_count)}`),
-    createTile("Running leases", formatCount(status.lease_count), `of ${formatPlural(status.task_count, "task")}`),
+    createTile("Leases", formatCount(status.lease_count), `of ${formatPlural(status.task_count, "task")}`),
     createTile(
       "Healthy nodes",
       formatRatio(healthyCount, nodes.length),
@@ -83,7 +83,7 @@ export function createGatewayTable(gateways) {
     ["Site", (gateway) => createLink(`sites/${gateway.site}`, gateway.site)],
     ["Workers", (gateway) => gateway.worker_count, "number"],
     ["Boxes", (gateway) => formatCount(gateway.box_count), "number"],
-    ["Least sum", (gateway) => gateway.min_sum_size ?? MISSING, "number"],
+    ["Minimum sum size", (gateway) => gateway.min_sum_size ?? MISSING, "number"],
     ["Load", createCell(createLoadBar)],
     ["Reserved spool", createCell(createSpoolBar)],
     ["Certificate expires", (gateway) => formatTime(gateway.certificate_expiry_wall_time)],
