@@ -195,7 +195,8 @@ def test_agent_saves_the_current_coordinators(cluster, client, tmp_path):
 
 def test_agent_works_through_an_http_proxy(client, tmp_path):
     with run_proxy() as proxy:
-        submit_task(client, "proxied")
+        # A smaller model would travel on the control connection.
+        submit_task(client, "proxied", MODEL | {"large": np.zeros(200_000, np.float32)})
         with run_agent(write_policy(tmp_path / "proxied", proxy=proxy.url), create_token(client)):
             assert wait_for_end(client, "proxied") == [1]
 

@@ -189,7 +189,7 @@ class Box:
             finally:
                 was_welcomed = self.connected.is_set()
                 self.connected.clear()
-                self.transfers.set_answering_address(None)
+                self.transfers.set_home_worker(None, None)
                 self.reconnect()
                 self._connection = None
                 if self._gateway_search is not None:
@@ -289,8 +289,8 @@ class Box:
                 pass
         interval_seconds = welcome.heartbeat_seconds / welcome.time_scale
         connection.start_heartbeats(interval_seconds, _ECHO_TIMEOUT_FRACTION * interval_seconds)
-        if welcome.answers_on_control:
-            self.transfers.set_answering_address(welcome.bulk_address)
+        if welcome.is_multiplexed:
+            self.transfers.set_home_worker(welcome.bulk_address, connection.multiplexer)
         self._connector.control_addresses = welcome.control_addresses or [address]
         self._context.time_scale = welcome.time_scale
         self._context.home_bulk_address = welcome.bulk_address

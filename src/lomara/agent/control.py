@@ -9,6 +9,7 @@ from typing import NamedTuple
 import msgspec
 
 from lomara.protocol.box import Heartbeat, WorkerMessage
+from lomara.transport.channels import Multiplexer, is_channel_message
 from lomara.transport.stream import SocketStream
 from lomara.transport.websocket import WebSocket
 
@@ -76,6 +77,7 @@ class ControlConnection:
         "_timers",
         "_waiter",
         "address",
+        "multiplexer",
         "socket",
     )
 
@@ -95,6 +97,7 @@ class ControlConnection:
         self.socket = WebSocket(
             stream, received_bytes, self, is_client=True, max_message_bytes=_MAX_MESSAGE_BYTES
         )
+        self.multiplexer = Multiplexer(self.socket)
 
     async def receive_message(self) -> WorkerMessage:
         """Return the next message other than a heartbeat, or raise ConnectionError."""
@@ -161,7 +164,9 @@ class ControlConnection:
             max_count = math.ceil(_MAX_SLOW_SECONDS / self._schedule.tick_seconds)
             self._slow_tick_count = max(min(late_count, max_count), self._slow_tick_count - 1)
         self._ticks_until_timeout, self._silent_tick_count = None, 0
-        if payload != _HEARTBEAT:
+        if is_channel_message(payload):
+            self.multiplexer.receive_message(payload)
+        elif payload != _HEARTBEAT:
             self._inbox.append(payload)
             self._wake_receiver()
 
@@ -171,4 +176,5 @@ class ControlConnection:
     def on_close(self, reason: str) -> None:
         self._close_reason = reason or "the worker closed the connection"
         self._stop_heartbeats()
+        self.multiplexer.close()
         self._wake_receiver()

@@ -236,7 +236,11 @@ class Lease:
         )
         with pacer:
             await context.transfers.download(
-                self._get_bulk_addresses, grant.ticket, consume_part, pacer.acquire
+                self._get_bulk_addresses,
+                grant.ticket,
+                consume_part,
+                pacer.acquire,
+                grant.model_size,
             )
         if hasher.hexdigest() != grant.model_digest:
             raise LomaraError(

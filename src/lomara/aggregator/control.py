@@ -2,6 +2,7 @@
 
 import math
 import random
+from collections.abc import Callable
 from itertools import count
 
 import msgspec
@@ -37,6 +38,7 @@ from lomara.protocol.link import (
     WelcomeBox,
 )
 from lomara.protocol.values import parse_lease_id
+from lomara.transport.channels import Channel, Multiplexer, is_channel_message
 from lomara.transport.stream import SocketStream
 from lomara.transport.upgrade import Request, accept_upgrade
 from lomara.transport.websocket import POLICY_VIOLATION, TRY_AGAIN_LATER, WebSocket
@@ -75,6 +77,7 @@ class _Connection:
         "box",
         "id",
         "last_message_time",
+        "multiplexer",
         "peer",
         "site",
         "socket",
@@ -105,6 +108,7 @@ class _Connection:
             is_client=False,
             max_message_bytes=MAX_MESSAGE_BYTES,
         )
+        self.multiplexer = Multiplexer(self.socket)
 
     def send(self, message: WorkerMessage) -> None:
         self.socket.send_text(_encode(message))
@@ -116,10 +120,14 @@ class _Connection:
     def on_message(self, payload: bytes) -> None:
         self._service.receive_message(self, payload)
 
+    def accept_channel(self, channel: Channel) -> None:
+        self._service.accept_channel(channel, self.peer)
+
     def on_ping(self) -> None:
         self._service.receive_message(self, None)
 
     def on_close(self, reason: str) -> None:
+        self.multiplexer.close()
         self._service.remove_connection(self)
 
 
@@ -140,7 +148,14 @@ _SCAN_INTERVAL_SECONDS = _get_timeout_seconds(MIN_HEARTBEAT_SECONDS)
 
 
 class ControlService:
-    def __init__(self, context: IngestContext, bulk_address: str, max_box_count: int) -> None:
+    def __init__(
+        self,
+        context: IngestContext,
+        bulk_address: str,
+        max_box_count: int,
+        accept_channel: Callable[[Channel, Peer], None],
+    ) -> None:
+        self.accept_channel = accept_channel
         self._context = context
         self._bulk_address = bulk_address
         self._max_box_count = max_box_count
@@ -212,7 +227,7 @@ class ControlService:
                 self._bulk_address,
                 addresses,
                 self._gateways.get(connection.site),
-                answers_on_control=True,
+                is_multiplexed=True,
             )
         )
 
@@ -350,6 +365,8 @@ class ControlService:
             self._record_message(connection)
             if payload == _HEARTBEAT and connection.box:
                 connection.socket.send_text(_HEARTBEAT)
+            elif payload and connection.box and is_channel_message(payload):
+                connection.multiplexer.receive_message(payload, connection.accept_channel)
             elif payload is not None:
                 self._handle_message(connection, payload)
         except LomaraError as error:

@@ -11,6 +11,7 @@ from lomara.aggregator.tickets import Ticket
 from lomara.aggregator.uploads import UploadReceiver, is_ticket_expired
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.values import parse_lease_id
+from lomara.transport.channels import Channel
 from lomara.transport.connection import Connection
 from lomara.transport.messages import (
     AnyRequest,
@@ -20,7 +21,7 @@ from lomara.transport.messages import (
     ServerRequest,
     Upload,
 )
-from lomara.transport.server import RequestHandler, send_pending_frames
+from lomara.transport.server import RequestHandler, send_pending_frames, serve_channel
 from lomara.transport.turns import MAX_TURN_BYTES
 
 # A lease may start this many transfers a second on one worker.
@@ -50,6 +51,11 @@ class TransferService:
     def create_handler(self, connection: Connection) -> RequestHandler:
         peer = self._context.access.identify_peer(connection.stream)
         return partial(self._handle_request, connection, peer)
+
+    def accept_channel(self, channel: Channel, peer: Peer) -> None:
+        self._context.tasks.start(
+            serve_channel(channel, lambda item: partial(self._handle_request, item, peer))
+        )
 
     def abort_revoked_transfers(self) -> None:
         for connection, (peer, ticket, request) in list(self._box_requests.items()):

@@ -142,7 +142,8 @@ class Welcome(Message, tag="welcome"):
     bulk_address: str  # This worker's bulk port: the fallback when a grant's is unreachable.
     control_addresses: list[str]  # Every live worker, for later reconnections.
     gateways: SiteGateways | None = None  # None: the site has never had one.
-    answers_on_control: bool = False  # An Upload to bulk_address may set answer_on_control.
+    # This connection can carry channels to bulk_address, and the answers to uploads there.
+    is_multiplexed: bool = False
 
 
 class Grant(Message, tag="grant"):

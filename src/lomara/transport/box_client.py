@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import random
 import ssl
 from collections.abc import Awaitable, Callable, Sequence
@@ -13,6 +14,7 @@ import msgspec
 from lomara.protocol.box import Receipt, Rejection
 from lomara.protocol.errors import RETRYABLE_CODES, LomaraError
 from lomara.security.credentials import describe_tls_error
+from lomara.transport.channels import MAX_TRANSFER_BYTES, Channel, Multiplexer
 from lomara.transport.connection import Connection, Consumer, Pacer
 from lomara.transport.messages import AnyReply, Body, Continue, Download, Query, Received, Upload
 from lomara.transport.pool import ConnectionPool, ConnectLimiter, expect_reply, receive_reply
@@ -123,12 +125,13 @@ class BoxTransferClient:
             connect_limiter=connect_limiter,
         )
         self._attempts = _Attempts()
-        self._answering_address: str | None = None
+        self._home_address: str | None = None
+        self._multiplexer: Multiplexer | None = None
         self._control_answers: dict[str, _ControlAnswer] = {}  # By lease ID.
 
-    def set_answering_address(self, address: str | None) -> None:
-        """Name the bulk address whose answers the present control connection brings, if any."""
-        self._answering_address = address
+    def set_home_worker(self, address: str | None, multiplexer: Multiplexer | None) -> None:
+        """Name the bulk address for which the control connection carries answers and channels."""
+        self._home_address, self._multiplexer = address, multiplexer
         for lease_id in list(self._control_answers):
             self.deliver_answer(lease_id, None)
 
@@ -151,12 +154,18 @@ class BoxTransferClient:
         """Abort every connection. A transfer that is not cancelled reconnects."""
         self._pool.close()
 
+    def _open_channel(self, address: str, size: float) -> Channel | None:
+        if self._multiplexer and address == self._home_address and size <= MAX_TRANSFER_BYTES:
+            return self._multiplexer.open_channel()
+        return None
+
     async def download(
         self,
         get_addresses: AddressSource,
         ticket: str,
         consume: Consumer,
         pace: Pacer | None = None,
+        model_size: float = math.inf,
     ) -> None:
         """Pass each byte of the base model to `consume` once, in order.
 
@@ -173,7 +182,8 @@ class BoxTransferClient:
             offset += len(part)
 
         async def attempt(address: str) -> None:
-            connection, reply = await self._pool.send_request(address, Download(ticket, offset))
+            request, channel = Download(ticket, offset), self._open_channel(address, model_size)
+            connection, reply = await self._pool.send_request(address, request, channel)
             with self._pool.use(connection):
                 end = offset + expect_reply(reply, Body).size
                 while offset < end:
@@ -200,7 +210,7 @@ class BoxTransferClient:
         body_count = 0
 
         async def attempt(address: str) -> CompletedUpload:
-            if lease_id is None or address != self._answering_address:
+            if lease_id is None or address != self._home_address:
                 connection, reply = await send_update(address, request)
                 return CompletedUpload(self._pool, address, request.ticket, connection, reply, None)
             # The answer can overtake the reply.
@@ -221,7 +231,8 @@ class BoxTransferClient:
 
         async def send_update(address: str, header: Upload) -> tuple[Connection, AnyReply]:
             nonlocal body_count
-            connection, reply = await self._pool.send_request(address, header)
+            channel = self._open_channel(address, header.size)
+            connection, reply = await self._pool.send_request(address, header, channel)
             with self._pool.abort_on_error(connection):
                 if isinstance(reply, Continue):
                     if body_count and not reply.offset:

@@ -10,7 +10,7 @@ import msgspec
 
 from lomara.protocol.errors import LomaraError
 from lomara.transport.messages import MAX_HEADER_BYTES
-from lomara.transport.stream import READ_BYTES, SMALL_WRITE_BYTES, SocketStream, get_read_bytes
+from lomara.transport.stream import READ_BYTES, SMALL_WRITE_BYTES, Stream, get_read_bytes
 from lomara.transport.turns import count_transfer
 
 _LENGTH = struct.Struct("!I")
@@ -47,7 +47,7 @@ class Connection:
     cancelled operation, the only valid call is `abort`.
     """
 
-    def __init__(self, stream: SocketStream) -> None:
+    def __init__(self, stream: Stream) -> None:
         self.stream = stream
         # Awaited whenever a large body continues after a wait for the peer.
         self.wait_for_turn: Callable[[], Awaitable[None]] | None = None

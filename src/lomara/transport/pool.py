@@ -9,6 +9,7 @@ from typing import TypeVar
 import msgspec
 
 from lomara.protocol.errors import LomaraError
+from lomara.transport.channels import Channel
 from lomara.transport.connection import Connection
 from lomara.transport.dialer import open_stream
 from lomara.transport.messages import AnyReply, Failure, Pending, Request
@@ -63,8 +64,16 @@ class ConnectionPool:
         self._idle: dict[Connection, str] = {}  # Addresses, least recently used first.
         self._active: dict[Connection, str] = {}
 
-    async def send_request(self, address: str, request: Request) -> tuple[Connection, AnyReply]:
-        """Return the first reply and its connection, which the caller passes to `use`."""
+    async def send_request(
+        self, address: str, request: Request, channel: Channel | None = None
+    ) -> tuple[Connection, AnyReply]:
+        """Return the first reply and its connection, which the caller passes to `use`.
+
+        A `channel` to the worker of `address` replaces a connection of the pool.
+        """
+        if channel is not None:
+            connection = Connection(channel)
+            return connection, await self._exchange(connection, address, request)
         for connection in reversed(self._idle):
             if self._idle[connection] == address:
                 del self._idle[connection]
@@ -92,7 +101,8 @@ class ConnectionPool:
             raise
 
     def list_transports(self) -> list[asyncio.Transport]:
-        return [item.stream for item in (*self._idle, *self._active) if item.is_open]
+        streams = (item.stream for item in (*self._idle, *self._active) if item.is_open)
+        return [stream for stream in streams if not isinstance(stream, Channel)]
 
     def close(self) -> None:
         """Abort every connection, idle or in use. The pool remains usable."""
@@ -104,6 +114,8 @@ class ConnectionPool:
     def release(self, connection: Connection) -> None:
         """Keep the connection, whose request is complete, for reuse."""
         address = self._active.pop(connection, None)
+        if isinstance(connection.stream, Channel):
+            connection.stream.finish()
         if address is None or not connection.is_open:
             return
         self._idle[connection] = address

@@ -12,6 +12,7 @@ import msgspec
 
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import MIN_PEER_TIMEOUT_SECONDS
+from lomara.transport.channels import Channel
 from lomara.transport.connection import Connection
 from lomara.transport.listener import Listener
 from lomara.transport.messages import (
@@ -60,6 +61,33 @@ def send_pending_frames(
         sender.timer.cancel()
 
 
+async def serve_channel(
+    channel: Channel, create_handler: Callable[[Connection], RequestHandler]
+) -> None:
+    """Serve the channel's only request."""
+    connection = Connection(channel)
+    try:
+        with _answer_failure(connection):
+            await create_handler(connection)(await connection.receive_header(_request_decoder))
+        channel.finish()
+    finally:
+        channel.abort()
+
+
+@contextmanager
+def _answer_failure(connection: Connection) -> Iterator[None]:
+    try:
+        yield
+    except LomaraError as error:
+        connection.send_header(Failure(error.code, error.message))
+    except OSError as error:
+        logger.debug("bulk connection ended: %r", error)
+        connection.abort()
+    except Exception:
+        logger.exception("bulk request failed")
+        connection.abort()
+
+
 class BulkServer:
     """create_handler authenticates a new connection, or raises LomaraError."""
 
@@ -99,28 +127,24 @@ class BulkServer:
 
     async def _serve(self, connection: Connection) -> None:
         try:
-            # Reading the request first lets the client receive a refusal instead of a reset.
-            request = await connection.receive_header(_request_decoder)
-            if len(self._tasks) > self._max_connection_count:
-                raise LomaraError(
-                    "overloaded", f"the worker has {self._max_connection_count} bulk connections"
-                )
-            handle_request = self._create_handler(connection)
-            while True:
-                try:
-                    await handle_request(request)
-                except LomaraError as error:
-                    connection.send_header(Failure(error.code, error.message))
-                await connection.drain()
-                connection.stream.timeout_seconds = IDLE_TIMEOUT_SECONDS
-                request = await connection.receive_header(_request_decoder)
-                connection.stream.timeout_seconds = SERVER_TIMEOUT_SECONDS
-        except LomaraError as error:
-            connection.send_header(Failure(error.code, error.message))
-        except OSError as error:
-            logger.debug("bulk connection ended: %r", error)
-        except Exception:
-            logger.exception("bulk request failed")
+            with _answer_failure(connection):
+                await self._serve_requests(connection)
         finally:
             connection.abort()
             del self._tasks[connection]
+
+    async def _serve_requests(self, connection: Connection) -> None:
+        # Reading the request first lets the client receive a refusal instead of a reset.
+        request = await connection.receive_header(_request_decoder)
+        if len(self._tasks) > self._max_connection_count:
+            raise LomaraError(
+                "overloaded", f"the worker has {self._max_connection_count} bulk connections"
+            )
+        handle_request = self._create_handler(connection)
+        while True:
+            with _answer_failure(connection):
+                await handle_request(request)
+            await connection.drain()
+            connection.stream.timeout_seconds = IDLE_TIMEOUT_SECONDS
+            request = await connection.receive_header(_request_decoder)
+            connection.stream.timeout_seconds = SERVER_TIMEOUT_SECONDS

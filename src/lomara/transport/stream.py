@@ -9,6 +9,7 @@ import contextlib
 import fcntl
 import socket
 import termios
+from abc import ABC, abstractmethod
 from collections import deque
 from collections.abc import Callable, Iterator
 from typing import Any
@@ -40,11 +41,42 @@ def get_read_bytes() -> int:
     return get_turn_bytes() + _READ_MARGIN_BYTES
 
 
-class SocketStream(asyncio.Transport):
+class Stream(asyncio.Transport, ABC):
     """One task at a time waits on it. Reads and waits raise OSError once it has failed."""
 
-    write_size = MAX_TURN_BYTES  # The most that is encoded at once.
     weight = 1  # Multiplies the bytes that a transfer moves in one iteration of the event loop.
+    timeout_seconds = 0.0  # Without progress, if the stream detects stalls.
+
+    @abstractmethod
+    def read_into(self, destination: memoryview) -> int:
+        """Return how many bytes were read. Fewer than len(destination) means none is left."""
+
+    @abstractmethod
+    async def wait_until_readable(self, expected_bytes: int) -> None:
+        """Wait for input, of which the peer is to send at least expected_bytes unprompted."""
+
+    @abstractmethod
+    async def drain(self) -> bool:
+        """Wait until the written memory may change, and return whether that took a wait."""
+
+    def batch_input(self) -> None:
+        """Let input wait for a batch while the process has many such streams."""
+
+    @contextlib.contextmanager
+    def override_timeout(self, timeout_seconds: float) -> Iterator[None]:
+        previous_seconds, self.timeout_seconds = self.timeout_seconds, timeout_seconds
+        self._cancel_check()
+        try:
+            yield
+        finally:
+            self.timeout_seconds = previous_seconds
+
+    def _cancel_check(self) -> None:
+        """Stop the stall detector's timer."""
+
+
+class SocketStream(Stream):
+    write_size = MAX_TURN_BYTES  # The most that is encoded at once.
     _waiting_bytes = 0  # The total of the low-water marks of the process's waiting readers.
 
     def __init__(self, connected: socket.socket, timeout_seconds: float) -> None:
@@ -85,17 +117,7 @@ class SocketStream(asyncio.Transport):
 
     close = abort
 
-    @contextlib.contextmanager
-    def override_timeout(self, timeout_seconds: float) -> Iterator[None]:
-        previous_seconds, self.timeout_seconds = self.timeout_seconds, timeout_seconds
-        self._cancel_check()
-        try:
-            yield
-        finally:
-            self.timeout_seconds = previous_seconds
-
     def batch_input(self) -> None:
-        """Let input wait for a batch while the process has many such streams."""
         if self._poller is None and self._error is None:
             self._stop_polling_reads()
             self._poller = get_batch_poller()
@@ -107,7 +129,6 @@ class SocketStream(asyncio.Transport):
             self._start_polling_reads()
 
     def read_into(self, destination: memoryview) -> int:
-        """Return how many bytes were read. Fewer than len(destination) means none is left."""
         self._check_open()
         if not self._is_readable:
             return 0
@@ -122,7 +143,6 @@ class SocketStream(asyncio.Transport):
         return byte_count
 
     async def wait_until_readable(self, expected_bytes: int) -> None:
-        """Wait for input, of which the peer is to send at least expected_bytes unprompted."""
         self._check_open()
         low_water = 1
         if expected_bytes > _MIN_EXPECTED_BYTES:
@@ -192,7 +212,7 @@ class SocketStream(asyncio.Transport):
             self._loop.add_writer(self._descriptor, self._send_output)
         elif self._is_polling_writes and not has_output:
             self._loop.remove_writer(self._descriptor)
-            _wake_waiter(self._write_waiter)
+            wake_waiter(self._write_waiter)
         self._is_polling_writes = has_output
 
     def _send_turn(self) -> None:
@@ -245,7 +265,7 @@ class SocketStream(asyncio.Transport):
             self._on_input()
         # With over 1,024 ready sockets, libuv reports each up to 48 times before any task runs.
         elif self._read_waiter is not None and not self._read_waiter.done():
-            _wake_waiter(self._read_waiter)
+            wake_waiter(self._read_waiter)
         else:  # Polling continues between consecutive waits, which saves two system calls each.
             self._stop_polling_reads()
 
@@ -266,8 +286,8 @@ class SocketStream(asyncio.Transport):
         self._output.clear()
         self._is_polling_writes = False
         self._cancel_check()
-        _wake_waiter(self._read_waiter)
-        _wake_waiter(self._write_waiter)
+        wake_waiter(self._read_waiter)
+        wake_waiter(self._write_waiter)
 
     def _create_waiter(self) -> asyncio.Future[None]:
         self._wait_count += 1
@@ -312,6 +332,6 @@ def _get_unacknowledged_size(descriptor: int) -> bytes | None:
         return None
 
 
-def _wake_waiter(waiter: asyncio.Future[None] | None) -> None:
+def wake_waiter(waiter: asyncio.Future[None] | None) -> None:
     if waiter is not None and not waiter.done():
         waiter.set_result(None)

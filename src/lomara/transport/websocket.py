@@ -18,11 +18,11 @@ POLICY_VIOLATION = 1008
 MESSAGE_TOO_BIG = 1009
 TRY_AGAIN_LATER = 1013
 # A peer that leaves this many bytes unread, twice over, loses its connection.
-MAX_OUTPUT_BYTES = 512 * 1024
+MAX_OUTPUT_BYTES = 3 * 2**20
 CLOSE_TIMEOUT_SECONDS = 1.0
 
 _MAX_REASON_BYTES = 123
-_READ_BYTES = 16 * 1024  # In one iteration of the event loop.
+_READ_BYTES = 160 * 1024  # In one iteration of the event loop.
 
 
 class _Scratch(threading.local):
@@ -82,15 +82,26 @@ class WebSocket:
         loop = asyncio.get_running_loop()
         self._next_read: asyncio.Handle | None = loop.call_soon(self._read_frames)
 
+    @property
+    def is_open(self) -> bool:
+        return self._listener is not None and self._protocol.state is protocol.OPEN
+
+    def send_binary(self, payloads: list[bytes]) -> None:
+        """Like send_text, for several binary messages."""
+        if self.is_open:
+            for payload in payloads:
+                self._protocol.send_binary(payload)
+            self._send_output()
+
     def send_text(self, payload: bytes) -> None:
         """Never blocks or raises. After a close, the payload is dropped."""
-        if self._protocol.state is protocol.OPEN:
+        if self.is_open:
             self._protocol.send_text(payload)
             self._send_output()
 
     def close(self, code: int, reason: str) -> None:
         """Send a close frame. Input is read until the peer's, since a reset could discard this."""
-        if self._protocol.state is protocol.OPEN:
+        if self.is_open:
             encoded_reason = reason.encode("ascii", "replace")[:_MAX_REASON_BYTES]
             self._protocol.send_close(code, encoded_reason.decode())
             self._send_output()
