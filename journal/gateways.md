@@ -42,6 +42,11 @@ missed a larger loss: a box that returns after a dropout asks about every unansw
 that its gateway still held. The leader now passes such a question to the holder, and workers repeat unanswered
 questions every 2 s, which made the list of askers unnecessary.
 
+At first no question could abandon a reserved update. The deterministic simulation then stalled a task in about one
+seed of 70: a gateway had lost its disk between the reservation and the commit, and each member kept its box from the
+task for 12 minutes, because a round below its minimum makes nothing stale. A reservation now names the holder, whose
+own question abandons the update. A gateway that restarts with only some members of a sum gives up the others.
+
 ## Port 443
 
 - Relaying sums through the coordinator's HTTPS port would put hundreds of MB/s on the leader's event loop.

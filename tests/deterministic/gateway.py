@@ -121,6 +121,9 @@ class Gateway(Worker):
         self._report(link.SpoolChanged(10**12))
 
     def _start_batches(self):
+        for _, socket in self._boxes.values():
+            if socket.peer._is_broken:  # The box's heartbeats no longer arrive.
+                socket.close()
         self._sums.forget_expired_leases()
         if self._link is not None:
             self._sums.review_updates()

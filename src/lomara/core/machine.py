@@ -140,7 +140,8 @@ def _apply_report(context: Context, worker: Worker, report: link.Report) -> None
             verdict = updates.commit_sum(context, report)
             context.orders[worker.info.name].append(verdict)
         case link.ReserveMembers():
-            context.orders[worker.info.name].append(reserve_members(state, report))
+            reply = reserve_members(context, worker.info.name, report)
+            context.orders[worker.info.name].append(reply)
         case link.BoxJoined():
             boxes.join_box(context, worker, report)
         case link.BoxLeft():

@@ -1,16 +1,19 @@
 """The agreement with a gateway on the members of a sum, before it sends the sum's bytes.
 
-Nothing that one box does abandons a reserved update. The members share a base version, so they
-become stale together. The commit of another sum with one of them still refuses this one.
+Nothing that one box does abandons a reserved update: only the loss of its gateway's copy does. The
+members share a base version, so they become stale together. The commit of another sum with one of
+them still refuses this one.
 """
 
-from lomara.core.leases import find_lease
+from lomara.core.context import Context
+from lomara.core.leases import find_lease, move_lease
 from lomara.core.state import ClusterState, Lease
 from lomara.protocol.link import MembersReserved, ReserveMembers
 
 
-def reserve_members(state: ClusterState, report: ReserveMembers) -> MembersReserved:
-    """Reserve every lease for the sum, or none of them."""
+def reserve_members(context: Context, worker_name: str, report: ReserveMembers) -> MembersReserved:
+    """Reserve every lease for the sum, or none of them. The worker becomes their upload_worker."""
+    state = context.state
     leases = {lease_id: find_lease(state, lease_id) for lease_id in report.leases}
     reservable = {
         lease_id: lease
@@ -20,6 +23,8 @@ def reserve_members(state: ClusterState, report: ReserveMembers) -> MembersReser
     if len(reservable) == len(leases):
         for lease in reservable.values():
             lease.sum_id = report.sum_id
+            if lease.upload_worker != worker_name:
+                move_lease(context, lease.id, worker_name)
     return MembersReserved(report.sum_id, [name for name in leases if name not in reservable])
 
 

@@ -173,9 +173,11 @@ def resolve_update(context: Context, worker_name: str, lease_id: str) -> None:
     """Abandon an open update and answer the worker, unless a gateway may still deliver it."""
     state = context.state
     lease = find_lease(state, lease_id)
-    if lease is not None and lease.decision == "open" and not lease.sum_id:
+    if lease is not None and lease.decision == "open":
         holder = lease.upload_worker
-        may_be_held = not lease.holding and holder != worker_name and is_gateway_worker(holder)
+        may_be_held = (
+            not lease.is_interruptible and holder != worker_name and is_gateway_worker(holder)
+        )
         if may_be_held and holder in state.workers:
             context.orders[holder].append(CheckHeldUpdate(lease_id))
         elif not may_be_held or state.time > lease.deadline + GATEWAY_RESTART_SECONDS:

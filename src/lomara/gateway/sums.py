@@ -131,11 +131,13 @@ class GatewaySumWriter(SumWriter):
         self.review_updates()
 
     def review_updates(self) -> None:
-        """Follow the rounds' deadlines, and give up the updates that no round accepts any more."""
+        """Follow the rounds' deadlines, and give up the updates that can be sent no more."""
         context = self._context
         now, tickets = context.link.get_cluster_time(), {}
         for lease_id, member in list(self._members.items()):
-            if self._rule.is_abandoned(member.ticket, now):
+            # A restart can find only some of the members of a sum that may have left.
+            is_complete = self._held_lease_ids.issuperset(self.groups.fixed.get(lease_id, ()))
+            if not is_complete or self._rule.is_abandoned(member.ticket, now):
                 self.withdraw_update(lease_id)
             else:
                 tickets[member.ticket.sum_key] = member.ticket
