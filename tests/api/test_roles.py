@@ -6,7 +6,7 @@ import pytest
 from api.cluster import BOX, MEMBER, OPERATOR, OTHER_MEMBER, SITE_ADMIN, create_spec, wait_until
 from lomara.coordinator.api.calls import Envelope
 from lomara.coordinator.api.routes import SERVED_ROUTES
-from lomara.protocol import routes
+from lomara.protocol import api, routes
 from lomara.protocol.bundles import compute_bundle_digest, pack_bundle
 from lomara.protocol.enrolment import decode_site_token
 from lomara.security.certificates import create_private_key, create_signing_request
@@ -244,6 +244,17 @@ async def test_listings_omit_other_tenants_and_sites(api_cluster):
         assert not any(name in reply.body for name in (b"xray", b"radiology", b"chest"))
     sites = (await api_cluster.call(routes.LIST_SITES, identity=SITE_ADMIN)).json["sites"]
     assert [(site["name"], site["online_box_count"]) for site in sites] == [("north", 1)]
+
+
+async def test_outlook_omits_the_tasks_of_other_tenants(api_cluster, monkeypatch):
+    for spec in (create_spec(), create_spec("ct"), create_spec("ecg", tenant="cardiology")):
+        await api_cluster.submit(spec)
+    share = api.ShareStatus(0, 0, None, 0, outlook=api.Outlook(1, 1, 0.5, "weight", ["ct+ecg"]))
+    controller = api_cluster.drivers[api_cluster.leader].controller
+    monkeypatch.setattr(controller, "explain_share", lambda _: share)
+    for identity, expected in ((MEMBER, ["ct"]), (OPERATOR, ["ct", "ecg"])):
+        reply = await api_cluster.call(routes.GET_TASK, identity=identity, task="xray")
+        assert reply.json["share"]["outlook"]["conflicting_tasks"] == expected
 
 
 async def test_action_from_a_web_page_is_refused(api_cluster):

@@ -3,7 +3,7 @@
 from collections import defaultdict
 from typing import Literal
 
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
 from lomara.coordinator.api.access import can_access_tenant
 from lomara.coordinator.api.calls import Action, Call, Change, Query
@@ -19,8 +19,22 @@ from lomara.protocol.errors import LomaraError
 from lomara.protocol.spec_encoding import convert_to_table
 
 
+def _explain_share(call: Call, name: str) -> api.ShareStatus:
+    """A member is not told the names of other tenants' tasks."""
+    share, tasks = call.controller.explain_share(name), call.state.tasks
+    if share.outlook is None or not share.outlook.conflicting_tasks:
+        return share
+    names = [
+        other
+        for job_name in share.outlook.conflicting_tasks
+        for other in job_name.split("+")
+        if other in tasks and can_access_tenant(call.identity, tasks[other].spec.tenant)
+    ]
+    return replace(share, outlook=replace(share.outlook, conflicting_tasks=names))
+
+
 def _summarize_task(call: Call, task: Task) -> api.TaskSummary:
-    spec, share = task.spec, call.controller.explain_share(task.spec.name)
+    spec, share = task.spec, _explain_share(call, task.spec.name)
     return api.TaskSummary(
         name=spec.name,
         tenant=spec.tenant,
