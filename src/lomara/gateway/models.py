@@ -40,17 +40,15 @@ class ModelCache:
         return await self._loads.run(ticket.model.id, lambda: self._load_model(ticket))
 
     async def delete_unused_files(self) -> None:
-        """A file's modification time tells the other workers until when it is needed."""
+        """A file's modification time tells the other workers that it is still needed."""
         now = time.time()
         self._use_times = {key: value for key, value in self._use_times.items() if value > now}
-        await self._threads.run(self._delete_unused_files, self._use_times.copy())
+        await self._threads.run(self._delete_unused_files, list(self._use_times))
 
-    def _delete_unused_files(self, use_times: dict[str, float]) -> None:
-        for model_id, use_time in use_times.items():
+    def _delete_unused_files(self, used_model_ids: list[str]) -> None:
+        for model_id in used_model_ids:
             with contextlib.suppress(FileNotFoundError):
-                path = self._files.store.get_path(model_id)
-                if path.stat().st_mtime < use_time:
-                    os.utime(path, (use_time, use_time))
+                os.utime(self._files.store.get_path(model_id))
         self._files.delete_old_files()
 
     async def _load_model(self, ticket: Ticket) -> memoryview:

@@ -11,7 +11,7 @@ from lomara.storage.blob_store import BLOB_DIRECTORY_NAME
 
 
 def _list_data_directories(node_directory: Path) -> list[Path]:
-    """An image holds the first. The others are caches and spools."""
+    """Return the data, which an image holds, the spool, and any cache."""
     gateway = GatewayDirectory(node_directory)
     if gateway.effective_policy_path.exists():
         held, spool = gateway.get_held_directory(0), gateway.get_spool_directory(0)
@@ -20,11 +20,14 @@ def _list_data_directories(node_directory: Path) -> list[Path]:
     return [config.data_directory, config.spool_directory]
 
 
+def _delete_directories(directories: list[Path]) -> None:
+    for directory in filter(Path.exists, directories):
+        shutil.rmtree(directory)
+
+
 def wipe_disk(node_directory: Path) -> None:
     """Delete a stopped node's data. Its configuration and credentials stay."""
-    for directory in _list_data_directories(node_directory):
-        if directory.exists():
-            shutil.rmtree(directory)
+    _delete_directories(_list_data_directories(node_directory))
 
 
 def copy_disk(node_directory: Path, image_directory: Path) -> None:
@@ -44,5 +47,6 @@ def copy_disk(node_directory: Path, image_directory: Path) -> None:
 
 def roll_back_disk(node_directory: Path, image_directory: Path) -> None:
     """Replace a stopped node's data with an image from copy_disk, which is consumed."""
-    wipe_disk(node_directory)
-    image_directory.rename(_list_data_directories(node_directory)[0])
+    data_directory, spool_directory, *_ = _list_data_directories(node_directory)
+    _delete_directories([data_directory, spool_directory])
+    image_directory.rename(data_directory)
