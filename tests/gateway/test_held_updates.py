@@ -40,6 +40,9 @@ async def test_updates_leave_as_one_sum_once_no_other_is_expected(
     gateway = start_gateway("one", worker_count=2)
     submit_task(client, "one")
     boxes = await start_leases(create_box, "one", 3)
+    (model_path,) = gateway.directory.glob("state/models/*")
+    modification_time = model_path.stat().st_mtime
+    await wait_for(lambda: model_path.stat().st_mtime > modification_time + 1)  # It is kept.
 
     uploads = [
         await box.upload(step, count)
@@ -64,6 +67,7 @@ async def test_restarted_gateway_sends_what_it_held_without_the_member_that_went
     await wait_for(lambda: gateway.count_held_updates() == 3)
     await wait_for(lambda: client.get_status().lease_count == 1)
     gateway.kill()
+    shutil.rmtree(gateway.directory / "state" / "models")
     first, second, _ = boxes
     await first.connect(first.connector.control_addresses[0], (first.grant.lease,))
     resent = await first.upload(1, address=first.welcome.bulk_address)

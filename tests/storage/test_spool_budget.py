@@ -32,6 +32,6 @@ async def test_spool_follows_the_disk_unless_an_operator_set_a_budget(
     if settings is not None:
         (directory / NODE_FILE_NAME).write_text(f'name = "node0"\n{settings}\n')
 
-    spool_bytes = Worker(load_node_config(directory), 0)._get_info().spool_bytes
+    spool_bytes = Worker(load_node_config(directory), 0).get_info().spool_bytes
 
     assert 0.9 * expected_bytes < WORKER_COUNT * spool_bytes <= expected_bytes

@@ -23,10 +23,11 @@ _DATA_SUFFIX = ".update"
 _MEMBERS_SUFFIX = ".members"
 
 
-class _UpdateRecord(msgspec.Struct):
+class UpdateRecord(msgspec.Struct):
     format_version: Literal[1]
     lease: str
     upload: Upload
+    model_header: bytes  # The model itself may be gone, and its ticket expired.
 
 
 class _MembersRecord(msgspec.Struct):
@@ -41,11 +42,10 @@ class HeldUpdates:
         directory.mkdir(parents=True, exist_ok=True)
         self._directory = directory
 
-    def save_update(self, lease_id: str, upload: Upload, slot: Slot) -> None:
-        self.delete_update(lease_id)
-        slot.save(self._get_path(lease_id, _DATA_SUFFIX))
-        record = msgspec.json.encode(_UpdateRecord(1, lease_id, upload))
-        self._get_path(lease_id, _RECORD_SUFFIX).write_bytes(record)
+    def save_update(self, record: UpdateRecord, slot: Slot) -> None:
+        self.delete_update(record.lease)
+        slot.save(self._get_path(record.lease, _DATA_SUFFIX))
+        self._get_path(record.lease, _RECORD_SUFFIX).write_bytes(msgspec.json.encode(record))
 
     def delete_update(self, lease_id: str) -> None:
         for suffix in (_RECORD_SUFFIX, _DATA_SUFFIX):
@@ -58,7 +58,7 @@ class HeldUpdates:
     def delete_members(self, sum_id: str) -> None:
         self._get_path(sum_id, _MEMBERS_SUFFIX).unlink(missing_ok=True)
 
-    def load(self) -> tuple[dict[str, tuple[Upload, Path]], list[list[str]]]:
+    def load(self) -> tuple[dict[str, tuple[UpdateRecord, Path]], list[list[str]]]:
         """Return the updates by lease ID, and the members of the sums that may have been sent.
 
         Every other file is deleted. So are all updates if a sum's members cannot be read.
@@ -67,9 +67,9 @@ class HeldUpdates:
         for path in self._directory.glob(f"*{_RECORD_SUFFIX}"):
             data_path = path.with_suffix(_DATA_SUFFIX)
             try:
-                record = msgspec.json.decode(path.read_bytes(), type=_UpdateRecord)
+                record = msgspec.json.decode(path.read_bytes(), type=UpdateRecord)
                 if data_path.stat().st_size >= record.upload.size:
-                    updates[record.lease] = (record.upload, data_path)
+                    updates[record.lease] = (record, data_path)
                     used_paths |= {path, data_path}
             except (OSError, msgspec.DecodeError) as error:
                 logger.warning("dropping the held update %s: %s", path.name, error)

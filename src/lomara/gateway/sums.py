@@ -14,7 +14,7 @@ from lomara.aggregator.sums import SumWriter, UnusableUpdatesError
 from lomara.aggregator.tickets import SumKey, Ticket
 from lomara.gateway.context import SUM_MEMORY_SHARE, GatewayContext
 from lomara.gateway.flush import GatewayFlushRule
-from lomara.gateway.held import HeldUpdates
+from lomara.gateway.held import HeldUpdates, UpdateRecord
 from lomara.gateway.privacy import SumGroups, compute_sum_id, pool_updates
 from lomara.protocol import link
 from lomara.protocol.box import Receipt, Rejection
@@ -114,7 +114,9 @@ class GatewaySumWriter(SumWriter):
             ticket.text, slot.size, digest, update.sample_count, update.scalars, update.affinity
         )
         try:
-            await self._threads.run(self._held.save_update, lease_id, upload, slot)
+            await self._threads.run(
+                self._held.save_update, UpdateRecord(1, lease_id, upload, layout.header), slot
+            )
         except OSError as error:
             logger.warning("cannot save an update, which a restart would lose: %s", error)
         await self._has_deadlines.wait()

@@ -19,6 +19,7 @@ from lomara.protocol.addresses import format_address
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.gateway_api import GatewaySettings
 from lomara.protocol.gateways import MAX_HOLD_SECONDS, format_gateway_address
+from lomara.protocol.tensors.layout import parse_header
 from lomara.runtime.files import write_file_atomically
 from lomara.runtime.process import run_process
 from lomara.runtime.toml import load_toml
@@ -109,10 +110,11 @@ class GatewayWorker(IngestWorker[GatewayContext, GatewaySumWriter]):
         updates, groups = await asyncio.to_thread(self._held.load)
         for lease_ids in groups:
             self._sums.groups.fix_members(lease_ids)
-        for lease_id, (upload, path) in updates.items():
+        for lease_id, (record, path) in updates.items():
+            upload = record.upload
             try:
                 ticket = context.decode_ticket(upload.ticket)
-                layout = await context.load_layout(ticket)
+                layout = parse_header(record.model_header)
                 slot = self._spool.adopt_file(path, upload.size)
             except (LomaraError, OSError) as error:
                 logger.warning("dropping the held update of %s: %s", lease_id, error)

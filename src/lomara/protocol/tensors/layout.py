@@ -92,7 +92,7 @@ def parse_layout(buffer: Buffer) -> Layout:
             "too_large",
             f"the safetensors header has {header_size} bytes; the limit is {MAX_HEADER_BYTES}",
         )
-    layout = _parse_header(bytes(buffer[:header_size]))
+    layout = parse_header(bytes(buffer[:header_size]))
     if layout.size != len(buffer):
         raise _create_format_error(
             f"it has {len(buffer)} bytes but its header describes {layout.size}"
@@ -105,7 +105,7 @@ def _create_format_error(reason: str) -> LomaraError:
 
 
 @lru_cache(maxsize=LAYOUT_CACHE_SIZE)
-def _parse_header(header: bytes) -> Layout:
+def parse_header(header: bytes) -> Layout:
     try:
         fields = msgspec.json.decode(header[_PREFIX_BYTES:], type=dict[str, msgspec.Raw])
         metadata = msgspec.json.decode(
@@ -175,7 +175,7 @@ def create_layout(
         offset = end
     text = msgspec.json.encode(fields)
     text += b" " * (-len(text) % 8)
-    return _parse_header(len(text).to_bytes(_PREFIX_BYTES, "little") + text)
+    return parse_header(len(text).to_bytes(_PREFIX_BYTES, "little") + text)
 
 
 def get_tensor_type(name: str, array: Array) -> TensorType:
