@@ -58,10 +58,14 @@ def simulate(workload, hold_text):
     gc.disable()
     hold_seconds = None if hold_text == "none" else float(hold_text)
     simulator = Simulator(workload, gateway_hold_seconds=hold_seconds)
-    totals = []
+    totals, reserved_gb = [], Counter()
     for time in range(0, int(workload.duration_seconds), PEAK_WINDOW_SECONDS):
         simulator.run_until(time)
         totals.append(simulator.get_central_bytes())
+        for worker in simulator.controller.state.workers.values():
+            site = worker.info.site
+            reserved_gb[site] = max(reserved_gb[site], worker.reserved_bytes / 1e9)
+    central_gb, site_gb = reserved_gb.pop(""), sorted(reserved_gb.values()) or [0.0]
     events = simulator.run()
     report = create_report(events, include_bound=False)
     peaks = np.diff(totals, axis=0).max(axis=0) / 1e6 / PEAK_WINDOW_SECONDS
@@ -78,6 +82,9 @@ def simulate(workload, hold_text):
         "egress_mb_per_second": report.central_egress_mb_per_second,
         "egress_ratio": report.box_upload_mb_per_second / report.central_egress_mb_per_second,
         "peak_egress_mb_per_second": peaks[1],
+        "reserved_gb_centre": central_gb,
+        "reserved_gb_largest_site": site_gb[-1],
+        "reserved_gb_median_site": site_gb[len(site_gb) // 2],
         "ack_p50_seconds": report.ack_latency_seconds.p50,
         "ack_p99_seconds": report.ack_latency_seconds.p99,
     } | measure_history(events)
@@ -89,10 +96,13 @@ def main():
     parser.add_argument("workload")
     parser.add_argument("holds", nargs="+", help="hold_seconds, or `none` for no gateways")
     parser.add_argument("--fleet-scale", type=float, default=1.0)
+    parser.add_argument("--duration-seconds", type=float)
     parser.add_argument("--fail-at", type=float, help="kill the largest site's gateway for good")
     parser.add_argument("--processes", type=int, default=4)
     arguments = parser.parse_args()
     workload = load_workload(arguments.workload, Scale(arguments.fleet_scale))
+    if arguments.duration_seconds is not None:
+        workload = replace(workload, duration_seconds=arguments.duration_seconds)
     if arguments.fail_at is not None:
         fault = WorkloadEvent(arguments.fail_at, "kill", "gateway")
         workload = replace(workload, events=(*workload.events, fault))
