@@ -10,7 +10,13 @@ from statistics import median
 import numpy as np
 import xxhash
 
-from lomara.aggregation import Term, accumulate_terms, get_sum_layout, merge_round, validate_update
+from lomara.aggregation import (
+    Term,
+    accumulate_terms,
+    aggregate_round,
+    get_sum_layout,
+    validate_update,
+)
 from lomara.cli.output import print_table
 from lomara.protocol.tasks import Encoding, OptimizerSpec
 from lomara.protocol.tensors import allocate_buffer, encode_update, parse_layout, serialize_tensors
@@ -62,8 +68,8 @@ def measure_case(megabytes: int, tensor_count: int, encoding: Encoding) -> dict[
     def reuse_output(size: int) -> memoryview:
         return outputs.get(size) or outputs.setdefault(size, allocate_buffer(size))
 
-    def merge(optimizer: OptimizerSpec) -> None:
-        merge_round(model, total, len(updates), optimizer, state, allocate=reuse_output)
+    def run_optimizer(optimizer: OptimizerSpec) -> None:
+        aggregate_round(model, total, len(updates), optimizer, state, allocate=reuse_output)
 
     costs = {
         "xxh3": measure_cost(lambda: [xxhash.xxh3_128(data) for data in updates], byte_count),
@@ -72,10 +78,10 @@ def measure_case(megabytes: int, tensor_count: int, encoding: Encoding) -> dict[
         ),
         "add_1": measure_cost(lambda: add_updates(1), byte_count),
         f"add_{BATCH_SIZE}": measure_cost(lambda: add_updates(BATCH_SIZE), byte_count),
-        "fedavg": measure_cost(lambda: merge(OptimizerSpec()), len(model)),
+        "fedavg": measure_cost(lambda: run_optimizer(OptimizerSpec()), len(model)),
     }
-    state = merge_round(model, total, len(updates), OptimizerSpec("fedadam")).optimizer_state
-    costs["fedadam"] = measure_cost(lambda: merge(OptimizerSpec("fedadam")), len(model))
+    state = aggregate_round(model, total, len(updates), OptimizerSpec("fedadam")).optimizer_state
+    costs["fedadam"] = measure_cost(lambda: run_optimizer(OptimizerSpec("fedadam")), len(model))
     return {"mb": megabytes, "tensors": tensor_count, "encoding": encoding, **costs}
 
 

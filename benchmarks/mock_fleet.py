@@ -51,7 +51,7 @@ class MockWorker(worker.VirtualWorker):
     def get_credits(self):
         return None
 
-    def get_merging_round_ids(self):
+    def get_aggregating_round_ids(self):
         return ()
 
     def on_order(self, order):
@@ -68,8 +68,8 @@ class MockWorker(worker.VirtualWorker):
                 fleet.boxes.revoke_lease(order.lease)
             case link.CompactSums():
                 self.compact_sums(order)
-            case link.MergeRound():
-                self.merge_round(order)
+            case link.AggregateRound():
+                self.aggregate_round(order)
             case link.ComposeJob():
                 self.compose_job(order, sum(model.size for model in order.models[:1]))
             case link.CopyBlob():

@@ -3,7 +3,8 @@
     OPENBLAS_NUM_THREADS=1 python benchmarks/privacy.py
 
 Softmax regression in synchronous rounds, in one process. Encoding, clipping, validation, summing,
-noise, the merge and the accountant are the production code. The noise has no seed, so runs differ.
+noise, the aggregation and the accountant are the production code. The noise has no seed, so runs
+differ.
 """
 
 from concurrent.futures import ProcessPoolExecutor
@@ -14,7 +15,13 @@ from scipy.special import softmax
 from sklearn.datasets import load_digits
 from sklearn.model_selection import train_test_split
 
-from lomara.aggregation import Term, accumulate_terms, get_sum_layout, merge_round, validate_update
+from lomara.aggregation import (
+    Term,
+    accumulate_terms,
+    aggregate_round,
+    get_sum_layout,
+    validate_update,
+)
 from lomara.aggregator.noise import add_gaussian_noise
 from lomara.coordinator.api.accountant import plan_budget
 from lomara.protocol.tasks import PrivacySpec
@@ -64,7 +71,7 @@ def measure_accuracy(box_count: int, epsilon: float | None, seed: int) -> float:
             terms.append(Term(update, 1.0))
         total = allocate_buffer(get_sum_layout(layout).size)
         accumulate_terms(total, layout, terms)
-        model = merge_round(model, total, box_count, add_noise=add_noise).model
+        model = aggregate_round(model, total, box_count, add_noise=add_noise).model
     predictions = (test_inputs @ view_tensors(model)["weight"]).argmax(axis=1)
     return float((predictions == test_labels).mean())
 

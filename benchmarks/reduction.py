@@ -39,13 +39,13 @@ from lomara.storage.peers import BlobPeers
 from lomara.transport.server import BulkServer
 
 PORT = 7000
-MERGER_COUNT = 2  # The first nodes. They make no sums.
+REDUCER_COUNT = 2  # The first nodes. They make no sums.
 FAULT_DELAY_SECONDS = 0.5
 FAULTS = {
     "none": "",
     "pause": "a holder stops",
     "cut": "two holders lose each other",
-    "merger": "a second merger starts the same round",
+    "reducer": "a second reducer starts the same round",
 }
 
 
@@ -54,9 +54,9 @@ def get_host(index: int) -> str:
 
 
 async def run_worker(directory: Path, index: int, options: argparse.Namespace) -> None:
-    """Print a line when ready, and one after each command on stdin: `hint` or `total`."""
+    """Print a line when ready, and one after each command on stdin: `preaggregate` or `total`."""
     config = load_node_config(directory)
-    node_count = options.holders + MERGER_COUNT
+    node_count = options.holders + REDUCER_COUNT
     names = [f"node{index}" for index in range(node_count)]
     ones = serialize_tensors({"x": np.ones(int(options.model_mb * 1e6 / 4), np.float32)})
 
@@ -85,7 +85,7 @@ async def run_worker(directory: Path, index: int, options: argparse.Namespace) -
     # Each holder has three sums, whose second copies are on the next three nodes.
     copies = [
         [names[holder], names[(holder + step) % node_count]]
-        for holder in range(MERGER_COUNT, node_count)
+        for holder in range(REDUCER_COUNT, node_count)
         for step in (1, 2, 3)
     ]
     sums = [
@@ -101,8 +101,8 @@ async def run_worker(directory: Path, index: int, options: argparse.Namespace) -
     print("ready", flush=True)
     while command := (await asyncio.to_thread(sys.stdin.readline)).strip():
         start_time = time.monotonic()
-        if command == "hint":
-            await reducer.send_hints(inputs)
+        if command == "preaggregate":
+            await reducer.preaggregate_sums(inputs)
         elif command == "total":
             total = view_tensors(await reducer.compute_total(inputs))["x"]
             assert (total == sum(item.scale for item in sums)).all()
@@ -136,7 +136,7 @@ def create_network(node_count: int, options: argparse.Namespace) -> Iterator[lis
 
 
 def measure_total(directory: Path, options: argparse.Namespace) -> float:
-    node_count = options.holders + MERGER_COUNT
+    node_count = options.holders + REDUCER_COUNT
     hosts = [get_host(index) for index in range(node_count)]
     cluster = create_cluster(directory, plan_nodes(1, hosts=hosts))
     with create_network(node_count, options) as namespaces, contextlib.ExitStack() as stack:
@@ -154,7 +154,10 @@ def measure_total(directory: Path, options: argparse.Namespace) -> float:
             stack.callback(worker.kill)
         for worker in workers:
             worker.stdout.readline()
-        for worker, line in [(workers[0], b"hint\n"), *((item, b"load\n") for item in workers)]:
+        for worker, line in [
+            (workers[0], b"preaggregate\n"),
+            *((item, b"load\n") for item in workers),
+        ]:
             worker.stdin.write(line)
             worker.stdout.readline()
         workers[0].stdin.write(b"total\n")
@@ -164,7 +167,7 @@ def measure_total(directory: Path, options: argparse.Namespace) -> float:
         elif options.fault == "cut":
             unused_address = "lladdr 02:00:00:00:00:01 nud permanent"
             run_in(namespaces[-1], f"ip neighbour replace {hosts[-2]} {unused_address} dev eth0")
-        elif options.fault == "merger":
+        elif options.fault == "reducer":
             workers[1].stdin.write(b"total\n")
             stack.callback(workers[1].kill)  # Before the holders, whose exit it would log.
         return float(workers[0].stdout.readline())

@@ -49,7 +49,7 @@ async def test_late_event_loop_queues_transfers_and_admits_work_in_progress_firs
     time.sleep(load.TICK_SECONDS + 2 * load.MAX_ITERATION_SECONDS)
     assert monitor.is_congested
 
-    await asyncio.gather(*map(start_step, ["download", "upload", "turn"] * 50))
+    await asyncio.gather(*map(start_step, ["download", "upload", "quantum"] * 50))
     runner.cancel()
 
-    assert admitted == ["turn"] * 50 + ["upload"] * 50 + ["download"] * 50
+    assert admitted == ["quantum"] * 50 + ["upload"] * 50 + ["download"] * 50

@@ -31,7 +31,7 @@ from lomara.transport.messages import AddSums, GetRange
 from lomara.transport.node_client import NodeTransferClient
 from lomara.transport.server import BulkServer, send_pending_frames
 
-NODES = "mabcd"  # The merger is on the first.
+NODES = "mabcd"  # The reducer is on the first.
 SHAPES = {"wide": (70_001, np.float64), "narrow": (400_003, np.float32), "count": (3, np.int32)}
 
 
@@ -129,7 +129,7 @@ async def cluster(request, monkeypatch):
     cluster.threads.close()
 
 
-def test_each_sum_goes_to_the_merger_or_its_first_live_holder():
+def test_each_sum_goes_to_the_reducer_or_its_first_live_holder():
     holders = ["ab", "ba", "am", "xb", "xy"]
     sums = [SumInput(Blob(nodes, "", 1, list(nodes)), 0, 0, 1.0, []) for nodes in holders]
     workers = [WorkerInfo(f"{node}/0", node, "", "", "", 0) for node in "abm"]
@@ -140,11 +140,11 @@ def test_each_sum_goes_to_the_merger_or_its_first_live_holder():
     assert ids == {"a/0": ["ab"], "b/0": ["ba", "xb"], "m/0": ["am", "xy"]}
 
 
-@pytest.mark.parametrize("merger_holders", [[], ["ma"]])
-async def test_hints_leave_no_sum_to_load_at_the_seal(cluster, merger_holders):
-    await cluster.reducer.send_hints(cluster.add_sums(["ab", "bc", "ab", "ac", "ad"]))
-    inputs = cluster.add_sums(["cd", "da", "ab", *merger_holders])
-    await cluster.reducer.send_hints(inputs)
+@pytest.mark.parametrize("reducer_holders", [[], ["ma"]])
+async def test_preaggregation_leaves_no_sum_to_load_at_the_seal(cluster, reducer_holders):
+    await cluster.reducer.preaggregate_sums(cluster.add_sums(["ab", "bc", "ab", "ac", "ad"]))
+    inputs = cluster.add_sums(["cd", "da", "ab", *reducer_holders])
+    await cluster.reducer.preaggregate_sums(inputs)
     assert cluster.get_sum_loads("a") == {"0", "2", "3", "4", "7"}
     cluster.load_counts.clear()
 
@@ -155,7 +155,7 @@ async def test_hints_leave_no_sum_to_load_at_the_seal(cluster, merger_holders):
 
 async def test_other_holders_replace_a_dead_worker(cluster):
     inputs = cluster.add_sums(["ab", "ac", "ad", "bc", "cd"])
-    await cluster.reducer.send_hints(inputs)
+    await cluster.reducer.preaggregate_sums(inputs)
     await cluster.servers["a"].close()
 
     await cluster.check_total(inputs)
@@ -165,7 +165,7 @@ async def test_other_holders_replace_a_dead_worker(cluster):
 
 async def test_a_returned_worker_takes_its_sums_back_without_doubling_them(cluster):
     absent = cluster.workers.pop(1)
-    await cluster.reducer.send_hints(cluster.add_sums(["ab", "ac", "bc", "cd"]))
+    await cluster.reducer.preaggregate_sums(cluster.add_sums(["ab", "ac", "bc", "cd"]))
     cluster.workers.append(absent)
 
     await cluster.check_total(cluster.add_sums(["ba"]))
@@ -174,7 +174,7 @@ async def test_a_returned_worker_takes_its_sums_back_without_doubling_them(clust
 
 
 @pytest.mark.parametrize(("failure_count", "expected_loads"), [(1, 0), (1000, 4)])
-async def test_a_failed_range_is_retried_before_the_merger_loads_every_sum(
+async def test_a_failed_range_is_retried_before_the_reducer_loads_every_sum(
     cluster, failure_count, expected_loads
 ):
     cluster.range_failure_counts["b"] = failure_count
@@ -184,15 +184,15 @@ async def test_a_failed_range_is_retried_before_the_merger_loads_every_sum(
     assert len(cluster.get_sum_loads("m")) == expected_loads
 
 
-@pytest.mark.parametrize("has_hints", [False, True])
+@pytest.mark.parametrize("is_preaggregated", [False, True])
 async def test_a_worker_with_blocked_threads_does_not_block_the_total(
-    cluster, monkeypatch, has_hints
+    cluster, monkeypatch, is_preaggregated
 ):
     monkeypatch.setattr(peers, "MIN_TRANSFER_TIMEOUT_SECONDS", 0.5)
     monkeypatch.setattr(peers, "MIN_BYTES_PER_SECOND", 1e9)
     inputs = cluster.add_sums(["ab", "bc", "cd", "da"])
-    if has_hints:
-        await cluster.reducer.send_hints(inputs)
+    if is_preaggregated:
+        await cluster.reducer.preaggregate_sums(inputs)
     is_unblocked = asyncio.Event()  # As a stalled disk would, while the event loop still runs.
 
     async def run_blocked(*arguments, **options):
@@ -213,7 +213,7 @@ async def test_a_reducer_reads_few_sources_at_a_time(cluster, monkeypatch):
     monkeypatch.setattr(subtotals, "MAX_CONCURRENT_SOURCE_COUNT", 2)
     store = SubtotalStore(cluster.contexts["m"], "m")
     inputs = cluster.add_sums(["ab", "bc", "cd", "da"])
-    await cluster.reducer.send_hints(inputs)
+    await cluster.reducer.preaggregate_sums(inputs)
     keys = {
         node: subtotals.compute_subtotal_key(request.inputs.sums)
         for node, request in cluster.requests
@@ -299,19 +299,19 @@ async def test_other_holders_replace_a_worker_that_dies_among_the_ranges(cluster
     assert "1" in cluster.get_sum_loads("c") - cluster.get_sum_loads("m")
 
 
-async def test_hints_of_a_job_that_is_never_merged_here_expire(cluster, monkeypatch):
-    monkeypatch.setattr(reduction, "HINT_LIFETIME_SECONDS", 0.0)
+async def test_subtotal_keys_of_a_job_that_is_never_aggregated_here_expire(cluster, monkeypatch):
+    monkeypatch.setattr(reduction, "KEY_LIFETIME_SECONDS", 0.0)
     inputs = cluster.add_sums(["ab"])
 
     for index in range(10):
-        await cluster.reducer.send_hints(replace(inputs, job=f"job{index}"))
+        await cluster.reducer.preaggregate_sums(replace(inputs, job=f"job{index}"))
 
-    assert list(cluster.reducer._hints) == ["job9"]
+    assert list(cluster.reducer._job_keys) == ["job9"]
 
 
-async def test_a_second_merger_replaces_no_subtotal(cluster):
+async def test_a_second_reducer_replaces_no_subtotal(cluster):
     inputs = cluster.add_sums(["ab", "am", "ba", "bm", "cd", "ca", "db"])
-    await cluster.reducer.send_hints(inputs)
+    await cluster.reducer.preaggregate_sums(inputs)
     cluster.load_counts.clear()
     second_reducer = RoundReducer(cluster.contexts["a"], cluster.stores["a"])
 
@@ -329,7 +329,7 @@ async def test_a_lost_sum_fails_the_total(cluster):
 
 
 async def test_a_subtotal_is_freed_with_its_sums(cluster):
-    await cluster.reducer.send_hints(cluster.add_sums(["ma", "mb"]))
+    await cluster.reducer.preaggregate_sums(cluster.add_sums(["ma", "mb"]))
     buffers = cluster.contexts["m"].buffers
     cluster.stores["m"].drop_subtotals(["other"])
     assert buffers.used_bytes > 0

@@ -264,7 +264,7 @@ class ApiCluster:
         members = [self.store_blob(model) for _ in job.tasks] if len(job.tasks) > 1 else []
         model_blob, manifest_blob = self.store_blob(model), self.store_blob(manifest)
         self.report(
-            link.RoundMerged(job.name, sealed.id, model_blob, 1.0, members, manifest_blob, None)
+            link.RoundAggregated(job.name, sealed.id, model_blob, 1.0, members, manifest_blob, None)
         )
 
     async def wait_for_replicas(self):

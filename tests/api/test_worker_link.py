@@ -27,7 +27,7 @@ class LinkedWorker:
     def get_credits(self):
         return None
 
-    def get_merging_round_ids(self):
+    def get_aggregating_round_ids(self):
         return ()
 
     def on_order(self, order):

@@ -39,7 +39,7 @@ def set_capacity(scenario, box, **fields):
     box.capacity = replace(box.capacity, **fields)
 
 
-def test_change_during_a_merge_leaves_the_sealed_round_alone(scenario):
+def test_change_during_an_aggregation_leaves_the_sealed_round_alone(scenario):
     scenario.submit()
     scenario.upload(scenario.grant("a"))
     scenario.advance(60)
@@ -49,7 +49,7 @@ def test_change_during_a_merge_leaves_the_sealed_round_alone(scenario):
     earlier = scenario.grant("b")
     assert scenario.get_job().spec.min_updates == 1
 
-    scenario.report(scenario.create_merge_report())
+    scenario.report(scenario.create_aggregation_report())
     writer = GrantWriter(scenario.state)
     assert scenario.get_job().spec.min_updates == 2
     assert get_terms(scenario, writer, earlier).configs == [{}]
@@ -136,14 +136,14 @@ def submit_private_task(scenario, **keys):
 
 
 def publish_with_noise(scenario):
-    scenario.report(replace(scenario.create_merge_report(), has_noise=True))
+    scenario.report(replace(scenario.create_aggregation_report(), has_noise=True))
 
 
 def test_noise_covers_a_box_with_two_updates_in_a_version(scenario):
     submit_private_task(scenario)
     scenario.store_sum(scenario.grant("a"), sample_count=1)
     scenario.advance(60)
-    for _ in range(2):  # On version 0 while version 1 is merged, and then on version 1.
+    for _ in range(2):  # On version 0 while version 1 is aggregated, and then on version 1.
         lease = scenario.grant("b")
         scenario.report(link.BoxSent(link.Release(lease, "uploaded")))
         scenario.store_sum(lease, sample_count=1)
@@ -156,12 +156,14 @@ def test_noise_covers_a_box_with_two_updates_in_a_version(scenario):
     assert deviation == pytest.approx(5.0 * 2.0 * (1 + 2**-0.5))
 
 
-def test_only_the_first_merge_with_noise_is_published(scenario):
+def test_only_the_first_aggregation_with_noise_is_published(scenario):
     submit_private_task(scenario)
     scenario.upload(scenario.grant("a"))
     scenario.advance(60)
-    exact = scenario.create_merge_report()
-    first, second = (replace(scenario.create_merge_report(), has_noise=True) for _ in range(2))
+    exact = scenario.create_aggregation_report()
+    first, second = (
+        replace(scenario.create_aggregation_report(), has_noise=True) for _ in range(2)
+    )
     for report in (exact, first, second):
         scenario.report(report)
 
@@ -171,7 +173,7 @@ def test_only_the_first_merge_with_noise_is_published(scenario):
     assert scenario.state.blobs.keys().isdisjoint([exact.model.id, second.model.id])
 
 
-def test_restore_spends_the_budget_and_merges_no_sum_again(scenario):
+def test_restore_spends_the_budget_and_aggregates_no_sum_again(scenario):
     submit_private_task(scenario)
     sealed = scenario.grant("a")
     scenario.upload(sealed)

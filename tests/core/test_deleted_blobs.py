@@ -22,11 +22,11 @@ def create_compaction_report(scenario):
     return link.SumsCompacted(scenario.get_job().open_round.id, 2, scenario.create_blob())
 
 
-def create_merge_report(scenario):
+def create_aggregation_report(scenario):
     scenario.submit()
     scenario.upload(scenario.grant("a"))
     scenario.advance(60)
-    return scenario.create_merge_report()
+    return scenario.create_aggregation_report()
 
 
 def create_composition_report(scenario):
@@ -38,7 +38,12 @@ def create_composition_report(scenario):
 
 @pytest.mark.parametrize(
     "create_report",
-    [create_sum_report, create_compaction_report, create_merge_report, create_composition_report],
+    [
+        create_sum_report,
+        create_compaction_report,
+        create_aggregation_report,
+        create_composition_report,
+    ],
 )
 def test_refused_report_stays_refused_with_a_lower_copy_count(create_report):
     scenario = Scenario()

@@ -43,12 +43,12 @@ def test_sum_for_another_model_or_task_leaves_the_lease_open(scenario, model_id,
     assert store_sum(link.SumOrigin(job.model_id, job.task_ids)).acknowledged == [update.lease]
 
 
-def test_merge_of_a_lost_history_is_not_published(scenario):
+def test_aggregation_of_a_lost_history_is_not_published(scenario):
     scenario.submit()
     lease = scenario.grant("a")
     scenario.upload(lease)
     scenario.advance(60)
-    report = scenario.create_merge_report()
+    report = scenario.create_aggregation_report()
     restore(scenario)
 
     scenario.report(report)

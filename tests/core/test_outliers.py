@@ -37,7 +37,7 @@ class OutlierScenario(Scenario):
             self.upload_norms(leases[start:][:batch_size], norms[start:][:batch_size])
         self.advance(60)
         entries = self.get_job().sealed_round.entries
-        self.report(self.create_merge_report())
+        self.report(self.create_aggregation_report())
         return sorted(leases.index(entry.lease) for entry in entries if entry.is_outlier)
 
 

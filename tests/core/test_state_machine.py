@@ -13,10 +13,10 @@ from lomara.core.leases import get_answer
 from lomara.core.machine import apply_command
 from lomara.core.observer import StateObserver
 from lomara.core.state import ClusterState
+from lomara.leadership.aggregation import AggregationDispatcher
 from lomara.leadership.credits import CreditLedger
 from lomara.leadership.formats import decode_snapshot, encode_snapshot
 from lomara.leadership.grants import GrantWriter
-from lomara.leadership.merging import MergeDispatcher
 from lomara.protocol import link
 from lomara.protocol.box import Capacity, Evaluation, Hello, Receipt, Release, Resolve
 from lomara.protocol.errors import LomaraError
@@ -85,17 +85,19 @@ class Scenario:
         job = self.get_job(task)
         self.report(link.JobComposed(job.name, job.open_round.id, self.create_blob()))
 
-    def create_merge_report(self, task="task"):
+    def create_aggregation_report(self, task="task"):
         job = self.get_job(task)
         members = [self.create_blob() for _ in job.tasks] if len(job.tasks) > 1 else []
         model, manifest = self.create_blob(), self.create_blob()
-        return link.RoundMerged(job.name, job.sealed_round.id, model, 1.0, members, manifest, None)
+        return link.RoundAggregated(
+            job.name, job.sealed_round.id, model, 1.0, members, manifest, None
+        )
 
     def publish(self, task="task"):
         """Close the open round, publish it and return its manifest's lease IDs."""
         self.advance(60)
         entries = self.get_job(task).sealed_round.entries
-        self.report(self.create_merge_report(task))
+        self.report(self.create_aggregation_report(task))
         return [entry.lease for entry in entries]
 
 
@@ -187,11 +189,11 @@ def test_update_past_max_staleness_is_rejected_as_stale(scenario):
     assert scenario.upload(late).rejected[0].code == "stale"
 
 
-def test_only_one_merge_result_publishes(scenario):
+def test_only_one_aggregation_result_publishes(scenario):
     scenario.submit()
     scenario.upload(scenario.grant("a"))
     scenario.advance(60)
-    first, second = scenario.create_merge_report(), scenario.create_merge_report()
+    first, second = scenario.create_aggregation_report(), scenario.create_aggregation_report()
     for report in (first, second, first):
         scenario.report(report)
     assert [v.digest for v in scenario.state.tasks["task"].versions[1:]] == [first.model.digest]
@@ -320,7 +322,7 @@ def test_split_gives_each_member_every_merged_update_once(scenario):
     scenario.advance(60)
     scenario.upload(waiting)
     scenario.apply(commands.SplitJob([["x"], ["y"]]))
-    scenario.report(scenario.create_merge_report("x"))
+    scenario.report(scenario.create_aggregation_report("x"))
     scenario.upload(running)
 
     assert list(scenario.state.jobs) == ["x", "y"]
@@ -341,18 +343,18 @@ def test_cancelled_member_leaves_the_others_their_leases(scenario):
     assert scenario.publish("x") == [lease]
 
 
-def test_composition_and_first_merge_are_distinct_orders(scenario):
+def test_composition_and_first_aggregation_are_distinct_orders(scenario):
     for name in ("x", "y"):
         scenario.submit(name, **FAMILY)
     orders = defaultdict(list)
-    dispatcher = MergeDispatcher(scenario.state, orders, CreditLedger(scenario.state))
+    dispatcher = AggregationDispatcher(scenario.state, orders, CreditLedger(scenario.state))
     dispatcher.plan(scenario.state.workers, {WORKER})
     scenario.compose("x")
     scenario.upload(scenario.grant("a", "x"))
     scenario.advance(60)
     scenario.state.time_scale = 100  # No order has timed out in real time.
     dispatcher.plan(scenario.state.workers, {WORKER})
-    assert [type(order) for order in orders[WORKER]] == [link.ComposeJob, link.MergeRound]
+    assert [type(order) for order in orders[WORKER]] == [link.ComposeJob, link.AggregateRound]
 
 
 def test_late_member_trains_apart(scenario):

@@ -23,7 +23,7 @@ from deterministic.worker import Worker
 from lomara.coordinator import term
 from lomara.coordinator.driver import Driver
 from lomara.core.commands import ChangeSlices, ChangeTask, SetWeight, SplitJob, SubmitTask
-from lomara.leadership import merging, scheduler_guard
+from lomara.leadership import aggregation, scheduler_guard
 from lomara.leadership.repair import find_under_replicated
 from lomara.protocol.box import Capacity
 from lomara.protocol.errors import LomaraError
@@ -266,7 +266,7 @@ def run_seed(seed: int, has_room: bool = False, cluster_class: type = Cluster) -
     cluster = cluster_class(seed, has_room)
     # Rounds of six boxes would never reach the production threshold for compaction.
     with (
-        mock.patch.object(merging, "MAX_COMPACTION_SUM_COUNT", 2),
+        mock.patch.object(aggregation, "MAX_COMPACTION_SUM_COUNT", 2),
         # Real CPU time would make a run depend on the machine.
         mock.patch.object(term, "time", VIRTUAL_TIME_MODULE),
         mock.patch.multiple(term, BATCH_CPU_SECONDS=math.inf, PLAN_STEP_SECONDS=math.inf),

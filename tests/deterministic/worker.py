@@ -153,8 +153,8 @@ class Worker:
             case link.SumVerdict():
                 for answer in self._committer.apply_verdict(order, self._time):
                     self._uploaders.pop(answer.lease).record_answer(answer)
-            case link.CompactSums() | link.MergeRound() | link.ComposeJob():
-                self._start_task(self._merge(order))
+            case link.CompactSums() | link.AggregateRound() | link.ComposeJob():
+                self._start_task(self._run_round_order(order))
             case link.CopyBlob(blob):
                 if (contents := self._fetch(blob)) is not None:
                     self.machine.disk[blob.id] = contents
@@ -202,7 +202,7 @@ class Worker:
             self._committer.record_stored(batch, report)
             self._report(report)
 
-    async def _merge(self, order):
+    async def _run_round_order(self, order):
         if isinstance(order, link.ComposeJob):
             self._report(link.JobComposed(order.job, order.round_id, await self._store({})))
             return
@@ -219,5 +219,7 @@ class Worker:
         members = inputs.members if len(inputs.members) > 1 else []
         models = [await self._store(dict(total)) for _ in members]
         manifest, state = await self._store(order.manifest), await self._store({})
-        report = link.RoundMerged(inputs.job, inputs.round_id, blob, 1.0, models, manifest, state)
+        report = link.RoundAggregated(
+            inputs.job, inputs.round_id, blob, 1.0, models, manifest, state
+        )
         self._report(report)

@@ -113,7 +113,7 @@ class Fuzzer:
             if self.random.random() < 0.8:
                 self.report(link.BoxSent(Release(lease.id, "uploaded", None, 1.0, 5.0, 1.0)))
 
-    def finish_merges(self):
+    def finish_aggregations(self):
         for job in list(self.leader.state.jobs.values()):
             if job.model_id is None:
                 self.report(link.JobComposed(job.name, job.open_round.id, self.create_blob()))
@@ -121,7 +121,9 @@ class Fuzzer:
                 members = [self.create_blob() for _ in job.tasks] if len(job.tasks) > 1 else []
                 model, manifest = self.create_blob(), self.create_blob()
                 round_id = job.sealed_round.id
-                self.report(link.RoundMerged(job.name, round_id, model, 1, members, manifest, None))
+                self.report(
+                    link.RoundAggregated(job.name, round_id, model, 1, members, manifest, None)
+                )
 
     def submit_task(self):
         name, state = self.random.choice(TASKS), self.leader.state
@@ -186,7 +188,7 @@ class Fuzzer:
             self.leave_box: 1,
             self.send_messages: 5,
             self.upload_updates: 10,
-            self.finish_merges: 6,
+            self.finish_aggregations: 6,
             self.submit_task: 5,
             self.administer: self.random.choice([1, 8]),
             self.advance_time: 8,
@@ -251,7 +253,7 @@ def count_versions(capacity_overrides, outcome, reported_seconds):
             if release and release.outcome == "uploaded":
                 update = link.Update(lease.id, 10, 10, 1.0, {})
                 fuzzer.report(link.SumStored(fuzzer.create_blob(), [update]))
-        fuzzer.finish_merges()
+        fuzzer.finish_aggregations()
         leader.plan()
         leader.take_output()
     return min(task.versions[-1].number for task in state.tasks.values())

@@ -5,7 +5,7 @@ import pytest
 
 from lomara.core.state import ClusterState, Worker
 from lomara.leadership.credits import CreditLedger
-from lomara.leadership.routing import UploadRouter, assign_mergers
+from lomara.leadership.routing import UploadRouter, assign_reducers
 from lomara.protocol.link import WorkerInfo
 
 
@@ -116,11 +116,11 @@ def test_worker_without_credit_gets_no_lease() -> None:
     assert set(fleet.route_leases("job", fleet.names, mbps=5.0)) == {"node2/0"}
 
 
-def test_large_jobs_get_separate_mergers_whatever_their_order() -> None:
+def test_large_jobs_get_separate_reducers_whatever_their_order() -> None:
     model_sizes = {f"job{index}": 200 * 10**6 for index in range(6)} | {"small": 1000}
     worker_names = list(create_state(8).workers)
 
-    mergers = assign_mergers(model_sizes, worker_names)
+    reducers = assign_reducers(model_sizes, worker_names)
 
-    assert len(set(mergers.values())) == 7
-    assert assign_mergers(dict(reversed(model_sizes.items())), worker_names[::-1]) == mergers
+    assert len(set(reducers.values())) == 7
+    assert assign_reducers(dict(reversed(model_sizes.items())), worker_names[::-1]) == reducers

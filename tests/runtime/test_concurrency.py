@@ -14,7 +14,7 @@ async def test_computations_interleave_and_a_failure_ends_only_its_own() -> None
 
     def generate_steps(name: str, step_count: int) -> Iterator[None]:
         for _ in range(step_count):
-            time.sleep(0.025)  # Longer than any turn.
+            time.sleep(0.025)  # Longer than any time slice.
             events.append(name)
             yield
         if name == "failing":

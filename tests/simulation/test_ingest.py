@@ -36,7 +36,7 @@ def test_checker_finds_a_dropped_repeated_or_damaged_update() -> None:
 
 
 @pytest.mark.parametrize("group_commit", [True, False])
-@pytest.mark.parametrize("kill_phase", ["merge", "upload"])
+@pytest.mark.parametrize("kill_phase", ["aggregation", "upload"])
 def test_every_version_is_right_through_spool_files_and_a_leader_kill(
     group_commit: bool, kill_phase: str
 ) -> None:

@@ -4,10 +4,10 @@ import pytest
 from lomara.aggregation import (
     Term,
     accumulate_terms,
+    aggregate_round,
     compose_model,
     extract_member,
     get_sum_layout,
-    merge_round,
     validate_update,
 )
 from lomara.protocol.errors import LomaraError
@@ -54,7 +54,7 @@ def publish_round(model, terms, total_weight=None):
     layout = parse_layout(model)
     total = allocate_buffer(get_sum_layout(layout).size)
     accumulate_terms(total, layout, terms)
-    return merge_round(model, total, total_weight or sum(term.factor for term in terms)).model
+    return aggregate_round(model, total, total_weight or sum(term.factor for term in terms)).model
 
 
 def check_round_padding(previous, published, leases):

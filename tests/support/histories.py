@@ -48,5 +48,5 @@ def create_version(task, number, time, leases, **keys):
 def check_events(*parts, end_time=600, include_bound=False, **options):
     """Each part is an event or a list of events."""
     shards = [part if isinstance(part, list) else [part] for part in parts]
-    events = history.merge_histories([*shards, [history.End(end_time)]])
+    events = history.combine_histories([*shards, [history.End(end_time)]])
     return create_report(events, include_bound=include_bound, **options)

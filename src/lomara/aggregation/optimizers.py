@@ -37,7 +37,7 @@ _PLAIN_AVERAGE = OptimizerSpec()
 _Noise = Callable[[Array], Array]
 
 
-class MergeResult(NamedTuple):
+class AggregationResult(NamedTuple):
     model: Buffer  # It has the header of the previous model.
     model_norm: float
     optimizer_state: Buffer | None  # None for fedavg.
@@ -56,7 +56,7 @@ class _TensorStep(NamedTuple):
     max_integer_change: float
 
 
-def merge_round(
+def aggregate_round(
     model: Buffer,
     total: Buffer,
     total_weight: float,
@@ -70,7 +70,7 @@ def merge_round(
     add_noise: _Noise | None = None,
     allocate: Callable[[int], memoryview] = allocate_buffer,
     thread_count: int = 1,
-) -> MergeResult:
+) -> AggregationResult:
     """Apply the mean delta, the sum `total` over total_weight, to the model.
 
     optimizer_state uses the tensor names of optimizer_members (default: `members`). `allocate`
@@ -113,8 +113,8 @@ def merge_round(
         )
         starts = range(0, step.current.size, BLOCK_SIZE)
         blocks.extend((step, slice(start, start + BLOCK_SIZE)) for start in starts)
-    squares = map_ranges(partial(_merge_blocks, total_weight, add_noise), blocks, thread_count)
-    return MergeResult(output, math.sqrt(min(sum(squares), sys.float_info.max)), output_state)
+    squares = map_ranges(partial(_aggregate_blocks, total_weight, add_noise), blocks, thread_count)
+    return AggregationResult(output, math.sqrt(min(sum(squares), sys.float_info.max)), output_state)
 
 
 def _choose_optimizer(name: str, dtype: str, optimizer: OptimizerSpec) -> OptimizerSpec | None:
@@ -156,7 +156,7 @@ def _view_moments(state: Buffer | None, optimizer: OptimizerSpec) -> dict[str, A
     return {name: view_components(state, entry) for name, entry in layout.tensors.items()}
 
 
-def _merge_blocks(
+def _aggregate_blocks(
     total_weight: float, add_noise: _Noise | None, blocks: Sequence[tuple[_TensorStep, slice]]
 ) -> float:
     """Write the blocks, and return the sum of squares of the floating-point ones."""

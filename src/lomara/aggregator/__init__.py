@@ -1,1 +1,1 @@
-"""The aggregator worker: box connections, transfers and merges."""
+"""The aggregator worker: box connections, transfers and aggregations."""

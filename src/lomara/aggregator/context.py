@@ -18,11 +18,11 @@ from lomara.storage.buffers import BufferPool
 from lomara.storage.memory_cache import MemoryCache
 from lomara.storage.node_blobs import NodeBlobs
 
-# Shares of a worker's memory budget. The rest is for merges and for transfer buffers.
+# Shares of a worker's memory budget. The rest is for aggregations and for transfer buffers.
 UPLOAD_MEMORY_SHARE = 0.5
 CACHE_MEMORY_SHARE = 0.2
 SUM_MEMORY_SHARE = 0.1  # Once for sums being stored, and once for copies being received.
-# Threads of one large accumulation or merge.
+# Threads of one large accumulation or aggregation.
 THREADS_PER_OPERATION = 2
 COMPUTE_THREAD_COUNT = 3
 _LAYOUT_COUNT = 1024

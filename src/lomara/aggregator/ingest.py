@@ -118,7 +118,7 @@ class IngestWorker(ABC, Generic[_Context, _Sums]):
     def get_info(self) -> link.WorkerInfo:
         return self._info
 
-    def get_merging_round_ids(self) -> tuple[int, ...]:
+    def get_aggregating_round_ids(self) -> tuple[int, ...]:
         return ()
 
     def get_credits(self) -> link.Credits:

@@ -26,7 +26,7 @@ from lomara.protocol.link import (
     OrderFrame,
     Report,
     ReportFrame,
-    RoundMerged,
+    RoundAggregated,
     SumStored,
     WorkerInfo,
 )
@@ -85,7 +85,7 @@ class LinkListener(Protocol):
 
     def on_order(self, order: Order) -> None: ...
 
-    def get_merging_round_ids(self) -> tuple[int, ...]: ...
+    def get_aggregating_round_ids(self) -> tuple[int, ...]: ...
 
     def get_credits(self) -> Credits: ...
 
@@ -146,7 +146,7 @@ class LeaderLink:
     def send_report(self, report: Report) -> None:
         self._queued.append(report)
         self._backlog_count += 1
-        if isinstance(report, SumStored | RoundMerged) or not self._is_collecting:
+        if isinstance(report, SumStored | RoundAggregated) or not self._is_collecting:
             self._has_output.set()
 
     async def run(self) -> None:
@@ -221,7 +221,10 @@ class LeaderLink:
                     max_msg_size=_MAX_FRAME_BYTES,
                     timeout=aiohttp.ClientWSTimeout(ws_close=0.01),
                 )
-                info, round_ids = self._listener.get_info(), self._listener.get_merging_round_ids()
+                info, round_ids = (
+                    self._listener.get_info(),
+                    self._listener.get_aggregating_round_ids(),
+                )
                 hello = LinkHello(info, self._session, self._frame_cluster_time, round_ids)
                 await socket.send_bytes(_encode(hello))
                 frame = await _receive_frame(socket)

@@ -17,7 +17,7 @@ from lomara.protocol.link import Credits
 from lomara.runtime.concurrency import MAX_ITERATION_SECONDS, AdmissionPacer
 
 # The start of a box's transfer, or the next part of one in progress.
-Step = Literal["turn", "upload", "download"]
+Step = Literal["quantum", "upload", "download"]
 
 # The capacity that a worker assumes until it has been busy, if leases or bytes were its only work.
 # Measurements scale both by one factor.
@@ -31,7 +31,7 @@ UPLOAD_BYTE_COST_FRACTION = 0.85
 # Real seconds.
 TICK_SECONDS = 0.05
 # Queued work is served as if it had arrived this much later, so that what has begun ends first.
-_HANDICAP_SECONDS: dict[Step, float] = {"turn": 0.0, "upload": 2.0, "download": 5.0}
+_HANDICAP_SECONDS: dict[Step, float] = {"quantum": 0.0, "upload": 2.0, "download": 5.0}
 SAMPLE_SECONDS = 0.5
 COST_HISTORY_SECONDS = 10.0
 DELAY_HISTORY_SECONDS = 2.0
@@ -43,8 +43,8 @@ HALVING_DELAY_SECONDS = 10.0
 # The nominal capacity counts as much as a steady load of this fraction of it.
 _PRIOR_WORK = 0.005
 MAX_BATCH_SIZE = 64  # Queued steps that start in one iteration of the event loop.
-MIN_MERGE_COUNT = 2
-MAX_MERGE_COUNT = 32
+MIN_AGGREGATION_COUNT = 2
+MAX_AGGREGATION_COUNT = 32
 
 
 class CreditEstimator:
@@ -74,17 +74,17 @@ class CreditEstimator:
         capacity = (self._mean_square + prior) / (self._mean_product + prior)
         excess_seconds = self._delay_seconds - TARGET_DELAY_SECONDS
         capacity /= 1 + min(1.0, excess_seconds / HALVING_DELAY_SECONDS)
-        merge_count = MAX_MERGE_COUNT / (1 + self._delay_seconds / TARGET_DELAY_SECONDS)
+        aggregation_count = MAX_AGGREGATION_COUNT / (1 + self._delay_seconds / TARGET_DELAY_SECONDS)
         return Credits(
             capacity * NOMINAL_LEASES_PER_SECOND,
             capacity * NOMINAL_BYTES_PER_SECOND,
-            max(MIN_MERGE_COUNT, round(merge_count)),
+            max(MIN_AGGREGATION_COUNT, round(aggregation_count)),
             self._delay_seconds,
         )
 
 
 class LoadMonitor:
-    """Heartbeats, commits and merges never wait here, so a queue delays only boxes' transfers."""
+    """Heartbeats, commits and aggregations never wait here, so a queue delays only transfers."""
 
     def __init__(self) -> None:
         self._estimator = CreditEstimator()
@@ -114,10 +114,10 @@ class LoadMonitor:
         self._has_queue.set()
         await future
 
-    async def wait_for_turn(self) -> None:
+    async def wait_for_quantum(self) -> None:
         """A paced transfer costs little to start, so each of its large parts waits here too."""
         if self.is_congested:
-            await self.wait_for_admission("turn")
+            await self.wait_for_admission("quantum")
 
     def record_transfer(self, *, is_upload: bool) -> None:
         fraction = UPLOAD_COST_FRACTION if is_upload else 1 - UPLOAD_COST_FRACTION

@@ -79,10 +79,10 @@ class RangeCollector:
         return True
 
     def _choose_reducers(self) -> list[str]:
-        """The merger has the total to receive and the model to send, so others add if they can."""
-        merger = self._subtotals.worker_name
-        others = [name for name in self._keys if name != merger]
-        return others if len(others) > 1 else [merger]
+        """The reducer has the total to receive and the model to send, so others add if they can."""
+        reducer = self._subtotals.worker_name
+        others = [name for name in self._keys if name != reducer]
+        return others if len(others) > 1 else [reducer]
 
     async def _consume_ranges(
         self, reducer: str, queue: asyncio.Queue[_Range], total: memoryview

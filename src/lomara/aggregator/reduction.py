@@ -2,7 +2,7 @@
 
 A busy job makes sums faster than one worker can receive them, so each is added to a subtotal on a
 node that holds it. The total is then a reduce-scatter and a gather: each of those workers adds one
-byte range of all subtotals, and the merger collects the ranges. Whatever the number of sums, a
+byte range of all subtotals, and the reducer collects the ranges. Whatever the number of sums, a
 worker sends and receives about the size of one.
 """
 
@@ -27,9 +27,9 @@ from lomara.transport.messages import AddSums
 
 logger = logging.getLogger(__name__)
 
-# Real seconds after which a job's hints are forgotten, so that a job that is deleted or moved
-# leaves nothing here. The next hint then reaches every subtotal before it counts as idle.
-HINT_LIFETIME_SECONDS = IDLE_SUBTOTAL_SECONDS / 2
+# Real seconds after which a job's subtotal keys are forgotten, so that a job that is deleted or
+# moved leaves nothing here. The next pre-aggregation reaches every subtotal before it is idle.
+KEY_LIFETIME_SECONDS = IDLE_SUBTOTAL_SECONDS / 2
 
 
 class RoundReducer:
@@ -37,20 +37,22 @@ class RoundReducer:
         self._context = context
         self._subtotals = subtotals
         self._name = subtotals.worker_name
-        self._hints: dict[str, tuple[float, SubtotalKeys]] = {}  # With an expiry time, by job name.
+        self._job_keys: dict[str, tuple[float, SubtotalKeys]] = {}  # With an expiry time, by job.
 
-    async def send_hints(self, inputs: RoundInputs) -> None:
+    async def preaggregate_sums(self, inputs: RoundInputs) -> None:
         """Extend the subtotals that lack a sum. A failure only leaves more for compute_total."""
         now = time.monotonic()
-        self._hints = {job: hint for job, hint in self._hints.items() if now < hint[0]}
-        expiry_time, keys = self._hints.get(inputs.job, (now + HINT_LIFETIME_SECONDS, {}))
-        keys, _ = await self._add_sums(inputs, self._context.directory.workers, keys, is_hint=True)
-        self._hints[inputs.job] = (expiry_time, keys)
+        self._job_keys = {job: item for job, item in self._job_keys.items() if now < item[0]}
+        expiry_time, keys = self._job_keys.get(inputs.job, (now + KEY_LIFETIME_SECONDS, {}))
+        keys, _ = await self._add_sums(
+            inputs, self._context.directory.workers, keys, is_preaggregation=True
+        )
+        self._job_keys[inputs.job] = (expiry_time, keys)
 
     async def compute_total(self, inputs: RoundInputs) -> memoryview:
         """Return the total of the scaled inputs.sums, which the caller must not change."""
         context = self._context
-        self._hints.pop(inputs.job, None)
+        self._job_keys.pop(inputs.job, None)
         prepare_subtotals = partial(self._prepare_subtotals, inputs, set())
         keys = await prepare_subtotals({})
         if keys.keys() != {self._name}:
@@ -61,7 +63,7 @@ class RoundReducer:
             if await collector.collect_total(total):
                 return total
         # Fetching every sum needs no connection between the other workers.
-        return (await self._subtotals.add_sums(inputs, is_hint=False)).data
+        return (await self._subtotals.add_sums(inputs, is_preaggregation=False)).data
 
     async def _prepare_subtotals(
         self, inputs: RoundInputs, failed_nodes: set[str], known_keys: SubtotalKeys
@@ -73,7 +75,9 @@ class RoundReducer:
                 for worker in self._context.directory.workers
                 if worker.node not in failed_nodes or worker.name == self._name
             ]
-            known_keys, errors = await self._add_sums(inputs, workers, known_keys, is_hint=False)
+            known_keys, errors = await self._add_sums(
+                inputs, workers, known_keys, is_preaggregation=False
+            )
             if not errors:
                 return known_keys
             if self._name in errors:
@@ -87,7 +91,7 @@ class RoundReducer:
         workers: Collection[WorkerInfo],
         known_keys: SubtotalKeys,
         *,
-        is_hint: bool,
+        is_preaggregation: bool,
     ) -> tuple[SubtotalKeys, dict[str, Exception]]:
         """Return the keys and the errors by worker. One with a known key is not asked again."""
         peers = self._context.blobs.peers
@@ -99,7 +103,9 @@ class RoundReducer:
             key = compute_subtotal_key(request.inputs.sums)
             try:
                 if name == self._name:
-                    await self._subtotals.add_sums(request.inputs, is_hint=is_hint)
+                    await self._subtotals.add_sums(
+                        request.inputs, is_preaggregation=is_preaggregation
+                    )
                 elif known_keys.get(name) != key:
                     # A worker whose threads wait for a stalled disk still sends Pending.
                     size = sum(item.blob.size for item in request.inputs.sums)
@@ -111,7 +117,7 @@ class RoundReducer:
 
         await asyncio.gather(
             *(
-                add_sums(name, AddSums(replace(inputs, sums=sums), is_hint))
+                add_sums(name, AddSums(replace(inputs, sums=sums), is_preaggregation))
                 for name, sums in assign_sums(inputs, self._name, workers).items()
             )
         )

@@ -1,4 +1,4 @@
-"""A worker's subtotals: for each round, the total of the sums that its merger assigned here."""
+"""A worker's subtotals: for each round, the total of the sums that its reducer assigned here."""
 
 import asyncio
 import time
@@ -67,7 +67,7 @@ class SubtotalStore:
     async def handle_request(self, connection: Connection, request: AddSums | GetRange) -> None:
         if isinstance(request, AddSums):
             with send_pending_frames(connection):
-                await self.add_sums(request.inputs, is_hint=request.is_hint)
+                await self.add_sums(request.inputs, is_preaggregation=request.is_preaggregation)
             connection.send_header(Stored())
             return
         subtotal = self._get_subtotal(request)
@@ -83,10 +83,12 @@ class SubtotalStore:
         connection.send_header(Body(len(data)))
         await connection.send_body(data)
 
-    async def add_sums(self, inputs: RoundInputs, *, is_hint: bool) -> Subtotal:
+    async def add_sums(self, inputs: RoundInputs, *, is_preaggregation: bool) -> Subtotal:
         """Make the round's subtotal that of exactly inputs.sums. This outlives a cancellation."""
         state = self._rounds.setdefault(inputs.round_id, _Round())
-        if is_hint and not (state.subtotal or self._context.buffers.has_space(inputs.model.size)):
+        if is_preaggregation and not (
+            state.subtotal or self._context.buffers.has_space(inputs.model.size)
+        ):
             raise LomaraError("overloaded", f"no memory for a subtotal of job {inputs.job}")
         state.last_use_time = time.monotonic()
         key = compute_subtotal_key(inputs.sums)

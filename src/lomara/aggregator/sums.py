@@ -19,7 +19,7 @@ from lomara.aggregator.tickets import SumKey, Ticket
 from lomara.protocol.box import Receipt, Rejection
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import SumOrigin, SumStored, SumVerdict, Update
-from lomara.protocol.placement import is_merger_sole_adder
+from lomara.protocol.placement import is_reducer_sole_adder
 from lomara.protocol.tensors import Layout
 from lomara.runtime.concurrency import ByteLimiter, StepRunner
 from lomara.storage.spool import Slot
@@ -62,8 +62,8 @@ class ReplicatedSumStore:
         self, total: memoryview, tickets: Sequence[Ticket], updates: list[Update]
     ) -> SumStored:
         context, ticket = self._context, tickets[0]
-        # The job's name places the second copy on its merger, and the lease ID spreads them.
-        key = ticket.job if is_merger_sole_adder(context.directory.workers) else ticket.lease
+        # The job's name places the second copy on its reducer, and the lease ID spreads them.
+        key = ticket.job if is_reducer_sole_adder(context.directory.workers) else ticket.lease
         blob = await context.blobs.store(total, context.link.get_cluster_time(), key)
         return SumStored(blob, updates, SumOrigin(ticket.model.id, ticket.task_ids))
 

@@ -21,15 +21,15 @@ from lomara.transport.messages import (
     ServerRequest,
     Upload,
 )
+from lomara.transport.quantum import MAX_QUANTUM_BYTES
 from lomara.transport.server import RequestHandler, send_pending_frames, serve_channel
-from lomara.transport.turns import MAX_TURN_BYTES
 
 # A lease may start this many transfers a second on one worker.
 MAX_REQUESTS_PER_SECOND = 50
 # Real seconds between the Pending frames of a queued transfer. Frequent ones would add to the load.
 _QUEUE_PENDING_SECONDS = 3.0
 # A download counts toward the load in parts of this size.
-_DOWNLOAD_PART_BYTES = MAX_TURN_BYTES
+_DOWNLOAD_PART_BYTES = MAX_QUANTUM_BYTES
 
 
 class TransferService:
@@ -72,7 +72,7 @@ class TransferService:
             await self._handle_server_request(connection, peer, request)
             return
         connection.stream.batch_input()
-        connection.wait_for_turn = context.load.wait_for_turn
+        connection.wait_for_quantum = context.load.wait_for_quantum
         ticket = context.decode_ticket(request.ticket)
         self._check_access(peer, ticket, request)
         self._check_request_rate(ticket)

@@ -15,7 +15,7 @@ from lomara.aggregator.context import (
 from lomara.aggregator.flush import FlushRule
 from lomara.aggregator.gateway_sums import GatewaySumReceiver
 from lomara.aggregator.ingest import IngestWorker, ListenSettings
-from lomara.aggregator.merging import Merger
+from lomara.aggregator.rounds import RoundAggregator
 from lomara.aggregator.statistics import WorkerStatistics
 from lomara.aggregator.subtotals import SubtotalStore
 from lomara.aggregator.sums import ReplicatedSumStore, SumWriter
@@ -50,7 +50,7 @@ def _describe_worker(config: NodeConfig, index: int) -> link.WorkerInfo:
 
 
 class Worker(IngestWorker[WorkerContext, SumWriter]):
-    """A worker of one of the cluster's own nodes also stores blobs and merges rounds."""
+    """A worker of one of the cluster's own nodes also stores blobs and aggregates rounds."""
 
     def __init__(self, config: NodeConfig, index: int) -> None:
         self._index = index
@@ -80,7 +80,7 @@ class Worker(IngestWorker[WorkerContext, SumWriter]):
         self._blob_service = BlobService(context.blobs, context.buffers, sum_bytes)
         self._gateway_sums = GatewaySumReceiver(context, spool)
         self._subtotals = SubtotalStore(context, info.name)
-        self._merger = Merger(context, self._subtotals)
+        self._rounds = RoundAggregator(context, self._subtotals)
 
     async def start(self, stack: AsyncExitStack) -> None:
         stack.push_async_callback(self._context.blobs.close)
@@ -103,8 +103,8 @@ class Worker(IngestWorker[WorkerContext, SumWriter]):
         else:
             await self._subtotals.handle_request(connection, request)
 
-    def get_merging_round_ids(self) -> tuple[int, ...]:
-        return self._merger.get_merging_round_ids()
+    def get_aggregating_round_ids(self) -> tuple[int, ...]:
+        return self._rounds.get_aggregating_round_ids()
 
     def get_statistics(self) -> WorkerStatistics:
         statistics = super().get_statistics()
@@ -114,8 +114,13 @@ class Worker(IngestWorker[WorkerContext, SumWriter]):
     def on_order(self, order: link.Order) -> None:
         context = self._context
         match order:
-            case link.AccumulateSums() | link.CompactSums() | link.MergeRound() | link.ComposeJob():
-                self._merger.start_order(order)
+            case (
+                link.AccumulateSums()
+                | link.CompactSums()
+                | link.AggregateRound()
+                | link.ComposeJob()
+            ):
+                self._rounds.start_order(order)
             case link.CopyBlob(blob):
                 context.tasks.start(context.blobs.repair_copy(blob))
             case link.DeleteBlobs(blob_ids):

@@ -154,7 +154,7 @@ def drive_workload(
     from lomara.simulation.bench.progress import show_progress
     from lomara.simulation.clock import WorkloadClock
     from lomara.simulation.workload import Scale, load_workload
-    from lomara.verification.history import Event, merge_histories, write_history
+    from lomara.verification.history import Event, combine_histories, write_history
 
     scale = Scale(fleet_scale, size_scale, time_scale)
     scaled_workload = load_workload(workload, scale)
@@ -170,7 +170,7 @@ def drive_workload(
     try:
         asyncio.run(run_with_background(run, show_progress(driver, clock, events)))
     finally:
-        write_history(history_path, merge_histories([events]))
+        write_history(history_path, combine_histories([events]))
 
 
 def _run_and_report(

@@ -17,21 +17,21 @@ def verify_history(
         typer.Argument(metavar="HISTORY...", help="One history, or the shards of one run."),
     ],
     report_path: ReportOption = None,
-    merged_path: HistoryOption = None,
+    combined_path: HistoryOption = None,
     clock_skew_seconds: Annotated[
         float,
         typer.Option(help="How far the recording machines' clocks differ, in workload time."),
     ] = 0.0,
 ) -> None:
     """Check a history against every promise. Exits with status 1 if one is broken."""
-    from lomara.verification.history import merge_histories, read_history, write_history
+    from lomara.verification.history import combine_histories, read_history, write_history
     from lomara.verification.report import create_report
 
     if not 0 <= clock_skew_seconds <= MAX_CLOCK_SKEW_SECONDS:
         raise LomaraError(
             "invalid", f"{clock_skew_seconds=} must be from 0 to {MAX_CLOCK_SKEW_SECONDS}"
         )
-    events = merge_histories(map(read_history, paths))
-    if merged_path is not None:
-        write_history(merged_path, events)
+    events = combine_histories(map(read_history, paths))
+    if combined_path is not None:
+        write_history(combined_path, events)
     finish_run(create_report(events, clock_skew_seconds=clock_skew_seconds), report_path)

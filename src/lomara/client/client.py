@@ -151,7 +151,8 @@ class Client:
         """Change a task from a version on, by default from the first one that is not sealed.
 
         `changes` is a whole spec or task file, or a mapping with the keys to change, in which
-        tables merge and None restores a default. A larger max_versions extends a finished task.
+        tables are patched by key and None restores a default. A larger max_versions extends a
+        finished task.
         """
         if isinstance(changes, Mapping):
             patch = convert_changes(changes)

@@ -1,7 +1,7 @@
 """Changes to the spec of a task that exists.
 
 A change from version n applies when version n - 1 is the latest: to every later lease, and to the
-round that publishes n. So no merge and no repetition of one sees two specs.
+round that publishes n. So no aggregation and no repetition of one sees two specs.
 """
 
 from typing import NamedTuple

@@ -5,7 +5,7 @@ from lomara.protocol.errors import LomaraError
 from lomara.protocol.tasks import ModelInfo, TaskSpec
 
 MAX_FAMILY_SIZE = 64
-# One lease and one merge serve every member, so these keys cannot differ.
+# One lease and one aggregation serve every member, so these keys cannot differ.
 SHARED_KEYS = ("dataset", "trainer", "bundle", "optimizer", "encoding", "max_versions")
 
 

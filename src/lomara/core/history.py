@@ -35,7 +35,7 @@ def start_history(context: Context, history_id: int | None) -> None:
 
 
 def _renumber_rounds(state: ClusterState) -> None:
-    """A worker may still be merging a round that had the same ID and other updates."""
+    """A worker may still be aggregating a round that had the same ID and other updates."""
     state.next_round_id = state.history_id * COUNTER_RANGE + 1
     for job in state.jobs.values():
         for current in filter(None, (job.sealed_round, job.open_round)):

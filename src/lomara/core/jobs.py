@@ -126,7 +126,7 @@ def set_composed_model(context: Context, report: JobComposed) -> None:
         return
     job.model_id = add_blob(context.state, report.model)
     job.download_bytes = report.model.size
-    # Orders are identified by round ID, and the round's merge is a different order.
+    # Orders are identified by round ID, and the round's aggregation is a different order.
     job.open_round.id = create_round(context.state).id
     refresh_demand(context, job, changed=True)
     advance_round(context, job)

@@ -150,7 +150,7 @@ def _apply_report(context: Context, worker: Worker, report: link.Report) -> None
             updates.reject_update(context, report)
         case link.SumsCompacted():
             rounds.compact_sums(context, report)
-        case link.RoundMerged():
+        case link.RoundAggregated():
             publication.publish_round(context, report)
         case link.JobComposed():
             jobs.set_composed_model(context, report)

@@ -40,7 +40,7 @@ def exhaust_budgets(context: Context) -> None:
         if task.status != "cancelled":
             task.status = "finished"
         if job.sealed_round is not None:
-            # A second merge would publish the same sum with other noise.
+            # A second aggregation would publish the same sum with other noise.
             _prepend_round(job.open_round, job.sealed_round)
             job.sealed_round = None
         refresh_demand(context, job, changed=True)

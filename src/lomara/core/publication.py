@@ -8,12 +8,12 @@ from lomara.core.jobs import split_job
 from lomara.core.retention import apply_retention
 from lomara.core.rounds import advance_round
 from lomara.core.state import ClusterState, Family, Job, Round, RoundSummary, Version
-from lomara.protocol.link import RoundMerged
+from lomara.protocol.link import RoundAggregated
 
 MAX_SUMMARY_COUNT = 200
 
 
-def publish_round(context: Context, report: RoundMerged) -> None:
+def publish_round(context: Context, report: RoundAggregated) -> None:
     """Publish the first valid result for the sealed round, and discard any other."""
     state = context.state
     job = state.jobs.get(report.job)

@@ -112,7 +112,7 @@ def _abort_round(context: Context, job: Job) -> None:
 def compact_sums(context: Context, report: SumsCompacted) -> None:
     """Replace a prefix of an open round's sums with their total.
 
-    A sealed round is left alone, because a merge may be reading its sums.
+    A sealed round is left alone, because an aggregation may be reading its sums.
     """
     state = context.state
     job = next((job for job in state.jobs.values() if job.open_round.id == report.round_id), None)

@@ -72,18 +72,18 @@ def search_locally(scores: Array) -> list[list[int]]:
 
 
 def _improve_labels(scores: Array, labels: Array) -> Array:
-    """Apply the best move of one member or merger of two groups until none gains."""
+    """Apply the best move of one member or merge of two groups until none gains."""
     indices = np.arange(len(scores))
     while True:
         membership = np.eye(len(scores))[labels]
         attraction = scores @ membership  # (member, group)
         move_gains = attraction - attraction[indices, labels, None]
-        merger_gains = np.triu(membership.T @ attraction, k=1)
-        if max(move_gains.max(), merger_gains.max()) <= _MIN_GAIN:
+        merge_gains = np.triu(membership.T @ attraction, k=1)
+        if max(move_gains.max(), merge_gains.max()) <= _MIN_GAIN:
             return labels
-        if move_gains.max() >= merger_gains.max():
+        if move_gains.max() >= merge_gains.max():
             member, label = divmod(int(move_gains.argmax()), len(scores))
             labels[member] = label
         else:
-            first, second = divmod(int(merger_gains.argmax()), len(scores))
+            first, second = divmod(int(merge_gains.argmax()), len(scores))
             labels[labels == second] = first

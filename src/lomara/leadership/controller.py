@@ -24,12 +24,12 @@ from lomara.core.machine import apply_command
 from lomara.core.observer import ObserverPair
 from lomara.core.state import ClusterState, Job, Lease
 from lomara.grouping.decision import decide_split, explain_split
+from lomara.leadership.aggregation import AggregationDispatcher
 from lomara.leadership.credits import CreditLedger
 from lomara.leadership.expiry import ExpiryQueue
 from lomara.leadership.formats import decode_snapshot, encode_snapshot
 from lomara.leadership.gateways import create_round_deadlines
 from lomara.leadership.grants import GrantWriter
-from lomara.leadership.merging import MergeDispatcher
 from lomara.leadership.pools import WorkerPools
 from lomara.leadership.relocation import LeaseRelocator
 from lomara.leadership.repair import Repairer
@@ -98,7 +98,7 @@ class Controller:
         self._allocator = CreditAllocator(state, self.credits, self._explain_scheduled_share)
         self._relocator = LeaseRelocator(state, self.credits, self._choose_successor)
         self.sessions = SessionMonitor(state)
-        self._merger = MergeDispatcher(state, self._context.orders, self.credits)
+        self._dispatcher = AggregationDispatcher(state, self._context.orders, self.credits)
         self._repairer = Repairer(self._context)
         self._deletion_time = 0.0
         self.has_more_decisions = False
@@ -121,7 +121,9 @@ class Controller:
 
     def get_server_limit(self) -> ServerResource | None:
         """Return the servers' resource that limits the fleet. Only a leader knows it."""
-        return self._allocator.resource or ("aggregations" if self._merger.waiting_count else None)
+        return self._allocator.resource or (
+            "aggregations" if self._dispatcher.waiting_count else None
+        )
 
     def explain_share(self, task_name: str) -> ShareStatus:
         share, allocator = self._explain_scheduled_share(task_name), self._allocator
@@ -147,7 +149,7 @@ class Controller:
 
     def start_epoch(self, epoch: int, leader: str) -> None:
         self.apply(StartEpoch(epoch, leader))
-        self._merger.start_term()
+        self._dispatcher.start_term()
         for box in self.state.boxes.values():
             for lease in box.leases.values():
                 self._expiry.add(lease)
@@ -182,7 +184,7 @@ class Controller:
             orders[name] += self._grants.create_repeated_orders(worker, hello.last_time)
         self._new_links.add(name)
         self.sessions.record_frame(name)
-        self._merger.record_connection(name, hello.merging_round_ids)
+        self._dispatcher.record_connection(name, hello.aggregating_round_ids)
         if not hello.info.site:
             self._repairer.record_connection(hello.info.node)
         return state.workers[name].session
@@ -200,7 +202,7 @@ class Controller:
         self.apply(ApplyReports(worker_name, session, frame.sequence, logged_reports))
         for report in [report for report in frame.reports if type(report) in _SOFT_REPORT_TYPES]:
             if isinstance(report, OrderFailed):
-                self._merger.record_failure(worker_name, report)
+                self._dispatcher.record_failure(worker_name, report)
             elif isinstance(report, Inventory):
                 if command := self._repairer.compare_inventory(worker.info, report):
                     self.apply(command)
@@ -219,7 +221,7 @@ class Controller:
             self.apply(RemoveBoxes(box_names))
         self._plan_splits()
         node_workers = self._pools.plan(responsive_workers)
-        self._merger.plan(node_workers, self.sessions.linked_workers)
+        self._dispatcher.plan(node_workers, self.sessions.linked_workers)
         self._repairer.plan(node_workers)
         self._allocator.plan(self._pools.list_workers())
         for move in self._relocator.generate_moves():

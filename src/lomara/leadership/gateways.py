@@ -36,7 +36,7 @@ def filter_frame(
     credits = frame.credits and link.Credits(
         _clamp(frame.credits.leases_per_second, _MIN_CREDIT),
         _clamp(frame.credits.bytes_per_second, _MIN_CREDIT),
-        merge_count=0,
+        aggregation_count=0,
         queue_seconds=_clamp(frame.credits.queue_seconds),
     )
     return link.ReportFrame(int(_clamp(frame.sequence)), reports, credits)

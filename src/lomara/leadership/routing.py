@@ -1,4 +1,4 @@
-"""Choosing the workers that serve a job's leases and merge its rounds."""
+"""Choosing the workers that serve a job's leases and aggregate its rounds."""
 
 from collections import Counter
 from collections.abc import Callable, Collection, Iterator
@@ -16,24 +16,24 @@ SUM_OVERHEAD_BYTES = 1e6
 MIN_LOAD_BYTES_PER_SECOND = 100e6
 MAX_LOAD_RATIO = 1.1
 LOAD_MARGIN_COUNT = 3
-# A worker whose jobs' models total less than this, or than the mean, merges another job.
-LIGHT_MERGE_BYTES = 50 * 10**6
+# A worker whose jobs' models total less than this, or than the mean, aggregates another job.
+LIGHT_REDUCER_BYTES = 50 * 10**6
 
 
-def assign_mergers(model_sizes: dict[str, int], worker_names: Collection[str]) -> dict[str, str]:
-    """Return each job's merging worker: the first in its rank that has room.
+def assign_reducers(model_sizes: dict[str, int], worker_names: Collection[str]) -> dict[str, str]:
+    """Return each job's reducer: the first in its rank that has room.
 
-    The rank also places a job's first uploads, so a light job's sums are made on its merger. The
+    The rank also places a job's first uploads, so a light job's sums are made on its reducer. The
     result depends on nothing else, so a new leader leaves the subtotals where they are.
     """
-    max_bytes = max(LIGHT_MERGE_BYTES, sum(model_sizes.values()) / len(worker_names))
+    max_bytes = max(LIGHT_REDUCER_BYTES, sum(model_sizes.values()) / len(worker_names))
     assigned_bytes: Counter[str] = Counter()
-    mergers = {}
+    reducers = {}
     for job_name in sorted(model_sizes, key=lambda name: (-model_sizes[name], name)):
         ranked = rank_workers(job_name, worker_names)
-        mergers[job_name] = min(ranked, key=lambda name: assigned_bytes[name] >= max_bytes)
-        assigned_bytes[mergers[job_name]] += model_sizes[job_name]
-    return mergers
+        reducers[job_name] = min(ranked, key=lambda name: assigned_bytes[name] >= max_bytes)
+        assigned_bytes[reducers[job_name]] += model_sizes[job_name]
+    return reducers
 
 
 class UploadRouter:

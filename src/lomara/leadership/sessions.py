@@ -7,8 +7,8 @@ from msgspec.structs import replace
 from lomara.core.state import ClusterState, Worker
 from lomara.protocol.link import MIN_PEER_TIMEOUT_SECONDS, Directory
 
-# Real seconds of silence. New leases and merges leave a worker early. Ending a session makes all
-# of its boxes reconnect, so it happens late.
+# Real seconds of silence. New leases and aggregations leave a worker early. Ending a session
+# makes all of its boxes reconnect, so it happens late.
 UNRESPONSIVE_SECONDS = 1.5
 SESSION_TIMEOUT_SECONDS = 5.0
 # A worker may be silent for this many times its longest recent delay, if that is longer.

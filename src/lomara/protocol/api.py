@@ -311,7 +311,7 @@ class SubmitResponse(Struct):
 
 
 class UpdateRequest(Request):
-    """`changes` is a JSON merge patch of the spec: tables merge, and null restores a default."""
+    """`changes` is a JSON merge patch of the spec: tables are patched, and null is the default."""
 
     changes: dict[str, Any]
     from_version: Annotated[int, Meta(ge=1, le=10**15)] | None = None  # None: the first possible.

@@ -3,7 +3,7 @@
 Reports reach the state machine exactly once and in order within a session: the worker numbers
 its batches and resends those past `committed_sequence` after it reconnects. Orders are sent only
 after the log batch that caused them commits, and can be lost in a failover. The leader resends
-grants, slices, revocations and merge orders; the worker repeats each SumStored without a verdict.
+grants, slices, revocations and rounds' orders; the worker repeats each SumStored without a verdict.
 """
 
 from typing import Annotated
@@ -30,7 +30,7 @@ MIN_PEER_TIMEOUT_SECONDS = 2
 
 
 class Tagged(Record, tag=True):
-    """A member of a union, tagged with its class name."""
+    """A member of a union, tagged with its class name. A renamed class keeps its stored tag."""
 
 
 class WorkerInfo(Record):
@@ -41,7 +41,7 @@ class WorkerInfo(Record):
     peer_address: str  # host:port of the bulk port, for other nodes.
     spool_bytes: int
     certificate_expiry_time: float | None = None  # Unix seconds.
-    site: str = ""  # Of a gateway's worker, which neither stores nor merges.
+    site: str = ""  # Of a gateway's worker, which neither stores nor aggregates.
     min_sum_size: int = 1  # Of a gateway's policy.
     shared_address: str = ""  # host:port of the node's shared port, if it has one.
 
@@ -54,7 +54,7 @@ class Credits(Record):
 
     leases_per_second: float
     bytes_per_second: float  # Downloads and uploads together.
-    merge_count: int  # At once.
+    aggregation_count: int  # At once.
     queue_seconds: float = 0.0  # How long new transfers and sums have recently waited.
     download_count: int | None = None  # Started since the worker did.
 
@@ -129,7 +129,7 @@ class SumsCompacted(Tagged):
     blob: Blob
 
 
-class RoundMerged(Tagged):
+class RoundAggregated(Tagged, tag="RoundMerged"):
     job: str
     round_id: int
     model: Blob
@@ -147,7 +147,7 @@ class JobComposed(Tagged):
 
 
 class OrderFailed(Tagged):
-    """A CompactSums, MergeRound or ComposeJob order failed. The leader issues it again."""
+    """A CompactSums, AggregateRound or ComposeJob order failed. The leader issues it again."""
 
     round_id: int
     message: str
@@ -184,7 +184,7 @@ Report = (
     | ReserveMembers
     | UpdateRejected
     | SumsCompacted
-    | RoundMerged
+    | RoundAggregated
     | JobComposed
     | OrderFailed
     | CopyStored
@@ -349,7 +349,7 @@ class RoundInputs(Record):
 
 
 class AccumulateSums(Tagged):
-    """A hint to total these sums in memory now, so that less is left at the seal."""
+    """Pre-aggregation: total these sums in memory now, so that less is left at the seal."""
 
     inputs: RoundInputs
 
@@ -360,8 +360,8 @@ class CompactSums(Tagged):
     inputs: RoundInputs
 
 
-class MergeRound(Tagged):
-    """Store the next model, optimizer state and manifest on f+1 nodes; report RoundMerged."""
+class AggregateRound(Tagged, tag="MergeRound"):
+    """Store the next model, optimizer state and manifest on f+1 nodes; report RoundAggregated."""
 
     inputs: RoundInputs
     total_weight: float  # The mean delta is the total of the scaled sums over this.
@@ -415,7 +415,7 @@ Order = (
     | RoundDeadlines
     | AccumulateSums
     | CompactSums
-    | MergeRound
+    | AggregateRound
     | ComposeJob
     | CopyBlob
     | DeleteBlobs
@@ -432,7 +432,8 @@ class LinkHello(Record):
     info: WorkerInfo
     session: str | None  # None starts a new session.
     last_time: float  # The time of the last OrderFrame that the worker processed.
-    merging_round_ids: tuple[int, ...] = ()  # Of its MergeRound and ComposeJob orders in progress.
+    # Of its AggregateRound and ComposeJob orders in progress.
+    aggregating_round_ids: tuple[int, ...] = ()
 
 
 class ReportFrame(Record):

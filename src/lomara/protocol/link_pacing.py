@@ -2,7 +2,7 @@
 
 from lomara.protocol.link import LINK_HEARTBEAT_SECONDS
 
-# A frame costs the leader as much as a lease does, so many workers take turns.
+# A frame costs the leader as much as a lease does, so many workers get longer intervals.
 _MAX_UNPACED_WORKER_COUNT = 16
 _SECONDS_PER_WORKER = 0.002
 # An append costs the cluster as much as ten small updates do. The larger a fleet, the longer its

@@ -31,9 +31,9 @@ def apply_patch(spec: TaskSpec, patch: Mapping[str, Any]) -> TaskSpec:
     if patch.get("trainer") or patch.get("bundle"):
         table["trainer"] = table["bundle"] = None
     source = f"task {spec.name!r}"
-    # A misspelled key whose value is null would vanish in the merge.
+    # A misspelled key whose value is null would vanish when the patch is applied.
     unknown = {key: 0 for key in patch if key not in TaskSpec.__struct_fields__}
-    changed = convert_table(_merge_tables(table, patch) | unknown, TaskSpec, source)
+    changed = convert_table(_patch_table(table, patch) | unknown, TaskSpec, source)
     fixed_keys = [key for key in FIXED_KEYS if getattr(changed, key) != getattr(spec, key)]
     if changed.optimizer.buffer_tensors != spec.optimizer.buffer_tensors:
         fixed_keys.append("optimizer.buffer_tensors")
@@ -60,13 +60,13 @@ def create_patch(current: Mapping[str, Any], target: Mapping[str, Any]) -> Patch
     return patch
 
 
-def _merge_tables(table: Mapping[str, Any], patch: Mapping[str, Any]) -> dict[str, Any]:
-    merged = dict(table)
+def _patch_table(table: Mapping[str, Any], patch: Mapping[str, Any]) -> dict[str, Any]:
+    patched = dict(table)
     for key, value in patch.items():
         if value is None:
-            merged.pop(key, None)
-        elif isinstance(value, dict) and isinstance(merged.get(key), dict):
-            merged[key] = _merge_tables(merged[key], value)
+            patched.pop(key, None)
+        elif isinstance(value, dict) and isinstance(patched.get(key), dict):
+            patched[key] = _patch_table(patched[key], value)
         else:
-            merged[key] = value
-    return merged
+            patched[key] = value
+    return patched

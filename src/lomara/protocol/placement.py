@@ -8,41 +8,41 @@ from lomara.protocol.link import RoundInputs, SumInput, WorkerInfo
 from lomara.protocol.values import Blob
 
 RELAY_FAN_OUT = 4
-# More nodes make sums faster than one merger can receive them.
+# More nodes make sums faster than one reducer can receive them.
 _MAX_SOLE_ADDER_NODE_COUNT = 3
 
 
 def rank_workers(key: str, names: Iterable[str]) -> list[str]:
     """Order names by rendezvous hashing: removing one leaves the order of the others unchanged.
 
-    With a job's name as the key, its uploads, copies and merges prefer the same workers.
+    With a job's name as the key, its uploads, copies and aggregations prefer the same workers.
     """
     return sorted(names, key=lambda name: xxhash.xxh3_64_intdigest(f"{key} {name}".encode()))
 
 
-def is_merger_sole_adder(workers: Iterable[WorkerInfo]) -> bool:
-    """Return whether second copies go to a job's merger, which can then add all sums alone."""
+def is_reducer_sole_adder(workers: Iterable[WorkerInfo]) -> bool:
+    """Return whether second copies go to a job's reducer, which can then add all sums alone."""
     return len({worker.node for worker in workers}) <= _MAX_SOLE_ADDER_NODE_COUNT
 
 
 def assign_sums(
-    inputs: RoundInputs, merger: str, workers: Collection[WorkerInfo]
+    inputs: RoundInputs, reducer: str, workers: Collection[WorkerInfo]
 ) -> dict[str, list[SumInput]]:
     """Return the sums that each worker adds, by its name.
 
-    A sum goes to the first node with a copy, which made it, and there to the merger or the job's
-    top-ranked worker. A node's sums are thus the same for every merger, so neither a move nor a
-    second merger replaces a subtotal. The merger takes a sum that no node of `workers` has, and
+    A sum goes to the first node with a copy, which made it, and there to the reducer or the job's
+    top-ranked worker. A node's sums are thus the same for every reducer, so neither a move nor a
+    second reducer replaces a subtotal. The reducer takes a sum that no node of `workers` has, and
     in a small cluster each that its own node has.
     """
     nodes = {worker.name: worker.node for worker in workers}
-    ranked = sorted(rank_workers(inputs.job, nodes), key=lambda name: name != merger)
+    ranked = sorted(rank_workers(inputs.job, nodes), key=lambda name: name != reducer)
     names_by_node = {nodes[name]: name for name in reversed(ranked)}
-    preferred_node = nodes.get(merger) if is_merger_sole_adder(workers) else None
+    preferred_node = nodes.get(reducer) if is_reducer_sole_adder(workers) else None
     assigned: dict[str, list[SumInput]] = {}
     for item in inputs.sums:
         holders = [] if preferred_node in item.blob.nodes else item.blob.nodes
-        name = next((names_by_node[node] for node in holders if node in names_by_node), merger)
+        name = next((names_by_node[node] for node in holders if node in names_by_node), reducer)
         assigned.setdefault(name, []).append(item)
     return assigned
 

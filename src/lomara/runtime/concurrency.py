@@ -15,8 +15,8 @@ logger = logging.getLogger(__name__)
 _Parameters = ParamSpec("_Parameters")
 _Result = TypeVar("_Result")
 # The real seconds for which a StepRunner holds the event loop at a time.
-_MIN_TURN_SECONDS = 0.002
-_MAX_TURN_SECONDS = 0.02
+_MIN_TIME_SLICE_SECONDS = 0.002
+_MAX_TIME_SLICE_SECONDS = 0.02
 # The real seconds of an iteration of the event loop beyond which deferrable work waits.
 MAX_ITERATION_SECONDS = 0.04
 
@@ -49,20 +49,22 @@ class StepRunner:
     """
 
     def __init__(self) -> None:
-        self._turn_lock = asyncio.Lock()
-        self._turn_seconds = _MIN_TURN_SECONDS
+        self._lock = asyncio.Lock()
+        self._slice_seconds = _MIN_TIME_SLICE_SECONDS
 
     async def run(self, steps: Iterable[object]) -> None:
         iterator = iter(steps)
         while True:
-            async with self._turn_lock:
-                end_time = time.perf_counter() + self._turn_seconds
+            async with self._lock:
+                end_time = time.perf_counter() + self._slice_seconds
                 if all(time.perf_counter() < end_time for _ in iterator):
                     return
                 await asyncio.sleep(0)
                 # Matching the time of the loop's other work gives computations half of it.
                 other_seconds = time.perf_counter() - end_time
-                self._turn_seconds = min(max(other_seconds, _MIN_TURN_SECONDS), _MAX_TURN_SECONDS)
+                self._slice_seconds = min(
+                    max(other_seconds, _MIN_TIME_SLICE_SECONDS), _MAX_TIME_SLICE_SECONDS
+                )
 
 
 class AdmissionPacer:

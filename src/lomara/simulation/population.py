@@ -168,7 +168,7 @@ class Population:
             ),
             speed=float(self.speeds[index]),
             sample_count=int(self.sample_counts[index]),
-            outages=self._merge_outages([*self._draw_dropouts(index), *disconnects]),
+            outages=self._coalesce_outages([*self._draw_dropouts(index), *disconnects]),
             throttles=tuple((e.at_seconds, e.end_seconds, e.factor) for e in events if e.factor),
         )
 
@@ -184,14 +184,16 @@ class Population:
             end = start + generator.uniform(*fleet.offline_seconds)
             yield start, end
 
-    def _merge_outages(self, outages: list[tuple[float, float]]) -> tuple[tuple[float, float], ...]:
-        merged: list[tuple[float, float]] = []
+    def _coalesce_outages(
+        self, outages: list[tuple[float, float]]
+    ) -> tuple[tuple[float, float], ...]:
+        coalesced: list[tuple[float, float]] = []
         for start, end in sorted(outages):
-            if merged and start <= merged[-1][1]:
-                merged[-1] = (merged[-1][0], max(merged[-1][1], end))
+            if coalesced and start <= coalesced[-1][1]:
+                coalesced[-1] = (coalesced[-1][0], max(coalesced[-1][1], end))
             elif start < self.workload.duration_seconds:
-                merged.append((start, end))
-        return tuple(merged)
+                coalesced.append((start, end))
+        return tuple(coalesced)
 
     def _select_sites(self, generator: np.random.Generator, fraction: float) -> NDArray[np.bool_]:
         """Return a mask of the boxes at a random fraction of the sites that have boxes."""

@@ -10,16 +10,16 @@ import msgspec
 
 from lomara.protocol.errors import LomaraError
 from lomara.transport.messages import MAX_HEADER_BYTES
+from lomara.transport.quantum import count_transfer
 from lomara.transport.stream import READ_BYTES, SMALL_WRITE_BYTES, Stream, get_read_bytes
-from lomara.transport.turns import count_transfer
 
 _LENGTH = struct.Struct("!I")
 _HEADER_READ_BYTES = 4096  # One read takes a whole ordinary header.
 # A transfer of weight 1 that never has to wait yields to the event loop after this many reads or
 # writes. Each READ_BYTES of a read count as that many: an upload to memory would otherwise outrun
 # one that also waits for a file.
-_OPERATIONS_PER_TURN = 4
-_MIN_QUEUED_BYTES = 256 * 1024  # The rest of a smaller body does not wait for its turn.
+_OPERATIONS_PER_QUANTUM = 4
+_MIN_QUEUED_BYTES = 256 * 1024  # The rest of a smaller body is not queued.
 
 _Header = TypeVar("_Header")
 # Called with consecutive parts of a body. A part is valid only during the call.
@@ -50,7 +50,7 @@ class Connection:
     def __init__(self, stream: Stream) -> None:
         self.stream = stream
         # Awaited whenever a large body continues after a wait for the peer.
-        self.wait_for_turn: Callable[[], Awaitable[None]] | None = None
+        self.wait_for_quantum: Callable[[], Awaitable[None]] | None = None
         self._operation_count = 0
         self._read_ahead = b""  # Received with a header, and after it.
 
@@ -142,23 +142,23 @@ class Connection:
                 consume(target[:byte_count])
             remaining -= byte_count
             # After the last read, a caller that spools to a file waits for its write instead.
-            operation_count = byte_count * _OPERATIONS_PER_TURN // READ_BYTES if remaining else 0
+            operation_count = byte_count * _OPERATIONS_PER_QUANTUM // READ_BYTES if remaining else 0
             if byte_count == len(target):
                 await self._yield_if_due(max(1, operation_count))
                 continue
-            if operation_count >= 2 * _OPERATIONS_PER_TURN:  # The wait is one of its turns.
-                await self._yield_if_due(operation_count - _OPERATIONS_PER_TURN)
+            if operation_count >= 2 * _OPERATIONS_PER_QUANTUM:  # The wait is one of its quanta.
+                await self._yield_if_due(operation_count - _OPERATIONS_PER_QUANTUM)
             await stream.wait_until_readable(remaining)
             await self._resume_body(remaining)
 
     async def _resume_body(self, remaining_bytes: int) -> None:
         self._operation_count = 0
-        if self.wait_for_turn is not None and remaining_bytes >= _MIN_QUEUED_BYTES:
-            await self.wait_for_turn()
+        if self.wait_for_quantum is not None and remaining_bytes >= _MIN_QUEUED_BYTES:
+            await self.wait_for_quantum()
 
     async def _yield_if_due(self, operation_count: int) -> None:
-        turn_count, self._operation_count = divmod(
-            self._operation_count + operation_count, self.stream.weight * _OPERATIONS_PER_TURN
+        quantum_count, self._operation_count = divmod(
+            self._operation_count + operation_count, self.stream.weight * _OPERATIONS_PER_QUANTUM
         )
-        for _ in range(turn_count):
+        for _ in range(quantum_count):
             await asyncio.sleep(0)

@@ -6,7 +6,7 @@ sent by the client after it reads `Continue`.
 
 from typing import Annotated
 
-from msgspec import Meta, Struct
+from msgspec import Meta, Struct, field
 
 from lomara.protocol.box import Receipt, Rejection
 from lomara.protocol.errors import ErrorCode
@@ -115,7 +115,8 @@ class AddSums(Request, tag="add_sums"):
     """Nodes only: keep the total of these scaled sums in memory, as the round's subtotal."""
 
     inputs: RoundInputs
-    is_hint: bool  # A worker that is short of memory refuses a hint.
+    # Ahead of the seal, so a worker that is short of memory refuses it.
+    is_preaggregation: bool = field(name="is_hint")
 
 
 class GetRange(Request, tag="get_range"):

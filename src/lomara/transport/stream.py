@@ -15,19 +15,19 @@ from collections.abc import Callable, Iterator
 from typing import Any
 
 from lomara.transport.polling import BatchPoller, get_batch_poller
-from lomara.transport.turns import MAX_TURN_BYTES, MIN_TURN_BYTES, get_turn_bytes
+from lomara.transport.quantum import MAX_QUANTUM_BYTES, MIN_QUANTUM_BYTES, get_quantum_bytes
 
-# A reader wakes up once a turn's bytes have arrived, instead of once per packet. The kernel holds
+# A reader wakes up once a quantum's bytes have arrived, not once per packet. The kernel holds
 # those bytes, so the mark is the minimum while the marks of all readers exceed the total.
-_MAX_LOW_WATER_BYTES = 2 * MIN_TURN_BYTES
+_MAX_LOW_WATER_BYTES = 2 * MIN_QUANTUM_BYTES
 _MIN_LOW_WATER_BYTES = 256 * 1024
 _TOTAL_LOW_WATER_BYTES = 768 * 1024 * 1024
 _MIN_EXPECTED_BYTES = 4096  # Fewer are not worth the two system calls that set and reset a mark.
-# One read exceeds its turn by this much, so that it takes all that has arrived by then.
+# One read exceeds its quantum by this much, so that it takes all that has arrived by then.
 _READ_MARGIN_BYTES = 256 * 1024
-READ_BYTES = MIN_TURN_BYTES + _READ_MARGIN_BYTES
+READ_BYTES = MIN_QUANTUM_BYTES + _READ_MARGIN_BYTES
 # The kernel takes output while it holds fewer unsent bytes, and wakes a writer at half as many.
-# Without a limit, each slow download pins megabytes. A turn exceeds it by its own size.
+# Without a limit, each slow download pins megabytes. A quantum exceeds it by its own size.
 _MAX_UNSENT_BYTES = 512 * 1024
 SMALL_WRITE_BYTES = _MAX_UNSENT_BYTES // 2
 # The weight of a stream between nodes. Many boxes wait for the model or the sum that it carries.
@@ -38,7 +38,7 @@ _TCP_NOTSENT_LOWAT: int = getattr(socket, "TCP_NOTSENT_LOWAT", 25)
 
 
 def get_read_bytes() -> int:
-    return get_turn_bytes() + _READ_MARGIN_BYTES
+    return get_quantum_bytes() + _READ_MARGIN_BYTES
 
 
 class Stream(asyncio.Transport, ABC):
@@ -76,7 +76,7 @@ class Stream(asyncio.Transport, ABC):
 
 
 class SocketStream(Stream):
-    write_size = MAX_TURN_BYTES  # The most that is encoded at once.
+    write_size = MAX_QUANTUM_BYTES  # The most that is encoded at once.
     _waiting_bytes = 0  # The total of the low-water marks of the process's waiting readers.
 
     def __init__(self, connected: socket.socket, timeout_seconds: float) -> None:
@@ -148,7 +148,7 @@ class SocketStream(Stream):
         if expected_bytes > _MIN_EXPECTED_BYTES:
             has_space = SocketStream._waiting_bytes < _TOTAL_LOW_WATER_BYTES
             max_low_water = _MAX_LOW_WATER_BYTES if has_space else _MIN_LOW_WATER_BYTES
-            low_water = min(expected_bytes, max_low_water, get_turn_bytes())
+            low_water = min(expected_bytes, max_low_water, get_quantum_bytes())
         if low_water != self._low_water:
             self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, low_water)
             self._low_water = low_water
@@ -199,10 +199,10 @@ class SocketStream(Stream):
         return data
 
     def _send_output(self) -> None:
-        """Send one turn's bytes, and continue whenever the socket is writable."""
+        """Send one quantum's bytes, and continue whenever the socket is writable."""
         self._wait_count += 1
         try:
-            self._send_turn()
+            self._send_quantum()
         except BlockingIOError:
             pass
         except OSError as error:
@@ -215,19 +215,19 @@ class SocketStream(Stream):
             wake_waiter(self._write_waiter)
         self._is_polling_writes = has_output
 
-    def _send_turn(self) -> None:
-        """Raise the limit meanwhile, so that a slow download wakes the loop once for each turn."""
-        turn_bytes = self.weight * get_turn_bytes()
+    def _send_quantum(self) -> None:
+        """Raise the limit meanwhile, so that a slow download wakes the loop once per quantum."""
+        quantum_bytes = self.weight * get_quantum_bytes()
         next_parts = self._queued or self._output
         is_large = next_parts and len(next_parts[0]) > SMALL_WRITE_BYTES
         if is_large:
-            self._set_unsent_limit(_MAX_UNSENT_BYTES + turn_bytes)
+            self._set_unsent_limit(_MAX_UNSENT_BYTES + quantum_bytes)
         try:
-            while self._send_encoded() and self._queued and turn_bytes > 0:
-                data, size = self._queued.popleft(), min(self.write_size, turn_bytes)
+            while self._send_encoded() and self._queued and quantum_bytes > 0:
+                data, size = self._queued.popleft(), min(self.write_size, quantum_bytes)
                 if len(data) > size:
                     self._queued.appendleft(data[size:])
-                turn_bytes -= min(size, len(data))
+                quantum_bytes -= min(size, len(data))
                 self._output.append(self._encode(data[:size]))
         finally:
             if is_large:

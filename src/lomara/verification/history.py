@@ -241,6 +241,6 @@ def read_history(path: Path) -> Iterator[Event]:
                 raise LomaraError("invalid", f"{path}, line {line_number}: {error}") from None
 
 
-def merge_histories(shards: Iterable[Iterable[Event]]) -> list[Event]:
+def combine_histories(shards: Iterable[Iterable[Event]]) -> list[Event]:
     """Order the events of several writers by time. Ties keep shard order, then line order."""
     return sorted(itertools.chain.from_iterable(shards), key=attrgetter("time"))

@@ -29,7 +29,7 @@ def plant_double_count():
         original(state, job, report, leases)
         sums = job.open_round.sums
         if len(sums) == 1:
-            sums[0].scale *= 2  # A merger adds each blob once, however often it is listed.
+            sums[0].scale *= 2  # A reducer adds each blob once, however often it is listed.
 
     replace_function(original, add_sum_twice)
 

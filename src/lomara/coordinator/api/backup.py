@@ -13,7 +13,7 @@ from aiohttp import web
 
 from lomara.config import NodeConfig
 from lomara.coordinator.api.blob_operations import BackupStart
-from lomara.coordinator.api.gateway import POLL_INTERVAL_SECONDS, LeaderGateway
+from lomara.coordinator.api.forwarding import POLL_INTERVAL_SECONDS, LeaderForwarder
 from lomara.coordinator.api.requests import create_envelope
 from lomara.coordinator.driver import Driver
 from lomara.leadership.controller import Controller
@@ -28,20 +28,20 @@ ENCODING_TIMEOUT_SECONDS = 20.0
 
 
 class SnapshotExporter:
-    def __init__(self, driver: Driver, node: NodeConfig, gateway: LeaderGateway) -> None:
+    def __init__(self, driver: Driver, node: NodeConfig, forwarder: LeaderForwarder) -> None:
         self._driver = driver
         self._node = node
-        self._gateway = gateway
+        self._forwarder = forwarder
 
     async def create_snapshot(self, request: web.Request, identity: Identity | None) -> bytes:
         envelope = await create_envelope(request, CREATE_SNAPSHOT, identity)
-        encoded_start = await self._gateway.call_leader(envelope)
+        encoded_start = await self._forwarder.call_leader(envelope)
         if not self._driver.is_leader:
             return await self._save_after(encoded_start)
         for follower in self._node.cluster.coordinators:
             if follower.name != self._node.name:
                 with contextlib.suppress(aiohttp.ClientError, OSError, LomaraError):
-                    return await self._gateway.post_to_coordinator(
+                    return await self._forwarder.post_to_coordinator(
                         follower.name, REPLICA_PATH, encoded_start, ENCODING_TIMEOUT_SECONDS
                     )
         return await self._driver.read(Controller.save)
@@ -55,7 +55,7 @@ class SnapshotExporter:
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(CATCH_UP_TIMEOUT_SECONDS):
                 # Only a replica that follows another node holds nothing but committed state.
-                while self._gateway.get_leader() != self._node.name:
+                while self._forwarder.get_leader() != self._node.name:
                     if self._driver.controller.state.time > start.cluster_time:
                         return self._driver.controller.save()
                     await asyncio.sleep(POLL_INTERVAL_SECONDS)

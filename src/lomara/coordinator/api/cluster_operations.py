@@ -102,7 +102,7 @@ def _describe_worker(worker: Worker, account: Account) -> api.WorkerStatus:
     if credits is not UNLIMITED_CREDITS:
         status.leases_per_second = credits.leases_per_second
         status.bytes_per_second = credits.bytes_per_second
-        status.aggregation_count = credits.merge_count
+        status.aggregation_count = credits.aggregation_count
         status.load, status.queue_seconds = max(0.0, account.load), credits.queue_seconds
     return status
 

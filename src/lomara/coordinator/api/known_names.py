@@ -40,5 +40,5 @@ def check_user_exists(state: ClusterState, user: str) -> None:
 def _check_name(name: str, known_names: Collection[str], problem: str) -> None:
     if name not in known_names:
         matches = difflib.get_close_matches(name, known_names, n=1)
-        hint = f" (the closest is {matches[0]!r})" if matches else ""
-        raise LomaraError("not_found", f"{problem}. Check the name{hint}, or pass --force")
+        suggestion = f" (the closest is {matches[0]!r})" if matches else ""
+        raise LomaraError("not_found", f"{problem}. Check the name{suggestion}, or pass --force")

@@ -13,7 +13,7 @@ from lomara.consensus.peers import read_advice
 from lomara.coordinator.api import cluster_operations, task_operations
 from lomara.coordinator.api.access import can_access_site, can_access_tenant, check_revocation
 from lomara.coordinator.api.calls import Envelope, list_accessible_tasks
-from lomara.coordinator.api.gateway import LeaderGateway
+from lomara.coordinator.api.forwarding import LeaderForwarder
 from lomara.coordinator.api.gateway_operations import list_shared_addresses
 from lomara.coordinator.api.requests import decode_query
 from lomara.coordinator.dashboard.fleet import FleetCounter, list_sites
@@ -47,10 +47,10 @@ class Probe(msgspec.Struct):
 
 
 class LocalHandlers:
-    def __init__(self, driver: Driver, node: NodeConfig, gateway: LeaderGateway) -> None:
+    def __init__(self, driver: Driver, node: NodeConfig, forwarder: LeaderForwarder) -> None:
         self._driver = driver
         self._node = node
-        self._gateway = gateway
+        self._forwarder = forwarder
         self._certificate_expiry_time = read_expiry_time(node.credentials.certificate_path)
         self._fleet = FleetCounter()
         self._shares = ShareRecorder()
@@ -62,7 +62,7 @@ class LocalHandlers:
         has_gap = True
         while True:
             try:
-                encoded = await self._gateway.call_leader(envelope)
+                encoded = await self._forwarder.call_leader(envelope)
             except LomaraError:
                 has_gap = True
                 await asyncio.sleep(MIN_SAMPLE_INTERVAL_SECONDS)
@@ -76,7 +76,7 @@ class LocalHandlers:
     async def _copy_samples(self, interval_seconds: float) -> None:
         for name in {node.name for node in self._node.cluster.coordinators} - {self._node.name}:
             with contextlib.suppress(aiohttp.ClientError, OSError, LomaraError):
-                encoded = await self._gateway.post_to_coordinator(name, SAMPLES_PATH, b"")
+                encoded = await self._forwarder.post_to_coordinator(name, SAMPLES_PATH, b"")
                 samples = msgspec.msgpack.decode(encoded, type=list[ShareSample])
                 self._shares.fill_gaps(samples, interval_seconds)
 
@@ -100,7 +100,7 @@ class LocalHandlers:
         return await self.get_health(request, identity)
 
     async def get_endpoints(self, request: web.Request, identity: Identity | None) -> api.Endpoints:
-        self._gateway.get_leader()  # Without a quorum, the box must ask another coordinator.
+        self._forwarder.get_leader()  # Without a quorum, the box must ask another coordinator.
         state = self._driver.controller.state
         addresses = [
             info.control_address
@@ -139,7 +139,9 @@ class LocalHandlers:
 
     async def list_tenants(self, request: web.Request, identity: Identity | None) -> TenantList:
         envelope = Envelope(task_operations.list_tasks.__name__, identity)
-        listing = msgspec.json.decode(await self._gateway.call_leader(envelope), type=api.TaskList)
+        listing = msgspec.json.decode(
+            await self._forwarder.call_leader(envelope), type=api.TaskList
+        )
         state = self._driver.controller.state
         return list_tenants(state, listing, await self._fleet.get_totals(state))
 
@@ -185,13 +187,13 @@ class LocalHandlers:
 
     async def _confirm_access(self, identity: Identity | None) -> None:
         operation = cluster_operations.confirm_access.__name__
-        await self._gateway.call_leader(Envelope(operation, identity))
+        await self._forwarder.call_leader(Envelope(operation, identity))
 
     async def _summarize_cluster(self, identity: Identity | None) -> api.ClusterStatus:
         envelope = Envelope(cluster_operations.get_status.__name__, identity)
         try:
             async with asyncio.timeout(STATUS_TIMEOUT_SECONDS):
-                encoded = await self._gateway.call_leader(envelope)
+                encoded = await self._forwarder.call_leader(envelope)
             return msgspec.json.decode(encoded, type=api.ClusterStatus)
         except (LomaraError, TimeoutError) as error:
             if isinstance(error, LomaraError) and error.code not in RETRYABLE_CODES:
@@ -211,7 +213,7 @@ class LocalHandlers:
             return self._create_probe()
         try:
             async with asyncio.timeout(PROBE_TIMEOUT_SECONDS):
-                encoded = await self._gateway.post_to_coordinator(name, PROBE_PATH, b"")
+                encoded = await self._forwarder.post_to_coordinator(name, PROBE_PATH, b"")
         except (aiohttp.ClientError, OSError, LomaraError):
             return None
         return msgspec.json.decode(encoded, type=Probe)

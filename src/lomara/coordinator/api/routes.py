@@ -25,7 +25,7 @@ from lomara.coordinator.api.access import RateLimiter, authorize_request, check_
 from lomara.coordinator.api.arrivals import ARRIVAL_TIME_KEY, ArrivalClock
 from lomara.coordinator.api.backup import REPLICA_PATH, SnapshotExporter
 from lomara.coordinator.api.calls import Envelope
-from lomara.coordinator.api.gateway import FORWARDING_PATH, LeaderGateway
+from lomara.coordinator.api.forwarding import FORWARDING_PATH, LeaderForwarder
 from lomara.coordinator.api.local_handlers import PROBE_PATH, SAMPLES_PATH, LocalHandlers, Probe
 from lomara.coordinator.api.metrics import ApiMetrics
 from lomara.coordinator.api.openapi import create_openapi_document
@@ -120,10 +120,10 @@ class _ApiServer:
         self._limiter = RateLimiter()
         self._arrivals = ArrivalClock()
         self._metrics = ApiMetrics(driver, node)
-        self._gateway = LeaderGateway(driver, node, _QUERIES, _ACTIONS)
-        self._local = local = LocalHandlers(driver, node, self._gateway)
-        self._transfers = transfers = BlobTransfers(self._gateway, node)
-        snapshots = SnapshotExporter(driver, node, self._gateway)
+        self._forwarder = LeaderForwarder(driver, node, _QUERIES, _ACTIONS)
+        self._local = local = LocalHandlers(driver, node, self._forwarder)
+        self._transfers = transfers = BlobTransfers(self._forwarder, node)
+        snapshots = SnapshotExporter(driver, node, self._forwarder)
         # Every other route runs the leader's operation of the same name.
         self._handlers: dict[Route[object], Handler] = {
             routes.GET_HEALTH: local.get_health,
@@ -157,7 +157,7 @@ class _ApiServer:
         recording.cancel()
         ticking.cancel()
         self._transfers.close()
-        await self._gateway.close()
+        await self._forwarder.close()
 
     async def add_headers(self, _: web.Request, response: web.StreamResponse) -> None:
         response.headers.update(SECURITY_HEADERS)
@@ -203,13 +203,13 @@ class _ApiServer:
         self, route: Route[object], request: web.Request, identity: Identity | None
     ) -> Result:
         envelope = await create_envelope(request, route, identity)
-        return await self._gateway.call_leader(envelope, request[ARRIVAL_TIME_KEY])
+        return await self._forwarder.call_leader(envelope, request[ARRIVAL_TIME_KEY])
 
     async def _run_forwarded_operation(
         self, request: web.Request, identity: Identity | None
     ) -> Result:
         envelope = msgspec.msgpack.decode(await request.read(), type=Envelope)
-        return await self._gateway.run_operation(envelope)
+        return await self._forwarder.run_operation(envelope)
 
     async def _get_metrics(self, request: web.Request, identity: Identity | None) -> Result:
         return web.Response(

@@ -23,7 +23,7 @@ from lomara.coordinator.api.accountant import plan_budget
 from lomara.coordinator.api.arrivals import ARRIVAL_TIME_KEY
 from lomara.coordinator.api.blob_operations import BlobLocation, StorageTargets
 from lomara.coordinator.api.calls import Envelope
-from lomara.coordinator.api.gateway import LeaderGateway
+from lomara.coordinator.api.forwarding import LeaderForwarder
 from lomara.coordinator.api.requests import (
     CLIENT_TIMEOUT_SECONDS,
     compute_request_id,
@@ -69,8 +69,8 @@ class _ConcurrencyLimit:
 
 
 class BlobTransfers:
-    def __init__(self, gateway: LeaderGateway, node: NodeConfig) -> None:
-        self._gateway = gateway
+    def __init__(self, forwarder: LeaderForwarder, node: NodeConfig) -> None:
+        self._forwarder = forwarder
         self._node = node
         self._peers = BlobPeers(node)
         self._submissions = _ConcurrencyLimit("submissions", MAX_SUBMISSION_COUNT)
@@ -97,7 +97,7 @@ class BlobTransfers:
         # Each attempt stores the model under another blob ID, so the body does not identify it.
         request_id = compute_request_id(request, identity, operation, spec, command.model.digest)
         envelope = Envelope(operation, identity, {"task": spec.name}, body, request_id)
-        return await self._gateway.call_leader(envelope, request[ARRIVAL_TIME_KEY])
+        return await self._forwarder.call_leader(envelope, request[ARRIVAL_TIME_KEY])
 
     async def _store_model(
         self, identity: Identity | None, spec: TaskSpec, model: mmap.mmap
@@ -123,7 +123,7 @@ class BlobTransfers:
             blob = await self._store_blob(identity, {"tenant": tenant}, memoryview(archive), digest)
         command = AddBundle(tenant, digest, blob, len(files), bundles.read_entry(files))
         envelope = Envelope(PUSH_BUNDLE.name, identity, {}, msgspec.json.encode(command))
-        return await self._gateway.call_leader(envelope)
+        return await self._forwarder.call_leader(envelope)
 
     async def _store_blob(
         self, identity: Identity | None, owner: object, content: memoryview, placement_key: str
@@ -140,7 +140,7 @@ class BlobTransfers:
         """`owner` is a table with the key `tenant`, to which the caller must have access."""
         operation = blob_operations.list_storage_targets.__name__
         envelope = Envelope(operation, identity, body=msgspec.json.encode(owner))
-        return msgspec.json.decode(await self._gateway.call_leader(envelope), type=StorageTargets)
+        return msgspec.json.decode(await self._forwarder.call_leader(envelope), type=StorageTargets)
 
     async def _receive_model(self, request: web.Request) -> mmap.mmap:
         """Spool the rest of the body to an unnamed file, which lasts as long as the mapping."""
@@ -161,7 +161,7 @@ class BlobTransfers:
         """Send the blob that the route's operation locates. A failure truncates the response."""
         envelope = await create_envelope(request, route, identity)
         with self._downloads.admit_transfer(identity):
-            encoded = await self._gateway.call_leader(envelope)
+            encoded = await self._forwarder.call_leader(envelope)
             location = msgspec.json.decode(encoded, type=BlobLocation)
             response = web.StreamResponse(headers={api.DIGEST_HEADER: location.blob.digest})
             if location.version is not None:

@@ -58,8 +58,8 @@ class ShareRecorder:
             if bisect_left(times, sample.time - interval_seconds / 2)
             == bisect_left(times, sample.time + interval_seconds / 2)
         ]
-        merged = sorted([*self.samples, *missing], key=lambda sample: sample.time)
-        self.samples = deque(merged, maxlen=MAX_SAMPLE_COUNT)
+        combined = sorted([*self.samples, *missing], key=lambda sample: sample.time)
+        self.samples = deque(combined, maxlen=MAX_SAMPLE_COUNT)
 
     def get_history(self, tasks: list[Task], point_count: int) -> api.ShareHistory:
         """Return at most point_count evenly spaced samples, the latest among them."""

@@ -11,7 +11,7 @@ from lomara.simulation.faults.injector import FaultInjector
 from lomara.simulation.workload import Workload, WorkloadEvent
 from lomara.verification.history import FaultEnd, FaultStart, Recorder
 
-# The merge of a small model lasts a few milliseconds, so polling begins before the round is due.
+# A small model's aggregation lasts a few milliseconds, so polling begins before the round is due.
 _POLL_LEAD_SECONDS = 0.2
 _MAX_ATTEMPT_COUNT = 10
 
@@ -20,27 +20,27 @@ async def drive_demo_faults(
     workload: Workload, injector: FaultInjector, clock: WorkloadClock, record: Recorder
 ) -> None:
     kill_event, *later_events = workload.events
-    await _kill_merging_leader(kill_event, injector, clock, record)
+    await _kill_leader_during_aggregation(kill_event, injector, clock, record)
     await injector.run_events(later_events, clock, record)
 
 
-async def _kill_merging_leader(
+async def _kill_leader_during_aggregation(
     event: WorkloadEvent, injector: FaultInjector, clock: WorkloadClock, record: Recorder
 ) -> None:
-    """Apply a `kill` of the leader at the first merge that is observed after event.at_seconds."""
+    """Apply a `kill` of the leader at the first aggregation observed after event.at_seconds."""
     await clock.sleep_until(event.at_seconds)
     nodes = await injector.select_nodes("leader")
     with injector.cluster.create_client() as client:
         for _ in range(_MAX_ATTEMPT_COUNT):
             task = await _wait_for_next_round(client, clock.time_scale)
-            if is_merging := await call_in_thread(
-                _pause_on_merge, injector, nodes[0], client, task
+            if is_aggregating := await call_in_thread(
+                _pause_on_aggregation, injector, nodes[0], client, task
             ):
                 break
         await injector.start_fault(event.action, nodes)
         start_time = clock.get_time()
         record(FaultStart(start_time, event.action, nodes))
-        if is_merging:
+        if is_aggregating:
             number = task.latest.number + 1
             versions = client.watch_task(task.name, task.latest.number, on_warning=lambda _: None)
             node = (await call_in_thread(lambda: next(versions))).node
@@ -69,7 +69,9 @@ async def _wait_for_next_round(client: Client, time_scale: float) -> TaskDetail:
     return task
 
 
-def _pause_on_merge(injector: FaultInjector, node: str, client: Client, task: TaskDetail) -> bool:
+def _pause_on_aggregation(
+    injector: FaultInjector, node: str, client: Client, task: TaskDetail
+) -> bool:
     """Freeze the node as soon as the task's round is sealed. Return False if that was missed."""
     deadline = task.open_round.open_time + 1.5 * task.spec.round_seconds
     while True:

@@ -161,7 +161,7 @@ class WorkloadDriver:
                     await call_in_thread(self.client.admin.set_task_weight, name, weight)
             self._record(history.WeightSet(clock.get_time(), name, weight))
 
-    async def _wait_for_turn(self, address: str) -> None:
+    async def _wait_for_read_slot(self, address: str) -> None:
         """The nodes are asked in rotation, one every POLL_INTERVAL_SECONDS."""
         phase = self._addresses.index(address) * POLL_INTERVAL_SECONDS
         period = len(self._addresses) * POLL_INTERVAL_SECONDS
@@ -175,7 +175,7 @@ class WorkloadDriver:
         node = None
         with self._connect_node(address) as client:
             for name in itertools.cycle(self._weights):
-                await self._wait_for_turn(address)
+                await self._wait_for_read_slot(address)
                 if name not in self._submitted_tasks:
                     continue
                 # A node may refuse a read during a fault; only a wrong answer is a violation.
@@ -191,7 +191,7 @@ class WorkloadDriver:
         since_time = 0.0
         with self._connect_node(address) as client:
             while True:
-                await self._wait_for_turn(address)
+                await self._wait_for_read_slot(address)
                 with contextlib.suppress(LomaraError):
                     since_time = await self.observer.poll_versions(client, since_time, clock)
 

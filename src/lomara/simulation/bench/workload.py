@@ -25,7 +25,7 @@ from lomara.simulation.workload import Scale, Workload, find_workload, load_work
 from lomara.verification.history import (
     Event,
     Recorder,
-    merge_histories,
+    combine_histories,
     read_history,
     write_history,
 )
@@ -107,8 +107,8 @@ def run_workload(
                     asyncio.run(_drive_run(driver, fleet, injector, clock, events, options))
                 finally:  # The history of a failed or interrupted run is kept too.
                     if options.directory is not None:
-                        write_history(directory / "driver.jsonl", merge_histories([events]))
-        events = merge_histories([events, *map(read_history, fleet.history_paths)])
+                        write_history(directory / "driver.jsonl", combine_histories([events]))
+        events = combine_histories([events, *map(read_history, fleet.history_paths)])
     gateway_usage = gateway_monitor.get_usage() if gateways else None
     return create_report(events, usage=monitor.get_usage(), gateway_usage=gateway_usage), events
 

@@ -19,7 +19,7 @@ from lomara.aggregator.statistics import WorkerStatistics, fetch_statistics
 from lomara.client import Client
 from lomara.config import NodeSettings
 from lomara.deployment.local import LocalCluster
-from lomara.leadership.routing import assign_mergers
+from lomara.leadership.routing import assign_reducers
 from lomara.protocol.api import TaskDetail, VersionInfo
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tasks import TaskSpec
@@ -41,7 +41,7 @@ from lomara.verification.report import Percentiles, ServerUsage, compute_percent
 WARM_UP_SECONDS = 3.0
 ROUND_TIMEOUT_SECONDS = 600.0
 _POLL_SECONDS = 0.1
-_MERGE_POLL_SECONDS = 0.01
+_AGGREGATION_POLL_SECONDS = 0.01
 _SHARD_EXIT_TIMEOUT_SECONDS = 30.0
 _RETAINED_VERSION_COUNT = 2
 
@@ -59,8 +59,8 @@ class IngestOptions(Struct, kw_only=True):
     shard_count: int | None = None  # None: half of the cores.
     memory_budget_mb: int = NodeSettings().memory_budget_mb
     kill: Literal["leader", "aggregator"] | None = None  # Killed from halfway on.
-    # Rounds are synchronous, so a kill during a merge meets no update in flight.
-    kill_phase: Literal["merge", "upload"] = "merge"
+    # Rounds are synchronous, so a kill during an aggregation meets no update in flight.
+    kill_phase: Literal["aggregation", "upload"] = "aggregation"
 
 
 class IngestReport(Struct, kw_only=True):
@@ -188,16 +188,20 @@ def measure_ingest(cluster: LocalCluster, options: IngestOptions) -> IngestRepor
 
 
 def _kill_node(cluster: LocalCluster, client: Client, options: IngestOptions) -> float:
-    """Kill the leader's node or the merger's. Return an upper bound of the time until a version."""
+    """Kill the leader's node or the reducer's. Return an upper bound of the time to a version."""
     status = client.get_status()
     latest = client.get_version(TASK_NAME)
     nodes = {worker.name: worker.node for worker in status.workers}
-    merger = assign_mergers({latest.job: latest.size}, nodes)[latest.job]
+    reducer = assign_reducers({latest.job: latest.size}, nodes)[latest.job]
     assert status.leader is not None
-    is_merge = options.kill_phase == "merge"
-    _, start_time = _poll_task(client, lambda x: x.open_round.merging != is_merge, time.monotonic())
-    hit, start_time = _poll_task(client, lambda x: x.open_round.merging == is_merge, start_time)
-    cluster.kill_nodes([status.leader if options.kill == "leader" else nodes[merger]])
+    is_aggregating = options.kill_phase == "aggregation"
+    _, start_time = _poll_task(
+        client, lambda x: x.open_round.merging != is_aggregating, time.monotonic()
+    )
+    hit, start_time = _poll_task(
+        client, lambda x: x.open_round.merging == is_aggregating, start_time
+    )
+    cluster.kill_nodes([status.leader if options.kill == "leader" else nodes[reducer]])
     _poll_task(client, lambda task: task.latest.number > hit.latest.number, start_time)
     return time.monotonic() - start_time
 
@@ -211,8 +215,10 @@ def _poll_task(
         if is_reached(task := client.get_task(TASK_NAME)):
             return task, previous_time
         previous_time = request_time
-        time.sleep(_MERGE_POLL_SECONDS)
-    raise LomaraError("unavailable", f"no merge started or ended in {ROUND_TIMEOUT_SECONDS:g} s")
+        time.sleep(_AGGREGATION_POLL_SECONDS)
+    raise LomaraError(
+        "unavailable", f"no aggregation started or ended in {ROUND_TIMEOUT_SECONDS:g} s"
+    )
 
 
 def _create_task_spec(options: IngestOptions) -> TaskSpec:

@@ -8,10 +8,10 @@ import numpy as np
 from lomara.aggregation import (
     Term,
     accumulate_terms,
+    aggregate_round,
     compose_model,
     extract_member,
     get_sum_layout,
-    merge_round,
     validate_update,
 )
 from lomara.core.state import RoundSummary
@@ -125,7 +125,7 @@ class TrainingJob:
     def publish(self, terms: Sequence[Term], total_weight: float) -> None:
         total = allocate_buffer(get_sum_layout(self._layout).size)
         accumulate_terms(total, self._layout, terms)
-        self._model = merge_round(self._model, total, total_weight).model
+        self._model = aggregate_round(self._model, total, total_weight).model
 
     def run_round(
         self,

@@ -32,5 +32,5 @@ class ServerCapacity:
         return Credits(
             (self.leases_per_second or math.inf) / time_scale,
             2 * (self.mbps or math.inf) * BYTES_PER_MEGABIT / time_scale,
-            UNLIMITED_CREDITS.merge_count,
+            UNLIMITED_CREDITS.aggregation_count,
         )

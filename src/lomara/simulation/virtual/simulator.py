@@ -126,7 +126,7 @@ class Simulator:
             rounds = filter(None, (job.sealed_round, job.open_round))
             leases = [entry.lease for current in rounds for entry in current.entries]
             self._record(history.Pending(self.timeline.now, name, leases))
-        return history.merge_histories([self._events])
+        return history.combine_histories([self._events])
 
     def _are_sums_committed(self) -> bool:
         return self._worker.is_idle and (self._sites is None or self._sites.is_idle)
@@ -185,11 +185,11 @@ class Simulator:
             self._worker.compact_sums(order)
         elif type(order) is link.ComposeJob:
             self._worker.compose_job(order, jobs[order.job].download_bytes)
-        elif type(order) is link.MergeRound:
+        elif type(order) is link.AggregateRound:
             job = jobs[order.inputs.job]
             assert job.sealed_round is not None
             self._sealed_rounds[job.sealed_round.id] = (job.sealed_round, job.tasks)
-            self._worker.merge_round(order)
+            self._worker.aggregate_round(order)
 
     def _record_versions(self) -> None:
         state = self.controller.state

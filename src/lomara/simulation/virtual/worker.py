@@ -3,13 +3,13 @@
 import math
 
 from lomara.protocol.link import (
+    AggregateRound,
     CompactSums,
     ComposeJob,
     JobComposed,
     LeaseTerms,
-    MergeRound,
     Report,
-    RoundMerged,
+    RoundAggregated,
     SumsCompacted,
     SumStored,
     SumVerdict,
@@ -24,7 +24,7 @@ NODE_NAMES = ("node-0", "node-1", "node-2")
 COPY_COUNT = 1  # The one worker holds every blob, so nothing needs repair.
 WORKER_INFO = WorkerInfo("node-0/0", "node-0", "", "", "", spool_bytes=2**62)
 SUM_SECONDS = 2.0  # Updates of one job and base version are summed for this long.
-MERGE_SECONDS = 0.5
+AGGREGATION_SECONDS = 0.5
 # A synthetic model: the affinity of two tasks, and the rounds in which the loss falls by 1/e.
 RELATED_AFFINITY, UNRELATED_AFFINITY = 0.3, -0.05
 LOSS_DECAY_ROUND_COUNT = 12.0
@@ -99,16 +99,18 @@ class VirtualWorker:
     def compose_job(self, order: ComposeJob, size: int) -> None:
         self.reports.append(JobComposed(order.job, order.round_id, self.create_blob(size)))
 
-    def merge_round(self, order: MergeRound) -> None:
-        self._timeline.schedule(self._timeline.now + MERGE_SECONDS, self._finish_merge, order)
+    def aggregate_round(self, order: AggregateRound) -> None:
+        self._timeline.schedule(
+            self._timeline.now + AGGREGATION_SECONDS, self._finish_aggregation, order
+        )
 
-    def _finish_merge(self, order: MergeRound, _time: float) -> None:
+    def _finish_aggregation(self, order: AggregateRound, _time: float) -> None:
         inputs = order.inputs
         members = inputs.members if len(inputs.members) > 1 else []
         member_models = [self.create_blob(self._tasks[item.task].update_bytes) for item in members]
         model, manifest = self.create_blob(inputs.model.size), self.create_blob(len(order.manifest))
         self.reports.append(
-            RoundMerged(inputs.job, inputs.round_id, model, 1.0, member_models, manifest, None)
+            RoundAggregated(inputs.job, inputs.round_id, model, 1.0, member_models, manifest, None)
         )
 
 

@@ -6,10 +6,10 @@ import pytest
 from lomara.aggregation import (
     Term,
     accumulate_terms,
+    aggregate_round,
     compose_model,
     extract_member,
     get_sum_layout,
-    merge_round,
 )
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tasks import Member, OptimizerSpec
@@ -38,7 +38,9 @@ def run_round(model, trained, weights=(1,), optimizer=OPTIMIZERS[0], state=None,
     """`base` is the version that the boxes trained from."""
     base = options.pop("base", model)
     terms = [Term(encode_update(base, t).data, w) for t, w in zip(trained, weights, strict=True)]
-    return merge_round(model, compute_sum(model, terms), sum(weights), optimizer, state, **options)
+    return aggregate_round(
+        model, compute_sum(model, terms), sum(weights), optimizer, state, **options
+    )
 
 
 def get_values(model):
@@ -138,7 +140,7 @@ def test_extreme_optimizer_settings_publish_only_finite_values(dtype, optimizer)
     for step in (100.0, 0.0):
         total = compute_sum(model, [])
         view_tensors(total)["x"][:] = [step, -step, 0]
-        model, norm, state = merge_round(model, total, 1, optimizer, state)
+        model, norm, state = aggregate_round(model, total, 1, optimizer, state)
         values = view_tensors(model)["x"].astype(np.float64)
         assert np.isfinite([*values, norm]).all()
         assert np.sign(values).tolist() == [1, -1, 0]
@@ -174,7 +176,7 @@ def test_stale_delta_cannot_make_a_variance_negative():
 def test_zero_total_weight_is_never_divided_by():
     model = serialize_tensors({"w": np.ones(1)})
     with pytest.raises(ValueError, match="total_weight=0"):
-        merge_round(model, compute_sum(model, []), 0)
+        aggregate_round(model, compute_sum(model, []), 0)
 
 
 def create_member_models():
@@ -203,12 +205,12 @@ def test_split_group_continues_from_the_merged_sums_and_optimizer_state(group, o
     generator = np.random.default_rng(0)
     trained = {name: generator.random(t.shape) for name, t in view_tensors(merged).items()}
     total = compute_sum(merged, [Term(encode_update(merged, trained).data, 2)])
-    merged, _, state = merge_round(merged, total, 2, optimizer, members=MEMBERS)
-    unsplit = merge_round(merged, total, 2, optimizer, state, members=MEMBERS).model
+    merged, _, state = aggregate_round(merged, total, 2, optimizer, members=MEMBERS)
+    unsplit = aggregate_round(merged, total, 2, optimizer, state, members=MEMBERS).model
     model = compose_model([extract_member(merged, member, MEMBERS) for member in group], group)
 
     projected = compute_sum(model, [Term(total, 1, MEMBERS)], group)
-    result = merge_round(
+    result = aggregate_round(
         model, projected, 2, optimizer, state, members=group, optimizer_members=MEMBERS
     )
 

@@ -10,8 +10,8 @@ import termios
 import pytest
 
 from lomara.transport.connection import Connection
+from lomara.transport.quantum import count_transfer
 from lomara.transport.stream import NODE_STREAM_WEIGHT, READ_BYTES, SocketStream
-from lomara.transport.turns import count_transfer
 
 PIECE_BYTES = 256 * 1024
 
@@ -39,7 +39,9 @@ async def stream():
 
 
 @pytest.mark.parametrize("weight", [1, NODE_STREAM_WEIGHT])
-async def test_turn_sends_a_mebibyte_times_the_weight(stream: CountingStream, weight: int) -> None:
+async def test_quantum_sends_a_mebibyte_times_the_weight(
+    stream: CountingStream, weight: int
+) -> None:
     stream.weight = weight
 
     stream.write(bytes(100 * PIECE_BYTES))
@@ -50,7 +52,7 @@ async def test_turn_sends_a_mebibyte_times_the_weight(stream: CountingStream, we
 
 
 @pytest.mark.parametrize(("transfer_count", "expected_mebibytes"), [(32, 4), (33, 2), (385, 1)])
-async def test_few_transfers_take_larger_turns(
+async def test_few_transfers_take_larger_quanta(
     stream: CountingStream, transfer_count: int, expected_mebibytes: int
 ) -> None:
     body = memoryview(bytes(100 * PIECE_BYTES))
@@ -101,11 +103,11 @@ async def test_reader_waits_for_fewer_bytes_among_very_many_transfers(
 
 class RecordingStream(SocketStream):
     write_size = PIECE_BYTES
-    turn_count = 0
+    quantum_count = 0
 
-    def _send_turn(self) -> None:
-        self.turn_count += 1
-        super()._send_turn()
+    def _send_quantum(self) -> None:
+        self.quantum_count += 1
+        super()._send_quantum()
 
 
 async def test_slow_reader_wakes_the_sender_once_a_mebibyte_and_pins_little_memory() -> None:
@@ -124,5 +126,5 @@ async def test_slow_reader_wakes_the_sender_once_a_mebibyte_and_pins_little_memo
             await asyncio.sleep(0)
         stream.abort()
 
-    assert stream.turn_count <= 24
+    assert stream.quantum_count <= 24
     assert max(queued_sizes) < 1.6 * 2**20

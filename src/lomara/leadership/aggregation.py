@@ -1,4 +1,4 @@
-"""Assigning each job's accumulation, compaction and merge to a worker."""
+"""Assigning each job's accumulation, compaction and aggregation to a worker."""
 
 import logging
 from collections import Counter, defaultdict
@@ -13,12 +13,12 @@ from lomara.core.jobs import get_optimizer
 from lomara.core.privacy import compute_noise_deviation
 from lomara.core.state import ClusterState, Job, Round, Worker
 from lomara.leadership.credits import CreditLedger
-from lomara.leadership.routing import assign_mergers
+from lomara.leadership.routing import assign_reducers
 from lomara.protocol.link import (
     AccumulateSums,
+    AggregateRound,
     CompactSums,
     ComposeJob,
-    MergeRound,
     Order,
     OrderFailed,
     RoundInputs,
@@ -32,12 +32,12 @@ MANIFEST_FORMAT_VERSION = 1
 COMPACTION_BYTES = 2 * 10**9
 MIN_COMPACTION_SUM_COUNT = 8
 MAX_COMPACTION_SUM_COUNT = 64
-# A hint lists every sum of the round, so one beyond these limits is sent once per interval.
-MIN_PROMPT_HINT_BYTES = 10**6
-MAX_PROMPT_HINT_SUM_COUNT = 64
+# AccumulateSums lists every sum of the round, so beyond these limits it is sent once per interval.
+MIN_IMMEDIATE_MODEL_BYTES = 10**6
+MAX_IMMEDIATE_SUM_COUNT = 64
 # Real seconds.
-HINT_INTERVAL_SECONDS = 2.0
-HINT_SECONDS_PER_SMALL_SUM = 0.015  # Such sums are quick to add at the seal, and many to list.
+PREAGGREGATION_INTERVAL_SECONDS = 2.0
+DELAY_SECONDS_PER_SMALL_SUM = 0.015  # Such sums are quick to add at the seal, and many to list.
 RETRY_DELAY_SECONDS = 0.2
 ORDER_TIMEOUT_SECONDS = 60.0
 
@@ -50,29 +50,29 @@ class Assignment:
 
     worker: str
     start_time: float  # No order is sent earlier.
-    # The MergeRound or ComposeJob in progress.
+    # The AggregateRound or ComposeJob in progress.
     final_round_id: int = 0
     final_order_time: float = 0.0
-    hinted: tuple[int, int] = (0, 0)  # (round ID, end index)
-    next_hint_time: float = 0.0
+    preaggregated: tuple[int, int] = (0, 0)  # (round ID, end index)
+    next_preaggregation_time: float = 0.0
     compacting: tuple[int, int] = (0, 0)
     compaction_order_time: float = 0.0
     failed_workers: set[str] = field(default_factory=set)
     round_id: int = 0  # The round in progress, during which the job does not move voluntarily.
 
 
-class MergeDispatcher:
+class AggregationDispatcher:
     def __init__(
         self, state: ClusterState, orders: defaultdict[str, list[Order]], credits: CreditLedger
     ) -> None:
         self._state = state
         self._orders = orders
         self._credits = credits
-        self.waiting_count = 0  # Of the merges that the last plan found no credit for.
+        self.waiting_count = 0  # Of the aggregations that the last plan found no credit for.
         self._assignments: dict[str, Assignment] = {}
         self._preferred_workers: dict[str, str] = {}  # By job name.
         self._preference_worker_names: set[str] = set()
-        # A worker that has not connected in this term may be merging one of these rounds.
+        # A worker that has not connected in this term may be aggregating one of these rounds.
         self._inherited_job_names: dict[int, str] = {}  # By round ID.
 
     def start_term(self) -> None:
@@ -82,13 +82,13 @@ class MergeDispatcher:
             if job.model_id is None or job.sealed_round
         }
 
-    def record_connection(self, worker_name: str, merging_round_ids: Collection[int]) -> None:
-        """Orders that were sent to the worker may be lost. It keeps an earlier leader's merges."""
+    def record_connection(self, worker_name: str, aggregating_round_ids: Collection[int]) -> None:
+        """Orders sent to the worker may be lost. It keeps an earlier leader's aggregations."""
         now = self._state.time
         for job_name, assignment in self._assignments.items():
             if assignment.worker == worker_name:
                 self._assignments[job_name] = Assignment(worker_name, now)
-        for round_id in self._inherited_job_names.keys() & merging_round_ids:
+        for round_id in self._inherited_job_names.keys() & aggregating_round_ids:
             job_name = self._inherited_job_names.pop(round_id)
             self._assignments[job_name] = Assignment(worker_name, now, round_id=round_id)
 
@@ -100,7 +100,7 @@ class MergeDispatcher:
                 assignment.failed_workers.add(worker_name)
 
     def plan(self, workers: dict[str, Worker], linked_workers: Set[str]) -> None:
-        """`workers` may have merges, and linked_workers have connected in this term."""
+        """`workers` may have aggregations, and linked_workers have connected in this term."""
         state = self._state
         if not workers:
             return
@@ -109,7 +109,7 @@ class MergeDispatcher:
         self._refresh_preferences(workers)
         if self._inherited_job_names and linked_workers >= workers.keys():
             self._inherited_job_names.clear()
-        merge_counts: Counter[str] = Counter()  # Of those in progress, by worker.
+        aggregation_counts: Counter[str] = Counter()  # Of those in progress, by worker.
         waiting: list[tuple[Job, Assignment]] = []
         for job in state.jobs.values():
             round_id = (job.sealed_round or job.open_round).id
@@ -120,29 +120,31 @@ class MergeDispatcher:
             if state.time < assignment.start_time:
                 continue
             if not is_final:
-                if hint := self._create_hint(job, assignment):
-                    self._orders[assignment.worker].append(hint)
+                if order := self._create_preaggregation(job, assignment):
+                    self._orders[assignment.worker].append(order)
             elif assignment.final_round_id == round_id:
-                merge_counts[assignment.worker] += 1
+                aggregation_counts[assignment.worker] += 1
             else:
                 waiting.append((job, assignment))
-        self._start_merges(waiting, merge_counts)
+        self._start_aggregations(waiting, aggregation_counts)
 
-    def _start_merges(
-        self, waiting: list[tuple[Job, Assignment]], merge_counts: Counter[str]
+    def _start_aggregations(
+        self, waiting: list[tuple[Job, Assignment]], aggregation_counts: Counter[str]
     ) -> None:
         """A round that failed goes behind the others, so that it cannot keep them waiting."""
         self.waiting_count = len(waiting)
         waiting.sort(key=lambda item: max(item[0].open_round.open_time, item[1].start_time))
         for job, assignment in waiting:
             credits = self._credits.accounts[assignment.worker].credits
-            if merge_counts[assignment.worker] < credits.merge_count:
+            if aggregation_counts[assignment.worker] < credits.aggregation_count:
                 self.waiting_count -= 1
-                merge_counts[assignment.worker] += 1
+                aggregation_counts[assignment.worker] += 1
                 assignment.final_round_id = (job.sealed_round or job.open_round).id
                 assignment.final_order_time = self._state.time
                 self._orders[assignment.worker].append(
-                    self._create_merge(job) if job.sealed_round else self._create_composition(job)
+                    self._create_aggregation(job)
+                    if job.sealed_round
+                    else self._create_composition(job)
                 )
 
     def _has_timed_out(self, order_time: float) -> bool:
@@ -159,7 +161,7 @@ class MergeDispatcher:
             or state.jobs.keys() != self._preferred_workers.keys()
         ):
             model_sizes = {job.name: job.download_bytes for job in state.jobs.values()}
-            self._preferred_workers = assign_mergers(model_sizes, names)
+            self._preferred_workers = assign_reducers(model_sizes, names)
             self._preference_worker_names = names
 
     def _get_assignment(self, job: Job, workers: dict[str, Worker]) -> Assignment:
@@ -192,7 +194,9 @@ class MergeDispatcher:
         self._assignments[job.name] = assignment
         return assignment
 
-    def _create_hint(self, job: Job, assignment: Assignment) -> AccumulateSums | CompactSums | None:
+    def _create_preaggregation(
+        self, job: Job, assignment: Assignment
+    ) -> AccumulateSums | CompactSums | None:
         state, current = self._state, job.open_round
         position = (current.id, current.sums[-1].end_index)
         threshold = min(
@@ -202,20 +206,20 @@ class MergeDispatcher:
         is_compacting = assignment.compacting > (current.id, current.sums[0].end_index) and (
             not self._has_timed_out(assignment.compaction_order_time)
         )
-        is_prompt = (
-            job.download_bytes >= MIN_PROMPT_HINT_BYTES
-            and len(current.sums) <= MAX_PROMPT_HINT_SUM_COUNT
+        is_immediate = (
+            job.download_bytes >= MIN_IMMEDIATE_MODEL_BYTES
+            and len(current.sums) <= MAX_IMMEDIATE_SUM_COUNT
         )
         if (
             is_compacting
-            or assignment.hinted == position
-            or (not is_prompt and state.time < assignment.next_hint_time)
+            or assignment.preaggregated == position
+            or (not is_immediate and state.time < assignment.next_preaggregation_time)
         ):
             return None
-        assignment.hinted = position
-        small_count = len(current.sums) if job.download_bytes < MIN_PROMPT_HINT_BYTES else 0
-        interval = max(HINT_INTERVAL_SECONDS, HINT_SECONDS_PER_SMALL_SUM * small_count)
-        assignment.next_hint_time = state.time + interval * state.time_scale
+        assignment.preaggregated = position
+        small_count = len(current.sums) if job.download_bytes < MIN_IMMEDIATE_MODEL_BYTES else 0
+        interval = max(PREAGGREGATION_INTERVAL_SECONDS, DELAY_SECONDS_PER_SMALL_SUM * small_count)
+        assignment.next_preaggregation_time = state.time + interval * state.time_scale
         inputs = self._create_inputs(job, current)
         if len(inputs.sums) >= threshold:
             workers = state.list_node_workers()
@@ -239,7 +243,7 @@ class MergeDispatcher:
         model = get_blob(self._state, job.model_id)
         return RoundInputs(job.name, source.id, job.members, model, sums)
 
-    def _create_merge(self, job: Job) -> MergeRound:
+    def _create_aggregation(self, job: Job) -> AggregateRound:
         sealed, state_id = job.sealed_round, job.optimizer_state_id
         assert sealed is not None
         integer_limits = compute_integer_limits(sealed)
@@ -253,7 +257,7 @@ class MergeDispatcher:
             manifest["integer_limits"] = integer_limits
         if noise_deviation := compute_noise_deviation(self._state, job, sealed):
             manifest["noise_deviation"] = noise_deviation
-        return MergeRound(
+        return AggregateRound(
             inputs=self._create_inputs(job, sealed),
             total_weight=sealed.total_weight,
             optimizer=optimizer,

@@ -1,4 +1,4 @@
-"""A worker gets no more merges at once than its credits allow."""
+"""A worker gets no more aggregations at once than its credits allow."""
 
 from collections import Counter
 from uuid import uuid4
@@ -12,7 +12,7 @@ from lomara.protocol import link
 from lomara.protocol.values import Blob
 
 JOB_COUNT = 24
-MERGE_COUNT = 2
+AGGREGATION_COUNT = 2
 
 
 class BusyLeader(Leader):
@@ -20,7 +20,7 @@ class BusyLeader(Leader):
 
     def __init__(self):
         super().__init__()
-        self.credits = link.Credits(1e6, 1e12, MERGE_COUNT)
+        self.credits = link.Credits(1e6, 1e12, AGGREGATION_COUNT)
         task = self.controller.state.tasks["task"]
         for index in range(1, JOB_COUNT):
             spec = replace(task.spec, name=f"task-{index}")
@@ -38,9 +38,9 @@ class BusyLeader(Leader):
         update = link.Update(f"{box}:1", 1, 1.0, 1.0, {})
         self.report("c", link.SumStored(self.create_blob(), [update]), link.BoxLeft(box, 1, 0.0))
 
-    def finish_merge(self, node, order):
+    def finish_aggregation(self, node, order):
         inputs, model, manifest = order.inputs, self.create_blob(), self.create_blob()
-        report = link.RoundMerged(inputs.job, inputs.round_id, model, 1.0, [], manifest, None)
+        report = link.RoundAggregated(inputs.job, inputs.round_id, model, 1.0, [], manifest, None)
         self.report(node, report)
 
 
@@ -49,35 +49,35 @@ def leader():
     return BusyLeader()
 
 
-def test_merges_start_a_few_at_a_time_until_all_publish(leader):
-    deliveries = leader.collect_deliveries(link.MergeRound, 61)
+def test_aggregations_start_a_few_at_a_time_until_all_publish(leader):
+    deliveries = leader.collect_deliveries(link.AggregateRound, 61)
     assert leader.controller.get_server_limit() == "aggregations"
 
     while deliveries:
-        assert max(Counter(node for node, _ in deliveries).values()) <= MERGE_COUNT
+        assert max(Counter(node for node, _ in deliveries).values()) <= AGGREGATION_COUNT
         for node, order in deliveries:
-            leader.finish_merge(node, order)
-        deliveries = leader.collect_deliveries(link.MergeRound, 1)
+            leader.finish_aggregation(node, order)
+        deliveries = leader.collect_deliveries(link.AggregateRound, 1)
 
     assert all(task.versions[-1].number == 1 for task in leader.controller.state.tasks.values())
     assert leader.controller.get_server_limit() is None
 
 
 def test_rounds_that_always_fail_do_not_keep_the_others_waiting(leader):
-    deliveries = leader.collect_deliveries(link.MergeRound, 61)
+    deliveries = leader.collect_deliveries(link.AggregateRound, 61)
     ordered_jobs = set()
 
     for _ in range(JOB_COUNT):
         for node, order in deliveries:
             ordered_jobs.add(order.inputs.job)
             leader.report(node, link.OrderFailed(order.inputs.round_id, "a timeout"))
-        deliveries = leader.collect_deliveries(link.MergeRound, 1)
+        deliveries = leader.collect_deliveries(link.AggregateRound, 1)
 
     assert len(ordered_jobs) == JOB_COUNT
 
 
 def test_rounds_that_never_publish_do_not_stop_grants(leader):
-    leader.collect_orders(link.MergeRound, 200)
+    leader.collect_orders(link.AggregateRound, 200)
 
     leader.join_box("new")
 

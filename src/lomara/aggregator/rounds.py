@@ -1,4 +1,4 @@
-"""The leader's orders on a job's rounds: accumulating, compacting, merging and composing."""
+"""The leader's orders on a job's rounds: accumulate, compact, aggregate and compose."""
 
 import asyncio
 import contextlib
@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from functools import partial
 from itertools import pairwise
 
-from lomara.aggregation import compose_model, extract_member, merge_round
+from lomara.aggregation import aggregate_round, compose_model, extract_member
 from lomara.aggregator.context import THREADS_PER_OPERATION, WorkerContext
 from lomara.aggregator.noise import add_gaussian_noise
 from lomara.aggregator.reduction import RoundReducer
@@ -16,13 +16,13 @@ from lomara.aggregator.subtotals import SubtotalStore
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import (
     AccumulateSums,
+    AggregateRound,
     CompactSums,
     ComposeJob,
     JobComposed,
-    MergeRound,
     OrderFailed,
+    RoundAggregated,
     RoundInputs,
-    RoundMerged,
     SumsCompacted,
 )
 from lomara.protocol.tasks import Member
@@ -31,24 +31,24 @@ from lomara.protocol.values import Blob
 
 logger = logging.getLogger(__name__)
 
-# A merge that takes more real seconds is logged.
-SLOW_MERGE_SECONDS = 1.0
+# An aggregation that takes more real seconds is logged.
+SLOW_AGGREGATION_SECONDS = 1.0
 
-MergeOrder = AccumulateSums | CompactSums | MergeRound | ComposeJob
+RoundOrder = AccumulateSums | CompactSums | AggregateRound | ComposeJob
 
 
 @dataclass
 class _RunningOrder:
-    order: MergeOrder
+    order: RoundOrder
     task: asyncio.Task[None]
     next_order: AccumulateSums | CompactSums | None = None
 
 
-def _get_round_id(order: MergeOrder) -> int:
+def _get_round_id(order: RoundOrder) -> int:
     return order.round_id if isinstance(order, ComposeJob) else order.inputs.round_id
 
 
-class Merger:
+class RoundAggregator:
     """A job's orders run one at a time."""
 
     def __init__(self, context: WorkerContext, subtotals: SubtotalStore) -> None:
@@ -56,15 +56,15 @@ class Merger:
         self._reducer = RoundReducer(context, subtotals)
         self._running: dict[str, _RunningOrder] = {}  # By job name.
 
-    def get_merging_round_ids(self) -> tuple[int, ...]:
+    def get_aggregating_round_ids(self) -> tuple[int, ...]:
         orders = [running.order for running in self._running.values()]
-        return tuple(_get_round_id(x) for x in orders if isinstance(x, MergeRound | ComposeJob))
+        return tuple(_get_round_id(x) for x in orders if isinstance(x, AggregateRound | ComposeJob))
 
-    def start_order(self, order: MergeOrder) -> None:
+    def start_order(self, order: RoundOrder) -> None:
         job_name = order.job if isinstance(order, ComposeJob) else order.inputs.job
         if running := self._running.get(job_name):
             if isinstance(order, AccumulateSums | CompactSums):
-                # A later order covers the waiting one, except that a hint does not compact.
+                # A later order covers the waiting one, except that AccumulateSums does not compact.
                 if isinstance(order, CompactSums) or not isinstance(
                     running.next_order, CompactSums
                 ):
@@ -78,7 +78,7 @@ class Merger:
         task = self._context.tasks.start(self._run_job_order(job_name, order))
         self._running[job_name] = _RunningOrder(order, task)
 
-    async def _run_job_order(self, job_name: str, order: MergeOrder) -> None:
+    async def _run_job_order(self, job_name: str, order: RoundOrder) -> None:
         try:
             await self._run_order(order)
         except Exception as error:  # Whatever the cause, the leader must reassign the order.
@@ -92,19 +92,19 @@ class Merger:
         if running.next_order:
             self.start_order(running.next_order)
 
-    async def _run_order(self, order: MergeOrder) -> None:
+    async def _run_order(self, order: RoundOrder) -> None:
         context = self._context
         match order:
             case AccumulateSums(inputs):
                 self._prefetch_model(inputs)
-                await self._reducer.send_hints(inputs)
+                await self._reducer.preaggregate_sums(inputs)
             case CompactSums(inputs):
                 total = await self._reducer.compute_total(inputs)
                 blob = await self._store(total, inputs.job, is_urgent=False)
                 report = SumsCompacted(inputs.round_id, inputs.sums[-1].end_index, blob)
                 context.link.send_report(report)
-            case MergeRound():
-                context.link.send_report(await self._merge_round(order))
+            case AggregateRound():
+                context.link.send_report(await self._aggregate_round(order))
             case ComposeJob():
                 models = [await self._load_model(blob, order.job) for blob in order.models]
                 model = await context.compute_threads.run(compose_model, models, order.members)
@@ -112,7 +112,7 @@ class Merger:
                 context.link.send_report(JobComposed(order.job, order.round_id, blob))
 
     def _prefetch_model(self, inputs: RoundInputs) -> None:
-        """Keep the model in the cache, so that a new merger need not fetch it after the seal."""
+        """Keep the model in the cache, so that a new reducer need not fetch it after the seal."""
         context, model = self._context, inputs.model
 
         async def load_model() -> None:
@@ -122,7 +122,7 @@ class Merger:
         if context.config.name not in model.nodes and context.buffers.has_space(model.size):
             context.tasks.start(load_model())
 
-    async def _merge_round(self, order: MergeRound) -> RoundMerged:
+    async def _aggregate_round(self, order: AggregateRound) -> RoundAggregated:
         context, inputs, state = self._context, order.inputs, order.optimizer_state
         deviation = order.noise_deviation
         phase_times = [time.monotonic()]
@@ -133,7 +133,7 @@ class Merger:
         )
         phase_times.append(time.monotonic())
         result = await context.compute_threads.run(
-            merge_round,
+            aggregate_round,
             base_model,
             total,
             order.total_weight,
@@ -160,13 +160,13 @@ class Merger:
             for member in (inputs.members if len(inputs.members) > 1 else ())
         ]
         phase_times.append(time.monotonic())
-        if phase_times[-1] - phase_times[0] > SLOW_MERGE_SECONDS:
+        if phase_times[-1] - phase_times[0] > SLOW_AGGREGATION_SECONDS:
             logger.info(
                 "job %s took %.1f s to add its sums, %.1f s to optimize and %.1f s to store",
                 inputs.job,
                 *(end - start for start, end in pairwise(phase_times)),
             )
-        return RoundMerged(
+        return RoundAggregated(
             job=inputs.job,
             round_id=inputs.round_id,
             model=model,

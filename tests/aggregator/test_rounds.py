@@ -1,9 +1,9 @@
-"""The order in which a worker runs a job's merge orders."""
+"""The order in which a worker runs the orders on a job's rounds."""
 
 import asyncio
 from unittest import mock
 
-from lomara.aggregator.merging import Merger
+from lomara.aggregator.rounds import RoundAggregator
 from lomara.protocol.link import ComposeJob
 from lomara.runtime.concurrency import BackgroundTasks
 
@@ -20,11 +20,11 @@ async def test_replaced_order_that_fails_in_its_cleanup_leaves_its_successor_lis
             raise OSError("the connection was reset")
 
     context.compute_threads.run = fail_on_cancellation
-    merger = Merger(context, mock.Mock())
-    merger.start_order(ComposeJob("job", 1, [], []))
+    aggregator = RoundAggregator(context, mock.Mock())
+    aggregator.start_order(ComposeJob("job", 1, [], []))
     await asyncio.sleep(0)
-    merger.start_order(ComposeJob("job", 2, [], []))
+    aggregator.start_order(ComposeJob("job", 2, [], []))
     await failed.wait()
 
-    assert merger.get_merging_round_ids() == (2,)
+    assert aggregator.get_aggregating_round_ids() == (2,)
     await context.tasks.close()

@@ -29,7 +29,7 @@ POLL_INTERVAL_SECONDS = 0.05
 logger = logging.getLogger(__name__)
 
 
-class LeaderGateway:
+class LeaderForwarder:
     def __init__(
         self,
         driver: Driver,

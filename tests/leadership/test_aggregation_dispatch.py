@@ -1,10 +1,10 @@
-"""A sealed round has one merger, also through a failover."""
+"""A sealed round has one reducer, also through a failover."""
 
 import msgspec
 import pytest
 from support.leader import Leader
 
-from lomara.leadership.merging import ORDER_TIMEOUT_SECONDS
+from lomara.leadership.aggregation import ORDER_TIMEOUT_SECONDS
 from lomara.leadership.sessions import (
     DELAY_HISTORY_SECONDS,
     SESSION_TIMEOUT_SECONDS,
@@ -23,22 +23,22 @@ class Failover(Leader):
         (grant,) = self.collect_orders(link.GrantLeases, 5)
         update = link.Update(grant.leases[0].lease, 1, 1.0, 1.0, {})
         self.report("c", link.SumStored(Blob("0-sum", "digest", 1000, ["a", "b"]), [update]))
-        ((self.preferred, order),) = self.collect_deliveries(link.MergeRound, 60)
+        ((self.preferred, order),) = self.collect_deliveries(link.AggregateRound, 60)
         self.round_id = order.inputs.round_id
         self.second, self.third = sorted(set("abc") - {self.preferred})
         self.fail_over()
 
-    def collect_mergers(self, seconds):
-        return [node for node, _ in self.collect_deliveries(link.MergeRound, seconds)]
+    def collect_reducers(self, seconds):
+        return [node for node, _ in self.collect_deliveries(link.AggregateRound, seconds)]
 
-    def collect_mergers_during_silence(self, nodes, seconds):
-        deliveries = self.collect_during_silence(link.MergeRound, nodes, seconds)
+    def collect_reducers_during_silence(self, nodes, seconds):
+        deliveries = self.collect_during_silence(link.AggregateRound, nodes, seconds)
         return [node for node, _ in deliveries]
 
-    def start_merge(self):
+    def start_aggregation(self):
         for node in "abc":
             self.connect(node)
-        assert self.collect_mergers(0.25) == [self.preferred]
+        assert self.collect_reducers(0.25) == [self.preferred]
 
 
 @pytest.fixture
@@ -46,79 +46,79 @@ def leader():
     return Failover()
 
 
-def test_round_stays_with_its_merger_although_the_preferred_worker_connects_first(leader):
+def test_round_stays_with_its_reducer_although_the_preferred_worker_connects_first(leader):
     leader.connect(leader.preferred)
-    assert leader.collect_mergers(0.5) == []
+    assert leader.collect_reducers(0.5) == []
 
     leader.connect(leader.second, (leader.round_id,))
 
-    assert leader.collect_mergers(0.25) == [leader.second]
+    assert leader.collect_reducers(0.25) == [leader.second]
     leader.connect(leader.third)
-    assert leader.collect_mergers(10) == []
+    assert leader.collect_reducers(10) == []
 
 
-def test_round_without_a_merger_is_ordered_once_all_workers_are_connected(leader):
+def test_round_without_a_reducer_is_ordered_once_all_workers_are_connected(leader):
     for node in "abc":
         leader.connect(node)
 
-    assert leader.collect_mergers(0.25) == [leader.preferred]
+    assert leader.collect_reducers(0.25) == [leader.preferred]
 
 
 def test_dead_worker_delays_the_round_only_until_it_is_unresponsive(leader):
     leader.connect(leader.preferred)
     leader.connect(leader.second)
 
-    assert leader.collect_mergers(UNRESPONSIVE_SECONDS + 0.5) == [leader.preferred]
+    assert leader.collect_reducers(UNRESPONSIVE_SECONDS + 0.5) == [leader.preferred]
 
 
-def test_round_moves_when_its_inherited_merger_fails(leader):
+def test_round_moves_when_its_inherited_reducer_fails(leader):
     leader.connect(leader.preferred)
     leader.connect(leader.second, (leader.round_id,))
-    leader.collect_mergers(0.25)
+    leader.collect_reducers(0.25)
 
     leader.report(leader.second, link.OrderFailed(leader.round_id, "a failure"))
 
-    assert leader.collect_mergers(0.5) == [leader.preferred]
+    assert leader.collect_reducers(0.5) == [leader.preferred]
 
 
-def test_new_leader_waits_for_the_first_link_of_a_merger_while_other_links_arrive(leader):
+def test_new_leader_waits_for_the_first_link_of_a_reducer_while_other_links_arrive(leader):
     for node in (leader.preferred, leader.third):
         leader.connect(node)
-        assert leader.collect_mergers(UNRESPONSIVE_SECONDS - 0.25) == []
+        assert leader.collect_reducers(UNRESPONSIVE_SECONDS - 0.25) == []
 
     leader.connect(leader.second, (leader.round_id,))
 
-    assert leader.collect_mergers(10) == [leader.second]
+    assert leader.collect_reducers(10) == [leader.second]
 
 
 @pytest.mark.parametrize(
     ("symptom", "expected_count"), [("none", 1), ("queue", 0), ("silence", 0), ("old silence", 1)]
 )
-def test_silent_merger_keeps_its_round_only_if_it_is_known_to_be_slow(
+def test_silent_reducer_keeps_its_round_only_if_it_is_known_to_be_slow(
     leader, symptom, expected_count
 ):
-    leader.start_merge()
+    leader.start_aggregation()
     if symptom == "queue":
         leader.credits = link.Credits(1.0, 1.0, 2, queue_seconds=1.5)
     elif symptom != "none":
-        assert leader.collect_mergers_during_silence([leader.preferred], 1.25) == []
-    leader.collect_mergers(DELAY_HISTORY_SECONDS + 1 if symptom == "old silence" else 1)
+        assert leader.collect_reducers_during_silence([leader.preferred], 1.25) == []
+    leader.collect_reducers(DELAY_HISTORY_SECONDS + 1 if symptom == "old silence" else 1)
 
-    mergers = leader.collect_mergers_during_silence([leader.preferred], UNRESPONSIVE_SECONDS + 2)
+    reducers = leader.collect_reducers_during_silence([leader.preferred], UNRESPONSIVE_SECONDS + 2)
 
-    assert len(mergers) == expected_count
+    assert len(reducers) == expected_count
 
 
-def test_slow_merger_loses_its_round_when_it_dies(leader):
+def test_slow_reducer_loses_its_round_when_it_dies(leader):
     leader.credits = link.Credits(1.0, 1.0, 2, queue_seconds=100.0)
-    leader.start_merge()
+    leader.start_aggregation()
     del leader.sessions[leader.preferred]
 
-    assert len(leader.collect_mergers(SESSION_TIMEOUT_SECONDS + 1)) == 1
+    assert len(leader.collect_reducers(SESSION_TIMEOUT_SECONDS + 1)) == 1
 
 
 def test_workers_wait_longer_for_each_other_while_one_is_slow(leader):
-    leader.start_merge()
+    leader.start_aggregation()
 
     leader.credits = link.Credits(1.0, 1.0, 2, queue_seconds=100.0)
     slow_directories = leader.collect_orders(link.Directory, 1)
@@ -132,12 +132,12 @@ def test_workers_wait_longer_for_each_other_while_one_is_slow(leader):
 
 
 def test_order_times_out(leader):
-    leader.start_merge()
+    leader.start_aggregation()
 
-    assert len(leader.collect_mergers(ORDER_TIMEOUT_SECONDS + 1)) == 1
+    assert len(leader.collect_reducers(ORDER_TIMEOUT_SECONDS + 1)) == 1
 
 
-def test_hello_is_compatible_with_a_release_that_lists_no_merges():
+def test_hello_is_compatible_with_a_release_that_lists_no_aggregations():
     class EarlierHello(msgspec.Struct, array_like=True):
         info: link.WorkerInfo
         session: str | None
