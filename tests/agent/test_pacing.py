@@ -8,6 +8,7 @@ import pytest
 
 from lomara.agent import pacing
 from lomara.agent.pacing import DeadlineUnreachableError, Link, Pacer
+from lomara.protocol.clock import REAL_TIME_CLOCK, ClusterClock
 
 SIZE = 100_000_000  # 100 s at 8 Mbps.
 
@@ -41,7 +42,7 @@ async def transfer_bytes(pacer: Pacer, end: int = SIZE) -> None:
 @pytest.mark.parametrize("time_scale", [1, 20])
 async def test_late_timers_do_not_accumulate(clock, time_scale):
     clock.lateness_seconds = 0.01
-    with Pacer(Link(20, 0.5), 8, SIZE, 1000, time_scale) as pacer:
+    with Pacer(Link(20, 0.5), 8, SIZE, 1000, ClusterClock(time_scale)) as pacer:
         await transfer_bytes(pacer)
 
     assert clock.time == pytest.approx(100 / time_scale, abs=0.02)
@@ -49,14 +50,17 @@ async def test_late_timers_do_not_accumulate(clock, time_scale):
 
 async def test_transfers_share_a_slower_link_by_their_limits(clock):
     link = Link(8, 0.5)
-    with Pacer(link, 8, SIZE, 1000, 1) as pacer, Pacer(link, 24, SIZE, 1000, 1):
+    with (
+        Pacer(link, 8, SIZE, 1000, REAL_TIME_CLOCK) as pacer,
+        Pacer(link, 24, SIZE, 1000, REAL_TIME_CLOCK),
+    ):
         await transfer_bytes(pacer)
 
     assert clock.time == pytest.approx(400)
 
 
 async def test_stall_earns_little_credit_and_does_not_end_the_transfer(clock):
-    with Pacer(Link(8, 0.5), 8, SIZE, 161, 1) as pacer:
+    with Pacer(Link(8, 0.5), 8, SIZE, 161, REAL_TIME_CLOCK) as pacer:
         await transfer_bytes(pacer, SIZE // 2)
         clock.time += 60
         await transfer_bytes(pacer)
@@ -65,7 +69,10 @@ async def test_stall_earns_little_credit_and_does_not_end_the_transfer(clock):
 
 
 async def test_throttled_transfer_is_abandoned_long_before_its_deadline(clock):
-    with Pacer(Link(1, 0.5), 8, SIZE, 300, 1) as pacer, pytest.raises(DeadlineUnreachableError):
+    with (
+        Pacer(Link(1, 0.5), 8, SIZE, 300, REAL_TIME_CLOCK) as pacer,
+        pytest.raises(DeadlineUnreachableError),
+    ):
         await transfer_bytes(pacer)
 
     assert clock.time < 40
@@ -73,10 +80,10 @@ async def test_throttled_transfer_is_abandoned_long_before_its_deadline(clock):
 
 def test_recovery_takes_only_the_uplink_that_the_slices_leave_idle():
     link, deadline = Link(10.0), 1e12
-    with Pacer(link, 0.0, 1000, deadline, 1.0) as resent:
+    with Pacer(link, 0.0, 1000, deadline, REAL_TIME_CLOCK) as resent:
         resent.start_recovery()
         assert resent.limit_mbps == 10
-        with Pacer(link, 4.0, 1000, deadline, 1.0) as leased:
+        with Pacer(link, 4.0, 1000, deadline, REAL_TIME_CLOCK) as leased:
             assert (leased.limit_mbps, resent.limit_mbps) == (4, 6)
-            with Pacer(link, 6.0, 1000, deadline, 1.0):
+            with Pacer(link, 6.0, 1000, deadline, REAL_TIME_CLOCK):
                 assert (leased.limit_mbps, resent.limit_mbps) == (4, 0)

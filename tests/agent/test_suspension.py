@@ -21,6 +21,7 @@ from lomara.agent import pacing
 from lomara.agent.box import Box
 from lomara.agent.pacing import DeadlineUnreachableError, Link, Pacer
 from lomara.protocol.box import Release, Revoke, SetSlices
+from lomara.protocol.clock import REAL_TIME_CLOCK
 from lomara.protocol.tasks import Member
 from lomara.protocol.tensors import serialize_tensors
 
@@ -183,7 +184,7 @@ async def send_megabits(link, megabits, start_time=0.0, changes=(), deadline=100
     """Send on a slice of 4 Mbps, and return the end time. `changes` has (time, slice) pairs."""
     loop, size = asyncio.get_running_loop(), megabits * 125_000
     await asyncio.sleep(start_time)
-    pacer = Pacer(link, 4, size, deadline, 1, max_mbps=10, **options)
+    pacer = Pacer(link, 4, size, deadline, REAL_TIME_CLOCK, max_mbps=10, **options)
 
     def set_slice(mbps):
         pacer.slice_mbps = mbps

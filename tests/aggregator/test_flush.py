@@ -3,6 +3,7 @@ from types import SimpleNamespace
 import pytest
 
 from lomara.aggregator.flush import FlushRule
+from lomara.protocol.clock import REAL_TIME_CLOCK
 
 
 def create_ticket(lease: str = "box:1", size: int = 0, **fields: object) -> SimpleNamespace:
@@ -18,7 +19,7 @@ def create_ticket(lease: str = "box:1", size: int = 0, **fields: object) -> Simp
 
 
 def test_batch_is_full_once_no_update_is_expected() -> None:
-    rule, key = FlushRule(1.0), create_ticket().sum_key
+    rule, key = FlushRule(REAL_TIME_CLOCK), create_ticket().sum_key
     for ticket in (
         create_ticket("arrives:1"),
         create_ticket("arrives:1"),
@@ -47,14 +48,14 @@ def test_batch_is_full_once_no_update_is_expected() -> None:
     ],
 )
 def test_hold_time(fields: dict, now: float, expected_seconds: float) -> None:
-    rule, ticket = FlushRule(1.0), create_ticket(**fields)
+    rule, ticket = FlushRule(REAL_TIME_CLOCK), create_ticket(**fields)
     rule.expect_update(ticket)
 
     assert rule.get_hold_seconds(ticket, now, 0) == pytest.approx(expected_seconds)
 
 
 def test_stale_update_waits_for_the_round_that_a_newer_ticket_names() -> None:
-    rule = FlushRule(1.0)
+    rule = FlushRule(REAL_TIME_CLOCK)
     stale = create_ticket("stale:1", size=40 * 10**6)
     rule.expect_update(create_ticket(due_time=600.0))
     rule.expect_update(stale)

@@ -1,6 +1,7 @@
 import pytest
 
 from lomara.aggregator.control import get_heartbeat_seconds
+from lomara.protocol.clock import ClusterClock
 
 
 @pytest.mark.parametrize(
@@ -10,4 +11,4 @@ from lomara.aggregator.control import get_heartbeat_seconds
 def test_heartbeats_are_limited_in_an_accelerated_cluster(
     box_count: int, time_scale: float, expected: float
 ) -> None:
-    assert get_heartbeat_seconds(box_count, time_scale) == expected
+    assert get_heartbeat_seconds(box_count, ClusterClock(time_scale)) == expected

@@ -14,6 +14,7 @@ from lomara.coordinator.gateway_link import GatewayRights
 from lomara.gateway.sums import GatewaySumWriter
 from lomara.protocol import link
 from lomara.protocol.box import Resolve
+from lomara.protocol.clock import REAL_TIME_CLOCK
 from lomara.protocol.errors import LomaraError
 from lomara.security.identity import Identity
 
@@ -68,7 +69,7 @@ class Gateway(Worker):
         self._context = SimpleNamespace(
             policy=policy,
             site=site,
-            time_scale=1.0,
+            cluster_clock=REAL_TIME_CLOCK,
             get_memory_share=lambda share: 10**9,
             link=SimpleNamespace(
                 send_report=self._report,

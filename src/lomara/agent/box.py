@@ -37,6 +37,7 @@ from lomara.protocol.box import (
     Slices,
     Welcome,
 )
+from lomara.protocol.clock import ClusterClock
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.gateways import split_gateway_address
 from lomara.protocol.uplink import get_max_uplink
@@ -100,8 +101,8 @@ class Box:
         self._next_address = ""  # A gateway that has just answered.
 
     @property
-    def time_scale(self) -> float:
-        return self._context.time_scale
+    def clock(self) -> ClusterClock:
+        return self._context.clock
 
     async def run(self) -> None:
         """Serve until cancelled. A later call asks again about the unanswered updates."""
@@ -287,12 +288,13 @@ class Box:
         async with asyncio.timeout(_WELCOME_TIMEOUT_SECONDS):
             while not isinstance(welcome := await connection.receive_message(), Welcome):
                 pass
-        interval_seconds = welcome.heartbeat_seconds / welcome.time_scale
+        clock = ClusterClock(welcome.time_scale)
+        interval_seconds = clock.to_real_seconds(welcome.heartbeat_seconds)
         connection.start_heartbeats(interval_seconds, _ECHO_TIMEOUT_FRACTION * interval_seconds)
         if welcome.is_multiplexed:
             self.transfers.set_home_worker(welcome.bulk_address, connection.multiplexer)
         self._connector.control_addresses = welcome.control_addresses or [address]
-        self._context.time_scale = welcome.time_scale
+        self._context.clock = clock
         self._context.home_bulk_address = welcome.bulk_address
         self.connected.set()
         self.disconnect_reason = ""

@@ -10,6 +10,7 @@ from dataclasses import dataclass
 from lomara.agent.pacing import DeadlineUnreachableError, Link, Pacer
 from lomara.agent.work import BoxHost, Outcome, ScalarsByTask, Update, Work, WorkError
 from lomara.protocol.box import Evaluation, Grant, Receipt, Rejection
+from lomara.protocol.clock import REAL_TIME_CLOCK, ClusterClock
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.gateways import split_gateway_address
 from lomara.protocol.tensors import create_hasher
@@ -33,7 +34,7 @@ class LeaseContext:
     uplink: Link
     downlink: Link
     send_evaluation: Callable[[Evaluation], Awaitable[None]]
-    time_scale: float = 1.0
+    clock: ClusterClock = REAL_TIME_CLOCK
     home_bulk_address: str = ""
     requires_gateway: bool = False  # No transfer goes to the cluster's own nodes.
     # An update goes to one gateway once, because two sums with it could reveal it.
@@ -79,9 +80,9 @@ class Lease:
         self._upload_pacer: Pacer | None = None
         self._active_seconds = 0.0  # Cluster seconds of the present phase, until _active_time.
         self._active_time = time.monotonic()
-        self._deadline = self._active_time + grant.timeout_seconds / context.time_scale
+        self._deadline = self._active_time + context.clock.to_real_seconds(grant.timeout_seconds)
         min_upload_bytes = grant.model_size * MIN_UPDATE_FRACTIONS[grant.encoding] * grant.train
-        uplink_rate = max_uplink_mbps * BYTES_PER_MEGABIT * context.time_scale
+        uplink_rate = context.clock.to_real_rate(max_uplink_mbps * BYTES_PER_MEGABIT)
         self._work_deadline = self._deadline - (min_upload_bytes and min_upload_bytes / uplink_rate)
         self._timer = self._schedule_expiry(self._work_deadline)
         self.task = asyncio.create_task(self._run_phases())
@@ -140,7 +141,7 @@ class Lease:
         def get_addresses() -> list[str]:
             return sorted(self._get_bulk_addresses(), key=lambda item: item == failed_address)
 
-        with Pacer(link, 0.0, update.size, self._deadline, context.time_scale) as pacer:
+        with Pacer(link, 0.0, update.size, self._deadline, context.clock) as pacer:
             pacer.start_recovery()
             async with asyncio.timeout(self._deadline - time.monotonic()):
                 return await context.transfers.upload(
@@ -153,7 +154,7 @@ class Lease:
     def _count_active_time(self) -> None:
         now = time.monotonic()
         if self.uplink_mbps:
-            self._active_seconds += (now - self._active_time) * self._context.time_scale
+            self._active_seconds += self._context.clock.to_cluster_seconds(now - self._active_time)
         self._active_time = now
 
     def _schedule_expiry(self, deadline: float) -> asyncio.TimerHandle:
@@ -231,7 +232,7 @@ class Lease:
             self._get_downlink_mbps(),
             grant.model_size,
             self._work_deadline,
-            context.time_scale,
+            context.clock,
             max_mbps=context.downlink.mbps,
         )
         with pacer:
@@ -260,7 +261,7 @@ class Lease:
             self.uplink_mbps,
             size,
             self._deadline,
-            context.time_scale,
+            context.clock,
             max_mbps=self._max_uplink_mbps,
             is_fixed=grant.is_uplink_fixed,
             lease=grant.lease,

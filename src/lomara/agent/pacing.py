@@ -5,6 +5,7 @@ import time
 from collections.abc import Callable
 from typing import Self
 
+from lomara.protocol.clock import ClusterClock
 from lomara.protocol.uplink import divide_uplink
 from lomara.protocol.values import BYTES_PER_MEGABIT
 
@@ -72,7 +73,7 @@ class Pacer:
         slice_mbps: float,
         size: int,
         deadline: float,
-        time_scale: float,
+        clock: ClusterClock,
         *,
         max_mbps: float | None = None,
         is_fixed: bool = False,
@@ -87,13 +88,13 @@ class Pacer:
         self._link = link
         self._size = size
         self._deadline = deadline
-        self._bytes_per_megabit = BYTES_PER_MEGABIT * time_scale
+        self._bytes_per_megabit = clock.to_real_rate(BYTES_PER_MEGABIT)
         self._max_rate = (max_mbps or slice_mbps) * self._bytes_per_megabit
         self._rate = 0.0  # Bytes per real second.
         self._owed_bytes = 0.0  # Not yet carried at _rate_time. Negative: credit from late timers.
         self._rate_time = self._window_start_time = time.monotonic()
         self._waiter: asyncio.Future[None] | None = None
-        self._window_seconds = _RATE_WINDOW_SECONDS / time_scale
+        self._window_seconds = clock.to_real_seconds(_RATE_WINDOW_SECONDS)
         self._window_start_bytes = 0
         self._window_limit_bytes = 0.0
         self._slow_window_count = 0

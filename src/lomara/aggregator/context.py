@@ -41,7 +41,7 @@ class IngestContext(ABC):
         memory_bytes: int,
     ) -> None:
         self.node = settings.node
-        self.time_scale = settings.time_scale
+        self.cluster_clock = settings.cluster_clock
         self.clock = ResponsiveClock()
         self.link = LeaderLink(settings, self.clock, listener)
         self.directory = Directory([], [], 1, [], [], [])

@@ -26,6 +26,7 @@ from lomara.protocol.box import (
     Welcome,
     WorkerMessage,
 )
+from lomara.protocol.clock import ClusterClock
 from lomara.protocol.errors import RETRYABLE_CODES, LomaraError
 from lomara.protocol.gateways import group_gateways
 from lomara.protocol.link import (
@@ -58,10 +59,6 @@ MIN_HEARTBEAT_SECONDS = 0.5
 MAX_HEARTBEATS_PER_SECOND = 2000
 MIN_DELAY_SECONDS = 1.0
 SILENCE_MARGIN_SECONDS = 0.5
-# When this many boxes of an accelerated cluster are silent together, the likely cause is a busy
-# simulator, which their reconnection would make busier. They get the timeout of real time.
-MASS_SILENCE_COUNT = 8
-MASS_SILENCE_FRACTION = 0.02
 HELLO_TIMEOUT_SECONDS = 10.0
 
 _encode = msgspec.json.Encoder().encode
@@ -131,11 +128,10 @@ class _Connection:
         self._service.remove_connection(self)
 
 
-def get_heartbeat_seconds(box_count: int, time_scale: float) -> float:
+def get_heartbeat_seconds(box_count: int, clock: ClusterClock) -> float:
     """Return the real interval for a worker with box_count boxes."""
     affordable_seconds = max(MIN_HEARTBEAT_SECONDS, box_count / MAX_HEARTBEATS_PER_SECOND)
-    seconds = HEARTBEAT_CLUSTER_SECONDS
-    return max(seconds / time_scale, min(affordable_seconds, seconds))
+    return clock.get_real_interval(HEARTBEAT_CLUSTER_SECONDS, affordable_seconds)
 
 
 def _get_timeout_seconds(heartbeat_seconds: float) -> float:
@@ -214,16 +210,15 @@ class ControlService:
         context = self._context
         self._joining.remove(connection)
         self._by_box[connection.box] = connection
-        heartbeat_seconds = get_heartbeat_seconds(len(self._connections), context.time_scale)
+        heartbeat_seconds = get_heartbeat_seconds(len(self._connections), context.cluster_clock)
         connection.timeout_seconds = _get_timeout_seconds(heartbeat_seconds)
         connection.last_message_time = context.clock.get_time()
         addresses = self._control_addresses
-        heartbeat_seconds *= context.time_scale
         connection.send(
             Welcome(
                 order.revoked,
-                context.time_scale,
-                heartbeat_seconds,
+                context.cluster_clock.time_scale,
+                context.cluster_clock.to_cluster_seconds(heartbeat_seconds),
                 self._bulk_address,
                 addresses,
                 self._gateways.get(connection.site),
@@ -341,7 +336,7 @@ class ControlService:
             for item in self._expiring
             if now - item.last_message_time > item.timeout_seconds and item.id in connections
         ]
-        if len(silent) < max(MASS_SILENCE_COUNT, MASS_SILENCE_FRACTION * len(connections)):
+        if not self._context.cluster_clock.needs_real_timeout(len(silent), len(connections)):
             return silent
         timeout_seconds = _get_timeout_seconds(HEARTBEAT_CLUSTER_SECONDS)
         return [item for item in silent if now - item.last_message_time > timeout_seconds]
@@ -419,5 +414,6 @@ class ControlService:
         if connection.box:
             context = self._context
             silent_seconds = context.clock.get_time() - connection.last_message_time
-            report = BoxLeft(connection.box, connection.id, silent_seconds * context.time_scale)
+            cluster_seconds = context.cluster_clock.to_cluster_seconds(silent_seconds)
+            report = BoxLeft(connection.box, connection.id, cluster_seconds)
             context.link.send_report(report)

@@ -3,6 +3,7 @@
 from collections import Counter
 
 from lomara.aggregator.tickets import SumKey, Ticket
+from lomara.protocol.clock import ClusterClock
 from lomara.protocol.link import HOLD_FRACTION
 from lomara.protocol.values import BYTES_PER_MEGABIT
 
@@ -26,10 +27,10 @@ class FlushRule:
 
     def __init__(
         self,
-        time_scale: float,
+        clock: ClusterClock,
         max_hold_seconds: float = MAX_HOLD_SECONDS,
     ) -> None:
-        self._time_scale = time_scale
+        self._clock = clock
         self._max_hold_seconds = max_hold_seconds
         self._expected: dict[str, tuple[SumKey, float]] = {}  # With the deadline, by lease ID.
         self._expected_counts: Counter[SumKey] = Counter()
@@ -63,13 +64,15 @@ class FlushRule:
 
     def is_abandoned(self, ticket: Ticket, now: float) -> bool:
         """Whether to stop trying to store the lease's update."""
-        return now > ticket.deadline + _STORE_GRACE_SECONDS * self._time_scale
+        return now > ticket.deadline + self._clock.to_cluster_seconds(_STORE_GRACE_SECONDS)
 
     def get_hold_seconds(self, ticket: Ticket, now: float, waiting_count: int) -> float:
         """Return how long the lease's update may wait with waiting_count others, or less than 0."""
         size = ticket.model.size
-        store_seconds = self._time_scale * (_COMMIT_SECONDS + size / _STORE_BYTES_PER_SECOND)
-        add_seconds = self._time_scale * waiting_count * size / _ADD_BYTES_PER_SECOND
+        store_seconds = self._clock.to_cluster_seconds(
+            _COMMIT_SECONDS + size / _STORE_BYTES_PER_SECOND
+        )
+        add_seconds = self._clock.to_cluster_seconds(waiting_count * size / _ADD_BYTES_PER_SECOND)
         end_time = now + store_seconds
         # A round without a due time ahead may be waiting for this update.
         hold_seconds = store_seconds

@@ -14,6 +14,7 @@ import msgspec
 
 from lomara.aggregator.clock import ResponsiveClock
 from lomara.config import COORDINATOR_PORT, NodeConfig
+from lomara.protocol.clock import ClusterClock
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import (
     FAILOVER_HEADER,
@@ -63,7 +64,7 @@ _frame_decoder = msgspec.msgpack.Decoder(OrderFrame)
 
 class LinkSettings(NamedTuple):
     node: str
-    time_scale: float
+    cluster_clock: ClusterClock
     ssl_context: ssl.SSLContext
     list_coordinators: Callable[[], Sequence[str]]  # host:port
     proxy: str | None = None
@@ -74,7 +75,9 @@ def create_link_settings(config: NodeConfig) -> LinkSettings:
         return [config.get_address(node, COORDINATOR_PORT) for node in config.cluster.coordinators]
 
     context = config.credentials.create_client_context()
-    return LinkSettings(config.name, config.cluster.time_scale, context, list_coordinators)
+    return LinkSettings(
+        config.name, ClusterClock(config.cluster.time_scale), context, list_coordinators
+    )
 
 
 class LinkListener(Protocol):
@@ -141,7 +144,8 @@ class LeaderLink:
     def get_cluster_time(self) -> float:
         """Cluster time stops without a leader, so the estimate runs on only briefly."""
         elapsed_seconds = min(time.monotonic() - self._frame_real_time, SUSPICION_SECONDS)
-        return self._frame_cluster_time + elapsed_seconds * self._settings.time_scale
+        clock = self._settings.cluster_clock
+        return self._frame_cluster_time + clock.to_cluster_seconds(elapsed_seconds)
 
     def send_report(self, report: Report) -> None:
         self._queued.append(report)

@@ -108,7 +108,7 @@ class SumWriter:
         hold_seconds = self._rule.get_hold_seconds(
             ticket, context.link.get_cluster_time(), self._committer.count_waiting_updates(key)
         )
-        flush_time = time.monotonic() + hold_seconds / context.time_scale
+        flush_time = time.monotonic() + context.cluster_clock.to_real_seconds(hold_seconds)
         self._committer.add_update(key, update, flush_time)
         self._start_batches(key)
         return await self._members[ticket.lease].answer

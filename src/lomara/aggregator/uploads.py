@@ -44,7 +44,8 @@ class _Upload:
 
 
 def _get_min_deadline(context: IngestContext) -> float:
-    return context.link.get_cluster_time() - TICKET_GRACE_SECONDS * context.time_scale
+    grace_seconds = context.cluster_clock.to_cluster_seconds(TICKET_GRACE_SECONDS)
+    return context.link.get_cluster_time() - grace_seconds
 
 
 def is_ticket_expired(context: IngestContext, ticket: Ticket) -> bool:

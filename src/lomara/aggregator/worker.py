@@ -65,7 +65,7 @@ class Worker(IngestWorker[WorkerContext, SumWriter]):
         sum_bytes = context.get_memory_share(SUM_MEMORY_SHARE)
         sums = SumWriter(
             context,
-            FlushRule(context.time_scale),
+            FlushRule(context.cluster_clock),
             ReplicatedSumStore(context),
             SumCommitter(MAX_BATCH_SIZE if config.cluster.group_commit else 1),
             sum_bytes,

@@ -16,6 +16,7 @@ from lomara.client.session import Response, Session, decode_reply
 from lomara.client.sites import Site
 from lomara.client.specs import SpecSource, compare_specs, convert_changes, load_spec
 from lomara.protocol import api, routes, usage_api
+from lomara.protocol.clock import ClusterClock
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.gateway_api import GatewayStatus
 from lomara.protocol.spec_encoding import convert_to_table
@@ -229,7 +230,9 @@ class Client:
         versions, status, now = self.list_versions(task), self.get_status(), time.time()
 
         def get_wall_time(cluster_time: float) -> float:
-            return now - (status.cluster_time - cluster_time) / status.time_scale
+            return now - ClusterClock(status.time_scale).to_real_seconds(
+                status.cluster_time - cluster_time
+            )
 
         run_directory = expand_path(directory) / task
         write_events(run_directory, versions, get_wall_time)

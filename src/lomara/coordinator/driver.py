@@ -166,7 +166,7 @@ class Driver:
                 self.controller.replay(decode_batch(batch))
             except LomaraError as error:
                 raise RuntimeError(f"cannot replay batch {self._index + 1}: {error}") from error
-            interval_seconds = (state.time - previous_time) / state.time_scale
+            interval_seconds = state.clock.to_real_seconds(state.time - previous_time)
             self._takeover.record_interval(interval_seconds, time.monotonic())
             self._index += 1
             self._is_log_outdated = is_from_earlier_release(batch)

@@ -24,7 +24,7 @@ class SnapshotWriter:
 
     def encode_if_due(self, controller: Controller) -> bytes | None:
         state = controller.state
-        interval = int(state.time / state.time_scale / SNAPSHOT_INTERVAL_SECONDS)
+        interval = int(state.clock.to_real_seconds(state.time) / SNAPSHOT_INTERVAL_SECONDS)
         if interval == self._last_interval or (self._task and not self._task.done()):
             return None
         self._last_interval = interval

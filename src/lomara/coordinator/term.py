@@ -52,7 +52,8 @@ class Term:
         self._log = log
         self._controller = controller
         self._snapshots = snapshots
-        self._time_offset = controller.state.time - clock_origin * controller.state.time_scale
+        state = controller.state
+        self._time_offset = state.time - state.clock.to_cluster_seconds(clock_origin)
         self._wakeup = asyncio.Event()
         self._urgent_wakeup = asyncio.Event()  # A caller waits for the next batch.
         self._commit_waiters: list[asyncio.Future[bool]] = []
@@ -125,8 +126,8 @@ class Term:
 
     def _advance_time(self) -> None:
         state = self._controller.state
-        now = self._time_offset + asyncio.get_running_loop().time() * state.time_scale
-        if now >= state.time + CLOCK_RESOLUTION_SECONDS * state.time_scale:
+        now = self._time_offset + state.clock.to_cluster_seconds(asyncio.get_running_loop().time())
+        if now >= state.get_time_after(CLOCK_RESOLUTION_SECONDS):
             self._controller.advance(now)
 
     async def run(self, epoch: int, index: int) -> None:

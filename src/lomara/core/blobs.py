@@ -23,7 +23,7 @@ def is_referenceable(state: ClusterState, blob: Blob) -> bool:
 
 def advance_horizon(state: ClusterState) -> None:
     previous_horizon = state.blob_horizon
-    state.blob_horizon = horizon = state.time - BLOB_HORIZON_SECONDS * state.time_scale
+    state.blob_horizon = horizon = state.time - state.clock.to_cluster_seconds(BLOB_HORIZON_SECONDS)
     if math.ceil(horizon) > math.ceil(previous_horizon):
         for creation_time in [time for time in state.deleted_blobs if time < horizon]:
             del state.deleted_blobs[creation_time]

@@ -7,6 +7,7 @@ from msgspec import Struct, field
 from lomara.core.site_state import Bundle, SiteUse, TaskRecord, get_record_key
 from lomara.protocol.api import ErrorSource, Split, TaskChange
 from lomara.protocol.box import Capacity
+from lomara.protocol.clock import ClusterClock, get_cluster_clock
 from lomara.protocol.errors import ErrorCode
 from lomara.protocol.identifiers import FIRST_HISTORY_ID, UNASSIGNED_TASK_ID
 from lomara.protocol.link import WorkerInfo
@@ -322,15 +323,23 @@ class ClusterState(Struct):
                 self.task_records[key] = [TaskRecord(task.spec, sites)]
 
     @property
+    def clock(self) -> ClusterClock:
+        return get_cluster_clock(self.time_scale)
+
+    @property
     def wall_time(self) -> float:
         return self.get_wall_time(self.time)
+
+    def get_time_after(self, real_seconds: float) -> float:
+        """Return the cluster time that is real_seconds from now."""
+        return self.time + self.clock.to_cluster_seconds(real_seconds)
 
     def find_wall_time(self) -> float | None:
         """Return None while the log of release 0.1, which has no wall-clock time, is replayed."""
         return self.wall_time if self.wall_time_origin else None
 
     def get_wall_time(self, cluster_time: float) -> float:
-        return self.wall_time_origin + cluster_time / self.time_scale
+        return self.wall_time_origin + self.clock.to_real_seconds(cluster_time)
 
     def find_enrolled_site(self, name: str) -> str:
         """Return the site of a box or a gateway, or an empty string."""

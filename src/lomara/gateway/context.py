@@ -12,6 +12,7 @@ from lomara.gateway.policy import GatewayDirectory, GatewayPolicy
 from lomara.gateway.privacy import EvaluationPool
 from lomara.protocol import link
 from lomara.protocol.box import Evaluation, Resolve
+from lomara.protocol.clock import ClusterClock
 from lomara.protocol.gateway_api import GatewaySettings
 from lomara.protocol.gateways import get_gateway_node_name
 from lomara.security.profile import load_profile
@@ -36,7 +37,7 @@ class GatewayContext(IngestContext):
         node = get_gateway_node_name(identity.scope, identity.name)
         link_settings = LinkSettings(
             node,
-            settings.time_scale,
+            ClusterClock(settings.time_scale),
             credentials.create_client_context(),
             lambda: load_profile(credentials.directory).coordinators,
             policy.proxy,
@@ -60,7 +61,7 @@ class GatewayContext(IngestContext):
         ticket = decode_site_ticket(self._ticket_key, text)
         seconds = ticket.deadline - self.link.get_cluster_time() + self.policy.hold_seconds
         if self.link.has_quorum:
-            self.models.retain_model(ticket.model.id, seconds / self.time_scale)
+            self.models.retain_model(ticket.model.id, self.cluster_clock.to_real_seconds(seconds))
         return ticket
 
     def issue_ticket(self, ticket: Ticket, order: link.LeaseOrder) -> str:

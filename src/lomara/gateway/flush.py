@@ -6,6 +6,7 @@ import xxhash
 
 from lomara.aggregator.flush import FlushRule
 from lomara.aggregator.tickets import Ticket
+from lomara.protocol.clock import ClusterClock
 from lomara.protocol.gateways import MAX_HOLD_SECONDS, get_task_key
 from lomara.protocol.link import RoundDeadline
 
@@ -54,8 +55,8 @@ def compute_send_time(
 class GatewayFlushRule(FlushRule):
     """The leader keeps `deadlines` current, because a hold can outlast a round."""
 
-    def __init__(self, site: str, time_scale: float, hold_seconds: float) -> None:
-        super().__init__(time_scale, hold_seconds)
+    def __init__(self, site: str, clock: ClusterClock, hold_seconds: float) -> None:
+        super().__init__(clock, hold_seconds)
         self.deadlines: dict[str, RoundDeadline] = {}
         self._site = site
         self._delivery_seconds: dict[str, float] = {}  # Real seconds, by job.
@@ -75,7 +76,7 @@ class GatewayFlushRule(FlushRule):
                 deadline,
                 ticket.base_version,
                 self._max_hold_seconds,
-                delivery_seconds=real_seconds * self._time_scale,
+                delivery_seconds=self._clock.to_cluster_seconds(real_seconds),
                 spread_seconds=size / SPREAD_BYTES_PER_SECOND,
                 phase=get_site_phase(self._site, ticket.job),
             )

@@ -75,7 +75,9 @@ class CentralSumStore:
 class GatewaySumWriter(SumWriter):
     def __init__(self, context: GatewayContext, held: HeldUpdates, egress_log: EgressLog) -> None:
         policy = context.policy
-        self._gateway_rule = GatewayFlushRule(context.site, context.time_scale, policy.hold_seconds)
+        self._gateway_rule = GatewayFlushRule(
+            context.site, context.cluster_clock, policy.hold_seconds
+        )
         super().__init__(
             context,
             self._gateway_rule,
@@ -144,7 +146,9 @@ class GatewaySumWriter(SumWriter):
             else:
                 tickets[member.ticket.sum_key] = member.ticket
         for key, ticket in tickets.items():
-            seconds = self._rule.get_hold_seconds(ticket, now, 0) / context.time_scale
+            seconds = context.cluster_clock.to_real_seconds(
+                self._rule.get_hold_seconds(ticket, now, 0)
+            )
             self._committer.advance_flush_time(key, time.monotonic() + seconds)
             self._start_batches(key)
 

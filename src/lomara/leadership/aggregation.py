@@ -148,7 +148,8 @@ class AggregationDispatcher:
                 )
 
     def _has_timed_out(self, order_time: float) -> bool:
-        return self._state.time > order_time + ORDER_TIMEOUT_SECONDS * self._state.time_scale
+        state = self._state
+        return state.time > order_time + state.clock.to_cluster_seconds(ORDER_TIMEOUT_SECONDS)
 
     def _refresh_preferences(self, workers: dict[str, Worker]) -> None:
         state = self._state
@@ -187,7 +188,11 @@ class AggregationDispatcher:
         if current and is_ordered:
             cause = "failed or timed out" if current.worker in workers else "is unresponsive"
             logger.info("job %s moves to %s: %s %s", job.name, worker_name, current.worker, cause)
-        delay_seconds = RETRY_DELAY_SECONDS * state.time_scale if current and not is_usable else 0.0
+        delay_seconds = (
+            state.clock.to_cluster_seconds(RETRY_DELAY_SECONDS)
+            if current and not is_usable
+            else 0.0
+        )
         assignment = Assignment(
             worker_name, state.time + delay_seconds, failed_workers=failed, round_id=round_id
         )
@@ -219,7 +224,7 @@ class AggregationDispatcher:
         assignment.preaggregated = position
         small_count = len(current.sums) if job.download_bytes < MIN_IMMEDIATE_MODEL_BYTES else 0
         interval = max(PREAGGREGATION_INTERVAL_SECONDS, DELAY_SECONDS_PER_SMALL_SUM * small_count)
-        assignment.next_preaggregation_time = state.time + interval * state.time_scale
+        assignment.next_preaggregation_time = state.get_time_after(interval)
         inputs = self._create_inputs(job, current)
         if len(inputs.sums) >= threshold:
             workers = state.list_node_workers()

@@ -168,7 +168,7 @@ class Controller:
 
     def hold_deletions(self, real_seconds: float) -> None:
         """Postpone the deletion of tombstoned blobs, so that a backup can copy them."""
-        self._deletion_time = self.state.time + real_seconds * self.state.time_scale
+        self._deletion_time = self.state.get_time_after(real_seconds)
 
     def connect(self, hello: LinkHello) -> str:
         """Resume or start the worker's session, and return its ID."""

@@ -50,7 +50,7 @@ class _JobUsage:
             seconds = self.nominal_seconds * self.finished_seconds / self.finished_nominal_seconds
         else:
             seconds = max(self.nominal_seconds, state.time - self.first_start_time)
-        self.lease_rate = 1 / max(seconds / state.time_scale, MIN_LEASE_SECONDS)
+        self.lease_rate = 1 / max(state.clock.to_real_seconds(seconds), MIN_LEASE_SECONDS)
         self.byte_rate = self.lease_rate * (self.job.download_bytes + self.job.upload_bytes)
 
 
@@ -163,7 +163,7 @@ class CreditLedger(StateObserver):
                 usage.update_rates(state)
             else:
                 del usages[name]
-        real_seconds = (state.time - self._refresh_time) / state.time_scale
+        real_seconds = state.clock.to_real_seconds(state.time - self._refresh_time)
         self._refresh_time = state.time
         for account in self.accounts.values():
             account.backlog_count = min(account.backlog_count, len(account.leases))

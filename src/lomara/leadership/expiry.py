@@ -21,7 +21,9 @@ class ExpiryQueue:
         self._bucket_times: list[int] = []
 
     def add(self, lease: Lease) -> None:
-        self._push(lease, lease.deadline + RELEASE_GRACE_SECONDS * self._state.time_scale)
+        self._push(
+            lease, lease.deadline + self._state.clock.to_cluster_seconds(RELEASE_GRACE_SECONDS)
+        )
 
     def _push(self, lease: Lease, time: float) -> None:
         bucket_time = math.ceil(time)
@@ -32,7 +34,7 @@ class ExpiryQueue:
 
     def take_expired(self) -> list[str]:
         state = self._state
-        grace_seconds = DECISION_GRACE_SECONDS * state.time_scale
+        grace_seconds = state.clock.to_cluster_seconds(DECISION_GRACE_SECONDS)
         expired = []
         while self._bucket_times and self._bucket_times[0] <= state.time:
             for lease in self._buckets.pop(heapq.heappop(self._bucket_times)):

@@ -48,4 +48,4 @@ class LeaseRelocator:
             if worker_name := jobs and self._choose_worker(jobs[0], lease):
                 yield MoveLease(lease.id, worker_name)
             else:
-                self._next_time = state.time + RETRY_SECONDS * state.time_scale
+                self._next_time = state.get_time_after(RETRY_SECONDS)

@@ -55,7 +55,7 @@ class Repairer:
         """The node may have lost its disk, and the orders that were sent to it."""
         state = self._state
         self._copies = {blob: copy for blob, copy in self._copies.items() if copy[0] != node}
-        second_time = state.time + SECOND_INVENTORY_DELAY_SECONDS * state.time_scale
+        second_time = state.get_time_after(SECOND_INVENTORY_DELAY_SECONDS)
         self._inventory_times[node] = [state.time, second_time]
 
     def compare_inventory(self, worker: WorkerInfo, inventory: Inventory) -> ReconcileCopies | None:
@@ -82,7 +82,7 @@ class Repairer:
         state = self._state
         if state.time < self._next_scan_time:
             return
-        self._next_scan_time = state.time + SCAN_INTERVAL_SECONDS * state.time_scale
+        self._next_scan_time = state.get_time_after(SCAN_INTERVAL_SECONDS)
         workers_by_node: defaultdict[str, list[str]] = defaultdict(list)
         for name, worker in workers.items():
             workers_by_node[worker.info.node].append(name)
@@ -90,13 +90,15 @@ class Repairer:
             times = self._inventory_times.get(node) or [state.time]
             if times[0] <= state.time:
                 self._orders[names[0]].append(ListBlobs(state.time))
-                next_time = state.time + INVENTORY_INTERVAL_SECONDS * state.time_scale
+                next_time = state.get_time_after(INVENTORY_INTERVAL_SECONDS)
                 self._inventory_times[node] = times[1:] or [next_time]
         storage = (_get_storage_nodes(state), state.copy_count)
         if storage != self._scanned_storage or state.time >= self._next_idle_scan_time:
             self._scanned_storage = storage
             blobs = find_under_replicated(state)
-            idle_seconds = 0.0 if blobs else IDLE_SCAN_INTERVAL_SECONDS * state.time_scale
+            idle_seconds = (
+                0.0 if blobs else state.clock.to_cluster_seconds(IDLE_SCAN_INTERVAL_SECONDS)
+            )
             self._next_idle_scan_time = state.time + idle_seconds
             self._plan_copies(blobs, workers_by_node)
 
@@ -135,7 +137,7 @@ class Repairer:
             names = workers_by_node[node]
             worker_name = names[self._order_count // len(targets) % len(names)]
             self._orders[worker_name].append(CopyBlob(get_blob(state, blob.id)))
-            self._copies[blob.id] = (node, state.time + COPY_TIMEOUT_SECONDS * state.time_scale)
+            self._copies[blob.id] = (node, state.get_time_after(COPY_TIMEOUT_SECONDS))
             copy_counts[node] += 1
             copy_bytes[node] += blob.size
             if not has_capacity(node):

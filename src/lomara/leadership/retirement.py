@@ -18,14 +18,14 @@ class BoxRetirement:
         state = self._state
         if state.time < self._next_scan_time:
             return []
-        self._next_scan_time = state.time + SCAN_INTERVAL_SECONDS * state.time_scale
+        self._next_scan_time = state.get_time_after(SCAN_INTERVAL_SECONDS)
         revoked_boxes, revoked_sites = set(state.revoked["box"]), set(state.revoked["site"])
         return [
             box.name
             for box in state.boxes.values()
             if box.worker is None
             and not box.leases
-            and (state.time - box.offline_time) / state.time_scale
+            and state.clock.to_real_seconds(state.time - box.offline_time)
             >= (
                 REVOKED_RETENTION_SECONDS
                 if box.name in revoked_boxes or box.site in revoked_sites

@@ -75,7 +75,7 @@ class UploadRouter:
         size = job.upload_bytes if job.demand == "train" else 0
         cluster_seconds = job.spec.train_seconds + size / (uplink_mbps * BYTES_PER_MEGABIT)
         max_bytes = max(
-            MIN_LOAD_BYTES_PER_SECOND * cluster_seconds / self._state.time_scale,
+            MIN_LOAD_BYTES_PER_SECOND * self._state.clock.to_real_seconds(cluster_seconds),
             MAX_LOAD_RATIO * self._reserved_bytes / len(pool) + LOAD_MARGIN_COUNT * size,
         )
         route = self._routes.setdefault(job.name, [])

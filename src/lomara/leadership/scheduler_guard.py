@@ -38,7 +38,7 @@ class SchedulerGuard(StateObserver):
         """Raise LomaraError while no rebuild has succeeded. Never call this within a command."""
         state = self._state
         if self.scheduler is None and state.time >= self._next_rebuild_time:
-            self._next_rebuild_time = state.time + REBUILD_INTERVAL_SECONDS * state.time_scale
+            self._next_rebuild_time = state.get_time_after(REBUILD_INTERVAL_SECONDS)
             self.scheduler = self._create_scheduler(None)
         if self.scheduler is None:
             raise LomaraError("unavailable", f"the scheduler failed: {self.last_error!r}")

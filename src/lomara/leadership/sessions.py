@@ -39,7 +39,7 @@ class SessionMonitor:
             delay = max(queue_seconds, silent_seconds * (silent_seconds <= SESSION_TIMEOUT_SECONDS))
             timeout_seconds = min(DELAY_FACTOR * delay, SESSION_TIMEOUT_SECONDS)
             if timeout_seconds >= self._get_timeout_seconds(worker_name):
-                expiry_time = state.time + DELAY_HISTORY_SECONDS * state.time_scale
+                expiry_time = state.get_time_after(DELAY_HISTORY_SECONDS)
                 self._extended_timeouts[worker_name] = (timeout_seconds, expiry_time)
         else:
             # A new leader of a large fleet is slow to accept links. It waits while they arrive.
@@ -49,7 +49,7 @@ class SessionMonitor:
         self._last_frame_times[worker_name] = state.time
 
     def discount_stall(self, step_seconds: float) -> None:
-        if step_seconds > STALL_SECONDS * self._state.time_scale:
+        if step_seconds > self._state.clock.to_cluster_seconds(STALL_SECONDS):
             for worker_name in self._last_frame_times:
                 self._last_frame_times[worker_name] += step_seconds
 
@@ -58,7 +58,8 @@ class SessionMonitor:
         if worker_name in self.queued_workers:
             return 0.0
         now = self._state.time
-        return (now - self._last_frame_times.setdefault(worker_name, now)) / self._state.time_scale
+        frame_time = self._last_frame_times.setdefault(worker_name, now)
+        return self._state.clock.to_real_seconds(now - frame_time)
 
     def _get_timeout_seconds(self, worker_name: str) -> float:
         seconds, expiry_time = self._extended_timeouts.get(worker_name, (0.0, -math.inf))

@@ -67,11 +67,11 @@ class CreditAllocator:
         state = self._state
         if state.time < self._refresh_time:
             return
-        self._refresh_time = state.time + REFRESH_SECONDS * state.time_scale
+        self._refresh_time = state.get_time_after(REFRESH_SECONDS)
         self._ledger.refresh_rates()
         for job_name in filter(self.is_at_limit, self.lease_limits):
             self.record_refusal(job_name)
-        min_time = state.time - LIMITED_SECONDS * state.time_scale
+        min_time = state.time - state.clock.to_cluster_seconds(LIMITED_SECONDS)
         self._limited_times = {
             name: time
             for name, time in self._limited_times.items()

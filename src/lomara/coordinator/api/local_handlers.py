@@ -21,6 +21,7 @@ from lomara.coordinator.dashboard.history import ShareRecorder, ShareSample
 from lomara.coordinator.dashboard.tenants import list_tenants
 from lomara.coordinator.driver import Driver
 from lomara.protocol import api
+from lomara.protocol.clock import ClusterClock
 from lomara.protocol.enrolment import select_coordinators
 from lomara.protocol.errors import RETRYABLE_CODES, LomaraError
 from lomara.protocol.gateways import group_gateways
@@ -57,8 +58,10 @@ class LocalHandlers:
 
     async def record_shares(self) -> None:
         envelope = Envelope(cluster_operations.sample_shares.__name__, identity=None)
-        time_scale = self._node.cluster.time_scale
-        interval_seconds = max(MIN_SAMPLE_INTERVAL_SECONDS * time_scale, SAMPLE_INTERVAL_SECONDS)
+        clock = ClusterClock(self._node.cluster.time_scale)
+        interval_seconds = max(
+            clock.to_cluster_seconds(MIN_SAMPLE_INTERVAL_SECONDS), SAMPLE_INTERVAL_SECONDS
+        )
         has_gap = True
         while True:
             try:
@@ -71,7 +74,7 @@ class LocalHandlers:
             if has_gap:
                 await self._copy_samples(interval_seconds)
                 has_gap = False
-            await asyncio.sleep(interval_seconds / time_scale)
+            await asyncio.sleep(clock.to_real_seconds(interval_seconds))
 
     async def _copy_samples(self, interval_seconds: float) -> None:
         for name in {node.name for node in self._node.cluster.coordinators} - {self._node.name}:

@@ -23,7 +23,7 @@ def check_task_not_deleted(call: Call) -> None:
     # An arrival time is up to one tick early, which must not refuse a request after a deletion.
     waited_seconds = call.envelope.waited_seconds - TICK_SECONDS
     for entry in reversed(state.audit_log):
-        if entry.cluster_time <= state.time - waited_seconds * state.time_scale:
+        if entry.cluster_time <= state.time - state.clock.to_cluster_seconds(waited_seconds):
             return
         if entry.action == DELETE_TASK.name and entry.target == name:
             raise LomaraError(

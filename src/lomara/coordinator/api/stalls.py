@@ -14,7 +14,7 @@ def describe_stall(state: ClusterState, task: Task, share: ShareStatus) -> str:
     spec, current, sealed = job.spec, job.open_round, job.sealed_round
     if sealed is not None:
         waited_seconds = state.time - (sealed.due_time or state.time)
-        if waited_seconds > MAX_AGGREGATION_SECONDS * state.time_scale:
+        if waited_seconds > state.clock.to_cluster_seconds(MAX_AGGREGATION_SECONDS):
             number = get_latest_version(state, job) + 1
             return f"version {number} has waited {waited_seconds:.0f} s for the aggregators"
         return ""

@@ -32,7 +32,7 @@ async def _kill_leader_during_aggregation(
     nodes = await injector.select_nodes("leader")
     with injector.cluster.create_client() as client:
         for _ in range(_MAX_ATTEMPT_COUNT):
-            task = await _wait_for_next_round(client, clock.time_scale)
+            task = await _wait_for_next_round(client, clock)
             if is_aggregating := await call_in_thread(
                 _pause_on_aggregation, injector, nodes[0], client, task
             ):
@@ -55,14 +55,14 @@ async def _kill_leader_during_aggregation(
         injector.end_fault(event.action, nodes)
 
 
-async def _wait_for_next_round(client: Client, time_scale: float) -> TaskDetail:
+async def _wait_for_next_round(client: Client, clock: WorkloadClock) -> TaskDetail:
     """Return the task whose round is due next, shortly before it is due."""
     details = await call_in_thread(lambda: [client.get_task(t.name) for t in client.list_tasks()])
     now = details[-1].cluster_time
 
     def get_delay(task: TaskDetail) -> float:
         due_time = task.open_round.open_time + task.spec.round_seconds
-        return (due_time - now) / time_scale - _POLL_LEAD_SECONDS
+        return clock.to_real_seconds(due_time - now) - _POLL_LEAD_SECONDS
 
     task = min(details, key=lambda task: (get_delay(task) < 0, get_delay(task)))
     await asyncio.sleep(get_delay(task))

@@ -218,7 +218,7 @@ class WorkloadDriver:
             if self._is_drain_limited and open_round.open_time != open_time:
                 # An uploaded lease of a stopped box can stay open, and keep a round open until due.
                 open_time = open_round.open_time
-                round_seconds = detail.spec.round_seconds / clock.time_scale
+                round_seconds = clock.to_real_seconds(detail.spec.round_seconds)
                 deadline = get_time() + round_seconds + FINAL_ROUND_TIMEOUT_SECONDS
             await asyncio.sleep(2 * POLL_INTERVAL_SECONDS)
         while True:

@@ -55,7 +55,7 @@ class VersionObserver:
         reply = await call_in_thread(client.list_recent_versions, since_time)
         time = clock.get_time()
         if request_time > 0:
-            margin = _CLUSTER_CLOCK_RESOLUTION_SECONDS * clock.time_scale
+            margin = clock.to_cluster_seconds(_CLUSTER_CLOCK_RESOLUTION_SECONDS)
             offset = request_time - reply.cluster_time - margin
             bisect.insort(self._offsets, (reply.cluster_time, offset))
         for info in reply.versions:

@@ -12,6 +12,7 @@ from lomara.agent.connector import Connector
 from lomara.agent.pacing import Link
 from lomara.agent.work import BoxHost, Outcome, Update, Work
 from lomara.protocol.box import Grant, Receipt, Rejection, Slices
+from lomara.protocol.clock import ClusterClock
 from lomara.protocol.values import BYTES_PER_MEGABIT
 from lomara.simulation.clock import WorkloadClock
 from lomara.simulation.fleet.work import SimulatedWork, SketchedUpdate
@@ -37,15 +38,15 @@ class ShardContext:
     clock: WorkloadClock  # Stays at 0 until the shard is given its start time.
 
 
-def _set_chunk_seconds(link: Link, time_scale: float, is_rate_variable: bool) -> None:
+def _set_chunk_seconds(link: Link, clock: ClusterClock, is_rate_variable: bool) -> None:
     limit_seconds = (
         _MAX_VARIABLE_RATE_CHUNK_WORKLOAD_SECONDS
         if is_rate_variable
         else _MAX_CHUNK_WORKLOAD_SECONDS
     )
-    min_chunk_seconds = _MIN_CHUNK_BYTES / (link.mbps * BYTES_PER_MEGABIT * time_scale)
+    min_chunk_seconds = _MIN_CHUNK_BYTES / clock.to_real_rate(link.mbps * BYTES_PER_MEGABIT)
     link.chunk_seconds = min(
-        max(_CHUNK_REAL_SECONDS, min_chunk_seconds), limit_seconds / time_scale
+        max(_CHUNK_REAL_SECONDS, min_chunk_seconds), clock.to_real_seconds(limit_seconds)
     )
 
 
@@ -55,8 +56,8 @@ class FleetBox(BoxHost):
         self._context = context
         self.box = Box(spec.name, spec.site, spec.capacity, self, context.connector)
         # The downlink is shared by concurrent downloads, so its rate per transfer varies.
-        _set_chunk_seconds(self.box.downlink, context.clock.time_scale, is_rate_variable=True)
-        _set_chunk_seconds(self.box.uplink, context.clock.time_scale, bool(spec.throttles))
+        _set_chunk_seconds(self.box.downlink, context.clock, is_rate_variable=True)
+        _set_chunk_seconds(self.box.uplink, context.clock, bool(spec.throttles))
         self._runner: asyncio.Task[None] | None = None
         self._uploads: dict[str, SketchedUpdate] = {}  # By lease.
         self._upload_rates: dict[str, list[tuple[float, float]]] = {}  # By lease.
@@ -124,9 +125,7 @@ class FleetBox(BoxHost):
     # BoxHost
 
     def create_work(self, grant: Grant) -> Work:
-        return SimulatedWork(
-            self._context.catalog, self._spec, grant, self._context.clock.time_scale
-        )
+        return SimulatedWork(self._context.catalog, self._spec, grant, self._context.clock)
 
     def record_refusal(self, grant: Grant, reason: str) -> None:
         self._context.record(

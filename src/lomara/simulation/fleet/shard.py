@@ -85,10 +85,10 @@ async def _run_boxes(
         for task in tasks:
             task.cancel()
     # The last window's device time is useful only if its leases finish.
-    await _wait_for_all((box.box.drain() for box in boxes), drain_seconds / clock.time_scale)
+    await _wait_for_all((box.box.drain() for box in boxes), clock.to_real_seconds(drain_seconds))
     answer_seconds = _ANSWER_TIMEOUT_SECONDS
     if context.connector.gateway_authority:  # A gateway may hold the last updates.
-        answer_seconds += min(drain_seconds, MAX_HOLD_SECONDS) / clock.time_scale
+        answer_seconds += clock.to_real_seconds(min(drain_seconds, MAX_HOLD_SECONDS))
     await _wait_for_all((box.box.wait_for_answers() for box in boxes), answer_seconds)
 
 
@@ -105,10 +105,10 @@ async def _connect_boxes(boxes: list[FleetBox], time_scale: float) -> None:
         for box in remaining_boxes:
             box.start()
             await asyncio.wait_for(box.box.connected.wait(), _CONNECT_TIMEOUT_SECONDS)
-            if box.box.time_scale != time_scale:
+            if (cluster_scale := box.box.clock.time_scale) != time_scale:
                 raise LomaraError(
                     "invalid",
-                    f"--time-scale is {time_scale:g}; the cluster's is {box.box.time_scale:g}",
+                    f"--time-scale is {time_scale:g}; the cluster's is {cluster_scale:g}",
                 )
 
     tasks = [asyncio.create_task(connect_remaining_boxes()) for _ in range(_MAX_CONNECTING_COUNT)]

@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 
 from lomara.agent.work import HeldOutMetrics, Update, WorkResult
 from lomara.protocol.box import Grant
+from lomara.protocol.clock import ClusterClock
 from lomara.simulation.models import ModelCatalog
 from lomara.simulation.population import SimulatedBox
 
@@ -51,12 +52,12 @@ class SimulatedWork:
     """Keeps only the trained tensors of the base model. Its padding is hashed and discarded."""
 
     def __init__(
-        self, catalog: ModelCatalog, box: SimulatedBox, grant: Grant, time_scale: float
+        self, catalog: ModelCatalog, box: SimulatedBox, grant: Grant, clock: ClusterClock
     ) -> None:
         self._job = catalog.get_job([member.task for member in grant.members])
         self._box = box
         self._grant = grant
-        self._duration_seconds = grant.train_seconds / box.speed / time_scale
+        self._duration_seconds = clock.to_real_seconds(grant.train_seconds / box.speed)
         self._model_prefix = bytearray()
         self._countdown = Countdown()
 

@@ -9,6 +9,7 @@ from lomara.gateway.flush import GatewayFlushRule
 from lomara.gateway.privacy import compute_sum_id
 from lomara.protocol import link
 from lomara.protocol.box import Resolve
+from lomara.protocol.clock import REAL_TIME_CLOCK
 from lomara.protocol.gateways import MAX_SUM_SIZE
 from lomara.simulation.population import get_gateway_node
 from lomara.simulation.virtual.timeline import Timeline
@@ -41,7 +42,7 @@ class VirtualGateway:
         self.is_running = True
         self._timeline = timeline
         self._centre = centre
-        self._rule = GatewayFlushRule(site, 1.0, hold_seconds)
+        self._rule = GatewayFlushRule(site, REAL_TIME_CLOCK, hold_seconds)
         self._committer: SumCommitter[SumKey] = SumCommitter(MAX_SUM_SIZE)
         self._send_times: dict[SumKey, float] = {}
         self._reserving: dict[str, Batch[SumKey]] = {}  # By sum ID.
