@@ -124,3 +124,17 @@ def test_large_jobs_get_separate_reducers_whatever_their_order() -> None:
 
     assert len(set(reducers.values())) == 7
     assert assign_reducers(dict(reversed(model_sizes.items())), worker_names[::-1]) == reducers
+
+
+@pytest.mark.parametrize("has_spare_time", [False, True])
+def test_small_update_leaves_a_full_home_only_for_a_worker_with_spare_time(has_spare_time) -> None:
+    fleet = Fleet(3)
+    home_worker = fleet.names[0]
+    router = UploadRouter(
+        fleet.state, lambda name, size: name != home_worker, lambda name: has_spare_time
+    )
+    router.plan(fleet.state.workers)
+    fleet.add_job("job", 1000)
+    job = fleet.state.jobs["job"]
+
+    assert (router.choose_worker(job, 10.0, home_worker) is not None) == has_spare_time

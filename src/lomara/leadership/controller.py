@@ -54,6 +54,7 @@ from lomara.scheduling.scheduler import Scheduler
 
 # Bounds the time of one plan() and the size of one log batch.
 MAX_DECISIONS_PER_PLAN = 1000
+MAX_SKIPPED_BOX_COUNT = 100
 # The reports that change the leader's own, unreplicated state.
 _SOFT_REPORT_TYPES = frozenset({OrderFailed, Inventory, CopyLost})
 
@@ -257,6 +258,7 @@ class Controller:
 
     def _plan_leases(self, should_stop: Callable[[], bool]) -> None:
         state, scheduler, granted_count = self.state, self.scheduler, len(self._granted)
+        skip_count = 0
         for decision in islice(self.scheduler_guard.plan(), MAX_DECISIONS_PER_PLAN):
             if not isinstance(decision, GrantLease):
                 self.apply(decision)
@@ -264,7 +266,14 @@ class Controller:
             job = state.jobs[decision.job]
             upload_worker = self._choose_upload_worker(job, decision)
             if upload_worker is None:
-                scheduler.defer_job(job)
+                # The credits that are left may be those of other boxes' workers.
+                skip_count += 1
+                if (
+                    skip_count > MAX_SKIPPED_BOX_COUNT
+                    or self._allocator.is_at_limit(job.name)
+                    or not self._pools.has_credit(job)
+                ):
+                    scheduler.defer_job(job)
                 continue
             decision.upload_worker = upload_worker
             self.apply(decision)

@@ -121,6 +121,9 @@ class CreditLedger(StateObserver):
             or (pressure < 1 + POOLING_MARGIN and self._get_pool_pressure(worker_name) < 1)
         )
 
+    def has_spare_time(self, worker_name: str) -> bool:
+        return self.accounts[worker_name].pressure < 1 - POOLING_MARGIN
+
     def _get_pool_pressure(self, worker_name: str) -> float:
         state = self._state
         site = state.workers[worker_name].info.site

@@ -13,7 +13,7 @@ class WorkerPools:
     def __init__(self, state: ClusterState, ledger: CreditLedger) -> None:
         self._state = state
         self._ledger = ledger
-        self._central_router = UploadRouter(state, ledger.has_credit)
+        self._central_router = UploadRouter(state, ledger.has_credit, ledger.has_spare_time)
         self._site_routers: dict[str, UploadRouter] = {}
 
     def plan(self, responsive_workers: dict[str, Worker]) -> dict[str, Worker]:
@@ -35,7 +35,7 @@ class WorkerPools:
         return [worker for router in routers for worker in router.pool.values()]
 
     def choose_worker(self, job: Job, box: Box, uplink_mbps: float) -> str | None:
-        """Return None if no worker has credit for another upload of the job."""
+        """Return None if no worker can take an upload of the job from this box."""
         # Within a site, a larger sum always pays for a handshake: it crosses the wide-area link.
         router = self._find_site_router(box)
         if router and (name := router.choose_worker(job, uplink_mbps)):
@@ -43,6 +43,11 @@ class WorkerPools:
         if self._is_gateway_required(box):
             return box.worker  # Its full gateway must not hold back the job at every other site.
         return self._central_router.choose_worker(job, uplink_mbps, box.worker)
+
+    def has_credit(self, job: Job) -> bool:
+        """Return whether a worker could take an upload of the job from some box."""
+        names = (worker.info.name for worker in self.list_workers())
+        return any(self._ledger.has_credit(name, job.upload_bytes) for name in names)
 
     def choose_successor(self, box: Box, upload_bytes: int) -> str | None:
         """A running lease needs only spool: its work is lost if it waits for other credits."""

@@ -43,12 +43,19 @@ class UploadRouter:
     Only updates on one worker can share a sum, so a job with large updates instead fills as few
     workers as can carry it. See journal/update-cost.md.
 
-    has_credit(worker_name, size) says whether the worker can take an upload of `size` bytes.
+    has_credit(worker_name, size) says whether the worker can take an upload of `size` bytes, and
+    has_spare_time(worker_name) whether it can also afford a handshake that no larger sum pays for.
     """
 
-    def __init__(self, state: ClusterState, has_credit: Callable[[str, int], bool]) -> None:
+    def __init__(
+        self,
+        state: ClusterState,
+        has_credit: Callable[[str, int], bool],
+        has_spare_time: Callable[[str], bool] = lambda name: True,
+    ) -> None:
         self._state = state
         self._has_credit = has_credit
+        self._has_spare_time = has_spare_time
         self.pool: dict[str, Worker] = {}
         self._reserved_bytes = 0  # Of the pool.
         self._routes: dict[str, list[str]] = {}  # The workers that each job fills, in order.
@@ -68,7 +75,7 @@ class UploadRouter:
     def choose_worker(
         self, job: Job, uplink_mbps: float, home_worker: str | None = None
     ) -> str | None:
-        """Return None if no worker of the pool has credit for another upload of the job."""
+        """Return None if no worker of the pool can take this upload of the job."""
         pool = self.pool
         if not pool:
             return None
@@ -79,14 +86,21 @@ class UploadRouter:
             MAX_LOAD_RATIO * self._reserved_bytes / len(pool) + LOAD_MARGIN_COUNT * size,
         )
         route = self._routes.setdefault(job.name, [])
-        if not (home_worker in route or self._is_home_cheaper(job, size)):
+        is_home_cheaper = home_worker in pool and self._is_home_cheaper(job, size)
+        if not (home_worker in route or is_home_cheaper):
             home_worker = None
+
+        def can_take(name: str) -> bool:
+            return self._has_credit(name, size) and (
+                name == home_worker or not is_home_cheaper or self._has_spare_time(name)
+            )
+
         for name in self._generate_candidates(job.name, home_worker):
             worker = pool.get(name)
-            if worker and worker.reserved_bytes <= max_bytes and self._has_credit(name, size):
+            if worker and worker.reserved_bytes <= max_bytes and can_take(name):
                 break
         else:
-            candidates = (name for name in self._sort_by_load() if self._has_credit(name, size))
+            candidates = filter(can_take, self._sort_by_load())
             if not (name := next(candidates, "")):
                 return None
         if name != home_worker and name not in route:
