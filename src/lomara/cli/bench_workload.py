@@ -43,7 +43,8 @@ def run_bench_workload(
         int | None, typer.Option(min=1, help="Aggregator nodes. Default: the coordinators.")
     ] = None,
     workers: Annotated[
-        int | None, typer.Option(min=1, help="Processes per aggregator. Default: by fleet size.")
+        int | None,
+        typer.Option(min=1, help="Processes per aggregator and gateway. Default: by fleet size."),
     ] = None,
     shards: Annotated[
         int | None, typer.Option(min=1, help="Fleet processes. Default: by fleet size.")

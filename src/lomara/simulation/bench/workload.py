@@ -42,7 +42,7 @@ ProgressDisplay = Callable[[WorkloadDriver, WorkloadClock, list[Event]], Corouti
 class BenchOptions:
     coordinator_count: int = 3
     aggregator_count: int | None = None  # None: one per coordinator.
-    worker_count: int | None = None  # Per aggregator. None: by the size of the fleet.
+    worker_count: int | None = None  # Per aggregator and gateway. None: by their boxes.
     shard_count: int | None = None  # None: by the size of the fleet.
     # Cores that aggregators and boxes leave to the coordinators, which are then separate nodes.
     reserved_core_count: int = 0
@@ -118,7 +118,10 @@ def _plan_gateways(workload: Workload, scale: Scale, options: BenchOptions) -> G
         return None
     sites = list(Population(workload).sites.items())[: options.max_gateway_count]
     return GatewayPlan(
-        {site: _choose_worker_count(box_count, 1, scale.time_scale) for site, box_count in sites},
+        {
+            site: options.worker_count or _choose_worker_count(box_count, 1, scale.time_scale)
+            for site, box_count in sites
+        },
         options.gateway_hold_seconds,
         options.partitionable or has_partitions(e for e in workload.events if e.is_gateway_fault),
     )
