@@ -8,6 +8,7 @@ import sys
 import time
 
 import psutil
+import pytest
 
 LOMARA = [sys.executable, "-m", "lomara"]
 WORKLOAD = """
@@ -78,4 +79,32 @@ def test_driver_and_shards_of_a_running_cluster_verify_together(cluster, tmp_pat
     report = json.loads((tmp_path / "report").read_text())
     assert report["promises"]["exactly_once"]["verdict"] == "kept"
     assert report["box_count"] == 12
+    for central, box in (("ingress", "upload"), ("egress", "download")):
+        expected = pytest.approx(report[f"box_{box}_mb_per_second"], rel=0.3)
+        assert report[f"central_{central}_mb_per_second"] == expected
     assert report["recomputed_version_count"] == report["tasks"]["triage"]["version_count"] > 0
+
+
+def test_workload_with_gateways_survives_their_faults_and_reports_less_traffic(tmp_path):
+    events = """events = [
+      { at_seconds = 4, action = "partition", target = "gateway", duration_seconds = 1 },
+      { at_seconds = 10, action = "rollback", target = "gateway", age_seconds = 1 },
+    ]"""
+    workload = WORKLOAD.replace("duration_seconds = 4", f"duration_seconds = 11\n{events}")
+    (tmp_path / "workload.toml").write_text(workload)
+    arguments = ["workload.toml", "--gateways", "--drain-seconds=10", "--coordinators=1"]
+
+    subprocess.run(
+        [*LOMARA, "bench", "workload", *arguments, "--report=report", "--history=history"],
+        cwd=tmp_path,
+        check=True,
+    )
+
+    report = json.loads((tmp_path / "report").read_text())
+    lines = map(json.loads, (tmp_path / "history").read_text().splitlines())
+    faults = [(line["action"], *line["nodes"]) for line in lines if line["type"] == "fault_start"]
+    assert faults == [(action, "site-0/site-0-gateway") for action in ("partition", "rollback")]
+    assert report["gateway_count"] == 1
+    assert report["gateway_cpu_seconds_per_gb"] > 0
+    assert report["recomputed_version_count"] == report["tasks"]["triage"]["version_count"] > 0
+    assert 0 < report["central_egress_mb_per_second"] < 0.8 * report["box_download_mb_per_second"]
