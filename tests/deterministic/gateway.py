@@ -19,6 +19,7 @@ from lomara.protocol.errors import LomaraError
 from lomara.security.identity import Identity
 
 SIGNER = TicketSigner(b"secret")
+LAYOUT = SimpleNamespace(header=b"")
 SLOT = SimpleNamespace(size=1000)
 
 
@@ -32,8 +33,8 @@ class Disk:
     def copy(self):
         return Disk(self.tickets.copy(), self.groups.copy())
 
-    def save_update(self, lease_id, upload, slot):
-        self.tickets[lease_id] = upload.ticket
+    def save_update(self, record, slot):
+        self.tickets[record.lease] = record.upload.ticket
 
     def delete_update(self, lease_id):
         self.tickets.pop(lease_id, None)
@@ -160,7 +161,7 @@ class Gateway(Worker):
     def _start_commit(self, ticket):
         async def commit_update():
             update = link.Update(ticket.lease, 3, 3.0, 1.0, {})
-            if answer := await self._sums.commit_update(ticket, None, SLOT, "", update):
+            if answer := await self._sums.commit_update(ticket, LAYOUT, SLOT, "", update):
                 self._send_to_box(ticket.lease, answer)
                 self.cluster.auditor.record_answer(answer)
             self._started_lease_ids.remove(ticket.lease)
