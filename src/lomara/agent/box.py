@@ -1,21 +1,19 @@
 """The box side of the protocol, shared by the real agent and the simulated fleet."""
 
 import asyncio
-import contextlib
 import logging
 import random
 import time
 from collections import deque
 from collections.abc import Callable
-from dataclasses import dataclass
 
-import aiohttp
-
+from lomara.agent.answers import UnansweredUpdates
+from lomara.agent.capacity import exceeds_capacity, find_refusal
 from lomara.agent.connector import Connector, describe_error
 from lomara.agent.control import ControlConnection, encode_message
 from lomara.agent.lease import Lease, LeaseContext
 from lomara.agent.pacing import Link
-from lomara.agent.slices import exceeds_capacity
+from lomara.agent.selection import CONNECTION_ERRORS, MIN_CONNECT_TIMEOUT_SECONDS, WorkerSelector
 from lomara.agent.work import BoxHost, Outcome
 from lomara.protocol.box import (
     MAX_UNANSWERED_COUNT,
@@ -33,13 +31,10 @@ from lomara.protocol.box import (
     Resolve,
     Revoke,
     SetSlices,
-    SiteGateways,
     Slices,
     Welcome,
 )
 from lomara.protocol.clock import ClusterClock
-from lomara.protocol.errors import LomaraError
-from lomara.protocol.gateways import split_gateway_address
 from lomara.protocol.uplink import get_max_uplink
 
 logger = logging.getLogger(__name__)
@@ -47,25 +42,14 @@ logger = logging.getLogger(__name__)
 # Real seconds. The delay before an attempt and the attempt's timeout double with each failure.
 _MIN_RETRY_SECONDS = 0.05
 _MAX_RETRY_SECONDS = 5.0
-_MIN_CONNECT_TIMEOUT_SECONDS = 3.0
 _MAX_CONNECT_TIMEOUT_SECONDS = 20.0
 _JOINING_HEARTBEAT_SECONDS = 3.0
 _WELCOME_TIMEOUT_SECONDS = 120.0
-_RESOLVE_INTERVAL_SECONDS = 2.0
-_MIN_GATEWAY_RETRY_SECONDS = 1.0
-_MAX_GATEWAY_RETRY_SECONDS = 120.0
 # A connection that ends sooner counts as a failure, as when two agents share one identity.
 _STABLE_CONNECTION_SECONDS = 10.0
 
 _ECHO_TIMEOUT_FRACTION = 0.8  # Of the interval between heartbeats.
 _RECENT_LEASE_COUNT = 16
-_CONNECTION_ERRORS = (OSError, aiohttp.ClientError, LomaraError)
-
-
-@dataclass(slots=True)
-class _UnansweredUpdate:
-    close: Callable[[bool], None]  # Work.close
-    waiter: asyncio.Task[None] | None = None
 
 
 class Box:
@@ -91,14 +75,12 @@ class Box:
         self._connection: ControlConnection | None = None
         self._deferred_messages: list[BoxMessage] = []  # Produced between Hello and Welcome.
         self._leases: dict[str, Lease] = {}
-        self._unanswered: dict[str, _UnansweredUpdate] = {}
+        self._unanswered = UnansweredUpdates(host, self._request_answer)
         self._recent_lease_ids: deque[str] = deque(maxlen=_RECENT_LEASE_COUNT)
-        self._is_running = False
         self._is_draining = False
-        self._is_gateway_required = False  # By the box's own policy.
-        self._gateway_search: asyncio.Task[None] | None = None
-        self._gateway_retry_seconds = _MIN_GATEWAY_RETRY_SECONDS
-        self._next_address = ""  # A gateway that has just answered.
+        self._selector = WorkerSelector(
+            site, connector, self._context, self._get_address, self.reconnect
+        )
 
     @property
     def clock(self) -> ClusterClock:
@@ -106,16 +88,11 @@ class Box:
 
     async def run(self) -> None:
         """Serve until cancelled. A later call asks again about the unanswered updates."""
-        self._is_running = True
-        for lease_id in self._unanswered:
-            self._start_waiter(lease_id, None)
+        self._unanswered.start_waiters()
         try:
             await self._maintain_connection()
         finally:
-            self._is_running = False
-            for update in self._unanswered.values():
-                if update.waiter is not None:
-                    update.waiter.cancel()
+            self._unanswered.stop_waiters()
             self.transfers.close()
             await self._stop_leases(list(self._leases), "vanished")
 
@@ -127,16 +104,11 @@ class Box:
 
     async def wait_for_answers(self) -> None:
         """Wait until every uploaded update has its answer, or `run` has ended."""
-        while waiters := [
-            update.waiter
-            for update in self._unanswered.values()
-            if update.waiter is not None and not update.waiter.done()
-        ]:
-            await asyncio.wait(waiters)
+        await self._unanswered.wait_for_answers()
 
     def restore_update(self, lease_id: str, close: Callable[[bool], None]) -> None:
         """Before `run`, register an update that an earlier process left without an answer."""
-        self._unanswered[lease_id] = _UnansweredUpdate(close)
+        self._unanswered.add_update(lease_id, close, None)
 
     def set_capacity(self, capacity: Capacity) -> None:
         """Declare another capacity in a new Hello. The Welcome revokes leases that exceed it."""
@@ -148,8 +120,7 @@ class Box:
 
     def require_gateway(self, is_required: bool) -> None:
         """Forbid, or allow again, every connection to a worker of the cluster's own nodes."""
-        self._is_gateway_required = is_required
-        self._apply_gateways()
+        self._selector.require_gateway(is_required)
 
     def abandon_leases(self, is_affected: Callable[[Grant], bool]) -> None:
         for lease in self._leases.values():
@@ -166,24 +137,22 @@ class Box:
 
     # The control connection.
 
+    def _get_address(self) -> str | None:
+        return self._connection.address if self._connection else None
+
     async def _maintain_connection(self) -> None:
-        candidates: list[str] = []
         address = ""
         failure_count = 0
         while True:
             backoff = 2 ** min(failure_count, 10)
             start_time = time.monotonic()
             try:
-                if self._next_address:
-                    candidates, self._next_address = [self._next_address], ""
-                candidates = list(filter(self._is_address_allowed, candidates))
-                candidates = candidates or await self._list_candidates(address, failure_count)
-                address = candidates.pop()
+                address = await self._selector.select_address(address, failure_count)
                 await self._serve_connection(
                     address,
-                    min(_MIN_CONNECT_TIMEOUT_SECONDS * backoff**0.5, _MAX_CONNECT_TIMEOUT_SECONDS),
+                    min(MIN_CONNECT_TIMEOUT_SECONDS * backoff**0.5, _MAX_CONNECT_TIMEOUT_SECONDS),
                 )
-            except _CONNECTION_ERRORS as error:
+            except CONNECTION_ERRORS as error:
                 if (reason := describe_error(error)) != self.disconnect_reason:
                     logger.warning("disconnected: %s", reason, extra={"worker": address})
                 self.disconnect_reason = reason
@@ -193,91 +162,18 @@ class Box:
                 self.transfers.set_home_worker(None, None)
                 self.reconnect()
                 self._connection = None
-                if self._gateway_search is not None:
-                    self._gateway_search.cancel()
-                    self._gateway_search = None
+                self._selector.stop_gateway_search()
                 self._deferred_messages.clear()
             failure_count += 1
             if was_welcomed and time.monotonic() - start_time > _STABLE_CONNECTION_SECONDS:
-                candidates, failure_count, backoff = [], 0, 1
+                failure_count, backoff = 0, 1
             max_delay = min(_MIN_RETRY_SECONDS * backoff, _MAX_RETRY_SECONDS)
             await asyncio.sleep(random.uniform(0, max_delay))
-
-    async def _list_candidates(self, failed_address: str, failure_count: int) -> list[str]:
-        """Return the workers to pop: the site's gateways, the others, then failed_address."""
-        connector = self._connector
-        if not connector.control_addresses:
-            await connector.refresh_control_addresses()
-        elif failure_count:
-            with contextlib.suppress(LomaraError):  # The known workers may still be alive.
-                await connector.refresh_control_addresses()
-        self._apply_gateways()
-        gateways = connector.gateways.get(self.site).control_addresses
-        if not connector.gateway_authority:
-            gateways = ()
-        addresses = list(
-            filter(self._is_address_allowed, (*connector.control_addresses, *gateways))
-        )
-        if not addresses:
-            kind = "gateway of the site" if self._context.requires_gateway else "aggregator worker"
-            raise LomaraError("unavailable", f"no live {kind} is known")
-        random.shuffle(addresses)
-        return sorted(addresses, key=lambda item: (item != failed_address, item in gateways))
-
-    def _is_address_allowed(self, address: str) -> bool:
-        return bool(split_gateway_address(address)[0]) or not self._context.requires_gateway
-
-    def _record_gateways(self, gateways: SiteGateways | None, address: str) -> None:
-        """`address` is that of the worker which has listed them."""
-        is_from_gateway = bool(split_gateway_address(address)[0])
-        if gateways is not None:
-            self._connector.gateways.update(self.site, gateways, is_from_gateway=is_from_gateway)
-        self._apply_gateways()
-        if is_from_gateway:
-            self._gateway_retry_seconds = _MIN_GATEWAY_RETRY_SECONDS
-        elif gateways and gateways.control_addresses:
-            if self._gateway_search is not None:  # The list has changed, so waiting is pointless.
-                self._gateway_search.cancel()
-                self._gateway_retry_seconds = _MIN_GATEWAY_RETRY_SECONDS
-            self._gateway_search = asyncio.create_task(self._find_gateway())
-
-    def _apply_gateways(self) -> None:
-        context = self._context
-        context.has_min_sum_size = self._connector.gateways.get(self.site).min_sum_size > 1
-        context.requires_gateway = self._is_gateway_required or context.has_min_sum_size
-        if self._connection and not self._is_address_allowed(self._connection.address):
-            self.reconnect()
-
-    async def _find_gateway(self) -> None:
-        """Leave a worker of the cluster's own nodes only for a gateway that answers."""
-        connector = self._connector
-        while True:
-            delay = self._gateway_retry_seconds
-            self._gateway_retry_seconds = min(2 * delay, _MAX_GATEWAY_RETRY_SECONDS)
-            await asyncio.sleep(random.uniform(0, delay))
-            if not (addresses := connector.gateways.get(self.site).control_addresses):
-                return
-            address = random.choice(addresses)
-            try:
-                if not connector.gateway_authority:
-                    await connector.refresh_control_addresses()
-                probe = await connector.open_control_connection(
-                    address, _MIN_CONNECT_TIMEOUT_SECONDS
-                )
-            except _CONNECTION_ERRORS as error:
-                logger.warning(
-                    "cannot use a gateway: %s", describe_error(error), extra={"worker": address}
-                )
-            else:
-                probe.socket.abort()
-                self._next_address = address
-                self.reconnect()
-                return
 
     async def _serve_connection(self, address: str, timeout_seconds: float) -> None:
         connection = await self._connector.open_control_connection(address, timeout_seconds)
         self._connection = connection
-        uploaded = list(self._unanswered)[:MAX_UNANSWERED_COUNT]
+        uploaded = self._unanswered.list_lease_ids()[:MAX_UNANSWERED_COUNT]
         hello = Hello(
             PROTOCOL_VERSION, self.name, self.site, self.capacity, list(self._leases), uploaded
         )
@@ -299,7 +195,7 @@ class Box:
         self.connected.set()
         self.disconnect_reason = ""
         logger.info("connected", extra={"worker": address})
-        self._record_gateways(welcome.gateways, address)
+        self._selector.record_gateways(welcome.gateways, address)
         for deferred_message in self._deferred_messages:
             self._write_message(connection, deferred_message)
         await self._stop_leases(welcome.revoked, "revoked")
@@ -313,9 +209,9 @@ class Box:
                 self._handle_revocation(message.lease)
             elif isinstance(message, Receipt | Rejection):
                 self.transfers.deliver_answer(message.lease, message)
-                self._handle_answer(message)
+                self._unanswered.handle_answer(message)
             elif isinstance(message, Heartbeat) and message.gateways:
-                self._record_gateways(message.gateways, address)
+                self._selector.record_gateways(message.gateways, address)
             elif isinstance(message, NoAnswer):
                 self.transfers.deliver_answer(message.lease, None)
 
@@ -347,7 +243,8 @@ class Box:
             lease.move(grant.bulk_address)
         if self._is_draining or self._is_lease_known(lease_id):
             return
-        if reason := self._find_refusal(grant) or self._host.find_refusal(grant):
+        reason = find_refusal(self.capacity, grant, self._list_slices({}))
+        if reason := reason or self._host.find_refusal(grant):
             self._recent_lease_ids.append(lease_id)
             self._host.record_refusal(grant, reason)
             self._send_message(Release(lease_id, "refused", reason))
@@ -395,23 +292,6 @@ class Box:
             or lease_id in self._recent_lease_ids
         )
 
-    def _find_refusal(self, grant: Grant) -> str | None:
-        capacity = self.capacity
-        if grant.dataset not in capacity.datasets:
-            return "dataset"
-        if grant.trainer not in capacity.trainers and (not grant.bundle or capacity.bundles == ()):
-            return "trainer"
-        if capacity.tenants is not None and not (
-            grant.tenants and set(grant.tenants).issubset(capacity.tenants)
-        ):
-            return "tenant"
-        if capacity.privacy and capacity.privacy.find_violation(grant.privacy, grant.min_updates):
-            return "privacy"
-        if min(grant.slot_count, grant.compute_units, grant.uplink_mbps) <= 0:
-            return "slice"
-        slices = [(grant, grant.uplink_mbps), *self._list_slices({})]
-        return "capacity" if exceeds_capacity(capacity, slices) else None
-
     def _release_lease(self, lease: Lease) -> None:
         lease_id = lease.grant.lease
         del self._leases[lease_id]
@@ -426,9 +306,7 @@ class Box:
         if lease.outcome != "uploaded":
             lease.work.close(is_acknowledged=False)
             return
-        self._unanswered[lease_id] = _UnansweredUpdate(lease.work.close)
-        if self._is_running:
-            self._start_waiter(lease_id, lease)
+        self._unanswered.add_update(lease_id, lease.work.close, lease)
 
     async def _stop_leases(self, lease_ids: list[str], outcome: Outcome) -> None:
         if leases := [self._leases[key] for key in lease_ids if key in self._leases]:
@@ -436,31 +314,8 @@ class Box:
                 lease.stop(outcome)
             await asyncio.wait([lease.task for lease in leases])
 
-    # Answers to updates.
-
-    def _start_waiter(self, lease_id: str, lease: Lease | None) -> None:
-        self._unanswered[lease_id].waiter = asyncio.create_task(
-            self._wait_for_answer(lease_id, lease)
-        )
-
-    async def _wait_for_answer(self, lease_id: str, lease: Lease | None) -> None:
-        if lease is not None and (answer := await lease.wait_for_answer()) is not None:
-            self._unanswered[lease_id].waiter = None
-            self._handle_answer(answer)
-            return
-        # A failover can lose an answer, so the question is repeated until one cancels this task.
-        while True:
-            await self.connected.wait()
-            self._send_message(Resolve(lease_id))
-            if self._connection is not None and self.connected.is_set():
-                self._connection.probe_worker()
-            await asyncio.sleep(_RESOLVE_INTERVAL_SECONDS)
-
-    def _handle_answer(self, answer: Receipt | Rejection) -> None:
-        update = self._unanswered.pop(answer.lease, None)
-        if update is None:
-            return
-        if update.waiter is not None:
-            update.waiter.cancel()
-        self._host.record_answer(answer)
-        update.close(isinstance(answer, Receipt))
+    async def _request_answer(self, lease_id: str) -> None:
+        await self.connected.wait()
+        self._send_message(Resolve(lease_id))
+        if self._connection is not None and self.connected.is_set():
+            self._connection.probe_worker()

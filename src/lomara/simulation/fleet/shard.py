@@ -45,7 +45,8 @@ class ShardOptions:
 async def run_shard(workload: Workload, profile: Profile, options: ShardOptions) -> None:
     """Connect the boxes, print READY_LINE, and run them to the workload's end."""
     # Thousands of boxes would each log every reconnection.
-    logging.getLogger("lomara.agent.box").setLevel(logging.ERROR)
+    for logger_name in ("lomara.agent.box", "lomara.agent.selection"):
+        logging.getLogger(logger_name).setLevel(logging.ERROR)
     catalog = ModelCatalog(workload)
     catalog.generate_datasets()
     async with contextlib.AsyncExitStack() as stack:

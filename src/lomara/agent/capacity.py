@@ -7,6 +7,26 @@ from lomara.protocol.box import Capacity, Grant
 _CAPACITY_TOLERANCE = 1e-6  # Relative rounding error of a sum of slices.
 
 
+def find_refusal(
+    capacity: Capacity, grant: Grant, slices: Iterable[tuple[Grant, float]]
+) -> str | None:
+    """Return why the box cannot start `grant` beside the leases in `slices`, or None."""
+    if grant.dataset not in capacity.datasets:
+        return "dataset"
+    if grant.trainer not in capacity.trainers and (not grant.bundle or capacity.bundles == ()):
+        return "trainer"
+    if capacity.tenants is not None and not (
+        grant.tenants and set(grant.tenants).issubset(capacity.tenants)
+    ):
+        return "tenant"
+    if capacity.privacy and capacity.privacy.find_violation(grant.privacy, grant.min_updates):
+        return "privacy"
+    if min(grant.slot_count, grant.compute_units, grant.uplink_mbps) <= 0:
+        return "slice"
+    slices = [(grant, grant.uplink_mbps), *slices]
+    return "capacity" if exceeds_capacity(capacity, slices) else None
+
+
 def exceeds_capacity(capacity: Capacity, slices: Iterable[tuple[Grant, float]]) -> bool:
     """`slices` has each lease's uplink in Mbps, which is 0 if the lease is suspended."""
     slot_count, compute_units, uplink_mbps, suspended_count = 0, 0.0, 0.0, 0

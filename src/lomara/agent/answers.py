@@ -1,0 +1,81 @@
+"""A box's uploaded updates, until each has its receipt or its rejection."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
+
+from lomara.agent.lease import Lease
+from lomara.agent.work import BoxHost
+from lomara.protocol.box import Receipt, Rejection
+
+_RESOLVE_INTERVAL_SECONDS = 2.0  # Real seconds.
+
+
+@dataclass(slots=True)
+class _Update:
+    close: Callable[[bool], None]  # Work.close
+    waiter: asyncio.Task[None] | None = None
+
+
+class UnansweredUpdates:
+    """request_answer sends a Resolve for a lease ID, as soon as the box is connected."""
+
+    def __init__(self, host: BoxHost, request_answer: Callable[[str], Awaitable[None]]) -> None:
+        self._host = host
+        self._request_answer = request_answer
+        self._updates: dict[str, _Update] = {}  # By lease ID.
+        self._is_running = False
+
+    def __contains__(self, lease_id: str) -> bool:
+        return lease_id in self._updates
+
+    def list_lease_ids(self) -> list[str]:
+        return list(self._updates)
+
+    def add_update(self, lease_id: str, close: Callable[[bool], None], lease: Lease | None) -> None:
+        """`lease` is None for an update that an earlier process uploaded."""
+        self._updates[lease_id] = _Update(close)
+        if self._is_running:
+            self._start_waiter(lease_id, lease)
+
+    def start_waiters(self) -> None:
+        self._is_running = True
+        for lease_id in self._updates:
+            self._start_waiter(lease_id, None)
+
+    def stop_waiters(self) -> None:
+        self._is_running = False
+        for update in self._updates.values():
+            if update.waiter is not None:
+                update.waiter.cancel()
+
+    async def wait_for_answers(self) -> None:
+        """Wait until every update has its answer, or the waiters are stopped."""
+        while waiters := [
+            update.waiter
+            for update in self._updates.values()
+            if update.waiter is not None and not update.waiter.done()
+        ]:
+            await asyncio.wait(waiters)
+
+    def handle_answer(self, answer: Receipt | Rejection) -> None:
+        update = self._updates.pop(answer.lease, None)
+        if update is None:
+            return
+        if update.waiter is not None:
+            update.waiter.cancel()
+        self._host.record_answer(answer)
+        update.close(isinstance(answer, Receipt))
+
+    def _start_waiter(self, lease_id: str, lease: Lease | None) -> None:
+        self._updates[lease_id].waiter = asyncio.create_task(self._wait_for_answer(lease_id, lease))
+
+    async def _wait_for_answer(self, lease_id: str, lease: Lease | None) -> None:
+        if lease is not None and (answer := await lease.wait_for_answer()) is not None:
+            self._updates[lease_id].waiter = None
+            self.handle_answer(answer)
+            return
+        # A failover can lose an answer, so the request is repeated until one cancels this task.
+        while True:
+            await self._request_answer(lease_id)
+            await asyncio.sleep(_RESOLVE_INTERVAL_SECONDS)

@@ -1,0 +1,140 @@
+"""The choice of the worker that a box connects to: its site's gateways first."""
+
+import asyncio
+import contextlib
+import logging
+import random
+from collections.abc import Callable
+
+import aiohttp
+
+from lomara.agent.connector import Connector, describe_error
+from lomara.agent.lease import LeaseContext
+from lomara.protocol.box import SiteGateways
+from lomara.protocol.errors import LomaraError
+from lomara.protocol.gateways import split_gateway_address
+
+logger = logging.getLogger(__name__)
+
+CONNECTION_ERRORS = (OSError, aiohttp.ClientError, LomaraError)
+# Real seconds.
+MIN_CONNECT_TIMEOUT_SECONDS = 3.0
+_MIN_GATEWAY_RETRY_SECONDS = 1.0
+_MAX_GATEWAY_RETRY_SECONDS = 120.0
+
+
+class WorkerSelector:
+    """Also keeps the gateway rules in `context` current.
+
+    get_address returns the control connection's address, if there is one, and reconnect ends it.
+    """
+
+    def __init__(
+        self,
+        site: str,
+        connector: Connector,
+        context: LeaseContext,
+        get_address: Callable[[], str | None],
+        reconnect: Callable[[], None],
+    ) -> None:
+        self._site = site
+        self._connector = connector
+        self._context = context
+        self._get_address = get_address
+        self._reconnect = reconnect
+        self._candidates: list[str] = []
+        self._is_gateway_required = False  # By the box's own policy.
+        self._gateway_search: asyncio.Task[None] | None = None
+        self._gateway_retry_seconds = _MIN_GATEWAY_RETRY_SECONDS
+        self._next_address = ""  # A gateway that has just answered.
+
+    async def select_address(self, failed_address: str, failure_count: int) -> str:
+        """Return the next worker to try. With a failure_count of 0, a new pass begins."""
+        if self._next_address:
+            self._candidates, self._next_address = [self._next_address], ""
+        elif not failure_count:
+            self._candidates = []
+        self._candidates = list(filter(self._is_address_allowed, self._candidates))
+        if not self._candidates:
+            self._candidates = await self._list_candidates(failed_address, failure_count)
+        return self._candidates.pop()
+
+    def require_gateway(self, is_required: bool) -> None:
+        self._is_gateway_required = is_required
+        self._apply_gateways()
+
+    def stop_gateway_search(self) -> None:
+        if self._gateway_search is not None:
+            self._gateway_search.cancel()
+            self._gateway_search = None
+
+    async def _list_candidates(self, failed_address: str, failure_count: int) -> list[str]:
+        """Return the workers to pop: the site's gateways, the others, then failed_address."""
+        connector = self._connector
+        if not connector.control_addresses:
+            await connector.refresh_control_addresses()
+        elif failure_count:
+            with contextlib.suppress(LomaraError):  # The known workers may still be alive.
+                await connector.refresh_control_addresses()
+        self._apply_gateways()
+        gateways = connector.gateways.get(self._site).control_addresses
+        if not connector.gateway_authority:
+            gateways = ()
+        addresses = list(
+            filter(self._is_address_allowed, (*connector.control_addresses, *gateways))
+        )
+        if not addresses:
+            kind = "gateway of the site" if self._context.requires_gateway else "aggregator worker"
+            raise LomaraError("unavailable", f"no live {kind} is known")
+        random.shuffle(addresses)
+        return sorted(addresses, key=lambda item: (item != failed_address, item in gateways))
+
+    def _is_address_allowed(self, address: str) -> bool:
+        return bool(split_gateway_address(address)[0]) or not self._context.requires_gateway
+
+    def record_gateways(self, gateways: SiteGateways | None, address: str) -> None:
+        """`address` is that of the worker which has listed them."""
+        is_from_gateway = bool(split_gateway_address(address)[0])
+        if gateways is not None:
+            self._connector.gateways.update(self._site, gateways, is_from_gateway=is_from_gateway)
+        self._apply_gateways()
+        if is_from_gateway:
+            self._gateway_retry_seconds = _MIN_GATEWAY_RETRY_SECONDS
+        elif gateways and gateways.control_addresses:
+            if self._gateway_search is not None:  # The list has changed, so waiting is pointless.
+                self._gateway_search.cancel()
+                self._gateway_retry_seconds = _MIN_GATEWAY_RETRY_SECONDS
+            self._gateway_search = asyncio.create_task(self._find_gateway())
+
+    def _apply_gateways(self) -> None:
+        context = self._context
+        context.has_min_sum_size = self._connector.gateways.get(self._site).min_sum_size > 1
+        context.requires_gateway = self._is_gateway_required or context.has_min_sum_size
+        if (address := self._get_address()) and not self._is_address_allowed(address):
+            self._reconnect()
+
+    async def _find_gateway(self) -> None:
+        """Leave a worker of the cluster's own nodes only for a gateway that answers."""
+        connector = self._connector
+        while True:
+            delay = self._gateway_retry_seconds
+            self._gateway_retry_seconds = min(2 * delay, _MAX_GATEWAY_RETRY_SECONDS)
+            await asyncio.sleep(random.uniform(0, delay))
+            if not (addresses := connector.gateways.get(self._site).control_addresses):
+                return
+            address = random.choice(addresses)
+            try:
+                if not connector.gateway_authority:
+                    await connector.refresh_control_addresses()
+                probe = await connector.open_control_connection(
+                    address, MIN_CONNECT_TIMEOUT_SECONDS
+                )
+            except CONNECTION_ERRORS as error:
+                logger.warning(
+                    "cannot use a gateway: %s", describe_error(error), extra={"worker": address}
+                )
+            else:
+                probe.socket.abort()
+                self._next_address = address
+                self._reconnect()
+                return
