@@ -26,12 +26,13 @@ def test_peak_memory_does_not_grow_with_the_update_count():
 async def test_disk_usage_follows_the_retention_policy_over_hundreds_of_rounds(cluster):
     limits = {"min_updates": 1, "max_versions": 200, "retain_versions": 3, "max_staleness": 0}
     spec = create_spec("long", "tenant", 0.0, round_seconds=10.0, target_updates=1, **limits)
-    record = Record(CAPACITY, 1, {}, {})
+    record = Record(CAPACITY, 1, {"long": spec}, {})
     async with aiohttp.ClientSession() as session:
         api = ApiClient(session, cluster.directory.operator_directory)
         await api.submit_task(spec, create_model(10))
         fleet_api = ApiClient(session, cluster.directory.path / "fleet")
-        box = asyncio.create_task(Box("sim-0", fleet_api, record, set(), {"normal": 1}, 1).run())
+        client = Box("sim-0", "north", fleet_api, record, set(), {"normal": 1}, 1)
+        box = asyncio.create_task(client.run())
         while (await api.get_json("/v1/tasks/long"))["status"] != "finished":
             assert not box.done()
             await asyncio.sleep(0.5)

@@ -13,8 +13,16 @@ from pathlib import Path
 from independent.box_client import BEHAVIOUR_WEIGHTS
 from independent.checker import compute_worst_shares, find_violations
 from independent.faults import MERGE_BREAKPOINTS
+from independent.gateways import SitePlan
 from independent.record import Json, Record
-from independent.scenario import Scenario, create_family_specs, create_spec, run_scenario
+from independent.scenario import (
+    FULL_CAPACITY,
+    Scenario,
+    create_family_specs,
+    create_learning_specs,
+    create_spec,
+    run_scenario,
+)
 
 NODE_ACTIONS = ("kill", "pause", "partition", "wipe", "rollback")
 FAULTS = [
@@ -33,17 +41,74 @@ MERGE_FAULTS = [
     for action in ("kill", "pause", "short_pause", "wipe", "partition_inbound")
     for target in MERGE_BREAKPOINTS
 ]
+OPERATOR_FAULTS = [
+    *((action, "rejoining") for action in ("kill", "pause", "partition")),
+    *((action, "leader") for action in NODE_ACTIONS),
+    *(("resubmit", task) for task in ("adam", "momentum", "unbounded", "private")),
+    *(("change", task) for task in ("adam", "momentum", "momentum", "momentum")),
+    ("kill", "all"),
+]
+GATEWAY_FAULTS = [
+    *((action, target) for action in NODE_ACTIONS for target in ("gateway", "gateways", "leader")),
+    ("partition_inbound", "gateway"),
+    ("partition_outbound", "gateway"),
+    ("full_disk", "gateway"),
+    ("resubmit", "adam"),
+    ("change", "momentum"),
+    ("kill", "all"),
+]
+# A restore ends the private task, so it comes last.
+RESTORES = [("restore", ""), ("kill", "leader"), ("restore", "")]
 
 
 def create_scenarios(seed: int) -> dict[str, Scenario]:
     # Corruption comes last: until a scrub finds it, a second disk fault exceeds the fault model.
     faults = [*random.Random(seed).sample(FAULTS, len(FAULTS)), ("corrupt", "minority")]
+
+    def shuffle_faults(faults: list[tuple[str, str]]) -> list[tuple[str, str]]:
+        return random.Random(seed).sample(faults, len(faults))
+
+    learning = {
+        "specs": [*create_learning_specs(), *create_family_specs(1.0)],
+        "capacity": FULL_CAPACITY,
+        "behaviour_weights": BEHAVIOUR_WEIGHTS | {"after_revoke": 30},
+        "seed": seed,
+    }
     return {
+        "operations": Scenario([*shuffle_faults(OPERATOR_FAULTS), *RESTORES], **learning),
+        "rejoin": Scenario(
+            [
+                ("interrupt_rejoin", action)
+                for action in ("kill", "pause", "full_disk", "partition")
+            ],
+            coordinator_count=5,
+            **learning,
+        ),
+        "gateways": Scenario(
+            [*shuffle_faults(GATEWAY_FAULTS), *RESTORES],
+            box_count=6,
+            gateways={"east": SitePlan(8), "west": SitePlan(12, min_sum_size=3)},
+            **learning,
+        ),
+        # Each resubmission is an arrival among leases that outlast its first rounds.
+        "suspension": Scenario(
+            [
+                fault
+                for action in NODE_ACTIONS
+                for fault in (("resubmit", "short"), (action, "leader"))
+            ],
+            specs=[
+                create_spec("long", "radiology", 25, compute_units=2.0, round_seconds=15),
+                create_spec("short", "pathology", 2, weight=4.0),
+            ],
+            capacity=FULL_CAPACITY,
+            seed=seed,
+        ),
         "three": Scenario(faults, coordinator_count=3, seed=seed),
         "five": Scenario(faults, coordinator_count=5, seed=seed),
         # On three nodes, the merger has a copy of every sum and adds them alone.
         "merge": Scenario(
-            random.Random(seed).sample(MERGE_FAULTS, len(MERGE_FAULTS)),
+            shuffle_faults(MERGE_FAULTS),
             fault_seconds=(0.0, 1.0),
             aggregator_count=7,
             box_count=16,
@@ -81,6 +146,11 @@ def summarize_record(record: Record) -> Json:
         "lease_outcomes": Counter(lease.outcome for lease in leases),
         "receipt_count": sum(lease.receipt_time is not None for lease in leases),
         "answers": Counter(answer for lease in leases for _, answer in lease.answers),
+        "suspension_count": sum(not mbps for lease in leases for _, mbps in lease.slices),
+        "slice_change_count": sum(len(lease.slices) for lease in leases),
+        "outlier_count": sum(lease.is_faulty and bool(lease.receipt_time) for lease in leases),
+        "sum_count": len(record.sums),
+        "site_receipt_counts": Counter(lease.site for lease in leases if lease.receipt_time),
         "read_count": len(record.reads),
         "version_count": sum(len(versions) - 1 for versions in record.versions.values()),
         "max_publish_lag_seconds": max(
@@ -94,7 +164,7 @@ def summarize_record(record: Record) -> Json:
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("scenarios", nargs="*", help="three, five, merge or share; default: all")
+    parser.add_argument("scenarios", nargs="*", help=f"of {[*create_scenarios(1)]}; default: all")
     parser.add_argument("--seed", type=int, default=1)
     arguments = parser.parse_args()
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")

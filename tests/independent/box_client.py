@@ -23,23 +23,30 @@ BEHAVIOUR_WEIGHTS = {
     "not_finite": 3,
     "no_samples": 3,
     "failed": 4,
+    "after_revoke": 0,  # Uploads a revoked lease's update all the same, seconds later.
 }
 REPEAT_PROBABILITY = 0.25
 WELCOME_TIMEOUT_SECONDS = 5.0
+FAULTY_BOX = "sim-1"  # Some of its updates are too large, in tasks that have no max_update_norm.
+FAULTY_SCALE = 1e6
+GATEWAY_PROBABILITY = 0.8
+TRAINING_STEP_SECONDS = 0.1
 
 
 class Box:
     def __init__(
         self,
         name: str,
+        site: str,
         api: ApiClient,
         record: Record,
         bulk_addresses: set[str],
         behaviour_weights: dict[str, int],
         seed: int,
     ) -> None:
-        """`bulk_addresses` is shared by all boxes, which add each address that they learn."""
+        """`bulk_addresses` is shared by a site's boxes, which add each address that they learn."""
         self.name = name
+        self._site = site
         self._api = api
         self._record = record
         self._bulk_addresses = bulk_addresses
@@ -50,6 +57,7 @@ class Box:
         self._uploaded: set[str] = set()
         self._revoked: set[str] = set()
         self._control_addresses: list[str] = []
+        self._gateway_addresses: set[str] = set()
         self._home_address = ""
         self._tasks = asyncio.TaskGroup()
 
@@ -57,15 +65,28 @@ class Box:
         async with self._tasks:
             endpoints = await self._api.get_json("/v1/endpoints")
             self._control_addresses = endpoints["control_addresses"]
+            if gateways := endpoints.get("gateways", {}).get(self._site):
+                self._api.tls.load_verify_locations(cadata=endpoints["gateway_authority"])
+                self._gateway_addresses.update(gateways["control_addresses"])
             while True:
                 with contextlib.suppress(aiohttp.ClientError, OSError):
-                    await self._run_connection(self._random.choice(self._control_addresses))
+                    await self._run_connection(self._choose_control_address())
                 await asyncio.sleep(self._random.uniform(0.05, 0.4))
 
+    def _choose_control_address(self) -> str:
+        if self._gateway_addresses and (
+            self._record.min_sum_sizes[self._site] > 1
+            or self._random.random() < GATEWAY_PROBABILITY
+        ):
+            return self._random.choice(sorted(self._gateway_addresses))
+        return self._random.choice(self._control_addresses)
+
     async def _run_connection(self, address: str) -> None:
+        host, port, server_name = bulk_client.parse_address(address)
         async with asyncio.timeout(WELCOME_TIMEOUT_SECONDS) as timeout:
             connection = self._api.session.ws_connect(
-                f"wss://{address}/v1/control",
+                f"wss://{host}:{port}/v1/control",
+                server_hostname=server_name,
                 ssl=self._api.tls,
                 timeout=aiohttp.ClientWSTimeout(ws_close=0.1),
             )
@@ -95,7 +116,7 @@ class Box:
             "type": "hello",
             "protocol_version": 1,
             "box": self.name,
-            "site": "north",
+            "site": self._site,
             "capacity": self._record.capacity,
             "running": list(self._running),
             "uploaded": list(self._uploaded),
@@ -123,6 +144,8 @@ class Box:
                     self._stop_lease(lease_id)
             case "grant":
                 self._start_lease(message)
+            case "set_slices":
+                self._set_slices(message["slices"])
             case "revoke":
                 self._stop_lease(message["lease"])
             case "receipt" | "rejection":
@@ -131,12 +154,27 @@ class Box:
     def _start_lease(self, grant: Json) -> None:
         """Accept even a grant beyond the capacity: the checker reports it."""
         lease_id = grant["lease"]
+        self._set_slices(grant.get("slices") or {})
         if seen := self._record.leases.get(lease_id):
-            if any(seen.grant[key] != grant[key] for key in ("members", "model_digest")):
+            keys = ("members", "model_digest", "task_ids", "history_id")
+            if any(seen.grant[key] != grant[key] for key in keys):
                 self._record.protocol_errors.append(f"lease ID {lease_id} was reused")
         elif lease_id not in self._revoked:
-            lease = self._record.leases[lease_id] = Lease(self.name, grant, time.monotonic())
+            lease = Lease(
+                self.name, self._site, grant, time.monotonic(), self._record.deleted_tasks
+            )
+            self._record.leases[lease_id] = lease
             self._running[lease_id] = self._tasks.create_task(self._run_lease(lease))
+
+    def _set_slices(self, slices: dict[str, float]) -> None:
+        now = time.monotonic()
+        for lease_id, mbps in slices.items():
+            if lease_id in self._running:
+                lease = self._record.leases[lease_id]
+                if mbps != lease.get_uplink_mbps():
+                    lease.slices.append((now, mbps))
+            elif not mbps and lease_id not in self._record.leases:
+                self._stop_lease(lease_id)
 
     def _stop_lease(self, lease_id: str) -> None:
         self._revoked.add(lease_id)
@@ -165,7 +203,9 @@ class Box:
         try:
             async with asyncio.timeout(lease.grant["timeout_seconds"]):
                 model = await self._download_model(lease)
-                await asyncio.sleep(lease.grant["train_seconds"] * self._random.uniform(0.7, 1.3))
+                if behaviour == "after_revoke":
+                    self._tasks.create_task(self._upload_after_revoke(lease, model))
+                await _train(lease, lease.grant["train_seconds"] * self._random.uniform(0.7, 1.3))
                 if behaviour == "failed":
                     self._release_lease(lease, "failed")
                     return
@@ -179,8 +219,16 @@ class Box:
         if lease.update and self._random.random() < REPEAT_PROBABILITY:
             # Usually after the publication. Other bytes must not replace the first ones.
             await asyncio.sleep(self._random.uniform(0, 4))
-            update = self._random.choice([lease.update, self._create_delta(model)])
+            update = self._random.choice([lease.update, self._create_delta(lease, model)])
             await self._upload_once(lease, self._choose_any_address(), update)
+
+    async def _upload_after_revoke(self, lease: Lease, model: bytes) -> None:
+        while not lease.outcome:
+            await asyncio.sleep(TRAINING_STEP_SECONDS)
+        if lease.outcome == "revoked" and not lease.update:
+            await asyncio.sleep(self._random.uniform(0, 4))
+            self._create_update(lease, model, "normal")
+            await self._upload_once(lease, self._choose_any_address(), lease.update)
 
     def _choose_any_address(self) -> str:
         return self._random.choice(sorted(self._bulk_addresses))
@@ -198,14 +246,29 @@ class Box:
                 lease.download_digest = bulk_client.compute_digest(model)
                 return model
 
-    def _create_delta(self, model: bytes, *, is_finite: bool = True) -> Update:
+    def _create_delta(self, lease: Lease, model: bytes) -> Update:
         tensor_types = {name: (tensor.shape, tensor.dtype) for name, tensor in load(model).items()}
-        return Update(tensor_types, self._random.getrandbits(64), is_finite)
+        update = Update(
+            tensor_types, self._random.getrandbits(64), encoding=lease.grant["encoding"]
+        )
+        if privacy := lease.grant.get("privacy"):
+            update.is_private, update.scale = True, 0.9 * privacy["clip_norm"]
+        return update
 
     def _create_update(self, lease: Lease, model: bytes, behaviour: str) -> None:
-        lease.update = self._create_delta(model, is_finite=behaviour != "not_finite")
-        lease.sample_count = 0 if behaviour == "no_samples" else self._random.randint(20, 150)
+        update = lease.update = self._create_delta(lease, model)
+        update.is_finite = behaviour != "not_finite"
         lease.is_valid = behaviour not in ("not_finite", "no_samples")
+        if behaviour == "no_samples":
+            lease.sample_count = 0
+        elif update.is_private:
+            lease.sample_count = 1
+        elif "max_update_norm" in self._record.specs[lease.tasks[0]]:
+            lease.sample_count = self._random.randint(20, 150)
+        else:  # Hospitals differ this much, and the default bounds must change none of it.
+            lease.sample_count = round(10 ** random.Random(self.name).uniform(1.3, 6))
+            lease.is_faulty = self.name == FAULTY_BOX and self._random.random() < 0.5
+            update.scale = FAULTY_SCALE if lease.is_faulty else self._random.uniform(0.5, 3)
 
     async def _deliver_update(self, lease: Lease, behaviour: str) -> None:
         address, lease_id = lease.grant["bulk_address"], lease.grant["lease"]
@@ -254,6 +317,15 @@ class Box:
                 self._outbox.put_nowait({"type": "resolve", "lease": lease.grant["lease"]})
                 retry_time = time.monotonic() + 1
             await asyncio.sleep(0.1)
+
+
+async def _train(lease: Lease, seconds: float) -> None:
+    """Return after `seconds` that the lease is not suspended."""
+    while seconds > 0 or not lease.get_uplink_mbps():
+        start_time = time.monotonic()
+        is_running = lease.get_uplink_mbps() > 0
+        await asyncio.sleep(min(seconds if seconds > 0 else 1, TRAINING_STEP_SECONDS))
+        seconds -= is_running * (time.monotonic() - start_time)
 
 
 def _drop_connection() -> None:

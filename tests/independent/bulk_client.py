@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import hashlib
 import json
 import ssl
 from collections.abc import AsyncIterator, Callable
@@ -22,14 +23,24 @@ def compute_digest(content: bytes) -> str:
     return xxhash.xxh3_128(content).hexdigest()
 
 
+def parse_address(address: str) -> tuple[str, int, str]:
+    """Return the host, the port and the server name of `host:port` or `SITE@host:port`."""
+    site, _, host_and_port = address.rpartition("@")
+    host, _, port = host_and_port.rpartition(":")
+    gateway_name = f"{hashlib.sha256(site.encode()).hexdigest()[:32]}.gateway.invalid"
+    return host, int(port), gateway_name if site else host
+
+
 @contextlib.asynccontextmanager
 async def send_request(
     tls: ssl.SSLContext, address: str, message: Json
 ) -> AsyncIterator[tuple[asyncio.StreamReader, asyncio.StreamWriter]]:
-    host, _, port = address.rpartition(":")
+    host, port, name = parse_address(address)
     try:
         async with asyncio.timeout(SILENCE_TIMEOUT_SECONDS):
-            reader, writer = await asyncio.open_connection(host, int(port), ssl=tls)
+            reader, writer = await asyncio.open_connection(
+                host, port, ssl=tls, server_hostname=name
+            )
         try:
             frame = json.dumps(message).encode()
             writer.write(len(frame).to_bytes(4, "big") + frame)

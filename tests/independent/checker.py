@@ -3,12 +3,12 @@
 import bisect
 import math
 from collections import Counter, defaultdict
-from collections.abc import Iterator
-from itertools import accumulate
+from collections.abc import Callable, Hashable, Iterator
+from itertools import accumulate, pairwise
 
 import numpy as np
-from safetensors.numpy import load
 
+from independent.arithmetic import check_noise, check_tensors
 from independent.bulk_client import compute_digest
 from independent.record import Lease, Record
 
@@ -23,11 +23,11 @@ def find_violations(record: Record) -> dict[str, list[str]]:
     return {name: violations for name, violations in results.items() if violations}
 
 
-def _group_by_box(record: Record) -> dict[str, list[Lease]]:
+def _group_leases(record: Record, get_key: Callable[[Lease], Hashable]) -> list[list[Lease]]:
     groups = defaultdict(list)
     for lease in record.leases.values():
-        groups[lease.box].append(lease)
-    return groups
+        groups[get_key(lease)].append(lease)
+    return list(groups.values())
 
 
 def _list_published(record: Record) -> list[tuple[str, str, int]]:
@@ -43,11 +43,12 @@ def _list_published(record: Record) -> list[tuple[str, str, int]]:
 def check_answers(record: Record) -> Iterator[str]:
     """A lease has one answer, until 64 later leases of its box have ended without a receipt."""
     yield from record.protocol_errors
-    for leases in _group_by_box(record).values():
+    for leases in _group_leases(record, lambda lease: (lease.box, lease.grant["history_id"])):
         sequences = {int(lease.grant["lease"].rpartition(":")[2]): lease for lease in leases}
         last_sequence, receipt_count = max(sequences), 0
         for sequence, lease in sorted(sequences.items(), reverse=True):
-            answers = {answer for _, answer in lease.answers}
+            end_time = lease.restore.time if lease.restore else math.inf
+            answers = {answer for time, answer in lease.answers if time < end_time}
             if last_sequence - sequence - receipt_count >= ANSWER_HISTORY_LENGTH:
                 answers.discard("not_found")
             receipt_count += "receipt" in answers
@@ -64,9 +65,12 @@ def check_exactly_once(record: Record) -> Iterator[str]:
     stored.update((lease_id, task) for task, ids in record.pending.items() for lease_id in ids)
     for lease_id, lease in record.leases.items():
         is_forgotten = {answer for _, answer in lease.answers} == {"not_found"}
+        may_be_stored = is_forgotten
+        if lease.restore:  # The backup can have an update whose receipt had not arrived.
+            may_be_stored = lease.start_time < lease.restore.backup_end_time
         for task in lease.tasks:
             count = stored.pop((lease_id, task), 0)
-            if count != (lease.receipt_time is not None) and not (is_forgotten and count == 1):
+            if count != (lease.receipt_time is not None) and not (may_be_stored and count == 1):
                 yield f"{task} stores {lease_id} {count} times; its answers were {lease.answers}"
     for lease_id, task in stored:
         yield f"{task} stores {lease_id}, which no box ran for it"
@@ -88,43 +92,6 @@ def check_inclusion_deadline(record: Record) -> Iterator[str]:
                 yield f"{lease_id} missed {task} {missed['number']}, which was due later"
 
 
-def check_tensors(record: Record) -> Iterator[str]:
-    """Recompute each version from its predecessor and the bytes that the boxes sent."""
-    for task, versions in record.versions.items():
-        spec = record.specs[task]
-        if versions[0].model != record.initial_models[task]:
-            yield f"version 0 of {task} is not the initial model"
-        for number, version in enumerate(versions[1:], 1):
-            base = load(versions[number - 1].model)
-            totals = {name: np.zeros(tensor.shape) for name, tensor in base.items()}
-            divisor = 0
-            for entry in version.manifest["updates"]:
-                lease = record.leases.get(entry["lease"])
-                if lease is None or not lease.update or task not in lease.tasks:
-                    continue  # check_exactly_once reports it.
-                staleness = number - 1 - lease.base_version
-                sample_count = min(lease.sample_count, spec["max_sample_count"])
-                weight = sample_count / math.sqrt(1 + max(staleness, 0))
-                if not 0 <= staleness <= spec["max_staleness"]:
-                    yield f"{entry['lease']} is in version {number} with {staleness=}"
-                if not math.isclose(weight, entry["weight"]):
-                    yield f"{entry} should have {weight=}"
-                divisor += sample_count
-                deltas = load(lease.update.generate_bytes())
-                for name, total in totals.items():
-                    delta = deltas[name if name in deltas else f"{task}/{name}"]
-                    total += weight * delta.astype(np.float64)
-            tensors = load(version.model)
-            if tensors.keys() != base.keys():
-                yield f"version {number} of {task} has the tensors {sorted(tensors)}"
-                continue
-            for name, tensor in tensors.items():
-                error = np.abs(tensor - (base[name] + totals[name] / max(divisor, 1))).max()
-                tolerance = 0.5 + 1e-6 if tensor.dtype.kind == "i" else 1e-5
-                if tensor.dtype != base[name].dtype or not error <= tolerance:
-                    yield f"{name} in version {number} of {task} is off by {error}"
-
-
 def check_versions(record: Record) -> Iterator[str]:
     """Versions are gapless, and every reader and box saw the final bytes of each."""
     digests = {}
@@ -137,7 +104,8 @@ def check_versions(record: Record) -> Iterator[str]:
     for lease in record.leases.values():
         if lease.download_digest not in ("", lease.grant["model_digest"]):
             yield f"{lease.grant['lease']} downloaded a model with another digest"
-        if len(lease.tasks) == 1:  # The model of a merged job is no task's version.
+        # The model of a merged job is no task's version.
+        if len(lease.tasks) == 1 and not lease.may_lose(lease.start_time):
             seen.add((lease.tasks[0], lease.base_version, lease.grant["model_digest"]))
     for task, number, digest in seen:
         if digests.get((task, number)) != digest:
@@ -152,7 +120,11 @@ def check_linearizability(record: Record) -> Iterator[str]:
         observations = sorted(
             [(-math.inf, 0)]
             + [(read.end_time, read.versions[task][0]) for read in reads]
-            + [(lease.start_time, lease.base_version) for lease in leases]
+            + [
+                (lease.start_time, lease.base_version)
+                for lease in leases
+                if not lease.may_lose(lease.start_time)
+            ]
         )
         maxima = list(accumulate((number for _, number in observations), max))
         for read in reads:
@@ -162,23 +134,32 @@ def check_linearizability(record: Record) -> Iterator[str]:
 
 
 def check_capacity(record: Record) -> Iterator[str]:
-    for box, leases in _group_by_box(record).items():
+    """Judge each box at every grant and at every change of a slice."""
+    for leases in _group_leases(record, lambda lease: lease.box):
+        box, starts = leases[0].box, {lease.start_time: lease for lease in leases}
         held: list[Lease] = []
-        for lease in sorted(leases, key=lambda lease: lease.start_time):
-            held = [other for other in held if (other.end_time or math.inf) > lease.start_time]
-            if any(task in other.tasks for other in held for task in lease.tasks):
-                yield f"{box} got {lease.grant['lease']} while it held a lease of {lease.tasks}"
-            held.append(lease)
-            for key in ("slot_count", "compute_units", "uplink_mbps"):
-                total = sum(other.grant[key] for other in held)
-                if total > record.capacity[key] * (1 + 1e-6):
-                    yield f"{box} held {key}={total} with {lease.grant['lease']}"
+        for time in sorted({*starts, *(time for lease in leases for time, _ in lease.slices)}):
+            held = [other for other in held if (other.end_time or math.inf) > time]
+            if lease := starts.get(time):
+                if any(task in other.tasks for other in held for task in lease.tasks):
+                    yield f"{box} got {lease.grant['lease']} while it held a lease of {lease.tasks}"
+                held.append(lease)
+            running = [other for other in held if other.get_uplink_mbps(time)]
+            totals = {
+                "slot_count": sum(other.grant["slot_count"] for other in running),
+                "compute_units": sum(other.grant["compute_units"] for other in running),
+                "uplink_mbps": sum(other.get_uplink_mbps(time) for other in running),
+                "max_suspended_leases": len(held) - len(running),
+            }
+            for key, total in totals.items():
+                if total > record.capacity.get(key, 0) * (1 + 1e-6):
+                    yield f"{box} held {key}={total} with {[item.grant['lease'] for item in held]}"
 
 
 def check_minimum(record: Record) -> Iterator[str]:
     for task, versions in record.versions.items():
-        minimum = record.specs[task]["min_updates"]
         for version in versions[1:]:
+            minimum = record.get_spec(task, version.info["number"])["min_updates"]
             entries = [entry for entry in version.manifest["updates"] if entry["sample_count"] > 0]
             box_count = len({entry["lease"].rpartition(":")[0] for entry in entries})
             if box_count < minimum:
@@ -222,6 +203,41 @@ def check_minority(record: Record) -> Iterator[str]:
             released[key] = lease.end_time or 0
 
 
+def check_configs(record: Record) -> Iterator[str]:
+    """A change from version n reaches exactly the leases on version n - 1 or later."""
+    for lease_id, lease in record.leases.items():
+        for task, config in zip(lease.tasks, lease.grant["configs"], strict=True):
+            if config != record.get_spec(task, lease.base_version + 1).get("config", {}):
+                yield f"{lease_id} on version {lease.base_version} of {task} has {config=}"
+
+
+def check_sums(record: Record) -> Iterator[str]:
+    """With min_sum_size, updates leave a site only in large sums that are equal or disjoint."""
+    first_sums: dict[str, frozenset[str]] = {}
+    for members in set(record.sums):
+        leases = [record.leases[lease_id] for lease_id in members]
+        if len({lease.site for lease in leases}) > 1:
+            yield f"the sum of {sorted(members)} has several sites"
+        min_size = record.min_sum_sizes.get(leases[0].site, 1)
+        if len({lease.box for lease in leases}) < min_size:
+            yield f"the sum of {sorted(members)} has fewer than {min_size} boxes"
+        for lease_id in members if min_size > 1 else ():
+            if (other := first_sums.setdefault(lease_id, members)) != members:
+                yield f"the sums of {sorted(members)} and {sorted(other)} overlap"
+    for lease_id, lease in record.leases.items():
+        is_private = record.min_sum_sizes.get(lease.site, 1) > 1
+        if is_private and lease.receipt_time is not None and lease_id not in first_sums:
+            yield f"{lease_id} reached the cluster outside a sum"
+
+
+def _list_device_spans(lease: Lease, end_time: float) -> list[tuple[float, float]]:
+    was_suspended = any(not mbps for _, mbps in lease.slices)
+    if lease.outcome == "revoked" or (lease.outcome == "expired" and was_suspended):
+        return []
+    times = [lease.start_time, *(time for time, _ in lease.slices), lease.end_time or end_time]
+    return [span for span in pairwise(times) if lease.get_uplink_mbps(span[0])]
+
+
 def compute_worst_shares(record: Record) -> dict[str, float]:
     """Return each task's least share over all windows, or nothing for a shorter run.
 
@@ -236,9 +252,10 @@ def compute_worst_shares(record: Record) -> dict[str, float]:
     shares = {}
     for task, spec in record.specs.items() if len(starts) else ():
         spans = [
-            (lease.start_time, lease.end_time or record.end_time)
+            span
             for lease in record.leases.values()
-            if lease.tasks == [task] and lease.outcome != "revoked"
+            if lease.tasks == [task]
+            for span in _list_device_spans(lease, record.end_time)
         ]
         clipped = np.clip(np.reshape(spans, (1, -1)), starts, starts + SHARE_WINDOW_SECONDS)
         seconds = (clipped[:, 1::2] - clipped[:, ::2]).sum(axis=1).min()
@@ -258,6 +275,9 @@ CHECKS = (
     check_exactly_once,
     check_inclusion_deadline,
     check_tensors,
+    check_noise,
+    check_configs,
+    check_sums,
     check_versions,
     check_linearizability,
     check_capacity,

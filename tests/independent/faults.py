@@ -11,6 +11,7 @@ from unittest import mock
 
 import psutil
 
+from lomara.deployment.membership import connect_operator
 from lomara.simulation.faults.injector import FaultInjector
 
 HOST_FAULTS_DIRECTORY = Path(__file__).parent / "host_faults"
@@ -25,11 +26,12 @@ BREAKPOINT_TIMEOUT_SECONDS = 120.0
 
 
 def enable_host_faults(
-    *, has_breakpoints: bool = False
+    *, has_breakpoints: bool = False, has_gateways: bool = False
 ) -> contextlib.AbstractContextManager[object]:
     """Make the processes that start in this context obey the marker files of MARKER_ACTIONS."""
     paths = [str(HOST_FAULTS_DIRECTORY), *filter(None, [os.environ.get("PYTHONPATH")])]
     flags = {"MERGE_BREAKPOINTS": "1"} if has_breakpoints else {}
+    flags |= {"RECORD_SUMS": "1"} if has_gateways else {}
     return mock.patch.dict(os.environ, flags, PYTHONPATH=os.pathsep.join(paths))
 
 
@@ -44,6 +46,24 @@ async def stop_at_breakpoint(injector: FaultInjector, name: str) -> str:
                 if (path / "stopped").exists():
                     return node
             await asyncio.sleep(0.01)
+
+
+async def start_rejoin(injector: FaultInjector) -> str:
+    """Restart a follower, and return it once its etcd runs as a learner."""
+    nodes = await injector.select_nodes("follower")
+    async with (
+        asyncio.timeout(BREAKPOINT_TIMEOUT_SECONDS),
+        connect_operator(injector.cluster.directory) as operator,
+    ):
+        while True:
+            await injector.start_fault("kill", nodes)
+            injector.end_fault("kill", nodes)
+            member = None
+            while member is None or member.state == "stopped":
+                await asyncio.sleep(0.01)
+                member = (await operator.get_member_statuses())[nodes[0]]
+            if member.state == "running":
+                return nodes[0]
 
 
 def resume_worker(injector: FaultInjector, node: str) -> None:

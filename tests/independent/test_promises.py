@@ -100,7 +100,9 @@ def test_check_reports_a_damaged_record(record: Record, damage, check) -> None:
     assert list(check(damaged))
 
 
-@pytest.mark.parametrize("name", ["api_client", "box_client", "bulk_client", "checker", "record"])
+@pytest.mark.parametrize(
+    "name", ["api_client", "arithmetic", "box_client", "bulk_client", "checker", "record"]
+)
 def test_clients_and_checker_import_nothing_from_the_product(name: str) -> None:
     tree = ast.parse(Path(__file__).with_name(f"{name}.py").read_text())
     imports = [node for node in ast.walk(tree) if isinstance(node, ast.Import | ast.ImportFrom)]

@@ -34,5 +34,9 @@ for argument in sys.orig_argv:
             from merge_breakpoints import install_breakpoints
 
             install_breakpoints(Path(argument))
+        if "RECORD_SUMS" in os.environ and "lomara.aggregator.worker" in sys.orig_argv:
+            from received_sums import record_sums
+
+            record_sums(Path(argument).parent / "received-sums.jsonl")
     elif argument.endswith("policy.toml"):
         install_faults(Path(argument).parent)

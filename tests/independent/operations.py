@@ -1,0 +1,124 @@
+"""What researchers and operators do to a cluster under load. Each takes one argument."""
+
+import asyncio
+import json
+import subprocess
+import sys
+import time
+
+from safetensors.numpy import load, save
+
+from independent.faults import inject_fault, start_rejoin
+from independent.record import Restore
+from independent.session import Session, list_coordinators, wait_until
+from lomara.deployment.membership import connect_operator
+from lomara.simulation.faults.disks import wipe_disk
+
+NEW_BOX_COUNT = 4
+CHANGE_LEAD_VERSION_COUNT = 4
+OPTIMIZERS = (
+    {"name": "fedavgm", "learning_rate": 0.5, "momentum": 0.8},
+    {"name": "fedavgm", "learning_rate": 0.25, "momentum": 0.6},
+    {"name": "fedadam", "learning_rate": 0.02, "momentum": 0.9},
+)
+
+
+async def _run_command(*arguments: object) -> None:
+    command = [sys.executable, "-m", "lomara", *map(str, arguments)]
+    result = await asyncio.to_thread(subprocess.run, command, capture_output=True, text=True)
+    assert result.returncode == 0, f"{arguments}: {result.stderr}"
+
+
+async def restore_backup(session: Session, _: str) -> None:
+    """Back up, start boxes that the backup lacks, and restore while all of them train."""
+    injector, record = session.injector, session.record
+    directory, nodes = injector.cluster.directory.path, injector.cluster.node_names
+    backup_directory, start_time = directory / f"backup-{len(record.restores)}", time.monotonic()
+    await _run_command("backup", backup_directory, "--profile", directory / "operator")
+    end_time, numbers = time.monotonic(), await session.get_version_numbers()
+    session.start_boxes(NEW_BOX_COUNT)
+    for _ in range(2):
+        await session.wait_for_progress()
+    async with inject_fault(injector, "kill", nodes):
+        for name in nodes:
+            await asyncio.to_thread(wipe_disk, injector.cluster.get_node_directory(name))
+        await _run_command("restore", backup_directory, "--directory", directory)
+        restore = Restore(start_time, end_time, numbers, time.monotonic())
+        record.restores.append(restore)
+        record.reads[:] = [read for read in record.reads if not restore.may_lose(read.end_time)]
+        for lease in record.leases.values():
+            lease.restore = lease.restore or restore
+
+
+async def resubmit_task(session: Session, task: str) -> None:
+    """Delete a task, and submit its name again with other weights. Late uploads meet that one."""
+    api, record = session.api, session.record
+    task_id = (await api.get_json(f"/v1/tasks/{task}"))["id"]
+    await session.end_tasks([task])
+    await session.collect_results(task)
+    await api.request("DELETE", f"/v1/tasks/{task}")
+    deletion_time = time.monotonic()
+    spec, key = record.specs[task], f"{task} ({task_id})"
+    record.deleted_tasks[task_id] = key
+    for table in (record.initial_models, record.versions, record.pending, record.changes):
+        if task in table:
+            table[key] = table.pop(task)
+    record.specs[key] = spec
+    tensors = load(record.initial_models[key])
+    record.initial_models[task] = save(tensors | {"weight": tensors["weight"] + 1})
+
+    async def has_no_earlier_read() -> bool:
+        nodes = {read.node for read in record.reads if read.start_time > deletion_time}
+        return nodes == set(list_coordinators(session.injector))
+
+    await wait_until("every reader has seen the deletion", has_no_earlier_read)
+    for read in record.reads:
+        if task in read.versions and read.start_time < deletion_time:
+            read.versions[key] = read.versions.pop(task)
+    await api.submit_task(spec, record.initial_models[task])
+    if (await api.get_json(f"/v1/tasks/{task}"))["id"] == task_id:
+        record.protocol_errors.append(f"the task ID {task_id} was reused")
+
+
+async def change_task(session: Session, task: str) -> None:
+    """Change the optimizer, the minimum and the config from a version that the next fault meets."""
+    changes = session.record.changes.setdefault(task, [])
+    patch = {
+        "optimizer": OPTIMIZERS[len(changes) % len(OPTIMIZERS)],
+        "min_updates": 4 - len(changes) % 2,
+        "config": {"change_index": len(changes)},
+    }
+    number = (await session.get_version_numbers())[task]
+    number = max([number, *(item[0] for item in changes)]) + CHANGE_LEAD_VERSION_COUNT
+    body = json.dumps({"changes": patch, "from_version": number}).encode()
+    reply = json.loads(await session.api.request("POST", f"/v1/tasks/{task}/changes", body))
+    changes.append((reply["from_version"], patch))
+
+
+async def interrupt_rejoin(session: Session, action: str) -> None:
+    """On five coordinators: stop a learner, restart a second node, and then lose the leader."""
+    injector = session.injector
+    learner = await start_rejoin(injector)
+    async with inject_fault(injector, action, [learner]):
+        (second,) = await injector.select_nodes("follower")
+        await injector.start_fault("kill", [second])
+        injector.end_fault("kill", [second])
+
+        async def have_others_rejoined() -> bool:
+            async with connect_operator(injector.cluster.directory) as operator:
+                members = await operator.get_member_statuses()
+            others = set(list_coordinators(injector)) - {learner}
+            return all(members[name] and members[name].state == "voter" for name in others)
+
+        await wait_until(f"{second} votes without {learner}", have_others_rejoined)
+        leader = await injector.select_nodes("leader")
+        async with inject_fault(injector, "kill", leader):
+            await session.wait_for_progress(excluded_nodes=[learner, *leader])
+
+
+OPERATIONS = {
+    "restore": restore_backup,
+    "resubmit": resubmit_task,
+    "change": change_task,
+    "interrupt_rejoin": interrupt_rejoin,
+}
