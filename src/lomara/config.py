@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Annotated, Literal
 
-from msgspec import Meta, Struct
+from msgspec import UNSET, Meta, Struct, UnsetType
 
 from lomara.protocol.addresses import LOOPBACK_HOST, format_address, is_loopback
 from lomara.protocol.errors import LomaraError
@@ -18,6 +18,7 @@ from lomara.protocol.values import Name, PositiveFloat, PositiveInt
 from lomara.runtime.paths import expand_path
 from lomara.runtime.toml import load_toml
 from lomara.security.credentials import Credentials
+from lomara.security.identity import Identity
 
 DEFAULT_BASE_PORT = 7400
 CLUSTER_FILE_NAME = "cluster.toml"
@@ -111,6 +112,8 @@ class ClusterConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     insecure: bool = False
     # Replicate one sum of several updates. False replicates each update, which is slower.
     group_commit: bool = True
+    # Of the certificates of removed nodes. An earlier release refuses the key, so it may be absent.
+    revoked_node_serials: tuple[str, ...] | UnsetType = UNSET
     nodes: tuple[NodeSpec, ...]
 
     def __post_init__(self) -> None:
@@ -141,6 +144,10 @@ class ClusterConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     def coordinator_addresses(self) -> tuple[str, ...]:
         """The public HTTPS addresses."""
         return tuple(node.get_public_address(COORDINATOR_PORT) for node in self.coordinators)
+
+    def check_certificate(self, identity: Identity) -> None:
+        if identity.serial in (self.revoked_node_serials or ()):
+            raise LomaraError("forbidden", f"node {identity.name!r} was removed from the cluster")
 
     def get_node(self, name: str) -> NodeSpec:
         for node in self.nodes:

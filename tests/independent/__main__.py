@@ -12,7 +12,7 @@ from pathlib import Path
 
 from independent.box_client import BEHAVIOUR_WEIGHTS
 from independent.checker import compute_worst_shares, find_violations
-from independent.faults import MERGE_BREAKPOINTS
+from independent.faults import AGGREGATION_BREAKPOINTS
 from independent.gateways import SitePlan
 from independent.record import Json, Record
 from independent.scenario import (
@@ -36,10 +36,10 @@ FAULTS = [
     ("kill", "all"),
     ("pause", "all"),
 ]
-MERGE_FAULTS = [
+AGGREGATION_FAULTS = [
     (action, target)
     for action in ("kill", "pause", "short_pause", "wipe", "partition_inbound")
-    for target in MERGE_BREAKPOINTS
+    for target in AGGREGATION_BREAKPOINTS
 ]
 OPERATOR_FAULTS = [
     *((action, "rejoining") for action in ("kill", "pause", "partition")),
@@ -106,9 +106,9 @@ def create_scenarios(seed: int) -> dict[str, Scenario]:
         ),
         "three": Scenario(faults, coordinator_count=3, seed=seed),
         "five": Scenario(faults, coordinator_count=5, seed=seed),
-        # On three nodes, the merger has a copy of every sum and adds them alone.
-        "merge": Scenario(
-            shuffle_faults(MERGE_FAULTS),
+        # On three nodes, the reducer has a copy of every sum and adds them alone.
+        "aggregation": Scenario(
+            shuffle_faults(AGGREGATION_FAULTS),
             fault_seconds=(0.0, 1.0),
             aggregator_count=7,
             box_count=16,

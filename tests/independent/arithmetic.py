@@ -11,6 +11,7 @@ from independent.record import Json, Record, Tensors
 
 FLOAT_TOLERANCE = 1e-5
 FLOAT32_EPSILON = 2.0**-23
+MAX_OUTLIER_STEP = 1e-3  # Of the step of an ordinary update.
 # A statistic of correct noise is further from its mean with a probability of 2e-9.
 MAX_DEVIATION_COUNT = 6.0
 OPTIMIZER_DEFAULTS = {"name": "fedavg", "momentum": 0.9, "second_moment_decay": 0.99}
@@ -55,7 +56,9 @@ def _sum_updates(record: Record, task: str, number: int) -> tuple[Tensors, int, 
         if entry.get("is_outlier", False) != lease.is_faulty:
             errors.append(f"{task} {number} has {entry}, whose is_faulty={lease.is_faulty}")
         if lease.is_faulty:
-            continue
+            sample_count, weight = 0, entry["weight"]
+            if weight * lease.update.scale > MAX_OUTLIER_STEP * version.manifest["total_weight"]:
+                errors.append(f"the weight of the outlier {entry} is not negligible")
         if not math.isclose(weight, entry["weight"]):
             errors.append(f"{entry} should have {weight=}")
         divisor += sample_count

@@ -20,8 +20,15 @@ ONE_WAY_DIRECTIONS = {"partition_inbound": "inbound", "partition_outbound": "out
 ROLLBACK_AGE_SECONDS = 3.0
 # On both sides of the 2 s after which a worker gives up on a peer.
 SHORT_PAUSE_SECONDS = (0.5, 3.5)
-# host_faults/merge_breakpoints.py says where each one is.
-MERGE_BREAKPOINTS = ("add_sums", "send_range", "add_range", "gather", "store", "receive_stripe")
+# host_faults/aggregation_breakpoints.py says where each one is.
+AGGREGATION_BREAKPOINTS = (
+    "add_sums",
+    "send_range",
+    "add_range",
+    "gather",
+    "store",
+    "receive_stripe",
+)
 BREAKPOINT_TIMEOUT_SECONDS = 120.0
 
 
@@ -30,7 +37,7 @@ def enable_host_faults(
 ) -> contextlib.AbstractContextManager[object]:
     """Make the processes that start in this context obey the marker files of MARKER_ACTIONS."""
     paths = [str(HOST_FAULTS_DIRECTORY), *filter(None, [os.environ.get("PYTHONPATH")])]
-    flags = {"MERGE_BREAKPOINTS": "1"} if has_breakpoints else {}
+    flags = {"AGGREGATION_BREAKPOINTS": "1"} if has_breakpoints else {}
     flags |= {"RECORD_SUMS": "1"} if has_gateways else {}
     return mock.patch.dict(os.environ, flags, PYTHONPATH=os.pathsep.join(paths))
 

@@ -17,7 +17,7 @@ from safetensors.numpy import save
 from independent.api_client import ApiClient, RetryableError
 from independent.box_client import BEHAVIOUR_WEIGHTS
 from independent.faults import (
-    MERGE_BREAKPOINTS,
+    AGGREGATION_BREAKPOINTS,
     enable_host_faults,
     inject_fault,
     resume_worker,
@@ -111,8 +111,8 @@ def create_learning_specs() -> list[Json]:
 @dataclass
 class Scenario:
     # (action, target). A target is "leader", "follower", "minority" (with the leader), "all",
-    # "rejoining", "gateway" (each site's busiest), "gateways", or one of MERGE_BREAKPOINTS: the
-    # node that next reaches it. The target of one of OPERATIONS is its argument.
+    # "rejoining", "gateway" (each site's busiest), "gateways", or one of AGGREGATION_BREAKPOINTS:
+    # the node that next reaches it. The target of one of OPERATIONS is its argument.
     faults: Sequence[tuple[str, str]]
     fault_seconds: tuple[float, float] = (1.0, 7.0)
     min_interval_seconds: float = 0.0  # From the start of one fault to the start of the next.
@@ -128,7 +128,7 @@ class Scenario:
 
 
 def run_scenario(scenario: Scenario, directory: Path) -> Record:
-    has_breakpoints = any(target in MERGE_BREAKPOINTS for _, target in scenario.faults)
+    has_breakpoints = any(target in AGGREGATION_BREAKPOINTS for _, target in scenario.faults)
     with (
         enable_host_faults(has_breakpoints=has_breakpoints, has_gateways=bool(scenario.gateways)),
         run_cluster_with_gateways(
@@ -231,7 +231,7 @@ async def _select_nodes(session: Session, target: str) -> tuple[str, ...]:
     injector = session.injector
     if target == "all":
         return tuple(injector.cluster.node_names)
-    if target in MERGE_BREAKPOINTS:
+    if target in AGGREGATION_BREAKPOINTS:
         return (await stop_at_breakpoint(injector, target),)
     if target == "rejoining":
         return (await start_rejoin(injector),)

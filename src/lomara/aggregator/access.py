@@ -2,6 +2,7 @@
 
 import math
 import time
+from collections.abc import Callable
 from typing import NamedTuple
 
 from lomara.protocol.errors import LomaraError
@@ -27,10 +28,13 @@ class Peer(NamedTuple):
 class AccessPolicy:
     """Each check raises LomaraError."""
 
-    def __init__(self, insecure: bool, site: str = "") -> None:
+    def __init__(
+        self, insecure: bool, site: str = "", check_node: Callable[[Identity], None] | None = None
+    ) -> None:
         """A gateway's worker serves only `site`."""
         self._insecure = insecure
         self._site = site
+        self._check_node = check_node
         self._gateway_only_sites: set[str] = set()
         self._revoked_serials: set[str] = set()
         self._revoked_boxes: set[str] = set()
@@ -67,6 +71,8 @@ class AccessPolicy:
             raise LomaraError(
                 "forbidden", f"expected the role {' or '.join(roles)}, got {peer.identity.role}"
             )
+        if peer.identity.role == "node" and self._check_node:
+            self._check_node(peer.identity)
         if peer.identity.serial in self._revoked_serials:
             raise LomaraError("forbidden", f"certificate {peer.identity.serial} is revoked")
         if peer.identity.role == "gateway" and peer.identity.name in self._revoked_boxes:

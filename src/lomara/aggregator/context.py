@@ -85,7 +85,9 @@ class WorkerContext(IngestContext):
     """A worker of one of the cluster's own nodes also stores blobs and signs."""
 
     def __init__(self, config: NodeConfig, listener: LinkListener) -> None:
-        access = AccessPolicy(config.cluster.insecure)
+        access = AccessPolicy(
+            config.cluster.insecure, check_node=lambda node: config.cluster.check_certificate(node)
+        )
         super().__init__(create_link_settings(config), listener, access, config.worker_memory_bytes)
         self.config = config
         self.directory.copy_count = config.cluster.copy_count

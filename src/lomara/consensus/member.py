@@ -20,6 +20,7 @@ from lomara.config import (
 from lomara.consensus.binary import EtcdBinary
 from lomara.consensus.endpoints import get_advertised_client_url, get_client_url, get_peer_url
 from lomara.consensus.output import EtcdOutput
+from lomara.consensus.revocations import update_revocation_list
 from lomara.consensus.wal import LogRank, read_log_rank
 from lomara.protocol.addresses import format_address
 from lomara.runtime.children import ChildProcess, start_child, stop_children
@@ -195,6 +196,7 @@ class LocalMember:
             "initial-cluster": ",".join(f"{name}={url}" for name, url in peer_urls.items()),
             "initial-cluster-token": config.cluster.cluster_id,
         }
+        options["client-crl-file"] = options["peer-crl-file"] = str(update_revocation_list(config))
         for prefix in ("", "peer-"):
             options[f"{prefix}cert-file"] = str(config.credentials.certificate_path)
             options[f"{prefix}key-file"] = str(config.credentials.key_path)

@@ -15,6 +15,7 @@ from lomara.consensus.wal import LogRank
 
 Reply = TypeVar("Reply")
 
+REMOVED_STATUS = 403
 STATUS_TIMEOUT_SECONDS = 1.0
 
 
@@ -50,6 +51,7 @@ class Start(Struct):
 
 class SupervisorClient:
     def __init__(self, get_address: Callable[[NodeSpec], str], ssl_context: ssl.SSLContext) -> None:
+        self.is_removed = False  # A supervisor has refused this certificate as a removed node's.
         self._get_address = get_address
         self._session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=ssl_context))
 
@@ -87,6 +89,8 @@ class SupervisorClient:
                     self._session.request(method, url, data=body, raise_for_status=True) as reply,
                 ):
                     replies[node.name] = msgspec.json.decode(await reply.read(), type=reply_type)
+            except aiohttp.ClientResponseError as error:
+                self.is_removed |= error.status == REMOVED_STATUS
             except (aiohttp.ClientError, OSError):
                 return
 

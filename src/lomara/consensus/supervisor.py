@@ -14,6 +14,7 @@ from pathlib import Path
 
 import msgspec
 from aiohttp import web
+from aiohttp.typedefs import Handler
 
 from lomara.config import SUPERVISOR_PORT, NodeConfig, load_node_config
 from lomara.consensus.advice import (
@@ -29,6 +30,7 @@ from lomara.consensus.maintenance import reclaim_space
 from lomara.consensus.member import LocalMember
 from lomara.consensus.membership import Membership, read_membership
 from lomara.consensus.peers import (
+    REMOVED_STATUS,
     DiskReport,
     Prepare,
     Start,
@@ -37,10 +39,12 @@ from lomara.consensus.peers import (
     get_advice_path,
 )
 from lomara.consensus.recovery import rebuild_as_sole_voter
+from lomara.consensus.revocations import update_revocation_list
 from lomara.consensus.versions import EtcdVersion
 from lomara.protocol.errors import LomaraError
 from lomara.runtime.http import create_json_response, serve_application
 from lomara.runtime.process import run_process
+from lomara.security.identity import get_peer_identity
 
 logger = logging.getLogger("lomara.consensus.supervisor")
 
@@ -56,6 +60,7 @@ MAX_TIMEOUT_SECONDS = 120.0
 INITIAL_REJOIN_DELAY_SECONDS = 0.25
 MAX_REJOIN_DELAY_SECONDS = 15.0
 MAINTENANCE_INTERVAL_SECONDS = 60.0
+REVOCATION_INTERVAL_SECONDS = 1.0
 # How long a node waits for another's membership change before it cancels it: while the other's
 # etcd does not run, and while it does. The second timeout doubles likewise.
 STOPPED_HOLDER_SECONDS = 5.0
@@ -92,7 +97,7 @@ class Supervisor:
 
     async def run(self) -> None:
         self._set_advice("")
-        app = web.Application(client_max_size=4096)
+        app = web.Application(client_max_size=4096, middlewares=[self._refuse_removed_node])
         app.router.add_get("/v1/status", self._handle_status)
         app.router.add_post("/v1/prepare", self._handle_prepare)
         app.router.add_post("/v1/start", self._handle_start)
@@ -114,8 +119,28 @@ class Supervisor:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._watch_member())
                 tasks.create_task(self._reconcile_forever())
+                tasks.create_task(self._follow_removals())
         finally:
             await self._member.stop(timeout=1.0)
+
+    async def _follow_removals(self) -> None:
+        while True:
+            with contextlib.suppress(OSError, LomaraError):  # As on a full disk.
+                await asyncio.to_thread(update_revocation_list, self._config)
+            await asyncio.sleep(REVOCATION_INTERVAL_SECONDS)
+
+    @web.middleware
+    async def _refuse_removed_node(
+        self, request: web.Request, handler: Handler
+    ) -> web.StreamResponse:
+        try:
+            self._config.cluster.check_certificate(get_peer_identity(request))
+        except LomaraError as error:
+            status = (
+                REMOVED_STATUS if error.code == "forbidden" else web.HTTPUnauthorized.status_code
+            )
+            return web.Response(status=status, text=error.message)
+        return await handler(request)
 
     async def _watch_member(self) -> None:
         while True:

@@ -33,6 +33,7 @@ async def handle_link(
         identity = get_peer_identity(request)
         if identity.role not in ("node", "gateway"):
             raise web.HTTPForbidden(text="only a node or a gateway may open a link")
+        config.cluster.check_certificate(identity)
     except LomaraError as error:
         raise web.HTTPUnauthorized(text=error.message) from error
     if not driver.is_leader:

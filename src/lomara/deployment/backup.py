@@ -5,6 +5,7 @@ The snapshot is written last, so a directory without one is an incomplete backup
 """
 
 from concurrent.futures import ThreadPoolExecutor
+from datetime import datetime, timedelta
 from functools import partial
 from pathlib import Path
 
@@ -15,6 +16,7 @@ from lomara.client.session import Response
 from lomara.config import BOOTSTRAP_FILE_NAME, NodeConfig, load_node_config
 from lomara.consensus.log import RECOVERY_EPOCH_INCREMENT, SEED_FILE_NAME
 from lomara.consensus.snapshots import Seed
+from lomara.core.access_record import ACCESS_RECORD_FILE_NAME, AccessRecord, apply_access_records
 from lomara.core.state import ClusterState, StoredBlob
 from lomara.deployment.initialize import ClusterDirectory
 from lomara.deployment.node import find_node_pid
@@ -24,6 +26,7 @@ from lomara.protocol.errors import LomaraError
 from lomara.protocol.tensors import compute_digest
 from lomara.protocol.values import Blob
 from lomara.runtime.files import write_file_atomically
+from lomara.security.certificates import CLOCK_SKEW_ALLOWANCE, load_certificate
 from lomara.storage.blob_store import BLOB_DIRECTORY_NAME, BlobStore
 
 SNAPSHOT_BLOB_ID = "0-0"  # Stored as a blob, which gives it a checksum and a format version.
@@ -83,7 +86,12 @@ def _download_blob(client: Client, blob_store: BlobStore, blob: StoredBlob) -> N
     blob_store.write(Blob(blob.id, blob.digest, blob.size, []), memoryview(data))
 
 
-def restore_backup(backup_directory: Path, cluster_directory: ClusterDirectory) -> ClusterState:
+def restore_backup(
+    backup_directory: Path,
+    cluster_directory: ClusterDirectory,
+    *,
+    accept_lost_revocations: bool = False,
+) -> ClusterState:
     """Fill the data directories of a stopped cluster, whose nodes may differ from the old ones."""
     if not (backup_directory / SNAPSHOT_BLOB_ID).exists():
         raise LomaraError("not_found", f"{backup_directory} is not a complete backup")
@@ -95,6 +103,10 @@ def restore_backup(backup_directory: Path, cluster_directory: ClusterDirectory) 
     for node in nodes:
         _check_empty(node)
     coordinators = [node for node in nodes if node.spec.is_coordinator]
+    records = _load_access_records(coordinators)
+    if not accept_lost_revocations and _has_same_credentials(state, cluster_directory):
+        _check_majority(coordinators, records)
+    apply_access_records(state, list(records.values()))
     # An interrupted restore must leave nodes that cannot start as an empty cluster.
     for node in coordinators:
         (node.data_directory / BOOTSTRAP_FILE_NAME).unlink(missing_ok=True)
@@ -122,6 +134,43 @@ def restore_backup(backup_directory: Path, cluster_directory: ClusterDirectory) 
         write_file_atomically(node.data_directory / SEED_FILE_NAME, msgspec.msgpack.encode(seed))
         write_file_atomically(node.data_directory / BOOTSTRAP_FILE_NAME, b"")
     return state
+
+
+def _load_access_records(coordinators: list[NodeConfig]) -> dict[str, AccessRecord]:
+    records = {}
+    for node in coordinators:
+        if (path := node.directory / ACCESS_RECORD_FILE_NAME).exists():
+            try:
+                records[node.name] = msgspec.json.decode(path.read_bytes(), type=AccessRecord)
+            except msgspec.DecodeError as error:
+                raise LomaraError(
+                    "invalid", f"{path}: {error}; copy it again, or delete it"
+                ) from error
+    return records
+
+
+def _has_same_credentials(state: ClusterState, cluster_directory: ClusterDirectory) -> bool:
+    """An authority that is newer than the backup, whose request is audited, accepts none."""
+    authority = load_certificate(cluster_directory.client_authority_path)
+    # A certificate's times are rounded down to seconds.
+    creation_time = authority.not_valid_before_utc + CLOCK_SKEW_ALLOWANCE + timedelta(seconds=1)
+    return not state.audit_log or creation_time < datetime.fromisoformat(
+        state.audit_log[-1].wall_time
+    )
+
+
+def _check_majority(coordinators: list[NodeConfig], records: dict[str, AccessRecord]) -> None:
+    """A minority can have been down or cut off at the last revocation."""
+    if len(records) <= len(coordinators) // 2:
+        missing = [node.name for node in coordinators if node.name not in records]
+        raise LomaraError(
+            "conflict",
+            f"the backup lacks later revocations and site rules. Copy {ACCESS_RECORD_FILE_NAME} "
+            f"from the node directory on each coordinator's machine to its copy in "
+            f"{coordinators[0].directory.parent}; a majority is needed, and it is missing for "
+            f"{', '.join(missing)}. If those files are lost, restore into a new cluster from "
+            "`lomara init`, or pass --accept-lost-revocations and repeat every later revocation",
+        )
 
 
 def _check_empty(node: NodeConfig) -> None:

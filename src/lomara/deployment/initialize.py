@@ -35,6 +35,7 @@ from lomara.security.certificates import (
     Authority,
     create_private_key,
     encode_certificate,
+    load_certificate,
 )
 from lomara.security.credentials import Credentials
 from lomara.security.identity import (
@@ -43,6 +44,7 @@ from lomara.security.identity import (
     NODE_AUTHORITY_NAME,
     OPERATOR,
     Identity,
+    format_serial,
 )
 from lomara.security.profile import Profile
 
@@ -86,6 +88,17 @@ class ClusterDirectory:
         is_node = identity.role == "node"
         return Authority.load(self.node_authority_path if is_node else self.client_authority_path)
 
+    def list_node_serials(self, name: str) -> list[str]:
+        """Return the serial numbers of every certificate that the node has had."""
+        path = self._get_serials_path(name)
+        if path.exists():
+            return path.read_text().split()
+        path = Credentials(self.get_node_directory(name)).certificate_path  # Of an earlier release.
+        return [format_serial(load_certificate(path).serial_number)] if path.exists() else []
+
+    def _get_serials_path(self, name: str) -> Path:
+        return self.authority_directory / f"{name}.serials"
+
     def sign_public_key(
         self,
         identity: Identity,
@@ -99,6 +112,14 @@ class ClusterDirectory:
         if identity.role == "node":
             # Without an explicit chain, OpenSSL builds and verifies one in every handshake.
             chain.append(authority.certificate)
+        if hosts:
+            serials = [
+                *self.list_node_serials(identity.name),
+                format_serial(chain[0].serial_number),
+            ]
+            write_file_atomically(
+                self._get_serials_path(identity.name), "\n".join(serials).encode()
+            )
         return "".join(map(encode_certificate, chain))
 
     def issue_credentials(

@@ -196,7 +196,11 @@ class ClusterOperator:
                     f"{voter_count} live voters; expected at least {MIN_COORDINATOR_COUNT} with a "
                     f"live majority. Add one first, or run `lomara cluster replace {node.name}`",
                 )
-        return membership, _change_nodes(membership.cluster, nodes)
+        return membership, self._revoke_node(_change_nodes(membership.cluster, nodes), node.name)
+
+    def _revoke_node(self, cluster: ClusterConfig, name: str) -> ClusterConfig:
+        serials = {*(cluster.revoked_node_serials or ()), *self._directory.list_node_serials(name)}
+        return msgspec.structs.replace(cluster, revoked_node_serials=tuple(sorted(serials)))
 
     async def _admit_node(
         self, membership: Membership, node: NodeSpec, listen_host: str | None
@@ -207,6 +211,8 @@ class ClusterOperator:
             if other.name != node.name and _have_common_port(node, other):
                 raise LomaraError("conflict", f"{node.name} would share ports with {other.name}")
         cluster = _change_nodes(membership.cluster, list(nodes.values()))
+        if any(old.name == node.name and old.host != node.host for old in membership.cluster.nodes):
+            cluster = self._revoke_node(cluster, node.name)
         await membership.commit([_put_cluster(cluster)])
         self._save_cluster(cluster)
         node_directory = self._directory.create_node_directory(node.name, settings)

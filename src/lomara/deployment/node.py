@@ -10,12 +10,13 @@ import sys
 from collections.abc import Iterator
 from pathlib import Path
 
-from lomara.config import CLUSTER_FILE_NAME, NodeConfig, load_node_config
+from lomara.config import CLUSTER_FILE_NAME, SUPERVISOR_PORT, NodeConfig, load_node_config
 from lomara.consensus.binary import find_node_etcd
 from lomara.consensus.endpoints import create_etcd_client
 from lomara.consensus.keys import CLUSTER_KEY, GENERATION_KEY
 from lomara.consensus.membership import decode_cluster
 from lomara.consensus.messages import get_key
+from lomara.consensus.peers import SupervisorClient
 from lomara.protocol.errors import LomaraError
 from lomara.runtime.children import stop_children
 from lomara.runtime.process import run_process
@@ -76,23 +77,30 @@ async def _follow_cluster(config: NodeConfig, servers: list[Service]) -> None:
     """Apply committed changes of the node list. Returns when this node is no longer in it."""
     operations = [get_key(CLUSTER_KEY), get_key(GENERATION_KEY)]
     previous = None
-    async with create_etcd_client(config) as client:
-        while True:
+    supervisors = SupervisorClient(
+        lambda node: config.get_address(node, SUPERVISOR_PORT),
+        config.credentials.create_client_context(),
+    )
+    async with create_etcd_client(config) as client, contextlib.AsyncExitStack() as stack:
+        stack.push_async_callback(supervisors.close)
+        while not supervisors.is_removed:
             await asyncio.sleep(CLUSTER_POLL_SECONDS)
             try:
                 result = await client.read(operations, CLUSTER_POLL_SECONDS)
                 cluster = decode_cluster(result.get_value(0)) or config.cluster
                 if config.spec not in cluster.nodes:
-                    logger.warning("stopping: %s was removed or replaced", config.name)
-                    return
+                    break
                 if cluster != config.cluster:
                     save_toml(config.directory / CLUSTER_FILE_NAME, cluster)
             except (LomaraError, OSError):
+                # etcd refuses a removed node without a reason.
+                await supervisors.get_statuses(config.cluster.coordinators)
                 continue
             if previous and previous.get_value(1) != result.get_value(1):
                 logger.warning("restarting the servers after a forced recovery")
                 await stop_children([item.process for item in servers], STOP_TIMEOUT_SECONDS)
             previous = result
+    logger.warning("stopping: %s was removed or replaced", config.name)
 
 
 @contextlib.contextmanager

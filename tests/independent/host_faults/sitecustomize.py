@@ -30,8 +30,8 @@ def install_faults(directory: Path) -> None:
 for argument in sys.orig_argv:
     if os.path.isfile(os.path.join(argument, "node.toml")):
         install_faults(Path(argument))
-        if "MERGE_BREAKPOINTS" in os.environ and not SERVER_MODULES.isdisjoint(sys.orig_argv):
-            from merge_breakpoints import install_breakpoints
+        if "AGGREGATION_BREAKPOINTS" in os.environ and not SERVER_MODULES.isdisjoint(sys.orig_argv):
+            from aggregation_breakpoints import install_breakpoints
 
             install_breakpoints(Path(argument))
         if "RECORD_SUMS" in os.environ and "lomara.aggregator.worker" in sys.orig_argv:

@@ -45,6 +45,7 @@ def authorize_request(request: web.Request, roles: frozenset[str]) -> Identity |
 def check_coordinator(cluster: ClusterConfig, identity: Identity | None) -> None:
     """Refuse an aggregator node, which may neither vouch for a caller nor read the state."""
     assert identity is not None
+    cluster.check_certificate(identity)
     if all(node.name != identity.name for node in cluster.coordinators):
         raise LomaraError("forbidden", f"node {identity.name!r} is not a coordinator")
 

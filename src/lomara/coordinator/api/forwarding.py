@@ -11,6 +11,7 @@ import msgspec
 from msgspec.structs import replace
 
 from lomara.config import COORDINATOR_PORT, NodeConfig
+from lomara.coordinator.access_recorder import AccessRecorder
 from lomara.coordinator.api.access import check_revocation, get_role
 from lomara.coordinator.api.calls import Action, Call, Envelope, Query
 from lomara.coordinator.api.repetitions import check_task_not_deleted, find_earlier_response
@@ -39,6 +40,7 @@ class LeaderForwarder:
     ) -> None:
         self._driver = driver
         self._node = node
+        self.access_recorder = AccessRecorder(driver, node.directory)
         self._queries = {query.__name__: query for query in queries}
         self._actions = {action.__name__: action for action in actions}
         self._session = aiohttp.ClientSession(
@@ -170,6 +172,7 @@ class LeaderForwarder:
             entry.request_id, entry.response = envelope.request_id or "", response
         audit_commands = [RecordAudit(entry)] if change.is_audited else []
         await self._driver.execute(*change.commands, *audit_commands)
+        await self.access_recorder.save_record()
         fields = msgspec.structs.asdict(entry)
         del fields["response"]
         logger.info("audit", extra=fields)

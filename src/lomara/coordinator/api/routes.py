@@ -153,7 +153,9 @@ class _ApiServer:
     async def run_background_tasks(self, _: web.Application) -> AsyncIterator[None]:
         recording = asyncio.create_task(self._local.record_shares())
         ticking = asyncio.create_task(self._arrivals.run())
+        saving = asyncio.create_task(self._forwarder.access_recorder.run())
         yield
+        saving.cancel()
         recording.cancel()
         ticking.cancel()
         self._transfers.close()

@@ -1,4 +1,4 @@
-"""Stops a worker inside a merge, so that a fault hits that step. See faults.stop_at_breakpoint."""
+"""Stops a worker at one step of an aggregation, for faults.stop_at_breakpoint."""
 
 import contextlib
 import random
@@ -7,7 +7,7 @@ from pathlib import Path
 
 from lomara.aggregator import ranges
 from lomara.aggregator.subtotals import SubtotalStore
-from lomara.leadership import merging
+from lomara.leadership import aggregation
 from lomara.storage import peers
 from lomara.storage.blob_service import BlobService
 from lomara.transport.node_client import NodeTransferClient
@@ -16,7 +16,7 @@ from lomara.transport.node_client import NodeTransferClient
 SIZE_DIVISOR = 16
 # Small rounds are then compacted too, which deletes their sums.
 COMPACTION_SUM_COUNT = 4
-# Under 1, so that some of a merge's ranges and stripes are complete at the stop.
+# Under 1, so that some of an aggregation's ranges and stripes are complete at the stop.
 STOP_PROBABILITY = 0.3
 
 
@@ -39,7 +39,7 @@ def install_breakpoints(directory: Path) -> None:
 
     ranges.BYTES_PER_RANGE //= SIZE_DIVISOR
     peers.STRIPE_BYTES //= SIZE_DIVISOR
-    merging.MAX_COMPACTION_SUM_COUNT = COMPACTION_SUM_COUNT
+    aggregation.MAX_COMPACTION_SUM_COUNT = COMPACTION_SUM_COUNT
     add_breakpoint("add_sums", SubtotalStore, "_replace_subtotal")
     add_breakpoint("send_range", SubtotalStore, "_get_subtotal")
     add_breakpoint("add_range", SubtotalStore, "add_ranges")
