@@ -52,6 +52,12 @@ class SumCommitter(Generic[Key]):
     def count_waiting_updates(self, key: Key) -> int:
         return len(self._queues[key].updates) if key in self._queues else 0
 
+    def list_ungrouped_leases(self, key: Key) -> list[str]:
+        """Return the waiting leases that can be in no sum unless others arrive."""
+        updates = self._queues[key].updates if key in self._queues else {}
+        groups = self._partition(list(updates.values())) if updates else []
+        return sorted(updates.keys() - {update.lease for group in groups for update in group})
+
     def get_flush_time(self, key: Key) -> float | None:
         """Return the time at which the key's waiting updates become a batch at the latest."""
         queue = self._queues.get(key)

@@ -84,6 +84,9 @@ class GatewayFlushRule(FlushRule):
         )
         return min(send_times, default=now) - now
 
+    def is_cancelled(self, ticket: Ticket) -> bool:
+        return all(deadline.is_cancelled for deadline in self._list_deadlines(ticket))
+
     def is_abandoned(self, ticket: Ticket, now: float) -> bool:
         return not self._list_deadlines(ticket) or now > ticket.deadline + MAX_HOLD_SECONDS
 

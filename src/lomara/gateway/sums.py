@@ -151,6 +151,9 @@ class GatewaySumWriter(SumWriter):
             )
             self._committer.advance_flush_time(key, time.monotonic() + seconds)
             self._start_batches(key)
+            if self._gateway_rule.is_cancelled(ticket) and self._rule.is_full(key):
+                for lease_id in self._committer.list_ungrouped_leases(key):
+                    self.withdraw_update(lease_id)
 
     def record_reservation(self, order: link.MembersReserved) -> None:
         if order.sum_id in self._reservations:
