@@ -43,7 +43,9 @@ async def restore_backup(session: Session, _: str) -> None:
         for name in nodes:
             await asyncio.to_thread(wipe_disk, injector.cluster.get_node_directory(name))
         await _run_command("restore", backup_directory, "--directory", directory)
-        restore = Restore(start_time, end_time, numbers, time.monotonic())
+        restore = Restore(
+            start_time, end_time, numbers, time.monotonic(), frozenset(record.min_sum_sizes)
+        )
         record.restores.append(restore)
         record.reads[:] = [read for read in record.reads if not restore.may_lose(read.end_time)]
         for lease in record.leases.values():

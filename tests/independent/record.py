@@ -66,6 +66,7 @@ class Restore:
     backup_end_time: float
     version_numbers: dict[str, int]  # By task, read after the backup.
     time: float  # The old cluster has stopped, and the restored one has not started.
+    gateway_sites: frozenset[str]  # A gateway can go on repeating a receipt of the lost history.
 
     def may_lose(self, time: float) -> bool:
         return self.backup_start_time <= time <= self.time
@@ -103,7 +104,10 @@ class Lease:
     def receipt_time(self) -> float | None:
         """The time of its first receipt that no restore may have voided."""
         times = (time for time, answer in self.answers if answer == "receipt")
-        return min((time for time in times if not self.may_lose(time)), default=None)
+        times = (time for time in times if not self.may_lose(time))
+        if self.restore and self.site in self.restore.gateway_sites:
+            times = (time for time in times if time < self.restore.time)
+        return min(times, default=None)
 
     def may_lose(self, time: float) -> bool:
         return self.restore is not None and self.restore.may_lose(time)

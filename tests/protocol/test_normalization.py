@@ -24,6 +24,9 @@ SIGNED, POSITIVE = np.float32([-1, 2, 0.5, 1]), np.float32([0.1, 0, 3, 2])
         ([KERNEL, SIGNED, ONES, ZEROS, ONES, ZEROS, KERNEL], []),
         ([KERNEL, ONES, ONES, ONES, ONES], []),
         ([KERNEL, SIGNED, KERNEL, SIGNED], []),
+        ([KERNEL, POSITIVE, SIGNED, SIGNED, POSITIVE, POSITIVE, KERNEL], [4]),
+        ([KERNEL, ONES, ZEROS, ZEROS, ONES, ZEROS, KERNEL], [4]),
+        ([KERNEL, ONES, ZEROS, ONES / 4, KERNEL], []),
     ],
     ids=[
         "pytorch",
@@ -36,6 +39,9 @@ SIGNED, POSITIVE = np.float32([-1, 2, 0.5, 1]), np.float32([0.1, 0, 3, 2])
         "layer_norms",
         "rms_norms",
         "dense",
+        "prelu_after_statistics",
+        "keras_prelu",
+        "prelu_after_group_norm",
     ],
 )
 def test_positional_statistics_are_found(arrays, expected_variances):

@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import time
 from pathlib import Path
 
 import msgspec
@@ -25,7 +24,8 @@ class AccessRecorder:
     def __init__(self, driver: Driver, node_directory: Path) -> None:
         self._driver = driver
         self._path = node_directory / ACCESS_RECORD_FILE_NAME
-        self._saved_rules: AccessRules | None = None
+        # With the state's wall_time_origin, whose change misdates the saved record.
+        self._saved: tuple[AccessRules, float] | None = None
         self._has_failed = False
         self._lock = asyncio.Lock()
 
@@ -38,11 +38,11 @@ class AccessRecorder:
         """A disk error is logged, because the other coordinators have records too."""
         async with self._lock:
             state = self._driver.controller.state
-            rules = copy_access_rules(state)
+            rules, origin = copy_access_rules(state), state.wall_time_origin
             # Until it has a leader, a replica can be empty or far behind.
-            if self._driver.leader is None or not state.epoch or rules == self._saved_rules:
+            if self._driver.leader is None or not state.epoch or (rules, origin) == self._saved:
                 return
-            content = msgspec.json.encode(AccessRecord(1, time.time(), rules))
+            content = msgspec.json.encode(AccessRecord(1, state.wall_time, rules))
             try:
                 await asyncio.to_thread(write_file_atomically, self._path, content)
             except OSError as error:
@@ -50,4 +50,4 @@ class AccessRecorder:
                     logger.warning("cannot save %s: %s", self._path, error)
                 self._has_failed = True
             else:
-                self._saved_rules, self._has_failed = rules, False
+                self._saved, self._has_failed = (rules, origin), False

@@ -13,7 +13,6 @@ from lomara.core.state import ClusterState
 from lomara.protocol.site_api import SiteRules
 
 ACCESS_RECORD_FILE_NAME = "access.json"
-MAX_CLOCK_SKEW_SECONDS = 60.0
 
 
 class AccessRules(Struct):
@@ -25,7 +24,7 @@ class AccessRules(Struct):
 
 class AccessRecord(Struct):
     format_version: Literal[1]
-    wall_time: float  # When the coordinator last started, or saw the rules change.
+    wall_time: float  # Of the state that had these rules, which orders the records.
     rules: AccessRules
 
 
@@ -48,7 +47,7 @@ def apply_access_records(state: ClusterState, records: Sequence[AccessRecord]) -
         rules = record.rules
         for kind, names in rules.revoked.items():
             state.revoked[kind] = list(dict.fromkeys([*state.revoked[kind], *names]))
-        if record.wall_time < state.wall_time - MAX_CLOCK_SKEW_SECONDS:
+        if record.wall_time < state.wall_time:
             continue
         for site, site_rules in rules.site_rules.items():
             # A bundle that the backup lacks must be pushed and approved again.

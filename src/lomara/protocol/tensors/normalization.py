@@ -43,13 +43,15 @@ def _find_positional_variances(tensors: list[Array]) -> set[int]:
 
     Scale and offset are optional. PyTorch appends a counter, and Keras does not.
     """
-    indices: set[int] = set()
+    # Whatever vector follows a complete layer, such as a PReLU's slopes, does not belong to it.
+    indices = {index for index in range(3, len(tensors)) if _is_layer(*tensors[index - 3 :][:4])}
     for index in reversed(range(1, len(tensors))):
         variance, mean = tensors[index], tensors[index - 1]
         if (
             variance.ndim != 1
             or mean.shape != variance.shape
-            or not _is_non_negative(variance)
+            or not _may_be_variance(variance, mean)
+            or index - 1 in indices
             or (
                 indices & {index + 1, index + 2, index + 3}  # It belongs to the next layer.
                 and not _is_counter(tensors[index + 1])
@@ -65,6 +67,23 @@ def _find_positional_variances(tensors: list[Array]) -> set[int]:
         ):
             indices.add(index)
     return indices
+
+
+def _is_layer(scale: Array, offset: Array, mean: Array, variance: Array) -> bool:
+    return (
+        scale.ndim == 1
+        and variance.shape == scale.shape
+        and _is_offset(offset, scale)
+        and _is_offset(mean, scale)
+        and _is_non_negative(scale)
+        and _may_be_variance(variance, mean)
+    )
+
+
+def _may_be_variance(tensor: Array, mean: Array) -> bool:
+    """Statistics that were never updated are 0 and 1, unlike an offset and a PReLU's slopes."""
+    is_other_constant = tensor.size > 1 and (tensor == tensor[0]).all() and 0 < tensor[0] < 1
+    return _is_non_negative(tensor) and not (is_other_constant and not mean.any())
 
 
 def _is_non_negative(tensor: Array) -> bool:
