@@ -1,13 +1,15 @@
 """When a gateway sends a sum, and what min_sum_size lets leave."""
 
 import random
+from types import SimpleNamespace
 
 import pytest
 
-from lomara.gateway.flush import compute_send_time
+from lomara.gateway.flush import GatewayFlushRule, compute_send_time
 from lomara.gateway.policy import load_gateway_policy
 from lomara.gateway.privacy import EvaluationPool, SumGroups, pool_updates
 from lomara.protocol.box import Evaluation
+from lomara.protocol.clock import REAL_TIME_CLOCK
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import RoundDeadline, Update
 
@@ -38,6 +40,22 @@ def test_late_update_waits_for_the_next_round_only_if_that_accepts_it():
     assert get_send_time(280, base_version=3) == 290.0
     assert get_send_time(295, base_version=3) == 295
     assert get_send_time(280, deadline=RoundDeadline(300.0, 300.0, 3, is_final=True)) == 290.0
+
+
+@pytest.mark.parametrize(("base_version", "expected_seconds"), [(5, 99.0), (4, 16.0)])
+def test_update_that_keeps_its_box_from_a_later_version_waits_less(base_version, expected_seconds):
+    rule = GatewayFlushRule("site", REAL_TIME_CLOCK, 150.0)
+    rule.deadlines = {"id": RoundDeadline(100.0, 120.0, 3, False, latest_version=5)}
+    ticket = SimpleNamespace(
+        job="task",
+        tasks=("task",),
+        task_ids=("id",),
+        base_version=base_version,
+        model=SimpleNamespace(size=10**6),
+        uplink_mbps=1.0,
+    )
+
+    assert rule.get_hold_seconds(ticket, 0.0, 0) == pytest.approx(expected_seconds, abs=0.4)
 
 
 def test_round_that_waits_gets_the_update_at_once():

@@ -9,6 +9,7 @@ from lomara.aggregator.tickets import Ticket
 from lomara.protocol.clock import ClusterClock
 from lomara.protocol.gateways import MAX_HOLD_SECONDS, get_task_key
 from lomara.protocol.link import RoundDeadline
+from lomara.protocol.values import BYTES_PER_MEGABIT
 
 # Sites send a round's last sums at different times, within the time that one takes at this rate
 # in cluster seconds, and within this fraction of the interval between two sums.
@@ -19,6 +20,9 @@ DELIVERY_MARGIN_FACTOR = 1.5
 MIN_DELIVERY_SECONDS = 1.0
 INITIAL_BYTES_PER_SECOND = 25e6
 _DELIVERY_DECAY = 0.75
+# Until its receipt, an update keeps its box from training a later version of the task. Once there
+# is one, it waits at most this many times its upload's duration. See journal/gateway-hold.md.
+SUPERSEDED_HOLD_FACTOR = 2.0
 
 
 def get_site_phase(site: str, job: str) -> float:
@@ -67,7 +71,7 @@ class GatewayFlushRule(FlushRule):
         self._delivery_seconds[job] = max(real_seconds, _DELIVERY_DECAY * previous_seconds)
 
     def get_hold_seconds(self, ticket: Ticket, now: float, waiting_count: int) -> float:
-        size = ticket.model.size
+        size, deadlines = ticket.model.size, self._list_deadlines(ticket)
         real_seconds = self._delivery_seconds.get(ticket.job, size / INITIAL_BYTES_PER_SECOND)
         real_seconds = max(MIN_DELIVERY_SECONDS, DELIVERY_MARGIN_FACTOR * real_seconds)
         send_times = (
@@ -80,9 +84,13 @@ class GatewayFlushRule(FlushRule):
                 spread_seconds=size / SPREAD_BYTES_PER_SECOND,
                 phase=get_site_phase(self._site, ticket.job),
             )
-            for deadline in self._list_deadlines(ticket)
+            for deadline in deadlines
         )
-        return min(send_times, default=now) - now
+        seconds = min(send_times, default=now) - now
+        if any(ticket.base_version < deadline.latest_version for deadline in deadlines):
+            upload_seconds = size / (ticket.uplink_mbps * BYTES_PER_MEGABIT)
+            return min(seconds, SUPERSEDED_HOLD_FACTOR * upload_seconds)
+        return seconds
 
     def is_cancelled(self, ticket: Ticket) -> bool:
         return all(deadline.is_cancelled for deadline in self._list_deadlines(ticket))

@@ -123,5 +123,6 @@ def _create_deadline(state: ClusterState, job: Job) -> link.RoundDeadline:
         round_seconds=spec.round_seconds,
         min_base_version=open_version - 1 - spec.max_staleness,
         is_final=open_version == spec.max_versions,
+        latest_version=task.versions[-1].number,
         is_cancelled=task.status == "cancelled",
     )

@@ -320,6 +320,7 @@ class RoundDeadline(Record):
     round_seconds: float
     min_base_version: int  # The next round refuses this one.
     is_final: bool  # No round follows.
+    latest_version: int = 0
     is_cancelled: bool = False  # No lease follows, so an update that is in no sum never will be.
 
 
