@@ -3,14 +3,15 @@
 import contextlib
 import dataclasses
 import re
-import time
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from datetime import timedelta
+from functools import partial
 from typing import Any
 
 import ml_dtypes
 import numpy as np
 import pytest
+from support import waiting
 from support.agents import run_agent
 from support.policies import MARKER, write_policy
 from support.proxies import run_proxy
@@ -32,11 +33,7 @@ TIMEOUT_SECONDS = 120
 MODEL = {"weight": np.linspace(1, 2, 50_000, dtype=np.float32)}
 
 
-def wait_until(condition: Callable[[], object]) -> None:
-    deadline = time.monotonic() + TIMEOUT_SECONDS
-    while not condition():
-        assert time.monotonic() < deadline
-        time.sleep(0.05)
+wait_until = partial(waiting.wait_until, timeout=TIMEOUT_SECONDS, interval=0.05)
 
 
 @pytest.fixture

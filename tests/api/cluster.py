@@ -5,6 +5,7 @@ The log and the aggregators are mocks, so that a test can fail them at an exact 
 
 import asyncio
 import itertools
+import math
 import socket
 from contextlib import AsyncExitStack, asynccontextmanager
 from dataclasses import dataclass
@@ -14,6 +15,7 @@ import aiohttp
 import msgspec
 import numpy as np
 from aiohttp import web
+from support.waiting import wait_until_async
 
 from lomara.config import NodeSpec, load_node_config
 from lomara.consensus.log import LeadershipLost, LogTail
@@ -43,11 +45,8 @@ CAPACITY = Capacity(2, 4.0, 100.0, 100.0, ("scans",), ("trainer",))
 LOG_LATENCY_SECONDS = 0.002
 
 
-async def wait_until(predicate, timeout_seconds=30):
-    async with asyncio.timeout(timeout_seconds):
-        while not (result := predicate()):
-            await asyncio.sleep(0.005)
-    return result
+async def wait_until(condition, timeout=30):
+    return await wait_until_async(condition, timeout)
 
 
 def create_spec(name="xray", **keys):
@@ -73,7 +72,7 @@ class MemoryLog:
 
     async def _get_tail(self):
         await asyncio.sleep(LOG_LATENCY_SECONDS)
-        await wait_until(lambda: not self.is_paused, None)
+        await wait_until(lambda: not self.is_paused, math.inf)
         if self.is_partitioned:
             raise LomaraError("no_quorum", "the log is unreachable")
         return self._shared[0]
@@ -206,8 +205,15 @@ class ApiCluster:
 
     async def submit(self, spec=None, model=None, identity=OPERATOR, node=None):
         body = msgspec.json.encode(spec or create_spec()) + b"\n" + (model or create_model())
-        return await self.send("POST", routes.SUBMIT_TASK.path, identity, node, data=iterate(body),
-                               headers={"Content-Length": str(len(body))})  # fmt: skip
+        headers = {"Content-Length": str(len(body))}
+        return await self.send(
+            "POST",
+            routes.SUBMIT_TASK.path,
+            identity,
+            node,
+            data=iterate_chunks(body),
+            headers=headers,
+        )
 
     def report(self, *reports, node=AGGREGATORS[0]):
         """Deliver reports, or a heartbeat, from a worker to the leader."""
@@ -274,7 +280,7 @@ class ApiCluster:
         )
 
 
-async def iterate(body, chunk_size=1 << 20):
+async def iterate_chunks(body, chunk_size=1 << 20):
     for offset in range(0, len(body), chunk_size):
         yield body[offset : offset + chunk_size]
 

@@ -8,7 +8,7 @@ import msgspec
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
-from api.cluster import BOX, MEMBER, OPERATOR, iterate
+from api.cluster import BOX, MEMBER, OPERATOR, iterate_chunks
 from lomara.coordinator.api import access
 from lomara.coordinator.api.openapi import create_openapi_document
 from lomara.protocol import api, routes
@@ -32,7 +32,7 @@ async def test_bad_requests_are_refused_with_the_cause(api_cluster):
         ("PUT", weight_path, b'{"weight": 0}', "invalid", "key `weight`"),
         ("PUT", weight_path, b'{"weight": 1e999}', "invalid", "out of range"),
         ("PUT", weight_path, b" " * (api.MAX_JSON_BYTES + 1), "too_large", "limit"),
-        ("PUT", weight_path, iterate(b"{}"), "invalid", "Content-Length"),
+        ("PUT", weight_path, iterate_chunks(b"{}"), "invalid", "Content-Length"),
     ]:
         reply = await api_cluster.send(method, path, data=data)
         assert reply.code == expected_code, (path, reply.body)

@@ -7,7 +7,7 @@ import msgspec
 import numpy as np
 import pytest
 
-from api.cluster import AGGREGATORS, create_model, create_spec, iterate
+from api.cluster import AGGREGATORS, create_model, create_spec, iterate_chunks
 from lomara.coordinator.api import transfers
 from lomara.leadership.controller import Controller
 from lomara.protocol import api, routes
@@ -74,7 +74,7 @@ async def test_bad_submissions_are_refused_with_the_cause(api_cluster):
 
 async def test_oversized_model_is_refused_before_it_is_sent(api_cluster):
     headers = {"Content-Length": str(2 * MAX_MODEL_BYTES)}
-    reply = await api_cluster.send("POST", "/v1/tasks", data=iterate(b"{"), headers=headers)
+    reply = await api_cluster.send("POST", "/v1/tasks", data=iterate_chunks(b"{"), headers=headers)
     assert (reply.status, reply.code) == (413, "too_large")
 
 

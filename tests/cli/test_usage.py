@@ -1,11 +1,10 @@
 """Usage, tenants, weights and the sites' metrics, on a real cluster with real agents."""
 
 import json
-import subprocess
-import sys
 from datetime import UTC, datetime
 
 import pytest
+from support.commands import run_lomara
 from support.three_sites import BOX_NAMES, ZERO_MODEL, create_spec, run_three_sites
 from support.waiting import wait_until
 
@@ -33,9 +32,7 @@ def clients(cluster, tmp_path_factory):
 
 
 def run_command(client, command):
-    profile = str(client.profile.credentials.directory)
-    arguments = [sys.executable, "-m", "lomara", *command.split(), "--profile", profile]
-    result = subprocess.run(arguments, capture_output=True, text=True, check=False)
+    result = run_lomara(*command.split(), "--profile", client.profile.credentials.directory)
     return result.stdout + result.stderr
 
 

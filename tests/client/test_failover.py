@@ -32,7 +32,7 @@ class Handler(BaseHTTPRequestHandler):
         pass
 
 
-def reply(status: int, body: bytes, headers: dict[str, str] | None = None) -> Script:
+def create_reply(status: int, body: bytes, headers: dict[str, str] | None = None) -> Script:
     def send_reply(handler: Handler) -> None:
         handler.send_response(status)
         for name, value in ({"Content-Length": str(len(body))} | (headers or {})).items():
@@ -47,11 +47,11 @@ def close_connection(handler: Handler) -> None:
     handler.close_connection = True
 
 
-def never_reply(handler: Handler) -> None:
+def withhold_reply(handler: Handler) -> None:
     handler.rfile.read()
 
 
-NO_QUORUM = reply(503, b'{"code": "no_quorum", "message": "1 of 3 members"}')
+NO_QUORUM = create_reply(503, b'{"code": "no_quorum", "message": "1 of 3 members"}')
 
 
 class Coordinators:
@@ -90,7 +90,7 @@ def create_spec(**overrides: object) -> TaskSpec:
 def test_retries_repeat_the_whole_request_with_one_idempotency_key(
     coordinators: Coordinators,
 ) -> None:
-    accept = reply(200, b'{"task": "triage", "digest": "d", "warnings": []}')
+    accept = create_reply(200, b'{"task": "triage", "digest": "d", "warnings": []}')
     client = coordinators.start(close_connection, NO_QUORUM, accept)
 
     assert client.submit_task(create_spec(), MODEL).task == "triage"
@@ -106,13 +106,15 @@ def test_silent_coordinator_is_skipped(
     coordinators: Coordinators, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     monkeypatch.setattr(session, "READ_TIMEOUT_SECONDS", 1)
-    client = coordinators.start(never_reply, reply(200, b'{"sites": []}'))
+    client = coordinators.start(withhold_reply, create_reply(200, b'{"sites": []}'))
 
     assert client.list_sites() == []
 
 
 def test_refusal_is_not_retried(coordinators: Coordinators) -> None:
-    client = coordinators.start(reply(403, b'{"code": "forbidden", "message": "no"}'), NO_QUORUM)
+    client = coordinators.start(
+        create_reply(403, b'{"code": "forbidden", "message": "no"}'), NO_QUORUM
+    )
 
     with pytest.raises(LomaraError) as raised:
         client.cancel_task("triage")
@@ -129,9 +131,9 @@ def test_outage_reports_the_most_specific_cause(coordinators: Coordinators) -> N
 
 def test_truncated_and_corrupt_downloads_fail_over(coordinators: Coordinators) -> None:
     client = coordinators.start(
-        reply(200, MODEL[:-4], MODEL_HEADERS | {"Content-Length": str(len(MODEL))}),
-        reply(200, MODEL[:-1] + b"\0", MODEL_HEADERS),
-        reply(200, MODEL, MODEL_HEADERS),
+        create_reply(200, MODEL[:-4], MODEL_HEADERS | {"Content-Length": str(len(MODEL))}),
+        create_reply(200, MODEL[:-1] + b"\0", MODEL_HEADERS),
+        create_reply(200, MODEL, MODEL_HEADERS),
     )
 
     model = client.pull_model("triage")

@@ -23,7 +23,7 @@ def scenario():
     return Scenario()
 
 
-def change(scenario, task="task", from_version=None, **keys):
+def change_task(scenario, task="task", from_version=None, **keys):
     scenario.apply(commands.UpdateTask(task, keys, from_version))
     assert decode_snapshot(encode_snapshot(scenario.state, b""))[0] == scenario.state
 
@@ -44,8 +44,8 @@ def test_change_during_an_aggregation_leaves_the_sealed_round_alone(scenario):
     scenario.upload(scenario.grant("a"))
     scenario.advance(60)
     with pytest.raises(LomaraError, match="at least 2"):
-        change(scenario, from_version=1, min_updates=2)
-    change(scenario, min_updates=2, config={"rate": 2})
+        change_task(scenario, from_version=1, min_updates=2)
+    change_task(scenario, min_updates=2, config={"rate": 2})
     earlier = scenario.grant("b")
     assert scenario.get_job().spec.min_updates == 1
 
@@ -62,8 +62,8 @@ def test_immediate_change_revokes_leases_and_keeps_acknowledged_updates(scenario
     assert get_terms(scenario, writer, running).configs == [{}]
     scenario.upload(acknowledged)
     with pytest.raises(LomaraError, match="already has 1 updates"):
-        change(scenario, from_version=1, config={"rate": 2})
-    change(scenario, config={"rate": 2})
+        change_task(scenario, from_version=1, config={"rate": 2})
+    change_task(scenario, config={"rate": 2})
 
     fresh = scenario.grant("c")
     assert get_terms(scenario, writer, fresh).configs == [{"rate": 2}]
@@ -74,10 +74,10 @@ def test_immediate_change_revokes_leases_and_keeps_acknowledged_updates(scenario
 
 def test_change_may_not_invalidate_a_pending_one(scenario):
     scenario.submit(scalars=("auc",))
-    change(scenario, from_version=5, best_metric="auc", best_mode="max")
+    change_task(scenario, from_version=5, best_metric="auc", best_mode="max")
 
     with pytest.raises(LomaraError, match="best_metric"):
-        change(scenario, scalars=[])
+        change_task(scenario, scalars=[])
 
 
 def test_merged_tasks_change_shared_keys_together(scenario):
@@ -86,7 +86,7 @@ def test_merged_tasks_change_shared_keys_together(scenario):
     scenario.compose("x")
     scenario.upload(scenario.grant("a", "x"))
     scenario.publish("x")
-    change(scenario, "x", max_versions=2, config={"rate": 2})
+    change_task(scenario, "x", max_versions=2, config={"rate": 2})
 
     x, y = scenario.state.tasks.values()
     assert (x.status, y.status, y.spec.max_versions, y.spec.config) == ("running", "running", 2, {})
@@ -115,7 +115,7 @@ def test_lowering_min_updates_cannot_publish_one_box_of_a_strict_site(scenario):
     set_capacity(scenario, "a", privacy=PrivacyRules(min_boxes=3))
     scenario.submit(min_updates=3)
     lease = scenario.grant("a")
-    change(scenario, min_updates=1)
+    change_task(scenario, min_updates=1)
     scenario.upload(lease)
     scenario.upload(scenario.grant("b"))
     scenario.advance(600)
@@ -186,8 +186,8 @@ def test_restore_spends_the_budget_and_aggregates_no_sum_again(scenario):
     assert (job.sealed_round, job.demand) == (None, "none")
     assert [entry.lease for entry in job.open_round.entries] == [sealed, pending]
     with pytest.raises(LomaraError, match="privacy budget"):
-        change(scenario, max_versions=2)
-    change(scenario, retain_versions=3)
+        change_task(scenario, max_versions=2)
+    change_task(scenario, retain_versions=3)
     assert scenario.state.tasks["task"].status == "finished"
 
 

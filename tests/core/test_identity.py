@@ -16,7 +16,7 @@ def scenario():
     return Scenario()
 
 
-def restore(scenario):
+def restore_backup(scenario):
     info = scenario.state.workers[WORKER].info
     scenario.apply(commands.RestoreBackup(HISTORY_ID))
     scenario.apply(commands.StartSession(info, "session"))
@@ -49,7 +49,7 @@ def test_aggregation_of_a_lost_history_is_not_published(scenario):
     scenario.upload(lease)
     scenario.advance(60)
     report = scenario.create_aggregation_report()
-    restore(scenario)
+    restore_backup(scenario)
 
     scenario.report(report)
 
@@ -59,7 +59,7 @@ def test_aggregation_of_a_lost_history_is_not_published(scenario):
 
 def test_known_and_new_boxes_count_leases_in_the_range_of_the_history(scenario):
     scenario.submit()
-    restore(scenario)
+    restore_backup(scenario)
     for box in ("a", "new"):
         scenario.join(box)
         assert scenario.grant(box) == f"{box}:{HISTORY_ID}000000001"

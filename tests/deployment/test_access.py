@@ -9,7 +9,8 @@ from pathlib import Path
 import aiohttp
 import msgspec
 import pytest
-from support.certificates import run_lomara, set_lifetime
+from support.certificates import set_lifetime
+from support.commands import run_lomara
 
 from lomara.client import Client
 from lomara.config import COORDINATOR_PORT, get_control_offset

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import psutil
 import pytest
-from support.certificates import run_lomara
+from support.commands import run_lomara
 from support.waiting import wait_until
 
 from lomara.deployment import ports as port_allocation

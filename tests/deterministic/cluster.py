@@ -174,9 +174,9 @@ class Cluster:
         machine = generator.choices(targets, [3] + [1] * len(self.machines))[0] or targets[1]
         action = generator.choice(("crash", "wipe", "pause", "mute", "deafen", "etcd", "all"))
         crashed = {"crash": [machine], "wipe": [machine], "all": list(self.machines.values())}
-        for victim in crashed.get(action, ()):
-            self._cancel_tasks(victim.name)
-            victim.is_up = False
+        for target in crashed.get(action, ()):
+            self._cancel_tasks(target.name)
+            target.is_up = False
         # Losing a disk is within the fault model only after the last loss has been repaired.
         if action == "wipe" and all(len(self.auditor.find_copies(x)) > 1 for x in machine.disk):
             machine.disk.clear()
@@ -186,8 +186,8 @@ class Cluster:
         await asyncio.sleep(generator.choice((0.1, 1, 2, 7)))
         machine.is_paused, machine.can_send, machine.can_receive = False, True, True
         self.store.has_quorum = True
-        for victim in crashed.get(action, ()):
-            self._start_node(victim)
+        for target in crashed.get(action, ()):
+            self._start_node(target)
 
     async def _disturb_boxes(self):
         while True:

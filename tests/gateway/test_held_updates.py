@@ -20,14 +20,14 @@ async def start_leases(create_box, site, count):
     return boxes
 
 
-async def wait_for(condition):
+async def wait_in_thread(condition):
     await asyncio.to_thread(wait_until, condition)
 
 
 async def cancel_and_pull(client, task):
     """Return the mean step of the one version, which has every acknowledged update."""
     client.cancel_task(task)
-    await wait_for(lambda: client.get_version(task).number == 1)
+    await wait_in_thread(lambda: client.get_version(task).number == 1)
     tensors = client.pull_model(task).to_numpy()
     assert tensors["count"] == 6
     assert np.ptp(tensors["weight"]) == 0
@@ -42,7 +42,7 @@ async def test_updates_leave_as_one_sum_once_no_other_is_expected(
     boxes = await start_leases(create_box, "one", 3)
     (model_path,) = gateway.directory.glob("state/models/*")
     modification_time = model_path.stat().st_mtime
-    await wait_for(lambda: model_path.stat().st_mtime > modification_time + 1)  # It is kept.
+    await wait_in_thread(lambda: model_path.stat().st_mtime > modification_time + 1)  # It is kept.
 
     uploads = [
         await box.upload(step, count)
@@ -64,8 +64,8 @@ async def test_restarted_gateway_sends_what_it_held_without_the_member_that_went
     *boxes, _ = await start_leases(create_box, "restart", 4)
     for box, step in zip(boxes, (1, 2, 6), strict=True):
         await box.upload(step)
-    await wait_for(lambda: gateway.count_held_updates() == 3)
-    await wait_for(lambda: client.get_status().lease_count == 1)
+    await wait_in_thread(lambda: gateway.count_held_updates() == 3)
+    await wait_in_thread(lambda: client.get_status().lease_count == 1)
     gateway.kill()
     shutil.rmtree(gateway.directory / "state" / "models")
     first, second, _ = boxes
@@ -92,19 +92,19 @@ async def test_old_disk_counts_nothing_twice_and_an_empty_one_gives_a_rejection(
     first, second, lost, _ = await start_leases(create_box, "disk", 4)
     await first.upload(1)
     await second.upload(3)
-    await wait_for(lambda: gateway.count_held_updates() == 2)
+    await wait_in_thread(lambda: gateway.count_held_updates() == 2)
     shutil.copytree(held_directory, tmp_path / "image")
     await lost.upload(20)
-    await wait_for(lambda: gateway.count_held_updates() == 3)
-    await wait_for(lambda: client.get_status().lease_count == 1)
+    await wait_in_thread(lambda: gateway.count_held_updates() == 3)
+    await wait_in_thread(lambda: client.get_status().lease_count == 1)
 
     for _ in range(2):
         gateway.kill()
         shutil.rmtree(held_directory)
         shutil.copytree(tmp_path / "image", held_directory)
-        await wait_for(lambda: gateway.count_workers() == 0)
+        await wait_in_thread(lambda: gateway.count_workers() == 0)
         await asyncio.to_thread(gateway.start)
-        await wait_for(lambda: gateway.count_held_updates() == 0)
+        await wait_in_thread(lambda: gateway.count_held_updates() == 0)
 
     await lost.connect(lost.connector.control_addresses[0], (lost.grant.lease,))
     lost.send(Resolve(lost.grant.lease))
@@ -121,7 +121,7 @@ async def test_min_sum_size_holds_back_a_small_sum_and_closes_the_centre(
     *boxes, failing = await start_leases(create_box, "private", 4)
     uploads = [await box.upload(1, loss=loss) for box, loss in zip(boxes, (1, 2), strict=False)]
     failing.send(Release(failing.grant.lease, "failed"))
-    await wait_for(lambda: gateway.count_held_updates() == 2)
+    await wait_in_thread(lambda: gateway.count_held_updates() == 2)
     outsider = await create_box("private", 4)
     with pytest.raises(ConnectionError, match="must use its gateways"):
         await outsider.connect(outsider.connector.control_addresses[0])

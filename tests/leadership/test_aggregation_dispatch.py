@@ -92,17 +92,18 @@ def test_new_leader_waits_for_the_first_link_of_a_reducer_while_other_links_arri
 
 
 @pytest.mark.parametrize(
-    ("symptom", "expected_count"), [("none", 1), ("queue", 0), ("silence", 0), ("old silence", 1)]
+    ("delay_kind", "expected_count"),
+    [("none", 1), ("queue", 0), ("silence", 0), ("old silence", 1)],
 )
 def test_silent_reducer_keeps_its_round_only_if_it_is_known_to_be_slow(
-    leader, symptom, expected_count
+    leader, delay_kind, expected_count
 ):
     leader.start_aggregation()
-    if symptom == "queue":
+    if delay_kind == "queue":
         leader.credits = link.Credits(1.0, 1.0, 2, queue_seconds=1.5)
-    elif symptom != "none":
+    elif delay_kind != "none":
         assert leader.collect_reducers_during_silence([leader.preferred], 1.25) == []
-    leader.collect_reducers(DELAY_HISTORY_SECONDS + 1 if symptom == "old silence" else 1)
+    leader.collect_reducers(DELAY_HISTORY_SECONDS + 1 if delay_kind == "old silence" else 1)
 
     reducers = leader.collect_reducers_during_silence([leader.preferred], UNRESPONSIVE_SECONDS + 2)
 

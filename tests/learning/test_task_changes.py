@@ -2,11 +2,10 @@
 
 import json
 import struct
-import subprocess
-import sys
 
 import pytest
 import tomli_w
+from support.commands import run_lomara
 from support.three_sites import ZERO_MODEL, create_spec, run_three_sites, wait_for_steps
 from support.waiting import wait_until
 
@@ -22,12 +21,12 @@ def client(cluster, tmp_path_factory):
 
 @pytest.fixture
 def run_command(client):
-    def run(*arguments):
-        profile = ("--profile", str(client.profile.credentials.directory))
-        command = [sys.executable, "-m", "lomara", *map(str, arguments), *profile]
-        return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
+    def get_output(*arguments):
+        result = run_lomara(*arguments, "--profile", client.profile.credentials.directory)
+        assert result.returncode == 0, result.stderr
+        return result.stdout
 
-    return run
+    return get_output
 
 
 def submit_waiting_task(client, name, **fields):

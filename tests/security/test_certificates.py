@@ -46,7 +46,7 @@ def authority(cluster: ClusterDirectory) -> Authority:
     return Authority.load(cluster.client_authority_path)
 
 
-def authenticate(
+def authenticate_client(
     client_context: ssl.SSLContext, server_context: ssl.SSLContext, host: str = "127.0.0.1"
 ) -> Identity:
     """Complete a handshake and return the identity that the server sees."""
@@ -72,7 +72,7 @@ def test_signed_request_authenticates_as_the_authority_decided(
     box = Credentials(tmp_path / "box")
     box.save(node.authority_path.read_text(), encode_certificate(certificate), key)
 
-    actual = authenticate(box.create_client_context(), node.create_server_context())
+    actual = authenticate_client(box.create_client_context(), node.create_server_context())
 
     assert actual == Identity("box", "box-1", "general", f"{certificate.serial_number:x}")
     assert actual == box.load_identity()
@@ -81,15 +81,17 @@ def test_signed_request_authenticates_as_the_authority_decided(
 def test_node_port_accepts_only_nodes(node: Credentials, operator: Credentials) -> None:
     context = node.create_server_context(nodes_only=True)
 
-    assert authenticate(node.create_client_context(), context).role == "node"
+    assert authenticate_client(node.create_client_context(), context).role == "node"
     with pytest.raises(ssl.SSLError) as raised:
-        authenticate(operator.create_client_context(), context)
+        authenticate_client(operator.create_client_context(), context)
     assert describe_tls_error(raised.value).endswith("unknown ca")
 
 
 def test_client_certificate_cannot_serve(node: Credentials, operator: Credentials) -> None:
     with pytest.raises(ssl.SSLCertVerificationError):
-        authenticate(node.create_client_context(), operator.create_server_context(nodes_only=True))
+        authenticate_client(
+            node.create_client_context(), operator.create_server_context(nodes_only=True)
+        )
 
 
 def test_client_authority_cannot_grant_the_node_role(
@@ -108,16 +110,16 @@ def test_client_authority_cannot_grant_the_node_role(
     operator.save_certificate(encode_certificate(builder.sign(authority.key, hashes.SHA256())))
 
     with pytest.raises(LomaraError, match="issuer cannot grant the role 'node'"):
-        authenticate(operator.create_client_context(), node.create_server_context())
+        authenticate_client(operator.create_client_context(), node.create_server_context())
 
 
 def test_connection_without_certificate_has_no_identity(node: Credentials) -> None:
     anonymous = create_anonymous_context(node.authority_path)
 
     with pytest.raises(LomaraError, match="no client certificate"):
-        authenticate(anonymous, node.create_server_context(require_certificate=False))
+        authenticate_client(anonymous, node.create_server_context(require_certificate=False))
     with pytest.raises(ssl.SSLError) as raised:
-        authenticate(anonymous, node.create_server_context())
+        authenticate_client(anonymous, node.create_server_context())
     assert describe_tls_error(raised.value).endswith("certificate required")
 
 
@@ -125,9 +127,11 @@ def test_other_cluster_and_wrong_host_are_named(node: Credentials, tmp_path: Pat
     other = Credentials(create_cluster(tmp_path / "other", plan_nodes(1)).operator_directory)
 
     with pytest.raises(ssl.SSLError) as untrusted:
-        authenticate(other.create_client_context(), node.create_server_context())
+        authenticate_client(other.create_client_context(), node.create_server_context())
     with pytest.raises(ssl.SSLError) as mismatched:
-        authenticate(node.create_client_context(), node.create_server_context(), "other.example")
+        authenticate_client(
+            node.create_client_context(), node.create_server_context(), "other.example"
+        )
 
     assert "server's certificate was refused" in describe_tls_error(untrusted.value)
     assert "Hostname mismatch" in describe_tls_error(mismatched.value)

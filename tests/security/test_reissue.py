@@ -6,7 +6,8 @@ from datetime import timedelta
 from pathlib import Path
 
 import pytest
-from support.certificates import run_lomara, set_lifetime
+from support.certificates import set_lifetime
+from support.commands import run_lomara
 
 from lomara.deployment.initialize import create_cluster, plan_nodes
 from lomara.deployment.local import LocalCluster

@@ -2,12 +2,12 @@
 
 import asyncio
 import contextlib
-import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterator
 from pathlib import Path
 from typing import Any
 
 import msgspec
+from support.waiting import wait_until_async
 
 from lomara.config import NODE_FILE_NAME, SUPERVISOR_PORT, NodeConfig, load_node_config
 from lomara.consensus.binary import find_etcd
@@ -31,11 +31,10 @@ def write_etcd_wrapper(path: Path, script: str) -> Path:
     return path
 
 
-async def wait_until(condition: Callable[[], Awaitable[object]], timeout: float = 90) -> None:
-    deadline = time.monotonic() + timeout
-    while not await condition():
-        assert time.monotonic() < deadline, f"the condition is false after {timeout} s"
-        await asyncio.sleep(0.1)
+async def wait_until(
+    condition: Callable[[], Coroutine[Any, Any, object]], timeout: float = 90
+) -> None:
+    await wait_until_async(condition, timeout, interval=0.1)
 
 
 async def read_batches(log: ReplicatedLog, after_index: int = 0) -> list[bytes]:

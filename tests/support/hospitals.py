@@ -3,13 +3,13 @@
 import contextlib
 import json
 import subprocess
-import sys
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 from support.agents import run_agent
+from support.commands import run_lomara
 from support.policies import write_policy
 from support.waiting import wait_until
 
@@ -56,9 +56,7 @@ class Hospital:
 
     def run_command(self, user: str, *arguments: object, expected_status: int = 0) -> str:
         """Return the output, or the error of a command that is expected to fail."""
-        command = [sys.executable, "-m", "lomara", *map(str, arguments)]
-        command += ["--profile", str(self.directory / user)]
-        result = subprocess.run(command, capture_output=True, text=True, check=False)
+        result = run_lomara(*arguments, "--profile", self.directory / user)
         assert result.returncode == expected_status, result.stderr
         return result.stderr if expected_status else result.stdout
 

@@ -3,11 +3,13 @@
 import asyncio
 import contextlib
 import ssl
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator
+from functools import partial
 from typing import Any, TypeVar
 
 import msgspec
 from aiohttp import web
+from support.waiting import wait_until_async
 
 from lomara.agent.box import Box
 from lomara.agent.connector import Connector
@@ -32,10 +34,7 @@ TIMEOUT_SECONDS = 60
 MessageT = TypeVar("MessageT")
 
 
-async def wait_until(condition: Callable[[], object]) -> None:
-    async with asyncio.timeout(TIMEOUT_SECONDS):
-        while not condition():
-            await asyncio.sleep(0.005)
+wait_until = partial(wait_until_async, timeout=TIMEOUT_SECONDS)
 
 
 class ScriptedWorker:

@@ -108,7 +108,7 @@ def create_uneven_pacer(seed: int):
     return pace
 
 
-async def download(service: Service, client: BoxTransferClient, pace=None) -> bytes:
+async def download_model(service: Service, client: BoxTransferClient, pace=None) -> bytes:
     content = bytearray()
     await client.download(service.get_addresses, "ticket", content.extend, pace)
     return bytes(content)
@@ -118,7 +118,7 @@ async def download(service: Service, client: BoxTransferClient, pace=None) -> by
 async def test_paced_transfers_share_one_connection(service: Service, seed: int) -> None:
     client, pace = service.create_client(), create_uneven_pacer(seed)
 
-    assert await download(service, client, pace) == CONTENT
+    assert await download_model(service, client, pace) == CONTENT
     body = [CONTENT[:10], b"", memoryview(CONTENT)[10:]]
     upload = await client.upload(service.get_addresses, UPLOAD, body, pace)
 
@@ -140,7 +140,7 @@ async def test_damaged_tls_streams_leave_concurrent_transfers_intact(
 
     contents = await asyncio.gather(
         *(
-            download(service, service.create_client(), create_uneven_pacer(seed))
+            download_model(service, service.create_client(), create_uneven_pacer(seed))
             for seed in range(8)
         ),
         *(send_damaged_records() for _ in range(8)),
@@ -153,7 +153,7 @@ async def test_damaged_tls_streams_leave_concurrent_transfers_intact(
 async def test_interrupted_download_resumes(service: Service) -> None:
     service.failure_count = 3
 
-    assert await download(service, service.create_client()) == CONTENT
+    assert await download_model(service, service.create_client()) == CONTENT
     assert service.requests[-1].offset > 0
 
 
@@ -180,7 +180,7 @@ async def test_only_retryable_errors_are_retried(service: Service) -> None:
     service.errors = [LomaraError("overloaded", "busy"), LomaraError("lease_ended", "too late")]
 
     with pytest.raises(LomaraError, match="too late"):
-        await download(service, service.create_client())
+        await download_model(service, service.create_client())
     assert len(service.requests) == 2
 
 
@@ -229,7 +229,7 @@ async def test_transfer_passes_through_a_connect_proxy(service: Service) -> None
     proxy = await asyncio.start_server(serve_tunnel, "127.0.0.1", 0)
     url = f"http://user:secret@127.0.0.1:{proxy.sockets[0].getsockname()[1]}"
 
-    assert await download(service, service.create_client(proxy=url)) == CONTENT
+    assert await download_model(service, service.create_client(proxy=url)) == CONTENT
     assert heads[0].startswith(f"CONNECT {service.address} HTTP/1.1\r\n".encode())
     assert b"Proxy-Authorization: Basic dXNlcjpzZWNyZXQ=\r\n" in heads[0]
     proxy.close()

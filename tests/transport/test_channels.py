@@ -67,7 +67,7 @@ async def home() -> AsyncIterator[tuple[BoxTransferClient, Endpoint, Endpoint]]:
     await asyncio.gather(*worker.tasks)
 
 
-async def download(transfers: BoxTransferClient, ticket: str = "ticket") -> bytes:
+async def download_model(transfers: BoxTransferClient, ticket: str = "ticket") -> bytes:
     content = bytearray()
     await transfers.download(lambda: [ADDRESS], ticket, content.extend, None, len(CONTENT))
     return bytes(content)
@@ -77,10 +77,10 @@ async def test_concurrent_downloads_arrive_whole_and_leave_no_channel(home):
     transfers, box, worker = home
 
     for _ in range(3):
-        downloads = [download(transfers) for _ in range(channels.MAX_CHANNEL_COUNT)]
+        downloads = [download_model(transfers) for _ in range(channels.MAX_CHANNEL_COUNT)]
         assert await asyncio.gather(*downloads) == [CONTENT] * len(downloads)
     with pytest.raises(LomaraError, match="forged"):
-        await download(transfers, "forged")
+        await download_model(transfers, "forged")
 
     assert box.multiplexer.channels == worker.multiplexer.channels == {}
 
