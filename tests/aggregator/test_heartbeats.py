@@ -1,6 +1,6 @@
 import pytest
 
-from lomara.aggregator.control import get_heartbeat_seconds
+from lomara.aggregator.heartbeats import get_heartbeat_seconds
 from lomara.protocol.clock import ClusterClock
 
 

@@ -6,6 +6,7 @@ from collections.abc import AsyncIterator
 
 import pytest
 from support.scripted_worker import wait_until
+from websockets.frames import CloseCode
 
 from lomara.transport import polling, upgrade, websocket
 from lomara.transport.stream import SocketStream
@@ -91,13 +92,13 @@ async def test_fragments_around_a_ping_are_joined_when_bytes_arrive_singly(strea
 @pytest.mark.parametrize(
     ("frames", "expected_code"),
     [
-        (b"\x81\x01a", websocket.PROTOCOL_ERROR),
-        (encode_frame(0xC1, b"a"), websocket.PROTOCOL_ERROR),
-        (encode_frame(0x80, b"a"), websocket.PROTOCOL_ERROR),
-        (encode_frame(0x01, b"a") + encode_frame(0x81, b"b"), websocket.PROTOCOL_ERROR),
-        (encode_frame(0x09, b"a"), websocket.PROTOCOL_ERROR),
-        (b"\x81\xff" + (2**62).to_bytes(8), websocket.MESSAGE_TOO_BIG),
-        (encode_frame(0x01, b"") + encode_frame(0, bytes(125)) * 801, websocket.MESSAGE_TOO_BIG),
+        (b"\x81\x01a", CloseCode.PROTOCOL_ERROR),
+        (encode_frame(0xC1, b"a"), CloseCode.PROTOCOL_ERROR),
+        (encode_frame(0x80, b"a"), CloseCode.PROTOCOL_ERROR),
+        (encode_frame(0x01, b"a") + encode_frame(0x81, b"b"), CloseCode.PROTOCOL_ERROR),
+        (encode_frame(0x09, b"a"), CloseCode.PROTOCOL_ERROR),
+        (b"\x81\xff" + (2**62).to_bytes(8), CloseCode.MESSAGE_TOO_BIG),
+        (encode_frame(0x01, b"") + encode_frame(0, bytes(125)) * 801, CloseCode.MESSAGE_TOO_BIG),
     ],
     ids=["unmasked", "reserved", "continuation", "nested", "split_ping", "size", "total_size"],
 )

@@ -9,11 +9,16 @@ import msgspec
 
 from lomara.aggregator.access import Peer
 from lomara.aggregator.context import IngestContext
-from lomara.aggregator.tickets import create_ticket
+from lomara.aggregator.grants import create_grant
+from lomara.aggregator.heartbeats import (
+    HEARTBEAT_CLUSTER_SECONDS,
+    SCAN_INTERVAL_SECONDS,
+    get_heartbeat_seconds,
+    get_timeout_seconds,
+)
 from lomara.protocol.box import (
     PROTOCOL_VERSION,
     BoxMessage,
-    Grant,
     Heartbeat,
     Hello,
     NoAnswer,
@@ -26,7 +31,6 @@ from lomara.protocol.box import (
     Welcome,
     WorkerMessage,
 )
-from lomara.protocol.clock import ClusterClock
 from lomara.protocol.errors import RETRYABLE_CODES, LomaraError
 from lomara.protocol.gateways import group_gateways
 from lomara.protocol.link import (
@@ -51,14 +55,6 @@ MAX_JOINING_COUNT = 2000
 MESSAGE_BURST_COUNT = 2048
 MESSAGES_PER_SECOND = 1000
 
-HEARTBEAT_CLUSTER_SECONDS = 10.0
-# TCP loses no heartbeat, so a box is dropped when one is this late.
-MAX_DELAY_CLUSTER_SECONDS = 8.0
-# Real seconds. In an accelerated cluster, heartbeats are limited in rate instead.
-MIN_HEARTBEAT_SECONDS = 0.5
-MAX_HEARTBEATS_PER_SECOND = 2000
-MIN_DELAY_SECONDS = 1.0
-SILENCE_MARGIN_SECONDS = 0.5
 HELLO_TIMEOUT_SECONDS = 10.0
 
 _encode = msgspec.json.Encoder().encode
@@ -126,21 +122,6 @@ class _Connection:
     def on_close(self, reason: str) -> None:
         self.multiplexer.close()
         self._service.remove_connection(self)
-
-
-def get_heartbeat_seconds(box_count: int, clock: ClusterClock) -> float:
-    """Return the real interval for a worker with box_count boxes."""
-    affordable_seconds = max(MIN_HEARTBEAT_SECONDS, box_count / MAX_HEARTBEATS_PER_SECOND)
-    return clock.get_real_interval(HEARTBEAT_CLUSTER_SECONDS, affordable_seconds)
-
-
-def _get_timeout_seconds(heartbeat_seconds: float) -> float:
-    delay_seconds = heartbeat_seconds * MAX_DELAY_CLUSTER_SECONDS / HEARTBEAT_CLUSTER_SECONDS
-    return heartbeat_seconds + max(delay_seconds, MIN_DELAY_SECONDS) + SILENCE_MARGIN_SECONDS
-
-
-# No connection has a shorter timeout, so a scan finds all that can expire before the next.
-_SCAN_INTERVAL_SECONDS = _get_timeout_seconds(MIN_HEARTBEAT_SECONDS)
 
 
 class ControlService:
@@ -211,7 +192,7 @@ class ControlService:
         self._joining.remove(connection)
         self._by_box[connection.box] = connection
         heartbeat_seconds = get_heartbeat_seconds(len(self._connections), context.cluster_clock)
-        connection.timeout_seconds = _get_timeout_seconds(heartbeat_seconds)
+        connection.timeout_seconds = get_timeout_seconds(heartbeat_seconds)
         connection.last_message_time = context.clock.get_time()
         addresses = self._control_addresses
         connection.send(
@@ -227,47 +208,14 @@ class ControlService:
         )
 
     def grant_leases(self, order: GrantLeases) -> None:
-        context, terms = self._context, order.terms
-        addresses = self._bulk_addresses
+        context, addresses = self._context, self._bulk_addresses
         cluster_time = context.link.get_cluster_time()
         for lease in order.leases:
             connection = self._connections.get(lease.connection)
             if connection is None or connection.box != parse_lease_id(lease.lease)[0]:
                 continue
-            ticket = create_ticket(terms, lease, connection.site)
-            grant = Grant(
-                lease=lease.lease,
-                node=order.node,
-                members=terms.members,
-                base_versions=terms.base_versions,
-                tenants=terms.tenants,
-                privacy=terms.privacy,
-                min_updates=terms.min_updates,
-                dataset=terms.dataset,
-                trainer=terms.trainer,
-                configs=terms.configs,
-                scalars=ticket.scalars,
-                encoding=terms.encoding,
-                slot_count=lease.slot_count,
-                compute_units=lease.compute_units,
-                uplink_mbps=lease.uplink_mbps,
-                timeout_seconds=max(0.0, lease.deadline - cluster_time),
-                train_seconds=ticket.train_seconds,
-                work_fraction=lease.work_fraction,
-                train=lease.train,
-                evaluate=lease.evaluate,
-                measure_affinity=lease.measure_affinity,
-                model_digest=terms.model.digest,
-                model_size=terms.model.size,
-                bulk_address=addresses.get(lease.upload_worker, self._bulk_address),
-                ticket=context.issue_ticket(ticket, lease),
-                buffer_tensors=terms.buffer_tensors,
-                commit_wall_time=context.link.frame_wall_time,
-                slices=lease.slices,
-                is_uplink_fixed=terms.is_uplink_fixed,
-                task_ids=terms.task_ids,
-                history_id=terms.history_id,
-            )
+            address = addresses.get(lease.upload_worker, self._bulk_address)
+            grant = create_grant(context, order, lease, connection.site, address, cluster_time)
             connection.send(grant)
 
     def send_slices(self, order: SendSlices) -> None:
@@ -325,7 +273,7 @@ class ControlService:
         now = self._context.clock.get_time()
         connections = self._connections
         if now >= self._next_scan_time:
-            self._next_scan_time = end_time = now + _SCAN_INTERVAL_SECONDS
+            self._next_scan_time = end_time = now + SCAN_INTERVAL_SECONDS
             self._expiring = [
                 item
                 for item in connections.values()
@@ -338,7 +286,7 @@ class ControlService:
         ]
         if not self._context.cluster_clock.needs_real_timeout(len(silent), len(connections)):
             return silent
-        timeout_seconds = _get_timeout_seconds(HEARTBEAT_CLUSTER_SECONDS)
+        timeout_seconds = get_timeout_seconds(HEARTBEAT_CLUSTER_SECONDS)
         return [item for item in silent if now - item.last_message_time > timeout_seconds]
 
     def _check_serving(self) -> None:
@@ -352,7 +300,9 @@ class ControlService:
         if len(self._connections) >= self._max_box_count:
             raise LomaraError("overloaded", f"the worker has {self._max_box_count} boxes")
         if len(self._joining) >= MAX_JOINING_COUNT or self._context.link.is_congested:
-            raise LomaraError("overloaded", "too many boxes are joining")
+            raise LomaraError(
+                "overloaded", f"{len(self._joining)} boxes are waiting for the leader to admit them"
+            )
 
     def receive_message(self, connection: _Connection, payload: bytes | None) -> None:
         """`payload` is None for a ping, which only counts as a sign of life."""

@@ -7,7 +7,7 @@ from lomara.protocol.clock import ClusterClock
 from lomara.protocol.link import HOLD_FRACTION
 from lomara.protocol.values import BYTES_PER_MEGABIT
 
-MAX_HOLD_SECONDS = 15.0  # Cluster seconds.
+NODE_HOLD_SECONDS = 15.0  # Cluster seconds.
 # Real time. A generous estimate of how long a sum takes to add up, and then to store and commit.
 _ADD_BYTES_PER_SECOND = 1e9
 _STORE_BYTES_PER_SECOND = 40e6
@@ -28,7 +28,7 @@ class FlushRule:
     def __init__(
         self,
         clock: ClusterClock,
-        max_hold_seconds: float = MAX_HOLD_SECONDS,
+        max_hold_seconds: float = NODE_HOLD_SECONDS,
     ) -> None:
         self._clock = clock
         self._max_hold_seconds = max_hold_seconds

@@ -31,7 +31,7 @@ UPLOAD_BYTE_COST_FRACTION = 0.85
 # Real seconds.
 TICK_SECONDS = 0.05
 # Queued work is served as if it had arrived this much later, so that what has begun ends first.
-_HANDICAP_SECONDS: dict[Step, float] = {"quantum": 0.0, "upload": 2.0, "download": 5.0}
+_PRIORITY_OFFSET_SECONDS: dict[Step, float] = {"quantum": 0.0, "upload": 2.0, "download": 5.0}
 SAMPLE_SECONDS = 0.5
 COST_HISTORY_SECONDS = 10.0
 DELAY_HISTORY_SECONDS = 2.0
@@ -95,7 +95,7 @@ class LoadMonitor:
         self.upload_bytes = self.download_bytes = 0  # Since the start.
         # The arrival times and futures of those that wait.
         self._queues: dict[Step, deque[tuple[float, asyncio.Future[None]]]] = {
-            step: deque() for step in _HANDICAP_SECONDS
+            step: deque() for step in _PRIORITY_OFFSET_SECONDS
         }
         self._has_queue = asyncio.Event()
         self._commit_wait_times: dict[object, float] = {}  # In arrival order.
@@ -184,7 +184,9 @@ class LoadMonitor:
         while True:
             await self._has_queue.wait()
             while steps := [step for step, queue in queues.items() if queue]:
-                step = min(steps, key=lambda step: queues[step][0][0] + _HANDICAP_SECONDS[step])
+                step = min(
+                    steps, key=lambda step: queues[step][0][0] + _PRIORITY_OFFSET_SECONDS[step]
+                )
                 _, future = queues[step].popleft()
                 if not future.done():
                     future.set_result(None)

@@ -72,7 +72,7 @@ def create_ticket(terms: LeaseTerms, lease: LeaseOrder, site: str) -> Ticket:
     )
 
 
-def _sign(key: bytes, domain: bytes, payload: bytes) -> bytes:
+def _compute_signature(key: bytes, domain: bytes, payload: bytes) -> bytes:
     return hmac.digest(key, domain + payload, "sha256")
 
 
@@ -84,7 +84,9 @@ def _decode_base64(text: str) -> bytes:
 
 
 def _sign_for_site(site_key: bytes, text: str) -> str:
-    return base64.urlsafe_b64encode(_sign(site_key, _TICKET_DOMAIN, text.encode())).decode()
+    return base64.urlsafe_b64encode(
+        _compute_signature(site_key, _TICKET_DOMAIN, text.encode())
+    ).decode()
 
 
 def _decode_payload(signed: bytes, text: str) -> Ticket:
@@ -103,11 +105,11 @@ class TicketSigner:
         self._secret = secret
 
     def derive_site_key(self, site: str) -> bytes:
-        return _sign(self._secret, _SITE_DOMAIN, site.encode())
+        return _compute_signature(self._secret, _SITE_DOMAIN, site.encode())
 
     def encode_ticket(self, ticket: Ticket, *, for_gateway: bool = False) -> str:
         payload = msgspec.msgpack.encode(ticket)
-        signature = _sign(self._secret, _TICKET_DOMAIN, payload)
+        signature = _compute_signature(self._secret, _TICKET_DOMAIN, payload)
         text = base64.urlsafe_b64encode(signature + payload).decode()
         if for_gateway:
             text += _SEPARATOR + _sign_for_site(self.derive_site_key(ticket.site), text)
@@ -115,7 +117,7 @@ class TicketSigner:
 
     def decode_ticket(self, text: str) -> Ticket:
         signed = _decode_base64(text.partition(_SEPARATOR)[0])
-        expected = _sign(self._secret, _TICKET_DOMAIN, signed[_SIGNATURE_BYTES:])
+        expected = _compute_signature(self._secret, _TICKET_DOMAIN, signed[_SIGNATURE_BYTES:])
         if not hmac.compare_digest(signed[:_SIGNATURE_BYTES], expected):
             raise LomaraError("forbidden", "the ticket was not issued by this cluster")
         return _decode_payload(signed, text)
@@ -123,7 +125,7 @@ class TicketSigner:
     def sign_sum(self, report: SumStored) -> bytes:
         """Attest to a report that a gateway will pass on to the leader."""
         payload = msgspec.msgpack.encode(replace(report, signature=b""))
-        return _sign(self._secret, _SUM_DOMAIN, payload)
+        return _compute_signature(self._secret, _SUM_DOMAIN, payload)
 
     def is_sum_signed(self, report: SumStored) -> bool:
         return hmac.compare_digest(report.signature, self.sign_sum(report))

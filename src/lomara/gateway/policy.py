@@ -12,11 +12,12 @@ from lomara.protocol.addresses import parse_address
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.gateways import MAX_GATEWAY_WORKER_COUNT, MAX_HOLD_SECONDS
 from lomara.protocol.values import PositiveInt
-from lomara.runtime.paths import expand_path
+from lomara.runtime.paths import expand_key_path
 from lomara.runtime.toml import load_toml
 from lomara.security.credentials import Credentials
 from lomara.transport.proxies import parse_proxy
 
+DEFAULT_STATE_DIRECTORY = "lomara-gateway"
 DEFAULT_HOLD_SECONDS = 150.0  # journal/gateways.md compares hold times.
 
 
@@ -24,7 +25,7 @@ class GatewayPolicy(Struct, kw_only=True, forbid_unknown_fields=True):
     """Relative paths start at the file's directory."""
 
     format_version: Literal[1] = 1
-    state_directory: str = "lomara-gateway"
+    state_directory: str = DEFAULT_STATE_DIRECTORY
     # Where the site's boxes reach this machine. None: the address that it dials out from.
     host: Host | None = None
     listen_host: Host | None = None  # None: host.
@@ -75,14 +76,12 @@ class GatewayDirectory:
 
 def load_gateway_policy(path: Path | None) -> GatewayPolicy:
     """Without a file, every key has its default."""
-    policy = load_toml(path, GatewayPolicy) if path else GatewayPolicy()
-    base_directory = path.absolute().parent if path else Path.cwd()
-    try:
-        policy.state_directory = str(expand_path(policy.state_directory, base_directory))
-        if policy.proxy is not None:
-            parse_proxy(policy.proxy, "proxy")
-    except LomaraError as error:
-        raise LomaraError("invalid", f"{path}: {error.message}") from None
+    if path is None:
+        return GatewayPolicy(state_directory=str(Path.cwd() / DEFAULT_STATE_DIRECTORY))
+    policy = load_toml(path, GatewayPolicy)
+    policy.state_directory = expand_key_path(path, "state_directory", policy.state_directory)
+    if policy.proxy is not None:
+        parse_proxy(policy.proxy, f"{path}: key `proxy`")
     return policy
 
 

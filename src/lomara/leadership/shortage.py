@@ -104,13 +104,15 @@ class CreditAllocator:
         lease_rates, byte_rates = np.array([self._ledger.get_lease_rates(job) for job in jobs]).T
         lease_costs = lease_rates / sum(item.credits.leases_per_second for item in accounts)
         byte_costs = byte_rates / sum(item.credits.bytes_per_second for item in accounts)
-        time_level, time_limits = _divide(lease_costs + byte_costs, entitled_counts, demands, 1.0)
+        time_level, time_limits = _divide_capacity(
+            lease_costs + byte_costs, entitled_counts, demands, 1.0
+        )
 
         spool_bytes = sum(worker.info.spool_bytes for worker in workers)
         sizes = np.array([job.upload_bytes for job in jobs], dtype=float)
         # Updates that await their receipts, and the leases of offline boxes, hold spool too.
         other_bytes = max(0.0, sum(worker.reserved_bytes for worker in workers) - sizes @ counts)
-        spool_level, spool_limits = _divide(
+        spool_level, spool_limits = _divide_capacity(
             sizes, entitled_counts, demands, max(0.0, spool_bytes - other_bytes)
         )
 
@@ -142,7 +144,7 @@ class CreditAllocator:
         return np.asarray(entitled_counts * corrections)
 
 
-def _divide(
+def _divide_capacity(
     costs: FloatArray, entitled_counts: FloatArray, demands: FloatArray, capacity: float
 ) -> tuple[float, FloatArray]:
     """Return the highest level at which the jobs' leases fit `capacity`, and their limits there.

@@ -23,3 +23,14 @@ def expand_path(path: str | os.PathLike[str], base_directory: Path = Path()) -> 
                 "invalid", f"the path {text!r} has {part}, which names no known user or variable"
             )
     return base_directory / expanded
+
+
+def expand_key_path(file_path: Path, key: str, value: str) -> str:
+    """Expand the value of `key` in the file at file_path, starting at that file's directory.
+
+    Symbolic links are kept: a virtual environment's interpreter is one.
+    """
+    try:
+        return str(expand_path(value, file_path.absolute().parent))
+    except LomaraError as error:
+        raise LomaraError("invalid", f"{file_path}: key `{key}`: {error.message}") from None

@@ -13,9 +13,7 @@ from websockets.frames import Frame, Opcode
 
 from lomara.transport.stream import SocketStream
 
-PROTOCOL_ERROR = 1002
 POLICY_VIOLATION = 1008
-MESSAGE_TOO_BIG = 1009
 TRY_AGAIN_LATER = 1013
 # A peer that leaves this many bytes unread, twice over, loses its connection.
 MAX_OUTPUT_BYTES = 3 * 2**20

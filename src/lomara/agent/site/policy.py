@@ -1,6 +1,7 @@
 """The site's policy file: what a box offers, what it runs and what may leave it."""
 
 import sys
+from functools import partial
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -19,10 +20,9 @@ from lomara.protocol.box import (
 )
 from lomara.protocol.bundles import Entry
 from lomara.protocol.eligibility import get_bundle_key
-from lomara.protocol.errors import LomaraError
 from lomara.protocol.tasks import STANDARD_SCALARS, TrainerConfig
 from lomara.protocol.values import BundleDigest, Name, PositiveFloat
-from lomara.runtime.paths import expand_path
+from lomara.runtime.paths import expand_key_path
 from lomara.runtime.toml import load_toml
 from lomara.transport.proxies import parse_proxy
 
@@ -135,15 +135,7 @@ class Policy(_Table):
 def load_policy(path: Path) -> Policy:
     """Read and check a policy file. Its relative paths start at the file's directory."""
     policy = load_toml(path, Policy)
-    base_directory = path.absolute().parent
-
-    def resolve_path(key: str, value: str) -> str:
-        # Symbolic links are kept: a virtual environment's interpreter is one.
-        try:
-            return str(expand_path(value, base_directory))
-        except LomaraError as error:
-            raise LomaraError("invalid", f"{path}: key `{key}`: {error.message}") from None
-
+    resolve_path = partial(expand_key_path, path)
     policy.state_directory = resolve_path("state_directory", policy.state_directory)
     for name, dataset in policy.datasets.items():
         if dataset.path is not None:

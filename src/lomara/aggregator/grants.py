@@ -1,0 +1,51 @@
+"""Conversion of the leader's order for a lease into the box's Grant."""
+
+from lomara.aggregator.context import IngestContext
+from lomara.aggregator.tickets import create_ticket
+from lomara.protocol.box import Grant
+from lomara.protocol.link import GrantLeases, LeaseOrder
+
+
+def create_grant(
+    context: IngestContext,
+    order: GrantLeases,
+    lease: LeaseOrder,
+    site: str,
+    bulk_address: str,
+    cluster_time: float,
+) -> Grant:
+    terms = order.terms
+    ticket = create_ticket(terms, lease, site)
+    return Grant(
+        lease=lease.lease,
+        node=order.node,
+        members=terms.members,
+        base_versions=terms.base_versions,
+        tenants=terms.tenants,
+        privacy=terms.privacy,
+        min_updates=terms.min_updates,
+        dataset=terms.dataset,
+        trainer=terms.trainer,
+        configs=terms.configs,
+        scalars=ticket.scalars,
+        encoding=terms.encoding,
+        slot_count=lease.slot_count,
+        compute_units=lease.compute_units,
+        uplink_mbps=lease.uplink_mbps,
+        timeout_seconds=max(0.0, lease.deadline - cluster_time),
+        train_seconds=ticket.train_seconds,
+        work_fraction=lease.work_fraction,
+        train=lease.train,
+        evaluate=lease.evaluate,
+        measure_affinity=lease.measure_affinity,
+        model_digest=terms.model.digest,
+        model_size=terms.model.size,
+        bulk_address=bulk_address,
+        ticket=context.issue_ticket(ticket, lease),
+        buffer_tensors=terms.buffer_tensors,
+        commit_wall_time=context.link.frame_wall_time,
+        slices=lease.slices,
+        is_uplink_fixed=terms.is_uplink_fixed,
+        task_ids=terms.task_ids,
+        history_id=terms.history_id,
+    )
