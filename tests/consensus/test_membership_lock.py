@@ -1,6 +1,7 @@
 """A node that fails during its rejoin blocks no other node."""
 
 import asyncio
+import dataclasses
 import errno
 import os
 from collections.abc import Iterator
@@ -86,7 +87,11 @@ async def test_delayed_requests_of_a_cancelled_holder_fail(etcd: EtcdCluster) ->
         await stale.cancel_change()
         with pytest.raises(EtcdError, match="already exist"):
             await stale.add_learner(holder)
-        with pytest.raises(EtcdError, match=r"not found|learner"):
-            await stale.promote(learner)
+        # Only etcd's leader names the cause. A follower repeats the request until it times out.
+        urls = [get_client_url(config, node) for node in config.cluster.coordinators[1:]]
+        promotions = [dataclasses.replace(stale, endpoint=url).promote(learner) for url in urls]
+        errors = await asyncio.gather(*promotions, return_exceptions=True)
+        assert all(isinstance(error, EtcdError) for error in errors)
+        assert any("not found" in str(error) for error in errors)
         current = await read()
         assert (current.get_lock_holder(), current.voter_count) == (None, 5)
