@@ -16,6 +16,7 @@ os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
 from msgspec.structs import replace
 
+from lomara.core.commands import GrantLease
 from lomara.core.observer import StateObserver
 from lomara.runtime.huge_pages import use_huge_pages
 from lomara.scheduling.scheduler import Scheduler
@@ -26,7 +27,7 @@ from lomara.simulation.workload import load_workload
 class Meter:
     def __init__(self, scheduler: Scheduler) -> None:
         self.seconds = 0.0
-        self.decision_count = 0
+        self.decision_count = self.grant_count = 0
         self.pauses: list[float] = []  # From the start of plan(), or a decision, to the next.
         for name in vars(StateObserver):
             if name.startswith("on_"):
@@ -55,6 +56,7 @@ class Meter:
             if decision is None:
                 return
             self.decision_count += 1
+            self.grant_count += type(decision) is GrantLease
             yield decision
 
 
@@ -65,15 +67,20 @@ def main() -> None:
     parser.add_argument(
         "--submission-seconds", type=float, default=0, help="Spread the submissions over this long."
     )
+    parser.add_argument("--synchronous", action="store_true", help="Every tenth task is.")
     arguments = parser.parse_args()
     workload = load_workload(arguments.workload)
     interval = arguments.submission_seconds / len(workload.tasks)
     tasks = [
-        replace(task, start_seconds=task.start_seconds + index * interval)
+        replace(
+            task,
+            start_seconds=task.start_seconds + index * interval,
+            max_staleness=0 if arguments.synchronous and index % 10 == 9 else task.max_staleness,
+        )
         for index, task in enumerate(workload.tasks)
     ]
     workload = replace(workload, tasks=tuple(tasks))
-    fill_seconds = 1 + 3 * arguments.submission_seconds
+    fill_seconds = 1 + arguments.submission_seconds
     simulator = Simulator(workload)
     meter = Meter(simulator.controller.scheduler)
     gc.disable()
@@ -87,11 +94,11 @@ def main() -> None:
         cpu_fraction = (time.thread_time() - cpu_start) / (time.perf_counter() - wall_start)
         pauses = sorted(meter.pauses, reverse=True)
         print(
-            f"{label}: {meter.decision_count:,} decisions, "
+            f"{label}: {meter.decision_count:,} decisions ({meter.grant_count:,} grants), "
             f"{meter.decision_count / meter.seconds:,.0f} a second with {cpu_fraction:.0%} of a "
             f"core; longest pauses {', '.join(f'{pause * 1e3:.0f}' for pause in pauses[:5])} ms"
         )
-        meter.seconds, meter.decision_count, meter.pauses = 0.0, 0, []
+        meter.seconds, meter.decision_count, meter.grant_count, meter.pauses = 0.0, 0, 0, []
 
 
 if __name__ == "__main__":

@@ -28,6 +28,7 @@ slot_count = 1
 compute_units = 1
 uplink_mbps = [10, 20]
 downlink_mbps = [50, 50]
+max_suspended_leases = 0
 """ + "".join(
     f"""
 [[tasks]]

@@ -99,7 +99,7 @@ def allocate_on_servers(servers, demands, allowed, weights):
             if server_index in allowed[index]:
                 polytope.add_variable(np.inf, {index: 1.0, **dict(zip(rows, demand, strict=True))})
     claims = [Claim(index, str(index), weight, 1.0) for index, weight in enumerate(weights)]
-    return run_to_end(solve_max_min(polytope, claims, np.full(len(demands), 1e6))).amounts
+    return run_to_end(solve_max_min(polytope, claims, np.full(len(demands), 1e6)))
 
 
 def test_drfh_vector_pools_heterogeneous_servers():

@@ -1,9 +1,7 @@
-import math
-
 import pytest
 
+from lomara.scheduling.lag import compute_spread_seconds
 from lomara.scheduling.ledger import SAMPLE_SECONDS, Ledger
-from lomara.scheduling.targets import compute_spread_seconds
 
 
 def create_ledger(held_slot_count, until):
@@ -16,36 +14,11 @@ def create_ledger(held_slot_count, until):
     return ledger
 
 
-def test_forecast_includes_the_deficit_of_the_worst_open_window():
-    assert create_ledger(6, 300).forecast_share(300, 1.0) == pytest.approx(0.8)
-    assert create_ledger(6, 300).forecast_share(300, 0.9) == pytest.approx(0.75)
-
-
-def test_surplus_buys_no_credit_for_later_windows():
-    ledger = create_ledger(20, 300)
-    assert ledger.forecast_share(300, 1.0) == pytest.approx(1)
-    ledger.add_slots(-14, 300)
-    assert ledger.forecast_share(450, 1.0) == pytest.approx(0.9)  # The window from 300 to 900.
-
-
 def test_revocation_erases_device_time_from_every_window():
     ledger = create_ledger(10, 700)
     ledger.add_slots(-5, 700)
-    ledger.erase(5, 50, 700)
+    ledger.erase(5 * 650, 50, 700)
     assert ledger.get_window_totals(700) == pytest.approx((3000, 6000))
-
-
-def test_surplus_is_the_margin_above_the_floor():
-    surplus = create_ledger(10, 700).compute_surplus(700, 0.9, 100, is_closed=False)
-    assert surplus == pytest.approx(600)
-
-
-@pytest.mark.parametrize(("seconds", "expected"), [(700, 1200), (590, math.inf)])
-def test_closed_ledger_has_only_the_windows_before_its_end(seconds, expected):
-    ledger = create_ledger(10, seconds)
-    ledger.close(seconds)
-    # Half of each lease's 100 s lies in the last window, whose margin is 600.
-    assert ledger.compute_surplus(seconds + 50, 0.9, 100, is_closed=True) == pytest.approx(expected)
 
 
 def test_saved_ledger_has_the_same_windows():

@@ -5,10 +5,11 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from lomara.scheduling.fleet import FleetSnapshot
-from lomara.scheduling.requirements import Requirements
+from lomara.scheduling.requirements import FleetSnapshot, Requirements
 
-_UPLINK_CLASSES_PER_OCTAVE = 4
+# Slow boxes are those below this uplink, or the slowest quarter of the fleet if more are.
+SLOW_UPLINK_MBPS = 8.0
+UPLINK_CLASSES_PER_OCTAVE = 4
 # A model of CPU time, as in max_min.
 _SECONDS_PER_PASS = 1e-4
 _SECONDS_PER_ELEMENT = 4e-8
@@ -29,9 +30,6 @@ class Supply:
     slots_per_lease: float = 1.0
     lease_seconds: float = 0.0  # The mean, at median speed and the largest slice.
     downlink_mbps: float = 1.0  # The harmonic mean.
-    fleet_fraction: float = 1.0  # Its boxes over all boxes.
-    # The mean fraction of a box's compute that a lease takes beyond its fraction of the slots.
-    compute_excess: float = 0.0
 
 
 class Census:
@@ -39,7 +37,8 @@ class Census:
 
     def __init__(self, fleet: FleetSnapshot) -> None:
         self.fleet = fleet
-        self.slow_uplink_mbps = fleet.compute_slow_uplink()
+        quartile = float(np.quantile(fleet.uplinks, 0.25)) if len(fleet.uplinks) else 0.0
+        self.slow_uplink_mbps = min(SLOW_UPLINK_MBPS, quartile * (1 + 1e-9))
         self.supplies: dict[Requirements, Supply] = {}
         # Per box. Its importance is the largest fraction of any job's supply that it is.
         self.importances, self.job_counts, self._largest_slices = np.zeros((3, len(fleet.uplinks)))
@@ -61,7 +60,6 @@ class Census:
         slices = job.compute_least_uplinks(fleet) * eligible
         np.maximum(self._largest_slices, slices, out=self._largest_slices)
         usable_slot_count = float(rates @ slot_counts)
-        excesses = job.spec.compute_units / fleet.compute_units - slot_counts / fleet.slot_counts
         self.supplies[job] = Supply(
             box_count=count,
             slow_fraction=int((eligible & (fleet.uplinks < self.slow_uplink_mbps)).sum()) / count,
@@ -71,15 +69,13 @@ class Census:
             slots_per_lease=usable_slot_count / float(rates.sum()),
             lease_seconds=float(durations @ eligible) / count,
             downlink_mbps=count / float((eligible / fleet.downlinks).sum()),
-            fleet_fraction=count / len(eligible),
-            compute_excess=float(excesses.clip(0) @ eligible) / count,
         )
 
     def compute_class_keys(self) -> NDArray[np.uint64]:
         """Boxes with equal keys can run the same jobs in the same combinations."""
         fleet = self.fleet
         uplink_demands = self._largest_slices * np.minimum(fleet.slot_counts, self.job_counts)
-        uplink_bins = np.floor(np.log2(fleet.uplinks) * _UPLINK_CLASSES_PER_OCTAVE) % 4096
+        uplink_bins = np.floor(np.log2(fleet.uplinks) * UPLINK_CLASSES_PER_OCTAVE) % 4096
         return (
             self._keys
             + self._hash_values(fleet.slot_counts)

@@ -1,4 +1,4 @@
-"""Each job's entitlement: the weighted max-min division of the online fleet's slots.
+"""Each task's entitlement: the weighted max-min division of the online fleet's slots.
 
 Boxes that can run the same jobs in the same combinations form a class. A linear program then
 assigns each class's time to configurations: the sets of slices that fit on one box together.
@@ -6,10 +6,8 @@ assigns each class's time to configurations: the sets of slices that fit on one 
 
 from collections import Counter
 from collections.abc import Generator, Sequence
-from dataclasses import dataclass
 
 import numpy as np
-from numpy.typing import NDArray
 
 from lomara.core.state import CAPACITY_TOLERANCE
 from lomara.scheduling.census import Census, estimate_pass_seconds
@@ -23,7 +21,6 @@ MAX_VARIABLE_COUNT = 12_000
 MAX_CONFIGURATION_COUNT = 300
 # Uplink slices are rounded to this fraction of the box, so that similar ones form one shape.
 _UPLINK_STEP = 1 / 48
-_FITTING_ITERATION_COUNT = 30
 
 # A model of CPU time, as in max_min.
 _SECONDS_PER_VARIABLE = 3e-6
@@ -31,23 +28,13 @@ _SECONDS_PER_VARIABLE = 3e-6
 Shape = tuple[int, float, float]  # Slots, compute units, and the fraction of the box's uplink.
 
 
-@dataclass(frozen=True, slots=True)
-class Entitlements:
-    slot_counts: FloatArray  # Per job.
-    class_indices: NDArray[np.intp]  # Per box of the snapshot.
-    # [class, job]: -1 if the job's entitlement uses none of the class, +1 if it needs it all.
-    pinned: FloatArray
-    # [class, job]: the logarithm of how much more of the class it takes than of its other boxes.
-    densities: FloatArray
-
-
 def compute_entitlements(
     jobs: Sequence[Requirements],
     claims: Sequence[Claim],
     maximums: FloatArray,
     census: Census,
-) -> Generator[float, None, Entitlements]:
-    """`maximums` bounds each job's slots. Yields the estimated CPU seconds of each step."""
+) -> Generator[float, None, FloatArray]:
+    """Return each task's slots, up to `maximums`. Yields the estimated CPU seconds of each step."""
     fleet = census.fleet
     box_count = len(fleet.uplinks)
     _, first_boxes, class_indices, sizes = np.unique(
@@ -75,7 +62,6 @@ def compute_entitlements(
         for index, job in enumerate(jobs)
         if job.spec.max_leases
     }
-    variables: list[tuple[int, int, int]] = []  # Variable, class and job indices.
     for row, class_index in enumerate(sampled.tolist()):
         shapes = {
             index: (
@@ -93,43 +79,10 @@ def compute_entitlements(
             coefficients[index] = shapes[index][0]
             if index in limit_rows:
                 coefficients[limit_rows[index]] = 1.0
-            variable = polytope.add_variable(lease_counts[row, index], coefficients)
-            variables.append((variable, class_index, index))
+            polytope.add_variable(lease_counts[row, index], coefficients)
         yield (len(polytope.starts) - variable_count + 10) * _SECONDS_PER_VARIABLE
 
-    solution = yield from solve_max_min(polytope, claims, maximums)
-    pinned, densities = np.zeros((2, len(sizes), len(jobs)))
-    if variables:
-        variable_indices, classes, job_indices = np.array(variables).T
-        pinned[classes, job_indices] = solution.pinned[variable_indices]
-    class_slot_counts = (sizes * scales * fleet.slot_counts[first_boxes])[sampled]
-    densities[sampled] = yield from _compute_densities(
-        class_slot_counts, lease_counts * slot_counts, solution.amounts
-    )
-    return Entitlements(solution.amounts, class_indices, pinned, densities)
-
-
-def _compute_densities(
-    class_slot_counts: FloatArray, limits: FloatArray, slot_counts: FloatArray
-) -> Generator[float, None, FloatArray]:
-    """Spread each job's slots as evenly over its classes as the other jobs permit.
-
-    The program's own solution is an arbitrary vertex. Iterative proportional fitting finds the
-    central one, in which a job takes less of the classes that other jobs depend on.
-    """
-    amounts = (limits > 0) * class_slot_counts[:, None]
-    availabilities = np.ones(len(class_slot_counts))
-    for _ in range(_FITTING_ITERATION_COUNT):
-        amounts *= slot_counts / np.maximum(amounts.sum(axis=0), 1e-12)
-        np.minimum(amounts, limits, out=amounts)
-        factors = class_slot_counts / np.maximum(amounts.sum(axis=1), 1e-12)
-        factors = np.minimum(factors, 1 / availabilities)
-        availabilities *= factors
-        amounts *= factors[:, None]
-        yield estimate_pass_seconds(amounts.size)
-    logarithms = np.log(availabilities)
-    means = logarithms @ amounts / np.maximum(amounts.sum(axis=0), 1e-12)
-    return np.asarray((logarithms[:, None] - means) * (limits > 0), dtype=float)
+    return (yield from solve_max_min(polytope, claims, maximums))
 
 
 def _sample_classes(importances: FloatArray, job_counts: FloatArray) -> FloatArray:

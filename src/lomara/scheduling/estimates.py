@@ -2,91 +2,88 @@
 
 import math
 
-from lomara.core.state import Lease
 from lomara.protocol.box import Release
-from lomara.scheduling.fleet import Backoff, BoxState
+from lomara.scheduling import policy
+from lomara.scheduling.fleet import BoxState, HeldLease
 from lomara.scheduling.jobs import JobState
-
-# Running means cover about this many of a job's leases.
-JOB_HISTORY_LENGTH = 200
-# A measured uplink below this fraction of the slice means that the link is the bottleneck.
-UPLINK_SHORTFALL = 0.85
-# A stalled server looks like a slow link, and a limit can prevent the lease that would correct it.
-# So a limit lasts as long as the upload did, times this factor for each slow one in a row.
-UPLINK_LIMIT_GROWTH = 4.0
-UPLINK_LIMIT_SECONDS = 600.0
-# Shorter phases are mostly latency, and say little about speed.
-MIN_MEASURED_SECONDS = 2.0
-MAX_SLOWDOWN = 100.0
-# After a failure, a box gets the job again after a delay that doubles with each further failure.
-FIRST_BACKOFF_SECONDS = 2.0
-MAX_BACKOFF_SECONDS = 300.0
+from lomara.scheduling.ledger import WINDOW_SECONDS
 
 
-def estimate_lease_seconds(
-    box: BoxState, job: JobState, uplink_mbps: float, work_fraction: float
-) -> float:
-    return (
-        job.download_megabits / box.capacity.downlink_mbps
-        + job.train_seconds * box.slowdown * work_fraction
-        + job.upload_megabits
-        / (uplink_mbps if uplink_mbps < box.uplink_limit else box.uplink_limit)
-    )
+def estimate_fixed_seconds(box: BoxState, job: JobState, work_fraction: float) -> float:
+    """Return the time of the download and the training, which no uplink slice changes."""
+    download_seconds = job.download_megabits / box.capacity.downlink_mbps
+    return download_seconds + job.train_seconds * box.slowdown * work_fraction
 
 
-def record_grant(job: JobState, lease: Lease, lease_seconds: float) -> None:
+def count_megabits(held: HeldLease, start: float, end: float, max_rate: float) -> float:
+    """Return what the lease's slices carry between two of its run times, at `max_rate` at most."""
+    megabits = 0.0
+    for slice_end, uplink_mbps in held.earlier_slices:
+        if slice_end > start:
+            megabits += (slice_end - start) * min(uplink_mbps, max_rate)
+            start = slice_end
+    return megabits + (end - start) * min(held.uplink_mbps, max_rate)
+
+
+def record_grant(job: JobState, seconds: float) -> None:
     job.grant_count += 1
-    step = 1 / (job.grant_count if job.grant_count < JOB_HISTORY_LENGTH else JOB_HISTORY_LENGTH)
-    job.lease_seconds += (lease_seconds - job.lease_seconds) * step
-    job.lease_uplink += (lease.uplink_mbps - job.lease_uplink) * step
+    step = 1 / min(job.grant_count, policy.HISTORY_LENGTH)
+    job.lease_seconds += (seconds - job.lease_seconds) * step
+    job.squared_seconds += (seconds * seconds - job.squared_seconds) * step
 
 
-def record_upload(box: BoxState, job: JobState, lease: Lease, release: Release, now: float) -> None:
-    """Learn from the timings of a lease that ended with a complete upload."""
-    train_seconds = release.train_seconds
-    if not (train_seconds or release.download_seconds or release.upload_seconds):
-        # The site's policy withholds timings, so training took what the transfers leave.
-        transfer_seconds = estimate_lease_seconds(box, job, lease.uplink_mbps, 0.0)
-        train_seconds = min(now, lease.deadline) - lease.start_time - transfer_seconds
-    if train_seconds >= MIN_MEASURED_SECONDS:
-        _record_training(box, job, train_seconds / lease.work_fraction)
-    uplink_mbps = job.upload_megabits / max(release.upload_seconds, 1e-9)
-    if (
-        release.upload_seconds >= MIN_MEASURED_SECONDS
-        and uplink_mbps < UPLINK_SHORTFALL * lease.uplink_mbps
+def record_release(box: BoxState, held: HeldLease, release: Release, now: float) -> None:
+    """Learn from a lease that was uploaded, or that expired, whose timings are lower bounds.
+
+    A stall looks like a slow box, and an estimate can prevent the lease that would correct it.
+    So each estimate expires, after a time that grows with the time that was measured.
+    """
+    job, lease, is_complete = held.job, held.lease, release.outcome == "uploaded"
+    run_seconds = max(held.get_run_seconds(min(now, lease.deadline)), 1e-9)
+    train_seconds, upload_seconds = release.train_seconds, release.upload_seconds
+    if is_complete:
+        ratio = min(run_seconds / (held.planned_seconds + 1e-9), policy.SAFE_MARGIN)
+        job.duration_factor += (ratio - job.duration_factor) / policy.HISTORY_LENGTH
+        if not (train_seconds or upload_seconds or release.download_seconds):
+            # The site's policy withholds timings, so training took what the transfers leave.
+            allowed = count_megabits(held, 0.0, run_seconds, box.uplink_limit) + 1e-9
+            train_seconds = run_seconds * (1 - job.upload_megabits / allowed)
+            train_seconds -= estimate_fixed_seconds(box, job, 0.0)
+    train_seconds /= lease.work_fraction
+    if train_seconds >= policy.MIN_MEASURED_SECONDS and (
+        is_complete or upload_seconds or train_seconds > job.train_seconds * box.slowdown
     ):
-        _limit_uplink(box, uplink_mbps, release.upload_seconds, now)
-    elif min(uplink_mbps, lease.uplink_mbps) > box.slow_uplink_mbps:
+        _record_training(box, job, train_seconds)
+        box.speed_expiry_time = now + run_seconds * policy.ESTIMATE_GROWTH**2
+    if upload_seconds < policy.MIN_MEASURED_SECONDS:
+        return
+    allowed = count_megabits(held, run_seconds - upload_seconds, run_seconds, math.inf)
+    # An expired upload would not have ended by the deadline.
+    seconds = upload_seconds if is_complete else upload_seconds + max(0.0, lease.deadline - now)
+    rate = job.upload_megabits / seconds
+    if rate * policy.ESTIMATE_TOLERANCE < allowed / upload_seconds:
+        box.uplink_limit = (
+            rate if is_complete else min(box.uplink_limit, rate / policy.ESTIMATE_TOLERANCE)
+        )
+        box.slow_upload_count += 1
+        seconds = run_seconds * policy.ESTIMATE_GROWTH ** min(box.slow_upload_count, 16)
+        box.limit_expiry_time = now + min(seconds, WINDOW_SECONDS)
+    elif is_complete and (rate > box.uplink_limit or box.uplink_limit == math.inf):
         box.uplink_limit, box.slow_upload_count = math.inf, 0
 
 
-def record_expiry(box: BoxState, job: JobState, lease: Lease, release: Release, now: float) -> None:
-    """Learn from a lease that ran out of time, whose timings bound the box's speed."""
-    if release.train_seconds >= MIN_MEASURED_SECONDS:
-        seconds = release.train_seconds / lease.work_fraction
-        if release.upload_seconds > 0 or seconds > job.train_seconds * box.slowdown:
-            _record_training(box, job, seconds)
-    if release.upload_seconds >= MIN_MEASURED_SECONDS:
-        # The upload would not have ended by the deadline.
-        upload_seconds = release.upload_seconds + max(0.0, lease.deadline - now)
-        uplink_mbps = job.upload_megabits / upload_seconds
-        if uplink_mbps < UPLINK_SHORTFALL * lease.uplink_mbps:
-            limit = min(box.uplink_limit, UPLINK_SHORTFALL * uplink_mbps)
-            _limit_uplink(box, limit, release.upload_seconds, now)
-
-
-def _limit_uplink(box: BoxState, uplink_mbps: float, upload_seconds: float, now: float) -> None:
-    seconds = upload_seconds * UPLINK_LIMIT_GROWTH ** min(box.slow_upload_count + 1, 8)
-    box.uplink_limit = box.slow_uplink_mbps = uplink_mbps
-    box.uplink_limit_expiry = now + min(seconds, UPLINK_LIMIT_SECONDS)
-    box.slow_upload_count += 1
+def expire_estimates(box: BoxState, now: float) -> None:
+    if box.limit_expiry_time < now:
+        box.uplink_limit = box.limit_expiry_time = math.inf
+    if box.speed_expiry_time < now and box.slowdown > 1 and not box.leases:
+        box.slowdown, box.is_speed_measured = 1.0, False
 
 
 def record_failure(box: BoxState, job_name: str, now: float) -> None:
     """The box failed or refused a lease of the job, or sent an invalid update."""
-    count = box.failures[job_name].count if job_name in box.failures else 0
-    delay = min(FIRST_BACKOFF_SECONDS * 2.0 ** min(count, 16), MAX_BACKOFF_SECONDS)
-    box.failures[job_name] = Backoff(count + 1, now + delay)
+    count, _ = box.failures.get(job_name, (0, 0.0))
+    delay = min(policy.FIRST_BACKOFF_SECONDS * 2.0 ** min(count, 16), policy.MAX_BACKOFF_SECONDS)
+    box.failures[job_name] = (count + 1, now + delay)
 
 
 def _record_training(box: BoxState, job: JobState, seconds: float) -> None:
@@ -95,13 +92,13 @@ def _record_training(box: BoxState, job: JobState, seconds: float) -> None:
     Fast boxes report first, so the declared time keeps its weight until the box's own slowdown
     is known. Each report moves the job's time by a bounded factor, whatever the box claims.
     """
-    if job.train_seconds < MIN_MEASURED_SECONDS:
-        job.train_seconds = MIN_MEASURED_SECONDS
+    if job.train_seconds < policy.MIN_MEASURED_SECONDS:
+        job.train_seconds = policy.MIN_MEASURED_SECONDS
     ratio = seconds / (job.train_seconds * box.slowdown)
     if box.is_speed_measured:
         job.measurement_count += 1
-        step = 1 / min(job.measurement_count + 2, JOB_HISTORY_LENGTH)
+        step = 1 / min(job.measurement_count + 2, policy.HISTORY_LENGTH)
         job.train_seconds *= min(max(ratio, 0.25), 4.0) ** step
         ratio = math.sqrt(ratio)
-    box.slowdown = min(max(box.slowdown * ratio, 1 / MAX_SLOWDOWN), MAX_SLOWDOWN)
+    box.slowdown = min(max(box.slowdown * ratio, 0.01), 100.0)
     box.is_speed_measured = True

@@ -1,17 +1,18 @@
 """Why a task can or cannot get leases, with the required and the available amounts."""
 
+import math
 from collections import Counter
 
 import numpy as np
 
-from lomara.protocol.api import ShareStatus
+from lomara.protocol.api import Outlook, ShareStatus
 from lomara.protocol.eligibility import find_unmet_condition, get_bundle_key, has_code, is_withdrawn
+from lomara.scheduling import policy
 from lomara.scheduling.drf import FloatArray, find_dominant_share
-from lomara.scheduling.fleet import FleetSnapshot
 from lomara.scheduling.jobs import JobState
+from lomara.scheduling.lag import count_floor_slots, get_slot_demand
 from lomara.scheduling.ledger import WINDOW_SECONDS
-from lomara.scheduling.requirements import Requirements
-from lomara.scheduling.targets import get_slot_demand
+from lomara.scheduling.requirements import FleetSnapshot, Requirements
 
 RESOURCE_NAMES = ("slots", "compute", "uplink")
 FAILURE_STREAK = 3
@@ -74,13 +75,21 @@ def _describe_missing_offer(job: Requirements, fleet: FleetSnapshot) -> str:
     ) + "".join(f"; {count} {refusal}" for refusal, count in refusals.items() if count)
 
 
-def describe_share(job: JobState, fraction: float, capacity: FloatArray, now: float) -> ShareStatus:
+def describe_share(
+    job: JobState, fraction: float, capacity: FloatArray, outlook: Outlook, now: float
+) -> ShareStatus:
     """`fraction` is the task's part of the job, and `capacity` is the online fleet's."""
     ledger = job.ledger
     slot_count = max(0.0, ledger.slot_count) * fraction
     usage = slot_count * np.array(get_slot_demand(job))
     resource, dominant_share = find_dominant_share(usage, np.maximum(capacity, 1e-9))
     received, entitled = ledger.get_window_totals(now)
+    if entitled > 1e-6 and job.lag_seconds > policy.FLOOR_LAG_SECONDS and not job.obstacles:
+        # What it has met outweighs the forecast.
+        outlook.expected_share = min(received / entitled, 1.0)
+        outlook.conflicting_tasks = [name for name, _ in job.conflicts.most_common(5)]
+        if not job.conflicts and job.lease_count < (job.job.spec.max_leases or math.inf):
+            outlook.limiting_setting = "max_staleness"
     return ShareStatus(
         running_slot_count=slot_count,
         entitled_slot_count=ledger.entitled_slot_count * fraction,
@@ -91,6 +100,8 @@ def describe_share(job: JobState, fraction: float, capacity: FloatArray, now: fl
         window_entitled_seconds=entitled * fraction,
         dominant_resource=RESOURCE_NAMES[resource],
         dominant_share=dominant_share,
+        floor_slot_count=count_floor_slots(job) * fraction,
+        outlook=outlook if job.is_pending else None,
     )
 
 
@@ -105,8 +116,8 @@ def _describe_wait(job: JobState, now: float) -> str:
             f"retries it after a growing delay; see the task's errors"
         )
     if core.demand == "none":
-        return "the next model version is being merged"
-    if job.is_at_lease_limit():
+        return "the next model version is being aggregated"
+    if job.lease_count >= (spec.max_leases or math.inf):
         return f"it holds max_leases={spec.max_leases} leases"
     if used_count >= job.supply.box_count:
         return (
@@ -120,15 +131,14 @@ def _describe_wait(job: JobState, now: float) -> str:
         )
     if job.is_deferred:
         return f"no aggregator has spool space for an update of {core.upload_bytes} bytes"
-    if len(job.leases) >= job.paced_lease_count:
+    if job.lease_count >= job.paced_lease_count:
         return (
-            f"it is paced at {len(job.leases)} leases, so that each {WINDOW_SECONDS:.0f} s window "
+            f"it is paced at {job.lease_count} leases, so that each {WINDOW_SECONDS:.0f} s window "
             f"gets its part of the round"
         )
-    if ledger.slot_count + 0.5 < job.floor_slot_count:
+    if job.projected_lag > policy.FLOOR_LAG_SECONDS:
         return (
-            f"it holds {ledger.slot_count:.0f} of the {job.floor_slot_count:.0f} slots of its "
-            f"floor, and waits for other leases to end; "
-            f"{job.reserved_slot_counts.total()} slots are reserved"
+            f"it holds {ledger.slot_count:.0f} of the {count_floor_slots(job):.0f} slots of its "
+            f"floor, and its other boxes are too slow or run leases that cannot be suspended"
         )
     return "it is above its floor, and shares the remaining capacity by dominant resource fairness"

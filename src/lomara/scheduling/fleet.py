@@ -1,217 +1,156 @@
-"""The scheduler's view of the boxes."""
+"""The scheduler's view of the boxes and of the leases on them."""
 
 import math
 from array import array
 from collections.abc import Sequence
-from dataclasses import dataclass
-from typing import TYPE_CHECKING
 
 import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
-from numpy.typing import NDArray
 
 from lomara.core.state import Box, Lease
 from lomara.protocol.box import Capacity
 from lomara.scheduling.drf import FloatArray
-
-if TYPE_CHECKING:
-    from lomara.scheduling.jobs import JobState
-
-# Every task draws a minimum fraction of its updates from slow boxes: those below this uplink, or
-# the slowest quarter of the fleet if more are.
-SLOW_UPLINK_MBPS = 8.0
-_BINS_PER_OCTAVE = 4
+from lomara.scheduling.jobs import JobState
+from lomara.scheduling.requirements import FleetSnapshot
 
 
-def get_uplink_bin(uplink_mbps: float) -> int:
-    return round(math.log2(uplink_mbps) * _BINS_PER_OCTAVE)
+class HeldLease(Struct, gc=False):
+    """A lease that is running or suspended."""
 
-
-def get_bin_uplink(uplink_bin: int) -> float:
-    return math.pow(2, uplink_bin / _BINS_PER_OCTAVE)
-
-
-class RunningLease(Struct, gc=False):
     lease: Lease
-    end_time: float  # Expected.
-    # Each job that is charged, with its slots. There are several after a split.
-    charges: "Sequence[tuple[JobState, float]]"
+    job: JobState
+    charges: Sequence[tuple[JobState, float]]  # Each job's fraction. A split makes several.
+    planned_seconds: float  # At its grant.
+    uplink_mbps: float  # 0 while it is suspended.
+    change_time: float  # When uplink_mbps was set.
+    run_seconds: float  # Before change_time.
+    # Each earlier slice, after the run_seconds at which it ended.
+    earlier_slices: tuple[tuple[float, float], ...] = ()
 
-
-class Reservation(Struct, gc=False):
-    """A box keeps slots idle for a lease of `job` that starts in `period`."""
-
-    job: "JobState"
-    period: int
-    slot_count: int
-
-
-class Exclusion(Struct, gc=False):
-    """A box's leases keep `job` from the rounds that start from a range of its versions."""
-
-    job: "JobState"
-    first_version: int
-    end_version: int
-
-
-class Backoff(Struct, gc=False):
-    """A job's leases failed on a box `count` times in a row."""
-
-    count: int
-    retry_time: float
+    def get_run_seconds(self, now: float) -> float:
+        return self.run_seconds + now - self.change_time if self.uplink_mbps else self.run_seconds
 
 
 class BoxGroup:
     """Boxes that differ only in their link rates."""
 
-    __slots__ = ("capacity", "idle", "index", "online_count")
+    __slots__ = ("box_count", "capacity", "index", "lease_count", "offered", "online_count")
 
-    def __init__(self, index: int, capacity: Capacity) -> None:
-        self.index = index
-        self.capacity = capacity
-        self.online_count = 0
-        self.idle: dict[BoxState, None] = {}  # Online, with a free slot that no job took.
+    def __init__(self, index: int, capacity: Capacity, jobs: Sequence[JobState]) -> None:
+        self.index, self.capacity = index, capacity
+        self.box_count = self.online_count = 0
+        self.set_jobs(jobs)
 
-
-class BoxState:
-    __slots__ = (
-        "box",
-        "capacity",
-        "exclusions",
-        "failures",
-        "group",
-        "index",
-        "is_online",
-        "is_speed_measured",
-        "leases",
-        "preemption_time",
-        "reservations",
-        "slow_uplink_mbps",
-        "slow_upload_count",
-        "slowdown",
-        "uplink_bin",
-        "uplink_limit",
-        "uplink_limit_expiry",
-        "wake_time",
-    )
-
-    def __init__(self, box: Box, index: int, group: BoxGroup) -> None:
-        self.box = box
-        self.index = index
-        self.group = group
-        self.capacity = box.capacity
-        self.is_online = False
-        self.uplink_bin = get_uplink_bin(box.capacity.uplink_mbps)
-        self.leases: dict[str, RunningLease] = {}
-        self.reservations: Sequence[Reservation] = ()
-        self.exclusions: Sequence[Exclusion] = ()
-        self.failures: dict[str, Backoff] = {}  # By job name.
-        self.slowdown = 1.0  # Its training time over that of the median box.
-        self.is_speed_measured = False
-        self.uplink_limit = math.inf  # The measured uplink, while it is below the declared one.
-        self.uplink_limit_expiry = 0.0
-        self.slow_upload_count = 0  # In a row.
-        self.slow_uplink_mbps = 0.0  # The last limit, also after it has expired.
-        self.preemption_time = -math.inf
-        self.wake_time = 0.0  # When a box that waits for a job is examined again.
-
-    def expire_uplink_limit(self, now: float) -> None:
-        if self.uplink_limit_expiry < now:
-            self.uplink_limit = math.inf
+    def set_jobs(self, jobs: Sequence[JobState]) -> None:
+        capacity = self.capacity
+        offered = [
+            job.compute_units <= capacity.compute_units and job.requirements.is_offered_by(capacity)
+            for job in jobs
+        ]
+        self.offered: FloatArray = np.array(offered, dtype=float)  # 1 or 0, by job index.
+        self.lease_count = min(capacity.slot_count, sum(offered))  # The most on one box.
 
 
-@dataclass(frozen=True, slots=True)
-class FleetSnapshot:
-    """Declared capacities of a set of boxes, as parallel arrays."""
-
-    change_count: int
-    groups: list[Capacity]
-    box_indices: NDArray[np.intp]
-    group_indices: NDArray[np.intp]
-    slot_counts: FloatArray
-    compute_units: FloatArray
-    uplinks: FloatArray
-    downlinks: FloatArray
-
-    def compute_slow_uplink(self) -> float:
-        """Return the uplink below which a box counts as slow."""
-        if len(self.uplinks) == 0:
-            return SLOW_UPLINK_MBPS
-        return min(SLOW_UPLINK_MBPS, float(np.quantile(self.uplinks, 0.25)) * (1 + 1e-9))
+class BoxState(Struct, eq=False):
+    box: Box
+    index: int
+    group: BoxGroup
+    capacity: Capacity
+    is_online: bool = False
+    leases: dict[str, HeldLease] = {}  # By lease ID.
+    failures: dict[
+        str, tuple[int, float]
+    ] = {}  # By job name: how many in a row, and when to retry.
+    slowdown: float = 1.0  # Its training time over that of the median box.
+    is_speed_measured: bool = False
+    uplink_limit: float = math.inf  # The measured rate of an upload that was below its slice.
+    speed_expiry_time: float = math.inf
+    slow_upload_count: int = 0  # In a row.
+    limit_expiry_time: float = math.inf
+    wake_time: float = math.inf  # When it needs a decision even if nothing happens.
+    is_revoking: bool = False  # It must confirm revocations before its next decision.
+    is_idle: bool = False  # It is in the queue's list of boxes with a free slot.
 
 
 class Fleet:
     def __init__(self) -> None:
         self.boxes: dict[str, BoxState] = {}
         self.indexed_boxes: list[BoxState] = []
-        self.groups: list[BoxGroup] = []
         self.change_count = 0  # Joins, departures and changes of capacity.
-        self._groups_by_key: dict[Capacity, BoxGroup] = {}
-        self._group_indices = array("q")
-        self._uplinks = array("d")
-        self._downlinks = array("d")
-        self._online = bytearray()
+        self.jobs: Sequence[JobState] = ()
+        self.offering_counts: FloatArray = np.zeros(0)  # The online boxes, by job index.
+        self._groups: dict[Capacity, BoxGroup] = {}
+        self._capacities: list[Capacity] = []  # By group index.
+        self._free_indices: list[int] = []  # Of groups.
+        self._rows = array("d")  # For each box: is_online, its group's index, uplink and downlink.
+
+    def set_jobs(self, jobs: Sequence[JobState]) -> None:
+        self.jobs, self.offering_counts = jobs, np.zeros(len(jobs))
+        for group in self._groups.values():
+            group.set_jobs(jobs)
+            self.offering_counts += group.online_count * group.offered
 
     def update_box(self, box: Box) -> BoxState:
         """Index a new box, or its new connection state or capacity."""
-        state = self.boxes.get(box.name)
+        capacity, state = box.capacity, self.boxes.get(box.name)
+        group = self._join_group(capacity)
         if state is None:
-            state = BoxState(box, len(self.boxes), self._get_group(box.capacity))
-            self.boxes[box.name] = state
+            state = self.boxes[box.name] = BoxState(box, len(self.boxes), group, capacity)
             self.indexed_boxes.append(state)
-            for column in (self._group_indices, self._uplinks, self._downlinks, self._online):
-                column.append(0)
-        state.group.online_count -= state.is_online
-        state.group.idle.pop(state, None)
-        capacity = state.capacity = box.capacity
-        state.group = self._get_group(capacity)
-        state.is_online = box.worker is not None
-        state.uplink_bin = get_uplink_bin(capacity.uplink_mbps)
-        state.group.online_count += state.is_online
-        self._group_indices[state.index] = state.group.index
-        self._uplinks[state.index] = capacity.uplink_mbps
-        self._downlinks[state.index] = capacity.downlink_mbps
-        self._online[state.index] = state.is_online
+        else:
+            self._leave_group(state)
+        state.group, state.capacity, state.is_online = group, capacity, box.worker is not None
+        if state.is_online:
+            group.online_count += 1
+            self.offering_counts += group.offered
+        row = (state.is_online, group.index, capacity.uplink_mbps, capacity.downlink_mbps)
+        self._rows[4 * state.index : 4 * state.index + 4] = array("d", row)
         self.change_count += 1
         return state
 
-    def drop_unused_groups(self) -> bool:
-        """Return whether the groups were numbered anew, because most had no box."""
-        if len(self.groups) <= 2 * len(self.boxes):
-            return False
-        self.groups = list(dict.fromkeys(box.group for box in self.indexed_boxes))
-        used = set(self.groups)
-        self._groups_by_key = {k: g for k, g in self._groups_by_key.items() if g in used}
-        for index, group in enumerate(self.groups):
-            group.index = index
-        self._group_indices = array("q", [box.group.index for box in self.indexed_boxes])
-        return True
+    def remove_box(self, name: str) -> BoxState:
+        """The last box takes its index."""
+        state, last = self.boxes.pop(name), self.indexed_boxes[-1]
+        self._leave_group(state)
+        self.indexed_boxes[state.index], last.index = last, state.index
+        self._rows[4 * state.index : 4 * state.index + 4] = self._rows[-4:]
+        del self.indexed_boxes[-1], self._rows[-4:]
+        return state
 
     def take_snapshot(self, *, include_offline: bool = False) -> FleetSnapshot:
-        indices = np.flatnonzero(np.array(self._online) | include_offline)
-        groups = [group.capacity for group in self.groups]
-        group_indices = np.array(self._group_indices, dtype=np.intp)[indices]
+        rows = np.array(self._rows).reshape(-1, 4)
+        _, indices, uplinks, downlinks = rows[(rows[:, 0] > 0) | include_offline].T.copy()
+        groups, group_indices = list(self._capacities), indices.astype(np.intp)
         return FleetSnapshot(
             self.change_count,
             groups,
-            indices,
             group_indices,
             np.array([group.slot_count for group in groups], dtype=float)[group_indices],
             np.array([group.compute_units for group in groups], dtype=float)[group_indices],
-            np.array(self._uplinks)[indices],
-            np.array(self._downlinks)[indices],
+            uplinks,
+            downlinks,
         )
 
-    def list_online_indices(self, groups: list[BoxGroup]) -> NDArray[np.intp]:
-        is_listed = np.zeros(len(self.groups), dtype=bool)
-        is_listed[[group.index for group in groups]] = True
-        return np.flatnonzero(is_listed[np.array(self._group_indices)] & np.array(self._online))
-
-    def _get_group(self, capacity: Capacity) -> BoxGroup:
-        key = replace(capacity, uplink_mbps=0.0, downlink_mbps=0.0)
-        group = self._groups_by_key.get(key)
+    def _join_group(self, capacity: Capacity) -> BoxGroup:
+        group = self._groups.get(key := _get_group_key(capacity))
         if group is None:
-            group = self._groups_by_key[key] = BoxGroup(len(self.groups), capacity)
-            self.groups.append(group)
+            index = self._free_indices.pop() if self._free_indices else len(self._capacities)
+            self._capacities[index : index + 1] = [capacity]
+            group = self._groups[key] = BoxGroup(index, capacity, self.jobs)
+        group.box_count += 1
         return group
+
+    def _leave_group(self, state: BoxState) -> None:
+        group = state.group
+        if state.is_online:
+            group.online_count -= 1
+            self.offering_counts -= group.offered
+        group.box_count -= 1
+        if group.box_count == 0:
+            del self._groups[_get_group_key(group.capacity)]
+            self._free_indices.append(group.index)
+
+
+def _get_group_key(capacity: Capacity) -> Capacity:
+    return replace(capacity, uplink_mbps=0.0, downlink_mbps=0.0)

@@ -49,16 +49,9 @@ class Polytope:
         return len(self.starts) - 1
 
 
-@dataclass(slots=True)
-class MaxMinSolution:
-    amounts: FloatArray  # Per consumer.
-    # Per variable: -1 if it is zero in every fair solution, +1 if it is at its upper bound.
-    pinned: FloatArray
-
-
 def solve_max_min(
     polytope: Polytope, claims: Sequence[Claim], maximums: FloatArray
-) -> Generator[float, None, MaxMinSolution]:
+) -> Generator[float, None, FloatArray]:
     """Raise all consumers at their effective weights, and freeze each one that cannot rise.
 
     Yields the estimated CPU seconds of each step, so that the caller can bound its latency.
@@ -66,8 +59,7 @@ def solve_max_min(
     solver = _create_solver(polytope)
     level_column = len(polytope.starts)
     entry_count = len(polytope.rows) + 1
-    solution = MaxMinSolution(np.zeros(polytope.consumer_count), np.zeros(level_column))
-    amounts = solution.amounts
+    amounts = np.zeros(polytope.consumer_count)
     active = maximums > 0
     while active.any():
         rates = compute_effective_weights(claims, active)
@@ -86,15 +78,12 @@ def solve_max_min(
                 break  # Numerically degenerate weights: the levels so far are feasible.
         result = solver.getSolution()
         amounts += rates * result.col_value[level_column]
-        reduced_costs = np.array(result.col_dual[:level_column])
-        decided = (solution.pinned == 0) & (np.abs(reduced_costs) > _DUAL_TOLERANCE)
-        solution.pinned[decided] = -np.sign(reduced_costs[decided])
         frozen = np.abs(result.row_dual[: polytope.consumer_count]) > _DUAL_TOLERANCE
         frozen |= amounts >= maximums * _RETAINED_FRACTION
         if not (active & frozen).any():
             break
         active &= ~frozen
-    return solution
+    return amounts
 
 
 def _run_solver(solver: highspy.Highs, entry_count: int) -> Generator[float, None, bool]:

@@ -1,138 +1,129 @@
-"""The order in which boxes are offered to the jobs.
+"""The order in which boxes are decided.
 
 Boxes of one kind often join together. In random order, every job meets all kinds.
 """
 
 import math
-from collections.abc import Iterator
-from itertools import chain
+from collections import deque
+from collections.abc import Iterator, Sequence
 
 import numpy as np
 
-from lomara.scheduling.fleet import BoxGroup, BoxState, Fleet
+from lomara.scheduling import policy
+from lomara.scheduling.fleet import BoxState, Fleet
 from lomara.scheduling.jobs import JobState
-from lomara.scheduling.placement import Placer, has_free_capacity
 
-# A job searches the idle boxes again at most this often, unless it has a new version.
-MIN_SCAN_SECONDS = 1.0
-SCAN_SECONDS_PER_BOX = 1e-3
-# Copying this many references, or filtering a tenth as many boxes, costs as much as one visit.
-_COPIES_PER_VISIT = 500
-_CHUNK_SIZE = 50
-
-
-class Scan:
-    """One job's search of the boxes that were idle when it began."""
-
-    def __init__(self, groups: list[BoxGroup], wake_time: float) -> None:
-        self._groups = groups
-        self._wake_time = wake_time
-        self._boxes: list[BoxState] = []
-        self._chunk_count = self._next_chunk = 0
-        self.candidates: list[BoxState] = []
-
-    @property
-    def is_finished(self) -> bool:
-        return not self.candidates and self._next_chunk >= self._chunk_count
-
-    @property
-    def remaining_count(self) -> int:
-        return (self._chunk_count - self._next_chunk) * _CHUNK_SIZE
-
-    def list_boxes(self) -> int:
-        self._boxes = list(chain.from_iterable(group.idle for group in self._groups))
-        self._chunk_count, self._next_chunk = math.ceil(len(self._boxes) / _CHUNK_SIZE), 0
-        return len(self._boxes)
-
-    def filter_chunk(self, job: JobState) -> None:
-        """A chunk strides through the list, so it holds boxes of every group."""
-        if self._next_chunk % 16 == 1:
-            idle_count = sum(len(group.idle) for group in self._groups)
-            if 2 * idle_count < self.remaining_count:
-                self.list_boxes()  # Other jobs have taken most of the boxes.
-        chunk = self._boxes[self._next_chunk :: self._chunk_count or 1]
-        self._next_chunk += 1
-        contributors = job.job.contributors
-        self.candidates = [
-            box
-            for box in chunk
-            if box.wake_time <= self._wake_time
-            and box in box.group.idle
-            and box.box.name not in contributors
-        ]
+# One step of a search examines this many boxes.
+_STEP_BOX_COUNT = 200
+# Short rounds make the sweep faster, up to this many boxes a second.
+_MAX_SWEEP_RATE = 15_000
 
 
 class BoxQueue:
-    """Boxes whose state changed come first, then the idle boxes that a job may use now."""
+    """First the boxes that changed, then idle ones that a job may use now, then the sweep."""
 
-    def __init__(self, fleet: Fleet) -> None:
+    def __init__(self, fleet: Fleet, now: float) -> None:
         self._fleet = fleet
-        self._changed: dict[BoxState, None] = {}
+        self.changed: dict[BoxState, None] = {}
         self._ready: list[BoxState] = []
-        self._scans: dict[JobState, Scan] = {}
+        self._idle: deque[BoxState] = deque()
+        self._sweep: list[BoxState] = []  # The rest of the present pass over all boxes.
+        self._sweep_time = now  # Up to which it has advanced.
+        self._sweep_seconds = policy.SWEEP_SECONDS
         self._generator = np.random.default_rng(0)
 
-    def add(self, box: BoxState) -> None:
-        self._changed[box] = None
+    def add_idle(self, box: BoxState) -> None:
+        if not box.is_idle:
+            box.is_idle = True
+            self._idle.append(box)
 
-    def discard(self, box: BoxState) -> None:
-        """A follower visits no box, so it would take over with every full box in its queue."""
-        self._changed.pop(box, None)
-
-    def add_idle_boxes(self) -> None:
-        """One visit offers a box to all jobs, whereas each new job would search every idle box."""
-        for group in self._fleet.groups:
-            self._changed.update(group.idle)
-            group.idle.clear()
-
-    def count_backlog(self) -> int:
-        """Return about how many boxes await a decision. The jobs' searches overlap."""
-        scan_counts = (scan.remaining_count for job, scan in self._scans.items() if job.is_open)
-        return len(self._changed) + len(self._ready) + max(scan_counts, default=0)
-
-    def iterate(self, placer: Placer, now: float) -> Iterator[BoxState | None]:
-        """Yield None for each unit of other work, so that the caller can bound its time.
+    def iterate(self, now: float) -> Iterator[BoxState | None]:
+        """Yield None for each step of a search, so that the caller can bound its time.
 
         A box leaves the queue only when the caller resumes, so the caller may stop early.
         """
         ready = self._ready
-        while ready or self._changed:
-            if not ready:
-                ready += self._changed
-                self._changed.clear()
+        while True:
+            while ready:
+                yield ready[-1]
+                ready.pop()
+            if self.changed:
+                ready += self.changed
+                self.changed.clear()
                 self._generator.shuffle(ready)
-            yield ready[-1]
-            ready.pop()
+            elif not (self._advance_sweep(now) or self._search_idle_boxes()):
+                return
+            elif not ready:
+                yield None
 
-        for job in placer.jobs:
-            if job.needs_scan and job.is_open and now >= job.next_scan_time:
-                yield from [None] * (self._start_scan(job, placer, now) // _COPIES_PER_VISIT)
-        for job in [job for job in self._scans if job.index < 0]:
-            del self._scans[job]
-        while jobs := [job for job in self._scans if job.is_open]:
-            for job in jobs:
-                # It moves to the back, so that a caller that stops early starves no scan.
-                scan = self._scans[job] = self._scans.pop(job)
-                if scan.candidates:
-                    box = scan.candidates[-1]
-                    is_useful = has_free_capacity(box) and placer.can_start(box, job, now)
-                    yield box if is_useful else None
-                    scan.candidates.pop()
-                elif scan.is_finished:
-                    del self._scans[job]
-                else:
-                    scan.filter_chunk(job)
-                    self._generator.shuffle(scan.candidates)
-                    yield None
+    def _search_idle_boxes(self) -> bool:
+        """A job examines each idle box once after it opens or publishes."""
+        jobs = [job for job in self._fleet.jobs if job.search_count and job.is_open]
+        idle, count, idle_count = self._idle, 0, len(self._idle)
+        while jobs and count < min(idle_count, _STEP_BOX_COUNT) and not self._ready:
+            box, count = idle.popleft(), count + 1
+            box.is_idle = box.is_online and box.box.free_slot_count > 0
+            if box.is_idle:
+                idle.append(box)
+                free = box.box.free_compute_units + 1e-9
+                if any(job.compute_units <= free and _is_available(box, job) for job in jobs):
+                    self._ready.append(box)
+        for job in jobs:
+            left_count = min(job.search_count, idle_count) if job.search_count > 0 else idle_count
+            job.search_count = max(0, left_count - count)
+        return bool(jobs)
 
-    def _start_scan(self, job: JobState, placer: Placer, now: float) -> int:
-        """Return the number of boxes to search."""
-        # A box that waits on purpose has a timer, and needs a visit only for a new version.
-        wake_time = math.inf if job.has_new_version else now
-        scan = Scan(placer.suitability.list_groups(job, self._fleet), wake_time)
-        box_count = scan.list_boxes()
-        job.needs_scan = job.has_new_version = False
-        job.next_scan_time = now + MIN_SCAN_SECONDS + box_count * SCAN_SECONDS_PER_BOX
-        if box_count:
-            self._scans[job] = scan
-        return box_count
+    def _advance_sweep(self, now: float) -> bool:
+        """Find the boxes that are overdue, or where a job under its target may displace a lease."""
+        boxes, sweep, seconds = self._fleet.indexed_boxes, self._sweep, self._sweep_seconds
+        self._sweep_time = max(self._sweep_time, now - seconds)
+        count = min(int((now - self._sweep_time) / seconds * len(boxes)), _STEP_BOX_COUNT)
+        if count <= 0:
+            return False
+        self._sweep_time += count * seconds / len(boxes)
+        if not sweep:
+            # The order is the same in each pass, so that no box waits for longer than one.
+            sweep += [boxes[i] for i in np.random.default_rng(0).permutation(len(boxes)).tolist()]
+            seconds = policy.SWEEP_SECONDS
+            for job in self._fleet.jobs:
+                job.search_count = job.search_count or -1  # Estimates and delays expire.
+                seconds = min(seconds, job.job.spec.round_seconds / policy.SWEEP_SECONDS)
+            self._sweep_seconds = max(seconds, len(boxes) / _MAX_SWEEP_RATE)
+        jobs = [
+            job for job in self._fleet.jobs if job.projected_lag > 0 and job.job.demand != "none"
+        ]
+        jobs.sort(key=lambda job: -job.priority)
+        self._ready += [
+            b
+            for b in sweep[-count:]
+            if b.wake_time <= now or (jobs and _may_displace(b, jobs, now))
+        ]
+        del sweep[-count:]
+        return True
+
+
+def _is_available(box: BoxState, job: JobState) -> bool:
+    name, core = box.box.name, job.job
+    return (
+        name not in core.contributors and name not in core.leases and box.group.offered[job.index]
+    )
+
+
+def _may_displace(box: BoxState, jobs: Sequence[JobState], now: float) -> bool:
+    """`jobs` are sorted by falling priority."""
+    least = math.inf
+    for held in box.leases.values():
+        if held.uplink_mbps and held.job.priority < least:
+            least = held.job.priority
+    factor = policy.RUNNING_FACTOR / (box.box.free_slot_count + 1)
+    for job in jobs:
+        if job.priority <= least * (1 if now >= job.starvation_time else factor):
+            if job.projected_lag <= policy.FLOOR_LAG_SECONDS or job.priority <= least:
+                return False
+        elif job.is_open and _is_available(box, job):
+            seconds = job.train_seconds * box.slowdown * job.job.spec.min_work_fraction
+            if now + seconds < job.finish_time or job.is_round_late(now):
+                return True
+        elif (own := box.leases.get(job.job.leases.get(box.box.name, ""))) and not own.uplink_mbps:
+            return True
+    return False

@@ -10,9 +10,21 @@ from lomara.protocol.eligibility import is_job_offered
 from lomara.protocol.tasks import TaskSpec
 from lomara.protocol.values import BYTES_PER_MEGABIT
 from lomara.scheduling.drf import FloatArray
-from lomara.scheduling.fleet import FleetSnapshot
 
 MEGABITS_PER_BYTE = 1 / BYTES_PER_MEGABIT
+
+
+@dataclass(frozen=True, slots=True)
+class FleetSnapshot:
+    """Declared capacities of a set of boxes, as parallel arrays."""
+
+    change_count: int
+    groups: list[Capacity]
+    group_indices: NDArray[np.intp]
+    slot_counts: FloatArray
+    compute_units: FloatArray
+    uplinks: FloatArray
+    downlinks: FloatArray
 
 
 @dataclass(frozen=True, slots=True, eq=False)

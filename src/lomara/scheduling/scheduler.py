@@ -1,182 +1,171 @@
-"""The scheduler: it observes the state on every replica, and decides leases on the leader."""
+"""The scheduler: it follows the state on every replica, and decides leases on the leader."""
 
+import math
+from collections import Counter
 from collections.abc import Callable, Iterator
 
 import msgspec
 import numpy as np
 
-from lomara.core.commands import GrantLease, PreemptLease
-from lomara.core.demand import get_latest_version
-from lomara.core.observer import StateObserver, StopReason
-from lomara.core.state import Box, ClusterState, Job, Lease
-from lomara.protocol.api import ShareStatus
-from lomara.protocol.box import Release
+from lomara.core.state import ClusterState, Job
+from lomara.protocol.api import Outlook, ShareStatus
 from lomara.protocol.tasks import TaskSpec
-from lomara.protocol.values import parse_lease_id
-from lomara.scheduling.drf import compute_effective_weights
-from lomara.scheduling.estimates import (
-    estimate_lease_seconds,
-    record_expiry,
-    record_failure,
-    record_grant,
-    record_upload,
-)
+from lomara.scheduling import lag, policy
+from lomara.scheduling.census import Census
+from lomara.scheduling.dispatch import Decision, Dispatcher
+from lomara.scheduling.drf import Claim
 from lomara.scheduling.explanations import describe_share, find_obstacles
-from lomara.scheduling.fleet import BoxState, Fleet, RunningLease
+from lomara.scheduling.forecast import Demand, create_outlook
 from lomara.scheduling.jobs import JobState
-from lomara.scheduling.ledger import SAMPLE_SECONDS, SavedLedger
-from lomara.scheduling.placement import Placer, has_free_capacity
-from lomara.scheduling.planner import Planner, list_claims
-from lomara.scheduling.preemption import Preemptor
-from lomara.scheduling.queue import BoxQueue
+from lomara.scheduling.ledger import SAMPLE_SECONDS, WINDOW_SECONDS, SavedLedger
+from lomara.scheduling.observer import SchedulingObserver
+from lomara.scheduling.planner import estimate_entitlements, list_claims
+from lomara.scheduling.preferences import Preferences
 from lomara.scheduling.requirements import Requirements
-from lomara.scheduling.reservations import BoxTimers, set_exclusions, set_reservations
 
 FORMAT_VERSION = 1
-# The targets are refreshed after this time, and after this many grants or grants per box.
-REFRESH_SECONDS = 2.0
-MIN_REFRESH_GRANT_COUNT = 10
-REFRESH_GRANTS_PER_BOX = 0.05
-PREEMPTION_INTERVAL_SECONDS = 0.25
-# With this fraction of the boxes awaiting a decision, no job starves: only the leader is behind.
-FILLING_BACKLOG_FRACTION = 0.1
-# One plan() examines at most this many boxes without a grant.
-MAX_IDLE_VISIT_COUNT = 500
-# The fraction of a job's grants that go to slow boxes, relative to their part of its boxes.
-SLOW_BOX_PARTICIPATION = 0.68
+# Lags are updated this often, and DRF and the preferences every SAMPLE_SECONDS.
+REFRESH_SECONDS = 1.0
+# One plan() examines at most this many boxes, or steps of a search, without a decision.
+MAX_IDLE_VISIT_COUNT = 100
+# Real seconds for which an idle fleet waits for a merged model.
+MAX_COMPOSITION_WAIT_SECONDS = 5.0
 
 
 class SavedJob(msgspec.Struct, array_like=True):
     ledger: SavedLedger
     train_seconds: float
     slow_box_credit: float
-    difficulty_correction: float = 0.0
 
 
 class SavedScheduler(msgspec.Struct):
     format_version: int
     jobs: dict[str, SavedJob]
     last_refresh_time: float
+    lags: dict[str, tuple[float, float]] = {}  # Each job's lag_seconds and started_seconds.
+    slowdowns: list[float] = []  # In the order of the state's boxes. 0: not measured.
 
 
-class Scheduler(StateObserver):
+class Scheduler(SchedulingObserver):
     def __init__(
         self, state: ClusterState, saved: bytes | None, report_error: Callable[[Exception], None]
     ) -> None:
-        self._report_error = report_error
-        self._state = state
-        self._fleet = Fleet()
-        self._jobs: dict[str, JobState] = {}
-        self._timers = BoxTimers()
-        self._placer = Placer([], self._timers)
-        self._planner = Planner(state, self._fleet, self._placer, report_error)
-        self._queue = BoxQueue(self._fleet)
-        self._removed_job: JobState | None = None  # The last one, which a split may replace.
-        self._are_jobs_changed = True
+        """`report_error` is called with each exception that the scheduler survives."""
+        super().__init__(state, report_error)
         self._deferred_jobs: list[JobState] = []
-        self._next_sample_time = self._next_preemption_time = state.time
-        self._grant_count = 0  # Since the last refresh.
-        self._has_new_round = False  # Of a synchronous job, since the last refresh.
-        self._preemptor = Preemptor(self._fleet)
+        self._refresh_time = self._next_sample_time = state.time
+        self._refreshed_change_count = 0
+        self._exposure_seconds = 0.0  # Recent slot-seconds, in which _vanished_slot_count vanished.
         self.has_pending_work = False  # plan() stopped at a bound on its time: call it again.
-
         for job in state.jobs.values():
             self.on_job_changed(job)
         for box in state.boxes.values():
             self.on_box_changed(box)
-        leases = (lease for box in state.boxes.values() for lease in box.leases.values())
-        for lease in sorted(leases, key=lambda lease: lease.start_time):
-            if lease.running:
-                self.on_lease_started(lease)
+            for lease in box.leases.values():
+                if lease.running:
+                    self.on_lease_started(lease)
         if saved is not None:
-            self._load(saved)
+            self._load(msgspec.msgpack.decode(saved, type=SavedScheduler))
 
     def save(self) -> bytes:
-        now = self._state.time
-        jobs = {
-            name: SavedJob(
-                job.ledger.save(now),
-                float(job.train_seconds),
-                job.slow_box_credit,
-                float(job.difficulty_correction),
+        saved = SavedScheduler(FORMAT_VERSION, {}, now := self._state.time)
+        for name, job in self._jobs.items():
+            saved.jobs[name] = SavedJob(
+                job.ledger.save(now), job.train_seconds, job.slow_box_credit
             )
-            for name, job in self._jobs.items()
-        }
-        return msgspec.msgpack.encode(
-            SavedScheduler(FORMAT_VERSION, jobs, self._planner.last_refresh_time)
-        )
+            saved.lags[name] = (job.lag_seconds, job.started_seconds)
+        saved.slowdowns = [
+            box.slowdown * box.is_speed_measured for box in self._fleet.boxes.values()
+        ]
+        return msgspec.msgpack.encode(saved)
 
-    def _load(self, data: bytes) -> None:
-        saved = msgspec.msgpack.decode(data, type=SavedScheduler)
+    def _load(self, saved: SavedScheduler) -> None:
         if saved.format_version != FORMAT_VERSION:
             return  # Only the recent shares are lost, and they accumulate again.
-        self._planner.last_refresh_time = saved.last_refresh_time
+        for box, slowdown in zip(self._fleet.boxes.values(), saved.slowdowns, strict=False):
+            box.slowdown, box.is_speed_measured = slowdown or 1.0, slowdown > 0
         for name, saved_job in saved.jobs.items():
             job = self._jobs[name]
             job.ledger.load(saved_job.ledger)
-            job.pending_since = saved_job.ledger.samples[0][0]
-            job.train_seconds = saved_job.train_seconds
-            job.slow_box_credit = saved_job.slow_box_credit
-            job.difficulty_correction = saved_job.difficulty_correction
+            job.totals = job.ledger.get_totals(self._state.time)
+            job.train_seconds, job.slow_box_credit = (
+                saved_job.train_seconds,
+                saved_job.slow_box_credit,
+            )
+            job.lag_seconds, job.started_seconds = saved.lags.get(name, (0.0, job.started_seconds))
 
-    def plan(self) -> Iterator[GrantLease | PreemptLease]:
+    def plan(self) -> Iterator[Decision]:
         """Yield the decisions that are due. The caller applies each one before it resumes."""
-        now, queue = self._state.time, self._queue
-        self._count_backlog()
-        self._prepare(now)
-        planner = self._planner
+        now, planner, queue = self._state.time, self._planner, self._queue
+        self.follow()
         self.has_pending_work = planner.has_pending_step
-        if not planner.has_targets or planner.is_awaiting_composition():
+        if not planner.has_entitlements or self._is_awaiting_composition():
             return
         self.has_pending_work = True
-        placer = self._placer
-        idle_visit_count = 0
-        refresh_grant_count = max(
-            MIN_REFRESH_GRANT_COUNT, REFRESH_GRANTS_PER_BOX * len(self._fleet.boxes)
-        )
-        for box in queue.iterate(placer, now):
-            idle_visit_count += 1
-            if idle_visit_count > MAX_IDLE_VISIT_COUNT:
+        decide, idle_visit_count = self._dispatcher.decide, 0
+        for box in queue.iterate(now):
+            decisions = decide(box, now) if box and box.is_online else ()
+            yield from decisions
+            if box and box.box.free_slot_count:
+                queue.add_idle(box)
+                if decisions and box.wake_time < math.inf:  # A suspension left a slot free.
+                    box.wake_time = now
+            if not decisions and (idle_visit_count := idle_visit_count + 1) > MAX_IDLE_VISIT_COUNT:
                 return
-            if box is None:
-                continue
-            while (is_idle := has_free_capacity(box)) and (grant := placer.choose_lease(box, now)):
-                sequence = box.box.next_sequence
-                yield grant
-                if box.box.next_sequence == sequence:
-                    self.defer_job(self._state.jobs[grant.job])
-                self._grant_count += 1
-                idle_visit_count -= 1
-            if is_idle:
-                box.group.idle[box] = None
-            else:
-                box.group.idle.pop(box, None)
-            if self._grant_count >= refresh_grant_count:
-                self._count_backlog()
-                self._refresh()
-        if now >= self._next_preemption_time and not planner.is_solving:
-            self._next_preemption_time = now + PREEMPTION_INTERVAL_SECONDS
-            yield from self._preemptor.plan(placer, now)
         self.has_pending_work = planner.has_pending_step
 
     def follow(self) -> None:
-        """Keep the entitlements and prices current on a follower, for when it takes over."""
-        self._planner.is_filling = False
-        self._prepare(self._state.time)
+        """Keep the plan and the lags current. A follower does so too, for when it takes over."""
+        now, planner, fleet = self._state.time, self._planner, self._fleet
+        if self._are_jobs_changed:
+            self._are_jobs_changed = False
+            for job in self._jobs.values():
+                job.index = -1
+            jobs = [
+                job for job in self._jobs.values() if job.is_pending or job.job.demand != "none"
+            ]
+            self._dispatcher = Dispatcher(jobs)
+            fleet.set_jobs(jobs)
+            planner.restart()
+        while self._deferred_jobs:
+            job = self._deferred_jobs.pop()
+            job.is_deferred = False
+            self._dispatcher.update_job(job, now)
+        is_due = now >= self._refresh_time + REFRESH_SECONDS
+        # While a fleet connects, the entitlements of a moment ago are misleading.
+        is_due |= 4 * (fleet.change_count - self._refreshed_change_count) > len(fleet.boxes)
+        if is_due and planner.has_entitlements:
+            planner.check_drift()
+        planner.advance_solver()
+        if planner.has_entitlements and (is_due or planner.has_news):
+            self._refresh(now)
 
     def defer_job(self, job: Job) -> None:
-        """Grant the job nothing more in this pass."""
+        """The leader refused a grant of the job. Grant it nothing more in this pass."""
         state = self._jobs[job.name]
         if not state.is_deferred:
             state.is_deferred = True
             self._deferred_jobs.append(state)
-            self._placer.update_job(state, self._state.time)
+            self._dispatcher.update_job(state, self._state.time)
+
+    def set_lease_limits(self, limits: dict[str, int]) -> None:
+        """Replace the most leases of each job that the servers can take."""
+        for name, job in self._jobs.items():
+            if (limit := limits.get(name, math.inf)) != job.server_lease_count:
+                job.server_lease_count = limit
+                self._dispatcher.update_job(job, self._state.time)
+
+    def get_entitled_slot_count(self, job_name: str) -> float:
+        return self._jobs[job_name].ledger.entitled_slot_count
 
     def explain(self, task_name: str) -> ShareStatus:
-        state = self._state
-        job = self._jobs[state.tasks[task_name].job]
+        task, capacity = self._state.tasks[task_name], self._planner.capacity
+        job = self._jobs[task.job]
         fraction = self._divide_among_tasks(job.job.tasks)[task_name]
-        return describe_share(job, fraction, self._planner.capacity, state.time)
+        demand = (task.spec, job.supply, job.ledger.entitled_slot_count * fraction)
+        others = self._list_demands(task.job) if job.is_synchronous else []
+        outlook = create_outlook(demand, others, float(capacity[0]))
+        return describe_share(job, fraction, capacity, outlook, self._state.time)
 
     def check_feasibility(
         self, spec: TaskSpec, download_bytes: int, upload_bytes: int
@@ -187,203 +176,85 @@ class Scheduler(StateObserver):
         )
         return find_obstacles(requirements, self._fleet.take_snapshot(include_offline=True))
 
-    def _prepare(self, now: float) -> None:
-        if self._fleet.drop_unused_groups():
-            self._planner = Planner(self._state, self._fleet, self._placer, self._report_error)
-            self._are_jobs_changed = True
-        planner = self._planner
-        if self._are_jobs_changed:
-            self._are_jobs_changed = False
-            for job in self._jobs.values():
-                job.index = -1
-            jobs = [
-                job for job in self._jobs.values() if job.is_pending or job.job.demand != "none"
+    def forecast(self, spec: TaskSpec, download_bytes: int, upload_bytes: int) -> Outlook:
+        """Return what a task can expect of the online fleet once it is submitted."""
+        requirements = Requirements(
+            spec, (spec.tenant,), (spec.name,), download_bytes, upload_bytes
+        )
+        census, others = Census(self._fleet.take_snapshot()), self._list_demands(spec.name)
+        census.add_job(requirements)
+        demands = [*others, (spec, census.supplies[requirements], 0.0)]
+        weights, slot_count = self._state.tenant_weights, float(census.fleet.slot_counts.sum())
+        claims = [
+            Claim(i, s.tenant, weights.get(s.tenant, 1.0), s.weight)
+            for i, (s, _, _) in enumerate(demands)
+        ]
+        # A job that is not planned yet is taken to be able to use any slot.
+        maximums = np.array(
+            [
+                item.slot_count if item.lease_seconds or s is spec else slot_count
+                for s, item, _ in demands
             ]
-            self._placer = Placer(jobs, self._timers, self._placer.lookahead_budget)
-            planner.restart(self._placer)
-            self._queue.add_idle_boxes()
-        while self._deferred_jobs:
-            job = self._deferred_jobs.pop()
-            job.is_deferred = False
-            self._placer.update_job(job, now)
-        if now >= self._next_sample_time:
+        )
+        counts = estimate_entitlements(slot_count, claims, maximums).tolist()
+        demands = [(item[0], item[1], count) for item, count in zip(demands, counts, strict=True)]
+        return create_outlook(demands[-1], demands[:-1], slot_count)
+
+    def _list_demands(self, excluded_name: str) -> list[Demand]:
+        jobs = (job for name, job in self._jobs.items() if job.is_pending and name != excluded_name)
+        return [(job.job.spec, job.supply, job.ledger.entitled_slot_count) for job in jobs]
+
+    def _is_awaiting_composition(self) -> bool:
+        """Return whether a new merged job would find the fleet given away if granting began now."""
+        state, jobs = self._state, self._fleet.jobs
+        start_time = state.time - MAX_COMPOSITION_WAIT_SECONDS * state.time_scale
+        return any(
+            job.job.model_id is None and job.pending_since > start_time for job in jobs
+        ) and not any(job.lease_count for job in jobs)
+
+    def _refresh(self, now: float) -> None:
+        """Scale the entitlements to the online fleet, and update every job's target and lag."""
+        planner, jobs = self._planner, self._fleet.jobs
+        elapsed, self._refresh_time = now - self._refresh_time, now
+        self._refreshed_change_count = self._fleet.change_count
+        for job, scale in zip(jobs, planner.get_scales().tolist(), strict=True):
+            slot_count = sum(planner.slot_counts[name] for name in job.job.tasks)
+            job.ledger.set_entitlement(slot_count * (1 if job.job.spec.max_leases else scale), now)
+            self._exposure_seconds += elapsed * job.ledger.slot_count
+        is_sample_due = now >= self._next_sample_time
+        if is_sample_due:
+            self._next_sample_time = now + SAMPLE_SECONDS
             self._record_samples(now)
-        if planner.has_targets and (
-            now >= planner.last_refresh_time + REFRESH_SECONDS * planner.refresh_factor
-            or planner.is_fleet_growing()
-            or self._has_new_round
-        ):
-            self._refresh()
-        planner.advance_solver()
-        for box in self._timers.take_due_boxes(now):
-            self._queue.add(box)
-
-    def _count_backlog(self) -> None:
-        limit = FILLING_BACKLOG_FRACTION * len(self._fleet.boxes)
-        self._planner.is_filling = self._queue.count_backlog() > limit
-
-    def _refresh(self) -> None:
-        self._grant_count, self._has_new_round = 0, False
-        self._planner.refresh()
+        is_plan_due = (is_sample_due or planner.has_news) and jobs and planner.capacity.all()
+        if is_plan_due:
+            lag.apply_drf(
+                jobs, list_claims(self._state, [j.job.tasks for j in jobs]), planner.capacity
+            )
+        for job in jobs:
+            job.update_times(now)
+            lag.update_lag(job, elapsed, now)
+            lag.update_pacing(job, now)
+            # A late round takes any box, since the large ones may be fewer than min_updates.
+            limit = job.job.spec.max_leases
+            is_limited = (
+                not job.is_round_late(now) or now < job.open_time + job.job.spec.round_seconds
+            )
+            job.least_slot_count = (
+                int(job.ledger.entitled_slot_count / limit + 0.25) if limit and is_limited else 1
+            )
+            self._dispatcher.update_job(job, now)
+        if is_plan_due:
+            self._dispatcher.preferences = Preferences(jobs, planner.census.slow_uplink_mbps)
+        planner.has_news = False
 
     def _record_samples(self, now: float) -> None:
-        self._next_sample_time = now + SAMPLE_SECONDS
+        hazard = self._vanished_slot_count / (self._exposure_seconds + WINDOW_SECONDS)
+        self._vanished_slot_count *= 1 - SAMPLE_SECONDS / WINDOW_SECONDS
+        self._exposure_seconds *= 1 - SAMPLE_SECONDS / WINDOW_SECONDS
         for job in self._jobs.values():
+            # A lease that vanishes has run for half its time, and is more likely a long one.
+            seconds = job.squared_seconds / (job.lease_seconds + 1e-9) * job.duration_factor
+            job.loss_fraction = min(hazard * seconds / 2, policy.MAX_LOSS_FRACTION)
+            job.conflicts = Counter({name: n // 2 for name, n in job.conflicts.items() if n > 1})
             if job.is_pending:
                 job.ledger.record_sample(now)
-
-    def _divide_among_tasks(self, task_names: tuple[str, ...]) -> dict[str, float]:
-        """Return each task's part of a merged lease: its effective weight over their sum."""
-        if len(task_names) == 1:
-            return {task_names[0]: 1.0}
-        tasks = self._state.tasks
-        names = [
-            name for name, task in tasks.items() if task.status == "running" or name in task_names
-        ]
-        claims = list_claims(self._state, [(name,) for name in names])
-        weights = compute_effective_weights(claims, np.ones(len(names), dtype=bool)).tolist()
-        parts = {
-            name: weight for name, weight in zip(names, weights, strict=True) if name in task_names
-        }
-        total = sum(parts.values())
-        return {name: weight / total for name, weight in parts.items()}
-
-    def _find_charges(self, lease: Lease) -> list[tuple[JobState, float]]:
-        """Divide a lease of a job that has been split among the jobs of its tasks."""
-        slot_counts: dict[JobState, float] = {}
-        for name, fraction in self._divide_among_tasks(lease.tasks).items():
-            task = self._state.tasks.get(name)
-            if job := task and self._jobs.get(task.job):
-                slot_counts[job] = slot_counts.get(job, 0.0) + fraction * lease.slot_count
-        return list(slot_counts.items())
-
-    def on_box_changed(self, box: Box) -> None:
-        state = self._fleet.boxes.get(box.name)
-        if (
-            state is None
-            or state.capacity is not box.capacity
-            or state.is_online != (box.worker is not None)
-        ):
-            state = self._fleet.update_box(box)
-            set_reservations(state, ())
-            set_exclusions(state, ())
-        if box.free_slot_count > 0:
-            self._queue.add(state)
-
-    def on_lease_started(self, lease: Lease) -> None:
-        now = self._state.time
-        if now >= self._next_sample_time:
-            self._record_samples(now)
-        box = self._fleet.boxes[lease.box]
-        job = self._jobs.get(lease.job)
-        charges = job.get_charges(lease.slot_count) if job else self._find_charges(lease)
-        seconds = lease.deadline - lease.start_time
-        if job is not None and lease.train:
-            seconds = estimate_lease_seconds(box, job, lease.uplink_mbps, lease.work_fraction)
-            record_grant(job, lease, seconds)
-            credit = job.slow_box_credit + SLOW_BOX_PARTICIPATION * job.supply.slow_fraction
-            is_slow = box.capacity.uplink_mbps < self._placer.suitability.slow_uplink_mbps
-            job.slow_box_credit = max(credit - is_slow, -1.0)
-        running = box.leases[lease.id] = RunningLease(lease, lease.start_time + seconds, charges)
-        if box.box.free_slot_count == 0:
-            self._queue.discard(box)
-        for job, slot_count in charges:
-            job.leases[lease.id] = running
-            job.ledger.add_slots(slot_count, now)
-            self._placer.update_job(job, now)
-
-    def on_lease_stopped(
-        self, lease: Lease, reason: StopReason, time: float, release: Release | None
-    ) -> None:
-        box = self._fleet.boxes[lease.box]
-        if reason in ("failed", "refused", "expired"):
-            self._record_failure(box, lease)
-        running = box.leases.pop(lease.id)
-        for job, slot_count in running.charges:
-            del job.leases[lease.id]
-            job.ledger.add_slots(-slot_count, time)
-            if reason == "uploaded" and release is not None:
-                record_upload(box, job, lease, release, time)
-            elif reason == "expired" and release is not None:
-                record_expiry(box, job, lease, release, time)
-            elif reason == "revoked":
-                job.ledger.erase(slot_count, lease.start_time, time)
-            elif reason == "vanished":
-                self._planner.vanished_slot_count += slot_count
-            self._placer.update_job(job, self._state.time)
-
-    def on_lease_decided(self, lease: Lease) -> None:
-        box = self._fleet.boxes[lease.box]
-        if lease.decision == "acknowledged":
-            if box.failures:
-                box.failures.pop(lease.job, None)
-            if job := self._jobs.get(lease.job):
-                job.failure_count = 0
-        elif box.box.rejections.get(parse_lease_id(lease.id)[1]) not in ("lease_ended", "stale"):
-            self._record_failure(box, lease)
-
-    def _record_failure(self, box: BoxState, lease: Lease) -> None:
-        record_failure(box, lease.job, self._state.time)
-        if job := self._jobs.get(lease.job):
-            job.failure_count += 1
-
-    def on_job_changed(self, job: Job) -> None:
-        now, tasks = self._state.time, self._state.tasks
-        state = self._jobs.get(job.name)
-        if state is None:
-            state = self._jobs[job.name] = JobState(job, now)
-            self._inherit_leases(state)
-            self._inherit_history(state)
-        is_pending = all(tasks[name].status == "running" for name in job.tasks)
-        if is_pending != state.is_pending:
-            state.is_pending, state.pending_since = is_pending, now
-            if is_pending:
-                state.ledger.clear(now)
-            else:
-                state.ledger.close(now)
-            self._are_jobs_changed = True
-        if (is_pending or job.demand != "none") != (state.index >= 0):
-            self._are_jobs_changed = True
-        state.update_times(now)
-        state.version = get_latest_version(self._state, job)
-        self._has_new_round |= state.quota is not None
-        state.needs_scan, state.has_new_version, state.next_scan_time = True, True, now
-        self._placer.update_job(state, now)
-
-    def on_job_removed(self, job: Job) -> None:
-        if removed := self._jobs.pop(job.name, None):
-            removed.index = -1
-            self._removed_job = removed
-        self._are_jobs_changed = True
-
-    def on_weights_changed(self) -> None:
-        self._are_jobs_changed = True
-
-    def _inherit_history(self, job: JobState) -> None:
-        """A task's windows span a split, so a job that it created continues its parent's."""
-        parent, tasks = self._removed_job, job.job.tasks
-        if (
-            parent is not None
-            and parent.is_pending
-            and set(tasks) <= set(parent.job.tasks)
-            and all(name in self._state.tasks for name in parent.job.tasks)
-        ):
-            parts = self._divide_among_tasks(parent.job.tasks)
-            job.ledger.inherit(parent.ledger, sum(parts[name] for name in tasks), self._state.time)
-            job.is_pending, job.pending_since = True, parent.pending_since
-            job.train_seconds = parent.train_seconds
-
-    def _inherit_leases(self, job: JobState) -> None:
-        """Charge a job that a split created for its part of its parent's running leases."""
-        fractions: dict[tuple[str, ...], float] = {}
-        for box_name, lease_id in job.job.leases.items():
-            box = self._fleet.boxes.get(box_name)
-            if running := box and box.leases.get(lease_id):
-                tasks = running.lease.tasks
-                if tasks not in fractions:
-                    parts = self._divide_among_tasks(tasks)
-                    fractions[tasks] = sum(parts[name] for name in job.job.tasks)
-                slot_count = fractions[tasks] * running.lease.slot_count
-                running.charges = [*running.charges, (job, slot_count)]
-                job.leases[lease_id] = running
-                job.ledger.add_slots(slot_count, self._state.time)

@@ -1,0 +1,138 @@
+"""What a box does when a valuable lease does not fit: suspend, revoke, wait, or nothing."""
+
+from itertools import chain
+from operator import attrgetter
+
+from lomara.scheduling import policy
+from lomara.scheduling.fleet import BoxState
+from lomara.scheduling.ledger import WINDOW_SECONDS
+from lomara.scheduling.packing import Packing, can_wait
+from lomara.scheduling.work import Work
+
+get_value = attrgetter("value")
+
+
+def get_lease_lag(work: Work) -> float:
+    """Return how much a job's projected lag rises if this lease does not run."""
+    if work.held is None or not work.held.uplink_mbps:
+        return 0.0
+    seconds = max(policy.HORIZON_SECONDS, work.held.planned_seconds / 2)
+    return work.slot_count * seconds / work.job.unit_slot_count
+
+
+def is_above_floor(work: Work) -> bool:
+    """Return whether the work's job is above its floor even without it."""
+    job, is_running = work.job, work.held is not None and work.held.uplink_mbps > 0
+    lag = is_running * work.slot_count * policy.HORIZON_SECONDS / job.unit_slot_count
+    return not job.is_pending or job.projected_lag + lag <= policy.FLOOR_LAG_SECONDS
+
+
+class Displacement:
+    """`default` keeps the running leases, and `empty` is the box's capacity."""
+
+    def __init__(
+        self, box: BoxState, empty: Packing, default: Packing, held: list[Work], now: float
+    ) -> None:
+        self._box, self._empty, self._default, self._held, self._now = (
+            box,
+            empty,
+            default,
+            held,
+            now,
+        )
+
+    def choose(self, challengers: list[Work], offers: list[Work]) -> tuple[Packing, list[Work]]:
+        """Return the leases to run, and those that must be revoked first."""
+        empty, default, held, now = self._empty, self._default, self._held, self._now
+        by_slack = sorted(held, key=lambda w: w.deadline - w.estimate_seconds(empty.uplink_mbps))
+        orders = (sorted(held + offers, key=get_value, reverse=True), by_slack + offers)
+        challengers.sort(key=get_value, reverse=True)
+        options: dict[frozenset[Work], tuple[Work, Packing]] = {}
+        for challenger in challengers[: policy.MAX_CHALLENGER_COUNT]:
+            for order in orders if default.slot_count or challenger.job.projected_lag > 0 else ():
+                packing = empty.fill(chain((challenger,), order))
+                if challenger in packing.works and (
+                    packing.value > default.value
+                    or (
+                        now >= challenger.job.starvation_time
+                        and all(w in packing.works or is_above_floor(w) for w in default.works)
+                    )
+                ):
+                    options.setdefault(frozenset(packing.works), (challenger, packing))
+        ranked = sorted(options.values(), key=lambda option: -option[1].value)
+        if not self._can_run(default, policy.ESTIMATE_TOLERANCE):  # A suspended lease is late.
+            ranked.append((by_slack[0], empty.fill(by_slack + offers)))
+        for challenger, packing in ranked:
+            is_urgent = challenger.held or challenger.job.projected_lag > policy.FLOOR_LAG_SECONDS
+            if self._can_run(
+                packing, policy.ESTIMATE_TOLERANCE if is_urgent else policy.SAFE_MARGIN
+            ):
+                return packing, []
+        for challenger, packing in ranked:
+            is_starving = challenger.held is None and now >= challenger.job.starvation_time
+            if is_starving and (revoked := self._select_revocations(challenger, packing)):
+                return packing, revoked
+        if now >= challengers[0].job.starvation_time:
+            challengers[0].job.conflicts.update(
+                task for w in default.works for task in w.job.job.tasks
+            )
+        return self._backfill(next((work for work in challengers if work.held), challengers[0])), []
+
+    def _can_run(self, packing: Packing, margin: float, revoked: tuple[Work, ...] = ()) -> bool:
+        waiting = [work for work in self._held if work not in packing.works and work not in revoked]
+        return not waiting or can_wait(
+            self._box, self._empty, packing.works, waiting, margin, self._now
+        )
+
+    def _select_revocations(self, challenger: Work, packing: Packing) -> list[Work]:
+        """Return the youngest leases without which the others can wait, if they are worth less."""
+        now, uplink_mbps = self._now, self._empty.uplink_mbps
+        victims = [
+            (w.held.get_run_seconds(now), w)
+            for w in self._held
+            if w.held and w not in packing.works
+        ]
+        revoked, cost = [], 0.0
+        for lost_seconds, work in sorted(victims, key=lambda victim: victim[0]):
+            ledger, lost = work.job.ledger, lost_seconds * work.slot_count
+            if not is_above_floor(work):
+                return []
+            received, owed = ledger.get_window_totals(now)
+            allowance = (1 - policy.TARGET_SHARE) * max(
+                owed, WINDOW_SECONDS * ledger.entitled_slot_count
+            )
+            if owed - received + lost > allowance:
+                return []
+            gained_seconds = min(item.estimate_seconds(uplink_mbps) for item in (challenger, work))
+            cost += work.value * work.slot_count * (1 + lost_seconds / (gained_seconds + 1e-9))
+            revoked.append(work)
+            if self._can_run(packing, policy.ESTIMATE_TOLERANCE, tuple(revoked)):
+                break
+        return revoked if cost < challenger.value * challenger.slot_count else []
+
+    def _backfill(self, challenger: Work) -> Packing:
+        """Leave out the new leases that would keep `challenger` waiting when the others end."""
+        empty, default, uplink_mbps = self._empty, self._default, self._empty.uplink_mbps / 2
+        ends = [work.estimate_seconds(uplink_mbps) for work in default.works if work.held]
+        if not 0 < len(ends) < len(default.works):
+            return default
+        seconds, works = challenger.estimate_seconds(uplink_mbps), []
+        value = challenger.value * challenger.slot_count * seconds / (seconds + max(ends) + 1e-9)
+        for work in default.works:
+            own_seconds = work.estimate_seconds(uplink_mbps)
+            is_harmless = (
+                work.held
+                or own_seconds <= max(ends)
+                or len(empty.fill((challenger, work)).works) == 2
+            )
+            can_yield = work.deadline - self._now > own_seconds * policy.SAFE_MARGIN + seconds
+            if is_harmless or (
+                challenger.held is None
+                and (
+                    challenger.job.projected_lag <= 0
+                    or work.value * work.slot_count * policy.RUNNING_FACTOR / 2 > value
+                    or (can_yield and self._box.capacity.max_suspended_leases)
+                )
+            ):
+                works.append(work)
+        return empty.fill(works)

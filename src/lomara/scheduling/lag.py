@@ -1,0 +1,156 @@
+"""Each job's target, its lag behind that target, and the priority that follows from them."""
+
+import math
+from collections import defaultdict
+from collections.abc import Sequence
+
+import numpy as np
+
+from lomara.scheduling import policy
+from lomara.scheduling.drf import Claim, FloatArray, compute_drf_allocation
+from lomara.scheduling.jobs import JobState
+from lomara.scheduling.ledger import WINDOW_SECONDS
+
+
+def get_slot_demand(job: JobState) -> tuple[float, float, float]:
+    """Return the slots, compute and uplink that the job holds for each of its slots."""
+    uplink_mbps = max(job.uplink_mbps, 0.0) / max(job.ledger.slot_count, 1.0)
+    return 1.0, job.compute_units / job.supply.slots_per_lease, uplink_mbps
+
+
+def apply_drf(jobs: Sequence[JobState], claims: Sequence[Claim], capacity: FloatArray) -> None:
+    """Divide what the jobs' least targets leave of `capacity`, and weigh their uplink slices."""
+    demands = np.array([get_slot_demand(job) for job in jobs])
+    entitled = np.array([job.ledger.entitled_slot_count for job in jobs])
+    # A job that cannot publish uses each box only once, and leaves its part to the others.
+    can_publish = np.array([job.is_pending and not job.obstacles for job in jobs])
+    minimums = entitled * can_publish * [_get_least_share(job, job.loss_fraction) for job in jobs]
+    maximums = np.array([_count_usable_slots(job) for job in jobs]) * can_publish
+    allocations = compute_drf_allocation(capacity, demands, claims, minimums, maximums)
+    # A tenant's slots follow its weight, so `ratio` follows its dominant share over its weight.
+    tenants = {claim.consumer: claim.tenant for claim in claims}
+    shares: defaultdict[str, FloatArray] = defaultdict(lambda: np.full(3, 1e-12))
+    for index, tenant in tenants.items():
+        shares[tenant] += entitled[index] * demands[index] / capacity
+    for index, job in enumerate(jobs):
+        share = shares[tenants[index]]
+        ratio = float(share[1:].max() / share[0])
+        job.drf_share = float(allocations[index] / (entitled[index] + 1e-9))
+        job.uplink_weight = math.sqrt(job.upload_megabits * job.lease_seconds / ratio) + 1e-9
+
+
+def _count_usable_slots(job: JobState) -> float:
+    spec, seconds = job.job.spec, job.lease_seconds * job.duration_factor
+    duty = 1.0 if spec.target_updates else min(1.0, seconds / spec.round_seconds)
+    return (
+        min(job.supply.box_count * duty, spec.max_leases or math.inf) * job.supply.slots_per_lease
+    )
+
+
+def _get_least_share(job: JobState, loss_fraction: float) -> float:
+    share = policy.TARGET_SHARE / (1 - loss_fraction)
+    if job.is_synchronous:
+        # Its slots fall to none before each seal, so a window that ends in mid-round has less.
+        remainder = WINDOW_SECONDS % job.period_seconds
+        share *= 1 + min(remainder, job.period_seconds - remainder) / 2 / WINDOW_SECONDS
+    return share
+
+
+def get_target_share(job: JobState) -> float:
+    """As a job's lag grows it stops asking for its DRF allocation, then for its lost time."""
+    lag = job.lag_seconds / policy.LAG_SCALE_SECONDS
+    share = _get_least_share(job, job.loss_fraction * min(max(2 - lag, 0.0), 1.0))
+    return share + max(job.drf_share - share, 0.0) * min(max(1 - 2 * lag, 0.0), 1.0)
+
+
+def update_lag(job: JobState, elapsed: float, now: float) -> None:
+    """Add the shortfall of the last `elapsed` seconds. A surplus only repays the lag."""
+    ledger, lease_slot_count, share = job.ledger, job.supply.slots_per_lease, get_target_share(job)
+    unit = job.unit_slot_count = max(ledger.entitled_slot_count, 1e-6)
+    (old_received, old_owed), job.totals = job.totals, ledger.get_totals(now)
+    shortfall = share * (job.totals[1] - old_owed) - (job.totals[0] - old_received)
+    if job.is_synchronous:
+        _update_quota(job, now)
+        paced = (job.target_slot_count - count_slots(job)) * elapsed
+        job.lag_error, shortfall = job.lag_error + (shortfall - paced) / unit, paced
+    # Leases are indivisible, so a job may be ahead by half of one.
+    credit = lease_slot_count * max(job.lease_seconds, policy.HORIZON_SECONDS) / unit / 2
+    lag = max(job.lag_seconds + shortfall / unit, -credit)
+    job.lag_seconds = min(lag, max(policy.MAX_LAG_SECONDS, credit))
+    job.target_slot_count = get_target_share(job) * ledger.entitled_slot_count
+
+
+def _update_quota(job: JobState, now: float) -> None:
+    spec, age, seconds = job.job.spec, now - job.open_time, job.lease_seconds * job.duration_factor
+    # A round lasts until the job's entitlement has paid for min_updates leases.
+    needed = spec.min_updates * seconds * job.supply.slots_per_lease / job.unit_slot_count
+    quota = job.period_seconds = max(spec.round_seconds, min(needed, WINDOW_SECONDS))
+    if age > quota or len(job.job.open_round.boxes) + job.lease_count < spec.min_updates:
+        quota = max(quota, age + seconds)
+    left_seconds = max(policy.START_WINDOW_FRACTION * (quota - seconds) - age, 0.0)
+    job.quota_seconds = quota
+    job.due_seconds = max(quota - left_seconds * policy.CATCH_UP_FACTOR, 1e-9)
+
+
+def count_slots(job: JobState) -> float:
+    """Return the slots by which the job is judged.
+
+    A synchronous job must start its round's device time early enough. It has enough once it has
+    started all of it, and too little whenever it has started less than is due.
+    """
+    slot_count, started = job.ledger.slot_count, job.started_seconds
+    if job.is_synchronous:
+        return max(started / job.quota_seconds, min(slot_count, started / job.due_seconds))
+    return slot_count
+
+
+def update_priority(job: JobState, now: float) -> None:
+    """Project the job's lag, as if it had half of another lease, and set its priority."""
+    horizon, unit = policy.HORIZON_SECONDS, job.unit_slot_count
+    seconds = job.lease_seconds if job.lease_seconds < horizon else horizon
+    deficit = job.target_slot_count - count_slots(job)
+    lag = job.lag_seconds + (deficit * horizon - job.supply.slots_per_lease * seconds / 2) / unit
+    if not job.is_pending:  # Evaluations are few, so they go first. A paused job's leases go last.
+        lag = WINDOW_SECONDS if job.job.demand == "evaluate" else -WINDOW_SECONDS
+    job.projected_lag = lag
+    job.priority = math.exp(
+        max(min(lag, WINDOW_SECONDS), -WINDOW_SECONDS) / policy.LAG_SCALE_SECONDS
+    )
+    if lag <= policy.FLOOR_LAG_SECONDS or not job.is_pending:
+        job.starvation_time = math.inf
+    elif job.starvation_time == math.inf:
+        job.starvation_time = now + policy.STARVATION_SECONDS
+
+
+def count_floor_slots(job: JobState) -> float:
+    """Return the slots under which the job's projected lag exceeds FLOOR_LAG_SECONDS."""
+    excess = (job.projected_lag - policy.FLOOR_LAG_SECONDS) / policy.HORIZON_SECONDS
+    return max(0.0, count_slots(job) + excess * job.unit_slot_count) * job.is_pending
+
+
+def update_pacing(job: JobState, now: float) -> None:
+    """Limit the job's leases, so that it does not use all of its boxes at the start of a round."""
+    spec, seconds = job.job.spec, job.lease_seconds * job.duration_factor
+    spread_seconds = compute_spread_seconds(spec.round_seconds)
+    job.paced_lease_count = math.inf
+    if 0 < seconds < spread_seconds and spec.target_updates is None and job.is_pending:
+        # It still reaches the boxes that are left before its last leases of the round must start.
+        left_count = job.supply.box_count - len(job.job.contributors)
+        left_seconds = min(job.open_time + spec.round_seconds, job.finish_time - seconds) - now
+        needed = job.ledger.entitled_slot_count * (1 + job.lag_seconds / policy.HORIZON_SECONDS)
+        job.paced_lease_count = max(
+            job.supply.box_count * seconds / spread_seconds,
+            left_count / (1 + max(0.0, left_seconds) / seconds),
+            needed / job.supply.slots_per_lease,
+        )
+
+
+def compute_spread_seconds(round_seconds: float) -> float:
+    """Return how long a round's leases must be spread out for every window to get its part.
+
+    A window holds m whole rounds and r more seconds. If the work of a round is done in its first
+    w seconds, the worst window gets m + max(0, w - (round_seconds - r)) / w rounds of work.
+    """
+    whole_count, remainder = divmod(WINDOW_SECONDS, round_seconds)
+    missing = policy.PACED_SHARE * WINDOW_SECONDS / round_seconds - whole_count
+    return (round_seconds - remainder) / (1 - missing) if missing > 0 else 0.0

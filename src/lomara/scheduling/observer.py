@@ -1,0 +1,222 @@
+"""Keeps the scheduler's boxes, jobs and leases in step with the state, on every replica."""
+
+from collections.abc import Callable
+
+import numpy as np
+
+from lomara.core.observer import StateObserver, StopReason
+from lomara.core.state import Box, ClusterState, Job, Lease
+from lomara.protocol.box import Release
+from lomara.protocol.values import parse_lease_id
+from lomara.scheduling import estimates, policy
+from lomara.scheduling.dispatch import Dispatcher
+from lomara.scheduling.drf import compute_effective_weights
+from lomara.scheduling.fleet import BoxState, Fleet, HeldLease
+from lomara.scheduling.jobs import JobState
+from lomara.scheduling.lag import update_lag, update_pacing
+from lomara.scheduling.planner import Planner, list_claims
+from lomara.scheduling.queue import BoxQueue
+
+
+class SchedulingObserver(StateObserver):
+    def __init__(self, state: ClusterState, report_error: Callable[[Exception], None]) -> None:
+        self._state = state
+        self._fleet = Fleet()
+        self._jobs: dict[str, JobState] = {}
+        self._dispatcher = Dispatcher([])
+        self._planner = Planner(state, self._fleet, report_error)
+        self._queue = BoxQueue(self._fleet, state.time)
+        self._removed_job: JobState | None = None  # The last one, which a split may replace.
+        self._are_jobs_changed = True
+        self._vanished_slot_count = 0.0
+
+    def _divide_among_tasks(self, task_names: tuple[str, ...]) -> dict[str, float]:
+        """Return each task's part of a merged lease: its entitlement over their sum."""
+        if len(task_names) == 1:
+            return {task_names[0]: 1.0}
+        parts = {name: self._planner.slot_counts.get(name, 0.0) for name in task_names}
+        if not all(parts.values()):  # Their weights decide until they are planned.
+            names = list(self._state.tasks)
+            weights = compute_effective_weights(
+                list_claims(self._state, [(n,) for n in names]), np.ones(len(names), bool)
+            )
+            parts = dict.fromkeys(task_names, 1e-9) | {
+                n: float(w) for n, w in zip(names, weights, strict=True) if n in parts
+            }
+        total = sum(parts.values())
+        return {name: part / total for name, part in parts.items()}
+
+    def _find_charges(self, lease: Lease) -> list[tuple[JobState, float]]:
+        """Divide a lease of a job that has been split among the jobs of its tasks."""
+        fractions: dict[JobState, float] = {}
+        for name, fraction in self._divide_among_tasks(lease.tasks).items():
+            task = self._state.tasks.get(name)
+            if job := task and self._jobs.get(task.job):
+                fractions[job] = fractions.get(job, 0.0) + fraction
+        return list(fractions.items())
+
+    def _set_slice(self, held: HeldLease, uplink_mbps: float, time: float) -> None:
+        """Charge the lease's jobs for its new slice, which is 0 if it does not run."""
+        slot_count = held.lease.slot_count * ((uplink_mbps > 0) - (held.uplink_mbps > 0))
+        for job, fraction in held.charges:
+            job.uplink_mbps += (uplink_mbps - held.uplink_mbps) * fraction
+            if slot_count:
+                job.ledger.add_slots(slot_count * fraction, time)
+        if held.uplink_mbps:
+            held.run_seconds += time - held.change_time
+            held.earlier_slices += ((held.run_seconds, held.uplink_mbps),)
+        held.uplink_mbps, held.change_time = uplink_mbps, time
+
+    def on_box_changed(self, box: Box) -> None:
+        state = self._fleet.boxes.get(box.name)
+        if (
+            state is None
+            or state.capacity is not box.capacity
+            or state.is_online != (box.worker is not None)
+        ):
+            state = self._fleet.update_box(box)
+        if box.free_slot_count > 0 or state.is_revoking:
+            self._queue.changed[state] = None
+
+    def on_box_removed(self, box: Box) -> None:
+        self._queue.changed.pop(self._fleet.remove_box(box.name), None)
+
+    def on_lease_started(self, lease: Lease) -> None:
+        now, box, job = self._state.time, self._fleet.boxes[lease.box], self._jobs.get(lease.job)
+        charges = job.charges if job else self._find_charges(lease)
+        if not charges:
+            return
+        job = charges[0][0]
+        seconds = estimates.estimate_fixed_seconds(box, job, lease.work_fraction)
+        if lease.train:
+            seconds += job.upload_megabits / min(lease.uplink_mbps, box.uplink_limit)
+            estimates.record_grant(job, seconds)
+            credit = job.slow_box_credit + policy.SLOW_BOX_PARTICIPATION * job.supply.slow_fraction
+            is_slow = box.capacity.uplink_mbps < self._planner.census.slow_uplink_mbps
+            job.slow_box_credit = max(credit - is_slow, -1.0)
+        if lease.start_time >= job.open_time:
+            job.started_seconds += seconds * job.duration_factor * lease.slot_count
+        held = box.leases[lease.id] = HeldLease(lease, job, charges, seconds, 0.0, now, 0.0)
+        if lease.start_time < now:  # Its box has reconnected, or this replica has just started.
+            end_time = (lease.change_time or now) if lease.suspended else now
+            held.run_seconds = end_time - lease.start_time - lease.suspended_seconds
+            held.earlier_slices = ((held.run_seconds, lease.uplink_mbps),)
+        if lease.suspended:
+            box.wake_time = now
+        else:
+            self._set_slice(held, lease.uplink_mbps, now)
+        if box.box.free_slot_count == 0:
+            self._queue.changed.pop(box, None)  # A follower decides no box.
+        for job, _ in charges:
+            job.lease_count += 1
+            self._dispatcher.update_job(job, now)
+
+    def on_lease_suspended(self, lease: Lease) -> None:
+        self.on_lease_resumed(lease)
+
+    def on_lease_resumed(self, lease: Lease) -> None:
+        box, now = self._fleet.boxes[lease.box], self._state.time
+        if held := box.leases.get(lease.id):
+            was_running = held.uplink_mbps > 0
+            self._set_slice(held, 0.0 if lease.suspended else lease.uplink_mbps, now)
+            if lease.suspended or not was_running:
+                for job, _ in held.charges:
+                    self._dispatcher.update_job(job, now)
+
+    def on_lease_stopped(
+        self, lease: Lease, reason: StopReason, time: float, release: Release | None
+    ) -> None:
+        box = self._fleet.boxes[lease.box]
+        if reason in ("failed", "refused", "expired"):
+            self._record_failure(box, lease)
+        if (held := box.leases.pop(lease.id, None)) is None:
+            return
+        if release is not None and lease.train and reason in ("uploaded", "expired"):
+            estimates.record_release(box, held, release, time)
+        self._set_slice(held, 0.0, max(time, held.change_time))
+        seconds, job = held.run_seconds * lease.slot_count, held.job
+        is_void = reason == "revoked" or (
+            reason == "expired" and bool(lease.suspended or lease.suspended_seconds)
+        )
+        if lease.start_time >= job.open_time:
+            planned = held.planned_seconds * job.duration_factor * lease.slot_count
+            job.started_seconds += (seconds if reason == "uploaded" else 0.0) - planned
+        if reason == "vanished":
+            self._vanished_slot_count += lease.slot_count
+        for job, fraction in held.charges:
+            job.lease_count -= 1
+            if is_void and job.is_pending:
+                job.ledger.erase(seconds * fraction, lease.start_time, time)
+                update_lag(job, 0.0, self._state.time)
+            self._dispatcher.update_job(job, self._state.time)
+
+    def on_lease_decided(self, lease: Lease) -> None:
+        box = self._fleet.boxes[lease.box]
+        if lease.decision == "acknowledged":
+            if box.failures:
+                box.failures.pop(lease.job, None)
+            if job := self._jobs.get(lease.job):
+                job.failure_count = 0
+        elif box.box.rejections.get(parse_lease_id(lease.id)[1]) not in ("lease_ended", "stale"):
+            self._record_failure(box, lease)
+
+    def _record_failure(self, box: BoxState, lease: Lease) -> None:
+        estimates.record_failure(box, lease.job, self._state.time)
+        if job := self._jobs.get(lease.job):
+            job.failure_count += 1
+
+    def on_job_changed(self, job: Job) -> None:
+        now, tasks = self._state.time, self._state.tasks
+        state = self._jobs.get(job.name)
+        if state is None:
+            state = self._jobs[job.name] = JobState(job, now)
+            self._inherit(state)
+        is_pending = all(tasks[name].status == "running" for name in job.tasks)
+        if is_pending != state.is_pending:
+            state.is_pending, state.pending_since, state.lag_seconds = is_pending, now, 0.0
+            state.ledger.set_entitlement(0.0, now)
+            if is_pending:
+                state.ledger.clear(now)
+            state.totals = state.ledger.get_totals(now)
+            self._are_jobs_changed = True
+        if (is_pending or job.demand != "none") != (state.index >= 0):
+            self._are_jobs_changed = True
+        state.update_times(now)
+        state.search_count = -1
+        if state.index >= 0:
+            update_lag(state, 0.0, now)
+            update_pacing(state, now)
+        self._dispatcher.update_job(state, now)
+
+    def on_job_removed(self, job: Job) -> None:
+        if removed := self._jobs.pop(job.name, None):
+            removed.index = -1
+            self._removed_job = removed
+        self._are_jobs_changed = True
+
+    def on_weights_changed(self) -> None:
+        self._are_jobs_changed = True
+
+    def _inherit(self, job: JobState) -> None:
+        """A job that a split created continues its parent's leases, windows and lag."""
+        parent, tasks, now = self._removed_job, job.job.tasks, self._state.time
+        for box_name, lease_id in job.job.leases.items():
+            box = self._fleet.boxes.get(box_name)
+            if held := box and box.leases.get(lease_id):
+                parts = self._divide_among_tasks(held.lease.tasks)
+                fraction = sum(parts[name] for name in tasks)
+                held.job, held.charges = job, [*held.charges, (job, fraction)]
+                job.lease_count += 1
+                job.uplink_mbps += held.uplink_mbps * fraction
+                job.ledger.add_slots(fraction * held.lease.slot_count * (held.uplink_mbps > 0), now)
+        if (
+            parent is not None
+            and parent.is_pending
+            and set(tasks) <= set(parent.job.tasks)
+            and all(name in self._state.tasks for name in parent.job.tasks)
+        ):
+            parts = self._divide_among_tasks(parent.job.tasks)
+            job.ledger.inherit(parent.ledger, sum(parts[name] for name in tasks), now)
+            job.is_pending, job.pending_since = True, parent.pending_since
+            job.train_seconds, job.lag_seconds = parent.train_seconds, parent.lag_seconds
+            job.totals = job.ledger.get_totals(now)

@@ -1,0 +1,130 @@
+"""Which leases fit on a box together, with which slices, and whether the others can wait."""
+
+import math
+from collections.abc import Iterable, Sequence
+from copy import copy
+from operator import attrgetter
+
+from msgspec import Struct
+
+from lomara.scheduling import policy
+from lomara.scheduling.fleet import BoxState
+from lomara.scheduling.work import Work, compute_least_uplink
+
+
+class Packing(Struct, gc=False):
+    """A set of leases that run together, and the capacity that they leave."""
+
+    slot_count: int
+    compute_units: float
+    uplink_mbps: float
+    works: list[Work]
+    value: float = 0.0
+
+    def add(self, work: Work) -> bool:
+        """Add the work if it fits, and return whether it did."""
+        if (
+            work.slot_count > self.slot_count
+            or work.job.compute_units > self.compute_units
+            or work.least_uplink > self.uplink_mbps
+        ):
+            return False
+        self.slot_count -= work.slot_count
+        self.compute_units -= work.job.compute_units
+        self.uplink_mbps -= work.least_uplink
+        self.value += work.value * work.slot_count
+        self.works.append(work)
+        return True
+
+    def fill(self, works: Iterable[Work]) -> "Packing":
+        """Return this empty packing's copy with each of the works that fits, in their order."""
+        packing = Packing(self.slot_count, self.compute_units, self.uplink_mbps, [])
+        for work in works:
+            if packing.slot_count and work not in packing.works:
+                packing.add(work)
+        return packing
+
+
+def divide_uplink(works: Sequence[Work], uplink_mbps: float) -> list[float]:
+    """Return slices in proportion to the works' parts, but each at least its least_uplink."""
+    level = math.inf
+    for _ in works:  # The level only falls, and each pass but the last fixes another slice.
+        free, total = uplink_mbps, 0.0
+        for work in works:
+            if work.part and work.part * level > work.least_uplink:
+                total += work.part
+            else:
+                free -= work.least_uplink
+        level = free / total if total else 0.0
+        for work in works:
+            if work.part * level < work.least_uplink and work.part:
+                break
+        else:
+            break
+    return [max(work.part * level, work.least_uplink) for work in works]
+
+
+def keep_slices(works: list[Work], best_slices: list[float], uplink_mbps: float) -> list[float]:
+    """Return slices that change no running lease if they are nearly as good, or `best_slices`."""
+    slices, free, new_total = [], uplink_mbps, 0.0
+    for work, best in zip(works, best_slices, strict=False):
+        if present := (work.held and work.held.uplink_mbps) or (0.0 if work.part else best):
+            free -= present
+        else:
+            new_total += best
+        slices.append(present)
+    for index, best in enumerate(best_slices):
+        work = works[index]
+        uplink = slices[index] = slices[index] or best * min(1.0, free / new_total)
+        tolerance = policy.SLICE_TOLERANCE * work.job.lease_seconds
+        if uplink < best and (
+            uplink < work.least_uplink or work.megabits * (1 / uplink - 1 / best) > tolerance
+        ):
+            return best_slices
+    return slices if free >= -1e-12 * uplink_mbps else best_slices
+
+
+def can_wait(
+    box: BoxState,
+    empty: Packing,
+    running: list[Work],
+    waiting: list[Work],
+    margin: float,
+    now: float,
+) -> bool:
+    """Return whether the box can suspend `waiting`, if each resumes as soon as it fits.
+
+    They must meet their deadlines even if their uploads take `margin` times as long.
+    """
+    # With target_updates, a lease can become stale long before its deadline.
+    if len(waiting) > box.capacity.max_suspended_leases or any(
+        work.job.job.spec.target_updates for work in waiting
+    ):
+        return False
+    running = [copy(work) for work in running]
+    waiting = sorted(map(copy, waiting), key=attrgetter("deadline"))
+    for work in waiting:
+        work.fixed_seconds *= (
+            policy.ESTIMATE_TOLERANCE if box.is_speed_measured else policy.UNMEASURED_MARGIN
+        )
+        work.megabits *= margin
+    while waiting and running:
+        rates = [min(rate, box.uplink_limit) for rate in divide_uplink(running, empty.uplink_mbps)]
+        ends = [w.fixed_seconds + w.megabits / rate for w, rate in zip(running, rates, strict=True)]
+        step = min(ends)
+        now += step
+        for work, rate, end in zip(running, rates, ends, strict=True):
+            work.megabits = min(work.megabits, rate * (end - step))
+            work.fixed_seconds = max(0.0, work.fixed_seconds - step)
+        works = [work for work, end in zip(running, ends, strict=True) if end > step] + waiting
+        for work in works:
+            least = compute_least_uplink(work.fixed_seconds, work.megabits, work.deadline - now)
+            if least <= min(
+                empty.uplink_mbps if work.part else work.least_uplink, box.uplink_limit
+            ):
+                work.least_uplink = least if work.part else work.least_uplink
+            elif work in waiting:
+                return False
+        running = empty.fill(works).works
+        waiting = [work for work in waiting if work not in running]
+    return not waiting

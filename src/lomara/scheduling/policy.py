@@ -1,0 +1,61 @@
+"""Every policy constant of the scheduler. docs/scheduling.md gives the rules that use them."""
+
+# The promise is 0.90. A job's target is at least this share of its entitlement.
+TARGET_SHARE = 0.96
+# It rises by at most this fraction for the device time that is lost with vanished boxes.
+MAX_LOSS_FRACTION = 0.08
+# A job's present deficit of slots is projected this far, and added to its lag.
+HORIZON_SECONDS = 60.0
+# This much projected lag multiplies a job's priority by e.
+LAG_SCALE_SECONDS = 8.0
+# A job is under its floor when its projected lag exceeds this.
+FLOOR_LAG_SECONDS = 20.0
+# The promise allows a lag of 60 s in a window. Repaying more would only take another job's share.
+MAX_LAG_SECONDS = 60.0
+# A job that has been under its floor for this long displaces any job that stays above its own.
+STARVATION_SECONDS = 4.0
+# A running lease counts this many times its job's priority.
+RUNNING_FACTOR = 8.0
+# A box tries this many of the leases that do not fit beside its others.
+MAX_CHALLENGER_COUNT = 2
+# The jobs under their targets look at every box this often.
+SWEEP_SECONDS = 6.0
+
+# A synchronous job's leases should have started after this fraction of the time in which they can.
+START_WINDOW_FRACTION = 0.8
+# Before that time it makes up for its round's missing leases, at this multiple of its target.
+CATCH_UP_FACTOR = 3.0
+# Pacing keeps the worst window of a job that runs in bursts at this fraction of the mean.
+PACED_SHARE = 0.98
+# A late round leases this many times the boxes that it lacks, since some will drop out.
+OVER_SELECTION = 1.1
+# The fraction of a job's grants that go to slow boxes, relative to their part of its boxes.
+SLOW_BOX_PARTICIPATION = 0.65
+# The logarithm of a job's preference for a box, per unit of its relative throughput there.
+THROUGHPUT_PREFERENCE = 1.0
+
+# An upload ends this long before its round is sealed, or this fraction of round_seconds if less.
+COMMIT_MARGIN_SECONDS = 4.0
+COMMIT_MARGIN_FRACTION = 0.02
+# A lease must meet its deadline even if it takes this many times as long as estimated.
+TIME_MARGIN = 1.03
+# A measurement within this factor confirms an estimate, so a suspension leaves this margin.
+ESTIMATE_TOLERANCE = 1.15
+# The margin on the training time of a box whose speed is unknown.
+UNMEASURED_MARGIN = 1.5
+# The margin for a link that slows down. It applies wherever no job's floor is at stake.
+SAFE_MARGIN = 3.0
+# Slices are not changed to shorten a lease by less than this fraction.
+SLICE_TOLERANCE = 0.03
+
+# Running means cover about this many of a job's leases.
+HISTORY_LENGTH = 200
+# Shorter phases are mostly latency, and say little about speed.
+MIN_MEASURED_SECONDS = 2.0
+# An estimate that a box is slow lasts this many times as long with each lease that confirms it.
+ESTIMATE_GROWTH = 4.0
+# After a failure, a box gets the job again after a delay that doubles with each further failure.
+FIRST_BACKOFF_SECONDS = 2.0
+MAX_BACKOFF_SECONDS = 300.0
+# The entitlement is solved again when a job's boxes have changed by this fraction.
+MAX_FLEET_DRIFT = 0.03

@@ -1,0 +1,112 @@
+"""What a lease, held or offered, still needs from its box."""
+
+import math
+
+from msgspec import Struct
+
+from lomara.scheduling import policy
+from lomara.scheduling.estimates import count_megabits, estimate_fixed_seconds
+from lomara.scheduling.fleet import BoxState, HeldLease
+from lomara.scheduling.jobs import JobState
+
+
+class Work(Struct, gc=False, eq=False):
+    job: JobState
+    held: HeldLease | None  # None for an offer.
+    slot_count: int
+    fixed_seconds: float  # The download and the training that remain.
+    megabits: float  # The upload that remains.
+    deadline: float
+    least_uplink: float  # The slice with which it meets the deadline.
+    part: float  # The rest of the uplink is divided in proportion to this. 0: its slice is fixed.
+    value: float = 0.0  # Per slot.
+    work_fraction: float = 1.0
+
+    def estimate_seconds(self, uplink_mbps: float) -> float:
+        """`uplink_mbps` applies unless the slice is fixed."""
+        return self.fixed_seconds + self.megabits / (
+            uplink_mbps if self.part else self.least_uplink
+        )
+
+
+def compute_least_uplink(fixed_seconds: float, megabits: float, seconds: float) -> float:
+    """Return the slice with which the work ends in `seconds`, or infinity if there is none."""
+    seconds = seconds / policy.TIME_MARGIN - fixed_seconds
+    return megabits / seconds if seconds > 0 else math.inf
+
+
+def compute_part(box: BoxState, job: JobState, fixed_seconds: float) -> float:
+    """The mean relative throughput is greatest with slices in proportion to the result."""
+    capacity = box.capacity
+    if job.declared_uplink:
+        return 0.0
+    if capacity.borrows_uplink:  # An upload takes what is idle anyway, so equal slices do as well.
+        return 1.0
+    seconds = fixed_seconds + job.upload_megabits * capacity.slot_count / capacity.uplink_mbps
+    return job.uplink_weight / (seconds + 1e-9)
+
+
+def create_offer(box: BoxState, job: JobState, now: float) -> Work | None:
+    """Return a new lease of the job, if one could end in time with the box to itself."""
+    capacity, spec, slot_count = box.capacity, job.job.spec, job.count_lease_slots(box.capacity)
+    if (
+        slot_count < job.least_slot_count
+        or job.declared_uplink > capacity.uplink_mbps
+        or (box.failures and now < box.failures.get(job.job.name, (0, now))[1])
+    ):
+        return None
+    fixed_seconds = estimate_fixed_seconds(box, job, 1.0)
+    megabits, deadline, fraction = job.upload_megabits, job.finish_time, 1.0
+    if not job.is_pending:  # An evaluation uploads nothing, so it takes a token slice.
+        deadline = now + max(job.requirements.time_limit, policy.SAFE_MARGIN * fixed_seconds)
+        return Work(
+            job, None, slot_count, fixed_seconds, 0, deadline, capacity.uplink_mbps / 1e3, 0
+        )
+    largest = min(job.declared_uplink or capacity.uplink_mbps, box.uplink_limit)
+    least = compute_least_uplink(fixed_seconds, megabits, deadline - now)
+    if least > largest:
+        fraction = _fit_work(box, job, largest, deadline - now)
+        if fraction < spec.min_work_fraction:
+            if not (job.is_round_late(now) and _is_eligible(box, job)):
+                return None
+            fraction = spec.min_work_fraction
+            seconds = estimate_fixed_seconds(box, job, fraction) + megabits / largest
+            deadline = now + max(job.requirements.time_limit, policy.SAFE_MARGIN * seconds)
+        fixed_seconds = estimate_fixed_seconds(box, job, fraction)
+        least = min(largest, compute_least_uplink(fixed_seconds, megabits, deadline - now))
+    part, least = compute_part(box, job, fixed_seconds), job.declared_uplink or least
+    return Work(job, None, slot_count, fixed_seconds, megabits, deadline, least, part, 0, fraction)
+
+
+def create_remainder(box: BoxState, held: HeldLease, now: float) -> Work:
+    """Boxes report no progress, so it follows from the estimates and the slices so far."""
+    job, lease, capacity = held.job, held.lease, box.capacity
+    total_seconds = estimate_fixed_seconds(box, job, lease.work_fraction)
+    run_seconds, megabits = held.get_run_seconds(now), job.upload_megabits * lease.train
+    fixed_seconds = total_seconds - run_seconds
+    if fixed_seconds < 0:  # A lease that is overdue is taken to need as long again.
+        sent = count_megabits(held, total_seconds, run_seconds, box.uplink_limit)
+        fixed_seconds, megabits = 0.0, max(abs(megabits - sent), policy.SLICE_TOLERANCE * megabits)
+    least, part = lease.uplink_mbps, 0.0
+    if capacity.max_suspended_leases and lease.train and not job.declared_uplink:
+        part = compute_part(box, job, total_seconds)
+        needed = compute_least_uplink(fixed_seconds, megabits, lease.deadline - now)
+        if needed <= capacity.uplink_mbps and needed <= box.uplink_limit:
+            least = needed  # Otherwise it keeps its slice, since the estimate may be wrong.
+    return Work(job, held, lease.slot_count, fixed_seconds, megabits, lease.deadline, least, part)
+
+
+def _fit_work(box: BoxState, job: JobState, uplink_mbps: float, seconds: float) -> float:
+    """Return the fraction of the local work that ends within `seconds`."""
+    margin = policy.TIME_MARGIN if box.is_speed_measured else policy.UNMEASURED_MARGIN
+    seconds = seconds / policy.TIME_MARGIN - estimate_fixed_seconds(box, job, 0.0)
+    seconds -= job.upload_megabits / uplink_mbps
+    return seconds / (job.train_seconds * box.slowdown * margin + 1e-9)
+
+
+def _is_eligible(box: BoxState, job: JobState) -> bool:
+    """Return whether the box can finish by the declared values, which no estimate vetoes."""
+    spec = job.job.spec
+    seconds = estimate_fixed_seconds(box, job, 0.0) + spec.train_seconds * spec.min_work_fraction
+    seconds += job.upload_megabits / (job.declared_uplink or box.capacity.uplink_mbps)
+    return seconds <= job.requirements.time_limit
