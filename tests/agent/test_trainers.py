@@ -128,8 +128,8 @@ async def test_residual_of_an_update_applies_only_after_its_receipt(worker, tmp_
 
     async with run_site(worker, path) as hello:
         assert sorted(hello.uploaded) == ["box:1", "box:2"]
-        for question in [await worker.receive_message(Resolve) for _ in hello.uploaded]:
-            await worker.send_message(Receipt(question.lease))
+        for request in [await worker.receive_message(Resolve) for _ in hello.uploaded]:
+            await worker.send_message(Receipt(request.lease))
         await run_lease(worker, "box:3", **fields)
 
     levels = [get_delta(worker, f"box:{index}")["weight"][1] for index in (1, 2, 3)]

@@ -99,6 +99,7 @@ async def test_metrics_reflect_the_state_and_cover_the_alert_rules_and_the_manua
     samples = {sample.name: sample for family in families for sample in family.samples}
     assert samples["lomara_task_version"][1:3] == ({"task": "xray", "tenant": "radiology"}, 1)
     assert samples["lomara_task_updates_total"].value == samples["lomara_online_boxes"].value == 1
+    text += (await api_cluster.call(routes.GET_METRICS, node=api_cluster.leader)).body.decode()
     exported = set(re.findall(r"^# TYPE (lomara_\w+)", text, re.MULTILINE))
     rules = (REPOSITORY / "examples/monitoring/alerts.yml").read_text()
     assert set(re.findall(r"lomara_\w+", rules)) <= exported

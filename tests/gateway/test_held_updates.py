@@ -72,7 +72,7 @@ async def test_restarted_gateway_sends_what_it_held_without_the_member_that_went
     await first.connect(first.connector.control_addresses[0], (first.grant.lease,))
     resent = await first.upload(1, address=first.welcome.bulk_address)
     assert await resent.wait_for_answer() == Receipt(first.grant.lease)
-    # A question does not abandon an update that the gateway may still send.
+    # A Resolve does not abandon an update that the gateway may still send.
     await second.connect(second.connector.control_addresses[0], (second.grant.lease,))
     second.send(Resolve(second.grant.lease))
 

@@ -13,6 +13,7 @@ from lomara.agent.lease import LeaseContext
 from lomara.protocol.box import SiteGateways
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.gateways import split_gateway_address
+from lomara.runtime.backoff import Backoff
 
 logger = logging.getLogger(__name__)
 
@@ -45,7 +46,7 @@ class WorkerSelector:
         self._candidates: list[str] = []
         self._is_gateway_required = False  # By the box's own policy.
         self._gateway_search: asyncio.Task[None] | None = None
-        self._gateway_retry_seconds = _MIN_GATEWAY_RETRY_SECONDS
+        self._gateway_delay = Backoff(_MIN_GATEWAY_RETRY_SECONDS, _MAX_GATEWAY_RETRY_SECONDS)
         self._next_address = ""  # A gateway that has just answered.
 
     async def select_address(self, failed_address: str, failure_count: int) -> str:
@@ -99,11 +100,11 @@ class WorkerSelector:
             self._connector.gateways.update(self._site, gateways, is_from_gateway=is_from_gateway)
         self._apply_gateways()
         if is_from_gateway:
-            self._gateway_retry_seconds = _MIN_GATEWAY_RETRY_SECONDS
+            self._gateway_delay.reset()
         elif gateways and gateways.control_addresses:
             if self._gateway_search is not None:  # The list has changed, so waiting is pointless.
                 self._gateway_search.cancel()
-                self._gateway_retry_seconds = _MIN_GATEWAY_RETRY_SECONDS
+                self._gateway_delay.reset()
             self._gateway_search = asyncio.create_task(self._find_gateway())
 
     def _apply_gateways(self) -> None:
@@ -117,9 +118,7 @@ class WorkerSelector:
         """Leave a worker of the cluster's own nodes only for a gateway that answers."""
         connector = self._connector
         while True:
-            delay = self._gateway_retry_seconds
-            self._gateway_retry_seconds = min(2 * delay, _MAX_GATEWAY_RETRY_SECONDS)
-            await asyncio.sleep(random.uniform(0, delay))
+            await asyncio.sleep(random.uniform(0, self._gateway_delay.advance()))
             if not (addresses := connector.gateways.get(self._site).control_addresses):
                 return
             address = random.choice(addresses)

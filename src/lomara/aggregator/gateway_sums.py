@@ -1,5 +1,7 @@
 """Receiving a gateway's sum: the cluster checks it against its members before it stores it."""
 
+from collections import Counter
+
 from lomara.aggregation import get_sum_layout
 from lomara.aggregation.sum_validation import validate_sum
 from lomara.aggregation.validation import MAX_UPDATE_NORM
@@ -65,16 +67,16 @@ class GatewaySumReceiver:
             check_declared_values(ticket, member)
             if ticket.sum_key != tickets[0].sum_key:
                 raise LomaraError("invalid", "the members of the sum have different base models")
-            if member.norm > (limit := min(ticket.max_update_norm, MAX_UPDATE_NORM)) * (
-                1 + _NORM_TOLERANCE
-            ):
+            limit = min(ticket.max_update_norm, MAX_UPDATE_NORM)
+            if member.norm > limit * (1 + _NORM_TOLERANCE):
                 raise LomaraError(
                     "invalid",
                     f"a member's norm {member.norm:.6g} exceeds max_update_norm={limit:.6g}",
                 )
             updates.append(create_update(ticket, member, member.norm, member.integer_changes))
-        if len({update.lease for update in updates}) < len(updates):
-            raise LomaraError("invalid", "the sum lists a lease twice")
+        counts = Counter(update.lease for update in updates)
+        if repeated := [lease_id for lease_id, count in counts.items() if count > 1]:
+            raise LomaraError("invalid", f"the sum lists a lease twice: {repeated[0]}")
         # The leader judges whether a sum is an outlier by its smallest member.
         if len(partition_updates(updates)) > 1:
             raise LomaraError("invalid", "the members of the sum differ too much in size")

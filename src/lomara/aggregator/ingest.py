@@ -112,7 +112,7 @@ class IngestWorker(ABC, Generic[_Context, _Sums]):
     def on_link_opened(self, is_new_session: bool) -> None:
         self._control.reset_connections(is_new_session)
         self._sums.repeat_reports()
-        self._context.resolver.repeat_questions()
+        self._context.resolver.repeat_requests()
         self._context.link.send_report(link.SpoolChanged(self._info.spool_bytes))
 
     def get_info(self) -> link.WorkerInfo:
@@ -190,7 +190,7 @@ class IngestWorker(ABC, Generic[_Context, _Sums]):
             self._uploads.drop_expired_uploads()
             self._sums.forget_expired_leases()
             if context.link.has_quorum and not context.link.is_congested:
-                context.resolver.repeat_questions(REPEAT_SECONDS)
+                context.resolver.repeat_requests(REPEAT_SECONDS)
             await self.maintain()
             context.memory_cache.evict_idle_blobs()
             if not context.buffers.has_space(0):

@@ -7,7 +7,7 @@ from collections.abc import Callable
 from lomara.protocol.box import Receipt, Rejection, Resolve
 from lomara.protocol.link import BoxSent, Report
 
-# Real seconds. The leader leaves a question unanswered while a gateway may deliver the update.
+# Real seconds. The leader leaves a Resolve unanswered while a gateway may deliver the update.
 REPEAT_SECONDS = 2.0
 
 
@@ -15,26 +15,26 @@ class Resolver:
     def __init__(self, send_report: Callable[[Report], None]) -> None:
         self._send_report = send_report
         self._answers: dict[str, asyncio.Future[Receipt | Rejection]] = {}
-        self._question_times: dict[str, float] = {}
+        self._request_times: dict[str, float] = {}
 
     def resolve_lease(self, lease_id: str) -> asyncio.Future[Receipt | Rejection]:
         """Abandon the update unless it is acknowledged. Callers share the future: none cancels."""
         if lease_id not in self._answers:
             self._answers[lease_id] = asyncio.get_running_loop().create_future()
-            self._send_question(lease_id)
+            self._send_request(lease_id)
         return self._answers[lease_id]
 
     def record_answer(self, answer: Receipt | Rejection) -> None:
         if future := self._answers.pop(answer.lease, None):
-            del self._question_times[answer.lease]
+            del self._request_times[answer.lease]
             future.set_result(answer)
 
-    def repeat_questions(self, min_age_seconds: float = 0.0) -> None:
+    def repeat_requests(self, min_age_seconds: float = 0.0) -> None:
         max_time = time.monotonic() - min_age_seconds
-        for lease_id, question_time in self._question_times.items():
-            if question_time <= max_time:
-                self._send_question(lease_id)
+        for lease_id, request_time in self._request_times.items():
+            if request_time <= max_time:
+                self._send_request(lease_id)
 
-    def _send_question(self, lease_id: str) -> None:
-        self._question_times[lease_id] = time.monotonic()
+    def _send_request(self, lease_id: str) -> None:
+        self._request_times[lease_id] = time.monotonic()
         self._send_report(BoxSent(Resolve(lease_id)))

@@ -42,6 +42,7 @@ from lomara.consensus.recovery import rebuild_as_sole_voter
 from lomara.consensus.revocations import update_revocation_list
 from lomara.consensus.versions import EtcdVersion
 from lomara.protocol.errors import LomaraError
+from lomara.runtime.backoff import Backoff
 from lomara.runtime.http import create_json_response, serve_application
 from lomara.runtime.process import run_process
 from lomara.security.identity import get_peer_identity
@@ -87,13 +88,13 @@ class Supervisor:
         self._quorum_time = time.monotonic()  # When any member last had a quorum.
         self._lag_start_time: float | None = None
         self._maintenance_time = time.monotonic()
-        self._catch_up_timeout = INITIAL_CATCH_UP_SECONDS
-        self._start_timeout = INITIAL_START_SECONDS
-        self._rejoin_delay = INITIAL_REJOIN_DELAY_SECONDS
+        self._catch_up_timeout = Backoff(INITIAL_CATCH_UP_SECONDS, MAX_TIMEOUT_SECONDS)
+        self._start_timeout = Backoff(INITIAL_START_SECONDS, MAX_TIMEOUT_SECONDS)
+        self._rejoin_delay = Backoff(INITIAL_REJOIN_DELAY_SECONDS, MAX_REJOIN_DELAY_SECONDS)
         self._next_rejoin_time = 0.0
         self._lock_holder: str | None = None  # Whose membership change this node waits for.
         self._lock_wait_start_time = 0.0
-        self._running_holder_timeout = INITIAL_RUNNING_HOLDER_SECONDS
+        self._running_holder_timeout = Backoff(INITIAL_RUNNING_HOLDER_SECONDS, MAX_TIMEOUT_SECONDS)
 
     async def run(self) -> None:
         self._set_advice("")
@@ -152,11 +153,11 @@ class Supervisor:
                 self._voter_time = self._quorum_time = time.monotonic()
                 self._lag_start_time = None
                 self._attempt_deadline = 0.0
-                self._catch_up_timeout = INITIAL_CATCH_UP_SECONDS
-                self._start_timeout = INITIAL_START_SECONDS
-                self._rejoin_delay = INITIAL_REJOIN_DELAY_SECONDS
+                self._catch_up_timeout.reset()
+                self._start_timeout.reset()
+                self._rejoin_delay.reset()
                 self._lock_holder = None
-                self._running_holder_timeout = INITIAL_RUNNING_HOLDER_SECONDS
+                self._running_holder_timeout.reset()
                 self._member.clear_failure()
                 self._set_advice("")
             await asyncio.sleep(1.0 if self._is_voter else 0.05)
@@ -231,8 +232,7 @@ class Supervisor:
         # The disk is needed for a cold start until the removal has committed.
         await membership.remove_member(node)
         self._lock_holder = None
-        self._next_rejoin_time = time.monotonic() + self._rejoin_delay
-        self._rejoin_delay = min(2 * self._rejoin_delay, MAX_REJOIN_DELAY_SECONDS)
+        self._next_rejoin_time = time.monotonic() + self._rejoin_delay.advance()
         await asyncio.to_thread(self._member.delete_data)
         self._member.write_generation(membership.generation)
         self._member.start_as_learner(await membership.add_learner(node))
@@ -270,17 +270,17 @@ class Supervisor:
         # A cold start can resume a holder before its removal, and the quorum may depend on it.
         other_voters = [n for n, item in statuses.items() if item.state == "voter" and n != holder]
         has_majority = len(other_voters) > (len(membership.cluster.coordinators) - 1) // 2
-        if wait_seconds < self._running_holder_timeout or not has_majority:
+        if wait_seconds < self._running_holder_timeout.seconds or not has_majority:
             return False
-        self._running_holder_timeout = min(2 * self._running_holder_timeout, MAX_TIMEOUT_SECONDS)
+        self._running_holder_timeout.advance()
         return True
 
     async def _catch_up(self, membership: Membership) -> None:
         self._lag_start_time = self._lag_start_time or time.monotonic()
-        if time.monotonic() - self._lag_start_time > self._catch_up_timeout:
+        if time.monotonic() - self._lag_start_time > self._catch_up_timeout.seconds:
             if not await self._check_local_quorum():
                 logger.warning("stopping a member that does not catch up")
-                self._catch_up_timeout = min(2 * self._catch_up_timeout, MAX_TIMEOUT_SECONDS)
+                self._catch_up_timeout.advance()
                 await self._member.stop()
         elif learner := membership.find_learner(self._config.spec):
             await membership.promote(learner)
@@ -303,8 +303,9 @@ class Supervisor:
             self._set_advice("")  # No node is missing, and another one runs the cold start.
             return
         reachable_nodes = [node for node in nodes if node.name in statuses]
-        if not await run_cold_start(self._supervisors, nodes, reachable_nodes, self._start_timeout):
-            self._start_timeout = min(2 * self._start_timeout, MAX_TIMEOUT_SECONDS)
+        timeout = self._start_timeout.seconds
+        if not await run_cold_start(self._supervisors, nodes, reachable_nodes, timeout):
+            self._start_timeout.advance()
             if statuses := await self._supervisors.get_statuses(reachable_nodes):
                 has_failure = any(status.failure for status in statuses.values())
                 delay = 0 if has_failure else ADVICE_DELAY_SECONDS

@@ -146,9 +146,8 @@ class GatewaySumWriter(SumWriter):
             else:
                 tickets[member.ticket.sum_key] = member.ticket
         for key, ticket in tickets.items():
-            seconds = context.cluster_clock.to_real_seconds(
-                self._rule.get_hold_seconds(ticket, now, 0)
-            )
+            hold_seconds = self._rule.get_hold_seconds(ticket, now, 0)
+            seconds = context.cluster_clock.to_real_seconds(hold_seconds)
             self._committer.advance_flush_time(key, time.monotonic() + seconds)
             self._start_batches(key)
             if self._gateway_rule.is_cancelled(ticket) and self._rule.is_full(key):

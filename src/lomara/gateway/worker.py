@@ -105,7 +105,7 @@ class GatewayWorker(IngestWorker[GatewayContext, GatewaySumWriter]):
                 logger.warning("cannot delete unused models: %s", error)
 
     async def _restore_updates(self) -> None:
-        """Before the link opens, so that no question about a held update abandons it."""
+        """Before the link opens, so that no Resolve of a held update abandons it."""
         context = self._context
         updates, groups = await asyncio.to_thread(self._held.load)
         for lease_ids in groups:

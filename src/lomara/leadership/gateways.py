@@ -34,15 +34,15 @@ def filter_frame(
     """Return the frame of a gateway of `site` with bounded values, or raise "forbidden"."""
     reports = [_filter_report(state, site, report, is_signed) for report in frame.reports]
     credits = frame.credits and link.Credits(
-        _clamp(frame.credits.leases_per_second, _MIN_CREDIT),
-        _clamp(frame.credits.bytes_per_second, _MIN_CREDIT),
+        _clamp_number(frame.credits.leases_per_second, _MIN_CREDIT),
+        _clamp_number(frame.credits.bytes_per_second, _MIN_CREDIT),
         aggregation_count=0,
-        queue_seconds=_clamp(frame.credits.queue_seconds),
+        queue_seconds=_clamp_number(frame.credits.queue_seconds),
     )
-    return link.ReportFrame(int(_clamp(frame.sequence)), reports, credits)
+    return link.ReportFrame(int(_clamp_number(frame.sequence)), reports, credits)
 
 
-def _clamp(value: float, minimum: float = 0.0) -> float:
+def _clamp_number(value: float, minimum: float = 0.0) -> float:
     return minimum if math.isnan(value) else min(max(value, minimum), _MAX_NUMBER)
 
 
@@ -64,7 +64,7 @@ def _filter_report(
             # A box with a valid certificate can be at fault, so the gateway keeps its link.
             return link.BoxLeft(hello.box, connection, 0.0)
         case link.BoxLeft():  # It affects only a box that is connected to the reporting worker.
-            return replace(report, silent_seconds=_clamp(report.silent_seconds))
+            return replace(report, silent_seconds=_clamp_number(report.silent_seconds))
         case link.BoxSent(message):
             check_leases(message.lease)
             return report
@@ -78,7 +78,7 @@ def _filter_report(
             check_leases(*(update.lease for update in report.updates))
             return replace(report, signature=b"")
         case link.SpoolChanged(spool_bytes):
-            return link.SpoolChanged(int(_clamp(spool_bytes)))
+            return link.SpoolChanged(int(_clamp_number(spool_bytes)))
     raise LomaraError("forbidden", f"a gateway may not report this {type(report).__name__}")
 
 

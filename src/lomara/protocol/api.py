@@ -185,7 +185,7 @@ class RoundStatus(Struct):
     due_time: float | None
     update_count: int
     box_count: int  # Distinct contributors, which min_updates counts.
-    merging: bool  # The previous round is sealed and not yet published.
+    merging: bool  # The previous round is being aggregated. Clients depend on this name.
     abort_count: int
     min_box_count: int = 0  # The task's min_updates, or more if a contributor's site requires it.
 

@@ -5,6 +5,7 @@ import logging
 import sys
 import time
 
+from lomara.runtime.backoff import Backoff
 from lomara.runtime.children import ChildProcess, start_child, wait_for_exit
 
 logger = logging.getLogger(__name__)
@@ -22,13 +23,12 @@ class Service:
         self.process: ChildProcess = start_child(self._command)
 
     async def keep_running(self) -> None:
-        delay = MIN_RESTART_DELAY_SECONDS
+        delay = Backoff(MIN_RESTART_DELAY_SECONDS, MAX_RESTART_DELAY_SECONDS)
         while True:
             start_time = time.monotonic()
             await wait_for_exit(self.process)
             logger.error("%s exited with status %d", self._name, self.process.returncode)
             if time.monotonic() - start_time > MAX_RESTART_DELAY_SECONDS:
-                delay = MIN_RESTART_DELAY_SECONDS
-            await asyncio.sleep(delay)
-            delay = min(2 * delay, MAX_RESTART_DELAY_SECONDS)
+                delay.reset()
+            await asyncio.sleep(delay.advance())
             self.process = start_child(self._command)

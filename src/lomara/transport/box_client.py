@@ -13,6 +13,7 @@ import msgspec
 
 from lomara.protocol.box import Receipt, Rejection
 from lomara.protocol.errors import RETRYABLE_CODES, LomaraError
+from lomara.runtime.backoff import Backoff
 from lomara.security.credentials import describe_tls_error
 from lomara.transport.channels import MAX_TRANSFER_BYTES, Channel, Multiplexer
 from lomara.transport.connection import Connection, Consumer, Pacer
@@ -256,7 +257,7 @@ async def _retry_transfer(
 ) -> _Result:
     """Stay with an address while attempts make progress, because it holds the partial upload."""
     address_index = 0
-    retry_seconds = _MIN_RETRY_SECONDS
+    delay = Backoff(_MIN_RETRY_SECONDS, _MAX_RETRY_SECONDS)
     while True:
         addresses = get_addresses()
         address = addresses[address_index % len(addresses)]
@@ -271,5 +272,4 @@ async def _retry_transfer(
             logger.debug("transfer with %s failed: %r", address, error)
             if get_progress() == progress or isinstance(error, LomaraError):
                 address_index += 1
-        await asyncio.sleep(random.uniform(0.5, 1.0) * retry_seconds)
-        retry_seconds = min(2 * retry_seconds, _MAX_RETRY_SECONDS)
+        await asyncio.sleep(random.uniform(0.5, 1.0) * delay.advance())

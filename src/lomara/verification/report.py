@@ -131,7 +131,7 @@ def create_report(
     entitlements = compute_entitlements(run, eligibility)
     shares = compute_shares(run, eligibility, table, entitlements)
     throughput = compute_throughput(run, eligibility)
-    promises = _judge_promises(run, leases, shares, clock_skew_seconds)
+    promises = _evaluate_promises(run, leases, shares, clock_skew_seconds)
     tasks = {
         name: TaskReport(
             throughput[name].version_count,
@@ -238,33 +238,33 @@ def _find_least(values: Iterable[float | None]) -> float | None:
     return min((value for value in values if value is not None), default=None)
 
 
-def _judge_promises(
+def _evaluate_promises(
     run: Run, leases: LeaseColumns, shares: dict[str, TaskShare], clock_skew_seconds: float
 ) -> dict[PromiseName, PromiseResult]:
     has_window = any(share.worst for share in shares.values())
     return {
-        "exactly_once": _judge_promise(
+        "exactly_once": _evaluate_promise(
             chain(safety.check_exactly_once(run, clock_skew_seconds), check_models(run)),
             ""
             if run.is_complete
             else "the history has no end line, so it may lack the last rounds",
         ),
-        "versions": _judge_promise(safety.check_versions(run)),
-        "capacity": _judge_promise(check_capacity(run, leases)),
-        "share": _judge_promise(
+        "versions": _evaluate_promise(safety.check_versions(run)),
+        "capacity": _evaluate_promise(check_capacity(run, leases)),
+        "share": _evaluate_promise(
             _check_shares(shares), "" if has_window else "no task has a complete 600 s window"
         ),
-        "minimum": _judge_promise(
+        "minimum": _evaluate_promise(
             chain(safety.check_minimum(run), check_contributions(run, leases))
         ),
-        "minority": _judge_promise(
+        "minority": _evaluate_promise(
             safety.check_minority(run, clock_skew_seconds),
             "" if safety.list_partitions(run) else "no node was cut off",
         ),
     }
 
 
-def _judge_promise(violations: Iterator[str], missing_evidence: str = "") -> PromiseResult:
+def _evaluate_promise(violations: Iterator[str], missing_evidence: str = "") -> PromiseResult:
     listed = list(islice(violations, MAX_LISTED_VIOLATIONS))
     if listed:
         return PromiseResult("broken", len(listed) + sum(1 for _ in violations), listed)
