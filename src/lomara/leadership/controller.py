@@ -224,7 +224,8 @@ class Controller:
         node_workers = self._pools.plan(responsive_workers)
         self._dispatcher.plan(node_workers, self.sessions.linked_workers)
         self._repairer.plan(node_workers)
-        self._allocator.plan(self._pools.list_workers())
+        if self._allocator.plan(self._pools.list_workers()):
+            self.scheduler.set_lease_limits(self._allocator.lease_limits)
         for move in self._relocator.generate_moves():
             self.apply(move)
             self._granted.append(self.credits.accounts[move.upload_worker].leases[move.lease])
@@ -234,10 +235,7 @@ class Controller:
         return self._pools.choose_successor(self.state.boxes[lease.box], lease.upload_bytes)
 
     def _choose_upload_worker(self, job: Job, grant: GrantLease) -> str | None:
-        worker_name = None
-        if not self._allocator.is_at_limit(job.name):
-            box = self.state.boxes[grant.box]
-            worker_name = self._pools.choose_worker(job, box, grant.uplink_mbps)
+        worker_name = self._pools.choose_worker(job, self.state.boxes[grant.box], grant.uplink_mbps)
         if worker_name is None:
             self._allocator.record_refusal(job.name)
         else:
@@ -268,11 +266,7 @@ class Controller:
             if upload_worker is None:
                 # The credits that are left may be those of other boxes' workers.
                 skip_count += 1
-                if (
-                    skip_count > MAX_SKIPPED_BOX_COUNT
-                    or self._allocator.is_at_limit(job.name)
-                    or not self._pools.has_credit(job)
-                ):
+                if skip_count > MAX_SKIPPED_BOX_COUNT or not self._pools.has_credit(job):
                     scheduler.defer_job(job)
                 continue
             decision.upload_worker = upload_worker

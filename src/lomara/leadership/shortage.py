@@ -15,6 +15,8 @@ FloatArray = NDArray[np.float64]
 # Real seconds. A job counts as limited for LIMITED_SECONDS after a grant was withheld from it.
 REFRESH_SECONDS = 0.5
 LIMITED_SECONDS = 3.0
+# Leases end all the time, so a job with this part of its limit counts as held back by it.
+REACHED_FRACTION = 0.9
 # A job may always use this part of its weighted share of the scarce resource itself. A job of
 # tiny updates thus keeps its boxes while the spool is short, at almost no cost to the others.
 EXEMPT_FRACTION = 0.05
@@ -55,22 +57,20 @@ class CreditAllocator:
         size = self._state.jobs[job_name].upload_bytes
         return f"{cause}: no worker can take an update of {size} bytes"
 
-    def is_at_limit(self, job_name: str) -> bool:
-        return self._ledger.get_running_count(job_name) >= self.lease_limits.get(job_name, math.inf)
-
     def record_refusal(self, job_name: str) -> None:
         """The job could have had a lease, but for the credits or its limit."""
         self._limited_times[job_name] = self._state.time
 
-    def plan(self, workers: Collection[Worker]) -> None:
-        """`workers` are those that may get leases."""
+    def plan(self, workers: Collection[Worker]) -> bool:
+        """`workers` are those that may get leases. Return whether lease_limits was refreshed."""
         state = self._state
         if state.time < self._refresh_time:
-            return
+            return False
         self._refresh_time = state.get_time_after(REFRESH_SECONDS)
         self._ledger.refresh_rates()
-        for job_name in filter(self.is_at_limit, self.lease_limits):
-            self.record_refusal(job_name)
+        for job_name, limit in self.lease_limits.items():
+            if self._ledger.get_running_count(job_name) >= REACHED_FRACTION * limit:
+                self.record_refusal(job_name)
         min_time = state.time - state.clock.to_cluster_seconds(LIMITED_SECONDS)
         self._limited_times = {
             name: time
@@ -80,6 +80,7 @@ class CreditAllocator:
         self.lease_limits, self.resource = {}, None
         if self._limited_times:
             self._compute_limits(workers)
+        return True
 
     def _compute_limits(self, workers: Collection[Worker]) -> None:
         max_spool_bytes = max(worker.info.spool_bytes for worker in workers)
