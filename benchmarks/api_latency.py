@@ -23,14 +23,21 @@ from pathlib import Path
 
 import aiohttp
 import msgspec
-from api.cluster import OPERATOR, create_model, create_spec, iterate, start_api_cluster, wait_until
+from api.cluster import (
+    OPERATOR,
+    create_model,
+    create_spec,
+    iterate_chunks,
+    start_api_cluster,
+    wait_until,
+)
 from playwright.async_api import async_playwright
 
 from lomara.coordinator import driver, snapshots
 from lomara.coordinator.dashboard import history
 from lomara.coordinator.dashboard.proxy import serve_dashboard
 from lomara.core.machine import MAX_AUDIT_ENTRY_COUNT
-from lomara.core.publication import MAX_VERSION_RECORD_COUNT
+from lomara.core.retention import MAX_VERSION_RECORD_COUNT
 from lomara.core.state import AuditEntry, Mean, StoredBlob
 from lomara.leadership.controller import Controller
 from lomara.protocol import routes
@@ -101,7 +108,7 @@ class RouteTimer:
         url = f"https://{self.address}{route.format_path(**parameters)}"
         options = {"params" if route.method == "GET" else "json": body}
         if data:
-            options = {"data": iterate(data), "headers": {"Content-Length": str(len(data))}}
+            options = {"data": iterate_chunks(data), "headers": {"Content-Length": str(len(data))}}
         start_time = time.perf_counter()
         async with self.session.request(route.method, url, **options) as response:
             content = await response.read()

@@ -1,6 +1,7 @@
 """The direction of imports, and what each kind of installation needs."""
 
 import ast
+import os
 import re
 import subprocess
 import sys
@@ -121,3 +122,14 @@ def test_box_and_cli_import_without_any_extra() -> None:
     blocked = find_modules("server", "torch", "flower", "dev")
 
     subprocess.run([sys.executable, "-c", IMPORT_BOX_MODULES, *blocked], check=True)
+
+
+def test_every_benchmark_imports() -> None:
+    names = sorted(path.stem for path in (ROOT / "benchmarks").glob("*.py"))
+    search_path = os.pathsep.join([str(ROOT / "benchmarks"), str(ROOT / "tests")])
+
+    subprocess.run(
+        [sys.executable, "-c", f"import {', '.join(names)}"],
+        env=os.environ | {"PYTHONPATH": search_path},
+        check=True,
+    )

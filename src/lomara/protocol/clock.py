@@ -1,7 +1,7 @@
 """The rate of cluster time, and every rule that exists because a simulation can accelerate it.
 
-A deployment has time_scale 1, at which each conversion returns its argument. Only this module
-computes with time_scale. Configuration, stored state and messages carry the number.
+A deployment has time_scale 1, at which each conversion returns its argument. Outside the simulators
+only this module computes with time_scale. Configuration, state and messages carry the number.
 """
 
 from functools import cache

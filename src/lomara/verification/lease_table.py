@@ -4,6 +4,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from lomara.protocol.clock import ClusterClock
 from lomara.verification.eligibility import BoolArray, Eligibility, FloatArray, IntArray
 from lomara.verification.lease_columns import LeaseColumns
 from lomara.verification.run import Run
@@ -74,7 +75,7 @@ def _find_void_leases(run: Run, leases: LeaseColumns) -> BoolArray:
     lease_indexes, task_indexes, _ = leases.members
     rows = np.flatnonzero(leases.is_revoked[lease_indexes])
     # A box can hear of a cancellation before its client does.
-    grace_seconds = IN_FLIGHT_SECONDS * run.end.time_scale
+    grace_seconds = ClusterClock(run.end.time_scale).to_cluster_seconds(IN_FLIGHT_SECONDS)
     for task_index, name in enumerate(run.tasks):
         indexes = lease_indexes[rows[task_indexes[rows] == task_index]]
         is_cancelled = np.zeros(len(indexes), bool)

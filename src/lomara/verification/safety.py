@@ -6,6 +6,7 @@ import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 
+from lomara.protocol.clock import ClusterClock
 from lomara.verification.history import FaultStart, VersionPublished, VersionRead
 from lomara.verification.run import LeaseRecord, Run
 
@@ -187,7 +188,7 @@ def check_minority(run: Run, clock_skew_seconds: float = 0.0) -> Iterator[str]:
     """Promise 5: a cut-off coordinator grants no lease and publishes no version."""
     if not (partitions := list_partitions(run)):
         return
-    grace_seconds = IN_FLIGHT_SECONDS * run.end.time_scale
+    grace_seconds = ClusterClock(run.end.time_scale).to_cluster_seconds(IN_FLIGHT_SECONDS)
     starts = [lease.start for lease in run.leases.values()]
     start_times = [start.time for start in starts]
     for node, start_time, end_time in partitions:
