@@ -1,6 +1,6 @@
 """Print a local cluster's memory, descriptors and disk use, one CSV line per interval.
 
-Run it beside `lomara bench faults --directory DIRECTORY` to see whether a long run leaks:
+Run it beside `lomara bench workload --directory DIRECTORY` to see whether a long run leaks:
 `python benchmarks/sample_resources.py DIRECTORY`. It ends when the cluster has been gone for a
 whole interval.
 """
@@ -59,7 +59,11 @@ def main() -> None:
     parser.add_argument("--interval-seconds", type=float, default=20.0)
     arguments = parser.parse_args()
     nodes_directory = arguments.directory.resolve() / "cluster" / "nodes"
-    print("seconds,processes,resident_mb,descriptors,data_mb,etcd_database_mb,member_in_use_mb")
+    gateway_directory = nodes_directory.with_name("gateways")
+    print(
+        "seconds,processes,resident_mb,descriptors,data_mb,etcd_database_mb,member_in_use_mb,"
+        "gateway_resident_mb,gateway_descriptors,gateway_disk_mb"
+    )
     start_time, previous_count = time.monotonic(), 1
     while True:
         time.sleep(arguments.interval_seconds)
@@ -67,6 +71,7 @@ def main() -> None:
         if process_count == previous_count == 0:
             return
         previous_count = process_count
+        _, gateway_bytes, gateway_descriptor_count = measure_processes(gateway_directory)
         row = (
             round(time.monotonic() - start_time),
             process_count,
@@ -75,6 +80,9 @@ def main() -> None:
             measure_files(nodes_directory, "*/data/**/*") // 10**6,
             measure_files(nodes_directory, "*/data/**/member/snap/db") // 10**6,
             round(asyncio.run(measure_etcd_usage(nodes_directory)) / 1e6, 1),
+            gateway_bytes // 10**6,
+            gateway_descriptor_count,
+            measure_files(gateway_directory, "**/*") // 10**6,
         )
         print(*row, sep=",", flush=True)
 
