@@ -37,7 +37,7 @@ def test_short_resource_is_used_fully_and_divided_by_weight(servers, resource):
     assert controller.get_server_limit() == resource
     assert f"short of credits for {resource}" in controller.explain_share("pneumonia").reason
     spool_fraction = worker.reserved_bytes / worker.info.spool_bytes
-    assert 0.9 < max(spool_fraction, controller.credits.accounts[worker.info.name].load) < 1.02
+    assert 0.9 < max(spool_fraction, controller.credits.accounts[worker.info.name].load) < 1.1
 
     report = create_report(simulator.run(), include_bound=False)
 
@@ -47,6 +47,17 @@ def test_short_resource_is_used_fully_and_divided_by_weight(servers, resource):
     windows = [task.worst_window for task in report.tasks.values()]
     shares = sorted(window.device_seconds / window.entitled_seconds for window in windows)
     assert 0.8 * shares[len(shares) // 2] < shares[0] < 0.5
+
+
+def test_synchronous_tasks_keep_their_part_of_a_shortage():
+    servers = ServerCapacity(leases_per_second=1)
+    workload = replace(load_workload("hard-synchronous"), duration_seconds=1200)
+
+    report = create_report(Simulator(workload, servers=servers).run(), include_bound=False)
+
+    shares = sorted(task.worst_share for task in report.tasks.values())
+    assert shares[0] > 0.7 * shares[-1]
+    assert 0.9 < report.updates_per_second < 1.15
 
 
 def test_servers_that_can_carry_the_fleet_limit_nothing():

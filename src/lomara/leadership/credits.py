@@ -106,6 +106,7 @@ class CreditLedger(StateObserver):
         self._state = state
         self.accounts: defaultdict[str, Account] = defaultdict(Account)  # By worker name.
         self._usages: dict[str, _JobUsage] = {}  # By job name.
+        self.max_pool_pressure = 1.0  # Higher while the limits of the jobs bound the mean load.
         # By site: the mean pressure of its workers, and for how many more calls it serves.
         self._pool_pressures: dict[str | None, tuple[float, int]] = {}
         self._refresh_time = state.time
@@ -118,7 +119,10 @@ class CreditLedger(StateObserver):
         pressure = self.accounts[worker_name].pressure
         return self.has_spool(worker_name, upload_bytes) and (
             pressure < 1 - POOLING_MARGIN
-            or (pressure < 1 + POOLING_MARGIN and self._get_pool_pressure(worker_name) < 1)
+            or (
+                pressure < 1 + POOLING_MARGIN
+                and self._get_pool_pressure(worker_name) < self.max_pool_pressure
+            )
         )
 
     def has_spare_time(self, worker_name: str) -> bool:

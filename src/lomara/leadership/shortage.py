@@ -24,6 +24,8 @@ EXEMPT_FRACTION = 0.05
 # by a power of the median window share over its own, within this factor.
 CORRECTION_EXPONENT = 3
 MAX_CORRECTION = 2.0
+# The others leave room for its mean, so its bursts need this much beyond the workers' time credits.
+BURST_OVERDRAFT = 0.2
 _MAX_LEVEL = 64.0
 _BISECTION_COUNT = 24
 
@@ -43,6 +45,7 @@ class CreditAllocator:
         self._ledger = ledger
         self._get_share = get_share
         self._limited_times: dict[str, float] = {}  # The latest, by job name.
+        self._mean_counts: dict[str, float] = {}  # Of running leases in about one round.
         self._refresh_time = -math.inf
         self.lease_limits: dict[str, int] = {}  # By job name.
         self.resource: ServerResource | None = None  # The one that limits the fleet.
@@ -80,6 +83,9 @@ class CreditAllocator:
         self.lease_limits, self.resource = {}, None
         if self._limited_times:
             self._compute_limits(workers)
+        else:
+            self._mean_counts.clear()
+        self._ledger.max_pool_pressure = 1 + BURST_OVERDRAFT * bool(self.lease_limits)
         return True
 
     def _compute_limits(self, workers: Collection[Worker]) -> None:
@@ -99,7 +105,7 @@ class CreditAllocator:
         is_limited = np.array([job.name in self._limited_times for job in jobs], dtype=bool)
         if not entitled_counts[is_limited].any():
             return
-        demands = np.where(is_limited, math.inf, counts)
+        demands = np.where(is_limited, math.inf, np.maximum(counts, self._update_means(jobs)))
 
         accounts = [self._ledger.accounts[worker.info.name] for worker in workers]
         lease_rates, byte_rates = np.array([self._ledger.get_lease_rates(job) for job in jobs]).T
@@ -123,10 +129,19 @@ class CreditAllocator:
             self.resource = "leases" if lease_costs @ counts >= byte_costs @ counts else "bytes"
         limits = np.minimum(time_limits, spool_limits).tolist()
         self.lease_limits = {
-            job.name: max(1, math.ceil(limit))
+            job.name: max(1, round(limit))
             for job, limit in zip(jobs, limits, strict=True)
             if limit < math.inf
         }
+
+    def _update_means(self, jobs: list[Job]) -> list[float]:
+        seconds, means = self._state.clock.to_cluster_seconds(REFRESH_SECONDS), {}
+        for job in jobs:
+            count = self._ledger.get_running_count(job.name)
+            mean = self._mean_counts.get(job.name, count)
+            means[job.name] = mean + (count - mean) * min(1.0, seconds / job.spec.round_seconds)
+        self._mean_counts = means
+        return list(means.values())
 
     def _compute_entitled_counts(self, jobs: list[Job], counts: FloatArray) -> FloatArray:
         """Return each job's entitlement in leases, corrected by its recent share."""
