@@ -42,20 +42,26 @@ def test_late_update_waits_for_the_next_round_only_if_that_accepts_it():
     assert get_send_time(280, deadline=RoundDeadline(300.0, 300.0, 3, is_final=True)) == 290.0
 
 
-@pytest.mark.parametrize(("base_version", "expected_seconds"), [(5, 99.0), (4, 16.0)])
-def test_update_that_keeps_its_box_from_a_later_version_waits_less(base_version, expected_seconds):
+@pytest.mark.parametrize(
+    ("min_base_version", "base_version", "expected_seconds"),
+    [(3, 5, 99.0), (3, 4, 16.0), (5, 5, 89.0)],
+)
+def test_update_waits_less_if_it_is_superseded_or_its_last_round_needs_a_large_sum(
+    min_base_version, base_version, expected_seconds
+):
     rule = GatewayFlushRule("site", REAL_TIME_CLOCK, 150.0)
-    rule.deadlines = {"id": RoundDeadline(100.0, 120.0, 3, False, latest_version=5)}
+    rule.deadlines = {"id": RoundDeadline(100.0, 120.0, min_base_version, False, latest_version=5)}
     ticket = SimpleNamespace(
         job="task",
         tasks=("task",),
         task_ids=("id",),
         base_version=base_version,
+        sum_key=("model", ()),
         model=SimpleNamespace(size=10**6),
         uplink_mbps=1.0,
     )
 
-    assert rule.get_hold_seconds(ticket, 0.0, 0) == pytest.approx(expected_seconds, abs=0.4)
+    assert rule.get_hold_seconds(ticket, 0.0, 10_000) == pytest.approx(expected_seconds, abs=0.4)
 
 
 def test_round_that_waits_gets_the_update_at_once():

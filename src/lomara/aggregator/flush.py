@@ -9,7 +9,7 @@ from lomara.protocol.values import BYTES_PER_MEGABIT
 
 NODE_HOLD_SECONDS = 15.0  # Cluster seconds.
 # Real time. A generous estimate of how long a sum takes to add up, and then to store and commit.
-_ADD_BYTES_PER_SECOND = 1e9
+ADD_BYTES_PER_SECOND = 1e9
 _STORE_BYTES_PER_SECOND = 40e6
 _COMMIT_SECONDS = 0.4
 # Real seconds past its lease's deadline for which an update that cannot be stored is kept.
@@ -72,7 +72,7 @@ class FlushRule:
         store_seconds = self._clock.to_cluster_seconds(
             _COMMIT_SECONDS + size / _STORE_BYTES_PER_SECOND
         )
-        add_seconds = self._clock.to_cluster_seconds(waiting_count * size / _ADD_BYTES_PER_SECOND)
+        add_seconds = self._clock.to_cluster_seconds(waiting_count * size / ADD_BYTES_PER_SECOND)
         end_time = now + store_seconds
         # A round without a due time ahead may be waiting for this update.
         hold_seconds = store_seconds

@@ -4,7 +4,7 @@ import math
 
 import xxhash
 
-from lomara.aggregator.flush import FlushRule
+from lomara.aggregator.flush import ADD_BYTES_PER_SECOND, FlushRule
 from lomara.aggregator.tickets import Ticket
 from lomara.protocol.clock import ClusterClock
 from lomara.protocol.gateways import MAX_HOLD_SECONDS, get_task_key
@@ -30,6 +30,10 @@ def get_site_phase(site: str, job: str) -> float:
     return xxhash.xxh3_64_intdigest(f"{site} {job}".encode()) / 2**64
 
 
+def _is_last_round(deadline: RoundDeadline, base_version: int) -> bool:
+    return deadline.is_final or base_version <= deadline.min_base_version
+
+
 def compute_send_time(
     now: float,
     deadline: RoundDeadline,
@@ -51,7 +55,7 @@ def compute_send_time(
     final_time = deadline.due_time - delivery_seconds
     last_time = final_time - phase * min(spread_seconds, MAX_SPREAD_FRACTION * period)
     send_time = last_time + math.ceil((now - last_time) / period) * period
-    if deadline.is_final or base_version <= deadline.min_base_version:
+    if _is_last_round(deadline, base_version):
         return max(now, min(send_time, final_time))
     return send_time
 
@@ -74,6 +78,10 @@ class GatewayFlushRule(FlushRule):
         size, deadlines = ticket.model.size, self._list_deadlines(ticket)
         real_seconds = self._delivery_seconds.get(ticket.job, size / INITIAL_BYTES_PER_SECOND)
         real_seconds = max(MIN_DELIVERY_SECONDS, DELIVERY_MARGIN_FACTOR * real_seconds)
+        if any(_is_last_round(deadline, ticket.base_version) for deadline in deadlines):
+            # Such leases tend to end together, so the last sum can be far larger than recent ones.
+            update_count = waiting_count + self._expected_counts[ticket.sum_key]
+            real_seconds += update_count * size / ADD_BYTES_PER_SECOND
         send_times = (
             compute_send_time(
                 now,

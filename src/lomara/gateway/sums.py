@@ -146,7 +146,9 @@ class GatewaySumWriter(SumWriter):
             else:
                 tickets[member.ticket.sum_key] = member.ticket
         for key, ticket in tickets.items():
-            hold_seconds = self._rule.get_hold_seconds(ticket, now, 0)
+            hold_seconds = self._rule.get_hold_seconds(
+                ticket, now, self._committer.count_waiting_updates(key)
+            )
             seconds = context.cluster_clock.to_real_seconds(hold_seconds)
             self._committer.advance_flush_time(key, time.monotonic() + seconds)
             self._start_batches(key)
