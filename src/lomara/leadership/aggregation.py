@@ -37,7 +37,9 @@ MIN_IMMEDIATE_MODEL_BYTES = 10**6
 MAX_IMMEDIATE_SUM_COUNT = 64
 # Real seconds.
 PREAGGREGATION_INTERVAL_SECONDS = 2.0
-DELAY_SECONDS_PER_SMALL_SUM = 0.015  # Such sums are quick to add at the seal, and many to list.
+# Small sums are quick to add at the seal, and many to list. The requests cost more than the sums.
+SMALL_SUM_INTERVAL_SECONDS = 10.0
+DELAY_SECONDS_PER_SMALL_SUM = 0.015
 RETRY_DELAY_SECONDS = 0.2
 ORDER_TIMEOUT_SECONDS = 60.0
 
@@ -222,8 +224,10 @@ class AggregationDispatcher:
         ):
             return None
         assignment.preaggregated = position
-        small_count = len(current.sums) if job.download_bytes < MIN_IMMEDIATE_MODEL_BYTES else 0
-        interval = max(PREAGGREGATION_INTERVAL_SECONDS, DELAY_SECONDS_PER_SMALL_SUM * small_count)
+        interval = PREAGGREGATION_INTERVAL_SECONDS
+        if job.download_bytes < MIN_IMMEDIATE_MODEL_BYTES:
+            delay_seconds = DELAY_SECONDS_PER_SMALL_SUM * len(current.sums)
+            interval = max(SMALL_SUM_INTERVAL_SECONDS, delay_seconds)
         assignment.next_preaggregation_time = state.get_time_after(interval)
         inputs = self._create_inputs(job, current)
         if len(inputs.sums) >= threshold:

@@ -7,7 +7,7 @@ from lomara.core.blobs import get_blob
 from lomara.core.jobs import get_optimizer
 from lomara.core.leases import get_lease_jobs
 from lomara.core.slices import list_changed_slices
-from lomara.core.state import ClusterState, Lease, Task, Worker
+from lomara.core.state import ClusterState, Job, Lease, Task, Worker
 from lomara.core.task_records import get_lease_record
 from lomara.protocol.identifiers import FIRST_HISTORY_ID, UNASSIGNED_TASK_ID
 from lomara.protocol.link import (
@@ -46,12 +46,15 @@ def _has_all_tasks(state: ClusterState, lease: Lease) -> bool:
     )
 
 
+def _get_due_time(job: Job) -> float:
+    return 0.0 if job.spec.target_updates else job.open_round.open_time + job.spec.round_seconds
+
+
 def _create_terms(state: ClusterState, lease: Lease) -> LeaseTerms:
     # A task's spec may have changed since the grant.
     specs = [get_lease_record(state, lease, state.tasks[task]).spec for task in lease.tasks]
     job = get_lease_jobs(state, lease)[0]
     privacy = job.spec.privacy
-    round_end_time = job.open_round.open_time + job.spec.round_seconds
     return LeaseTerms(
         job=lease.job,
         members=[_create_member(state, state.tasks[task]) for task in lease.tasks],
@@ -71,7 +74,7 @@ def _create_terms(state: ClusterState, lease: Lease) -> LeaseTerms:
         task_ids=tuple(state.tasks[task].id for task in lease.tasks),
         history_id=state.history_id,
         is_uplink_fixed=job.spec.uplink_mbps is not None,
-        due_time=0.0 if job.spec.target_updates else round_end_time,
+        due_time=_get_due_time(job),
         privacy=privacy,
         min_updates=job.spec.min_updates,
     )
@@ -146,17 +149,18 @@ class GrantWriter:
         ]
 
     def _get_terms(self, lease: Lease) -> LeaseTerms:
-        """Between two versions, a job's terms change only with its spec and the model's copies."""
+        """A job's terms change only with its spec, its open round, its model and their copies."""
         state = self._state
-        spec = get_lease_jobs(state, lease)[0].spec
+        job = get_lease_jobs(state, lease)[0]
         cached_spec, terms = self._terms.get(lease.job, (None, None))
         if (
             terms is None
-            or cached_spec is not spec
+            or cached_spec is not job.spec
+            or terms.due_time != _get_due_time(job)
             or terms.model != get_blob(state, lease.model_id)
         ):
             if len(self._terms) > len(state.jobs):
                 self._terms.clear()
             terms = _create_terms(state, lease)
-            self._terms[lease.job] = spec, terms
+            self._terms[lease.job] = job.spec, terms
         return terms
