@@ -119,9 +119,11 @@ class RouteTimer:
 
 
 async def time_reads(timer, task):
+    site = (await timer.call(routes.LIST_SITES))["sites"][0]["name"]
+    omitted = (routes.DOWNLOAD_BLOB, routes.PULL_BUNDLE, routes.GET_GATEWAY_SETTINGS)
     for route in routes.ROUTES:
-        if route.method == "GET" and route is not routes.DOWNLOAD_BLOB:
-            await timer.call(route, task=task, version="latest")
+        if route.method == "GET" and route not in omitted:
+            await timer.call(route, task=task, version="latest", site=site)
     await timer.call(routes.LIST_RECENT_VERSIONS, {"since_time": 0, "limit": 30}, "(30 a task)")
 
 
@@ -165,7 +167,7 @@ async def time_views(profile, task, samples):
         page = await browser.new_page(viewport={"width": 1440, "height": 900})
         await page.goto(login_url)
         page_url = page.url
-        for fragment in ["tasks", f"tasks/{task}", "sites", "groups", "nodes"] * REPEAT_COUNT:
+        for fragment in ["tasks", f"tasks/{task}", "sites", "families", "nodes"] * REPEAT_COUNT:
             await page.goto("about:blank")
             start_time = time.perf_counter()
             await page.goto(f"{page_url}#{fragment}")

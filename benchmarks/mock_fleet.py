@@ -59,6 +59,9 @@ class MockWorker(worker.VirtualWorker):
         match order:
             case link.GrantLeases():
                 fleet.start_leases(order)
+            case link.SendSlices():
+                fleet.boxes.send_slices(order)
+                fleet.check_slots()
             case link.SumVerdict() if order.blob_id in self._stored_sums:
                 fleet.boxes.record_receipts(order.acknowledged)
                 self.handle_verdict(order)
@@ -99,9 +102,11 @@ class MockFleet:
         self._start_cluster_time = 0.0
         self._worker_list = []
         self._upload_workers = {}  # By lease ID.
-        self._lease_starts = {}  # Of the running leases, by ID.
+        self._lease_starts = {}  # Of the running and suspended leases, by ID.
+        self._running_lease_ids = set()
         self._slot_counts = {}  # By box name.
         self._free_slot_counts = {}
+        self._changed_boxes = set()  # Since check_slots.
         self.egress_bytes = 0
         self.reports = SimpleNamespace(append=self._send_report)
         self.boxes = VirtualFleet(Population(workload), self.timeline, self, self._record_event)
@@ -138,7 +143,14 @@ class MockFleet:
             self._upload_workers[item.lease] = self.workers[item.upload_worker]
             item.deadline -= self._start_cluster_time
         self.boxes.start_leases(order, order.terms.model.size)
+        self.check_slots()
         self.last_grant_time, self.granting_node = time.monotonic(), order.node
+
+    def check_slots(self):
+        """Call after a whole order, whose suspensions and resumptions take effect together."""
+        while self._changed_boxes:
+            box = self._changed_boxes.pop()
+            assert self._free_slot_counts[box] >= 0, f"box {box} is leased beyond its slot_count"
 
     def add_upload(self, terms, lease_id, sample_count):
         self._upload_workers[lease_id].add_upload(terms, lease_id, sample_count)
@@ -156,10 +168,12 @@ class MockFleet:
             case history.LeaseStart():
                 self.lease_count += 1
                 self._lease_starts[event.lease] = event
-                self._add_used_slots(event.box, event.slot_count)
+                self._set_running(event.lease, True)
+            case history.LeaseSuspend() | history.LeaseResume():
+                self._set_running(event.lease, isinstance(event, history.LeaseResume))
             case history.LeaseEnd():
-                start = self._lease_starts.pop(event.lease)
-                self._add_used_slots(start.box, -start.slot_count)
+                self._set_running(event.lease, False)
+                del self._lease_starts[event.lease]
             case history.Ack():
                 self.acknowledged_count += 1
             case history.BoxUp():
@@ -168,7 +182,13 @@ class MockFleet:
             case history.BoxDown():
                 self.online_slot_count -= self._slot_counts[event.box]
 
-    def _add_used_slots(self, box, slot_count):
+    def _set_running(self, lease_id, is_running):
+        """A suspended lease uses no slot."""
+        if is_running == (lease_id in self._running_lease_ids):
+            return
+        self._running_lease_ids ^= {lease_id}
+        start = self._lease_starts[lease_id]
+        box, slot_count = start.box, start.slot_count if is_running else -start.slot_count
         self.used_slot_count += slot_count
         self._free_slot_counts[box] -= slot_count
-        assert self._free_slot_counts[box] >= 0, f"box {box} is leased beyond its slot_count"
+        self._changed_boxes.add(box)
