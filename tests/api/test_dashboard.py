@@ -61,7 +61,7 @@ async def test_follower_reports_only_the_entitlements_that_the_leader_computed(a
     await api_cluster.submit()
     api_cluster.join_boxes({"north-1": "north"})
     controller = api_cluster.drivers[api_cluster.leader].controller
-    expected = await wait_until(lambda: controller.scheduler.explain("xray").entitled_slot_count)
+    expected = await wait_until(lambda: controller.explain_share("xray").entitled_slot_count)
     recorded = []
     async with asyncio.timeout(30):
         while not any(recorded):

@@ -70,7 +70,7 @@ def test_snapshot_keeps_the_state_and_the_share_windows(stored_log):
 
     assert_contains(controller.state, EXPECTED["snapshot"])
     for name, expected_seconds in EXPECTED["windows"].items():
-        share = controller.scheduler.explain(name)
+        share = controller.explain_share(name)
         seconds = [share.window_device_seconds, share.window_entitled_seconds]
         assert seconds == pytest.approx(expected_seconds)
 

@@ -200,7 +200,7 @@ class Fuzzer:
             self.follower.replay(decode_batch(encode_batch(self.leader.take_output()[0])))
             validate_state(self.leader.state)
             for task in self.leader.state.tasks:
-                self.leader.scheduler.explain(task)
+                self.leader.explain_share(task)
 
 
 @pytest.mark.parametrize("seed", range(SEED_COUNT))

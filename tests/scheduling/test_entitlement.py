@@ -11,8 +11,8 @@ from lomara.verification.run import index_history
 
 
 def get_entitlements(workload, seconds=1.0):
-    scheduler = start_simulation(workload, seconds).controller.scheduler
-    return [scheduler.explain(task.name).entitled_slot_count for task in workload.tasks]
+    controller = start_simulation(workload, seconds).controller
+    return [controller.explain_share(task.name).entitled_slot_count for task in workload.tasks]
 
 
 CASES = {

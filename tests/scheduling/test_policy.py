@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 from support.scheduling import create_boxes, create_task, create_workload, start_simulation
 
+from lomara.leadership.obstacles import check_feasibility
 from lomara.protocol.box import Release
 from lomara.protocol.link import BoxSent
 from lomara.simulation.virtual import boxes as virtual_boxes
@@ -96,13 +97,13 @@ def test_small_leases_do_not_starve_a_lease_that_fills_the_box():
 
 def test_windows_of_a_task_continue_across_its_split():
     simulator = start_simulation(load_workload("consortium-families", Scale(0.01)))
-    scheduler, state = simulator.controller.scheduler, simulator.controller.state
+    controller, state = simulator.controller, simulator.controller.state
     name = next(name for name, task in state.tasks.items() if task.spec.merge_family)
     merged_job = state.tasks[name].job
     while state.tasks[name].job == merged_job:
-        before = scheduler.explain(name)
+        before = controller.explain_share(name)
         simulator.run_until(simulator.timeline.now)
-    after = scheduler.explain(name)
+    after = controller.explain_share(name)
     assert before.window_device_seconds > 0
     assert after.window_device_seconds == pytest.approx(before.window_device_seconds, 0.02)
     assert after.window_entitled_seconds == pytest.approx(before.window_entitled_seconds, 0.02)
@@ -223,8 +224,8 @@ def test_long_leases_get_the_slots_beside_a_task_that_needs_every_box():
     tasks = [create_task(name, **keys) for name in ("scarce", "a", "b", "c")]
     tasks.append(create_task("short", train_seconds=40))
     workload = create_workload([create_boxes(100)], tasks, weights={"scarce": 4})
-    scheduler = start_simulation(workload).controller.scheduler
-    for status in map(scheduler.explain, "abc"):
+    controller = start_simulation(workload).controller
+    for status in map(controller.explain_share, "abc"):
         assert status.running_slot_count >= 0.8 * status.entitled_slot_count
 
 
@@ -287,7 +288,7 @@ def test_large_update_gets_most_of_the_uplink_beside_a_small_one():
 
 def test_drf_gives_the_surplus_to_the_task_with_the_least_dominant_share():
     simulator = start_simulation(load_workload("hard-drf-surplus", Scale(0.25)), 1200)
-    statuses = [simulator.controller.scheduler.explain(name) for name in ("heavy", "light-0")]
+    statuses = [simulator.controller.explain_share(name) for name in ("heavy", "light-0")]
     heavy, light = statuses
     assert heavy.dominant_resource == "compute"
     assert heavy.dominant_share > light.dominant_share
@@ -310,7 +311,7 @@ def test_trainer_that_always_fails_is_retried_ever_more_slowly(monkeypatch):
     delays = [later - earlier for earlier, later in pairwise(failure_times)]
     assert 6 <= len(delays) <= 9
     assert delays[-1] > 100
-    assert "leases failed" in simulator.controller.scheduler.explain("a").reason
+    assert "leases failed" in simulator.controller.explain_share("a").reason
 
 
 OBSTACLES = {
@@ -327,18 +328,16 @@ def test_impossible_task_is_explained_with_numbers_and_others_proceed(expected):
     workload = create_workload([create_boxes(20)], [task, create_task("other")])
     controller = start_simulation(workload, 200).controller
     spec = create_task_spec(workload, task)
-    (warning,) = controller.scheduler.check_feasibility(spec, task.update_bytes, task.update_bytes)
+    (warning,) = check_feasibility(controller.scheduler, spec, task.update_bytes, task.update_bytes)
     assert expected in warning
-    assert controller.scheduler.explain("impossible").reason == warning
+    assert controller.explain_share("impossible").reason == warning
     assert len(controller.state.tasks["other"].versions) >= 3
 
 
 def test_status_says_why_a_feasible_task_waits():
     tasks = [create_task("limited", max_leases=3), create_task("everywhere")]
-    scheduler = start_simulation(
-        create_workload([create_boxes(20)], tasks), 30
-    ).controller.scheduler
-    limited = scheduler.explain("limited")
+    controller = start_simulation(create_workload([create_boxes(20)], tasks), 30).controller
+    limited = controller.explain_share("limited")
     assert "max_leases=3" in limited.reason
     assert limited.window_device_seconds == pytest.approx(90, rel=0.05)
-    assert "all 20 eligible boxes" in scheduler.explain("everywhere").reason
+    assert "all 20 eligible boxes" in controller.explain_share("everywhere").reason

@@ -19,7 +19,7 @@ from lomara.cli.output import (
     print_table,
     print_warning,
 )
-from lomara.protocol.api import TaskDetail
+from lomara.protocol.api import Outlook, TaskDetail
 from lomara.protocol.errors import LomaraError
 
 app = typer.Typer(no_args_is_help=True, help="Submit, inspect and control tasks.")
@@ -43,9 +43,22 @@ def submit_tasks(
         raise LomaraError("invalid", f"expected a model file after the task file {files[-1]}")
     responses = create_client(profile).submit_tasks(list(zip(files[::2], files[1::2], strict=True)))
     for response in responses:
-        print_result(as_json, response, f"Submitted {response.task}.")
+        outlook = (
+            f" It can expect {describe_outlook(response.outlook)}." if response.outlook else ""
+        )
+        print_result(as_json, response, f"Submitted {response.task}.{outlook}")
         for warning in response.warnings:
             print_warning(f"{response.task}: {warning}")
+
+
+def describe_outlook(outlook: Outlook) -> str:
+    text = (
+        f"{outlook.expected_share:.0%} of an entitlement of {outlook.entitled_slot_count:,.1f} "
+        f"slots ({outlook.fleet_fraction:.1%} of the online fleet), "
+        f"limited by `{outlook.limiting_setting}`"
+    )
+    names = ", ".join(outlook.conflicting_tasks)
+    return f"{text}; it conflicts with {names}" if names else text
 
 
 @app.command("list")
@@ -114,6 +127,7 @@ def _describe_task(task: TaskDetail) -> dict[str, object]:
         f"of {share.window_entitled_seconds:.0f} entitled slot-seconds)",
         "dominant share": f"{share.dominant_share:.1%} of the fleet's {share.dominant_resource}",
         **({"stalled": task.stall} if task.stall else {}),
+        **({"can expect": describe_outlook(share.outlook)} if share.outlook else {}),
         "limited by": share.reason,
         "errors": task.error_counts,
         **{f"errors at {site}": counts for site, counts in sorted(task.site_error_counts.items())},

@@ -27,6 +27,7 @@ from lomara.grouping.decision import decide_split, explain_split
 from lomara.leadership.aggregation import AggregationDispatcher
 from lomara.leadership.credits import CreditLedger
 from lomara.leadership.expiry import ExpiryQueue
+from lomara.leadership.explanations import explain_share
 from lomara.leadership.formats import decode_snapshot, encode_snapshot
 from lomara.leadership.gateways import create_round_deadlines
 from lomara.leadership.grants import GrantWriter
@@ -135,7 +136,7 @@ class Controller:
     def _explain_scheduled_share(self, task_name: str) -> ShareStatus:
         """Answer even without a scheduler, so that the task that breaks it can be cancelled."""
         try:
-            return self.scheduler.explain(task_name)
+            return explain_share(self.scheduler, task_name)
         except LomaraError as error:
             return ShareStatus(0.0, 0.0, None, 0, error.message)
 

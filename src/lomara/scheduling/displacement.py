@@ -1,6 +1,6 @@
 """What a box does when a valuable lease does not fit: suspend, revoke, wait, or nothing."""
 
-from itertools import chain
+from itertools import product
 from operator import attrgetter
 
 from lomara.scheduling import policy
@@ -43,40 +43,34 @@ class Displacement:
 
     def choose(self, challengers: list[Work], offers: list[Work]) -> tuple[Packing, list[Work]]:
         """Return the leases to run, and those that must be revoked first."""
-        empty, default, held, now = self._empty, self._default, self._held, self._now
-        by_slack = sorted(held, key=lambda w: w.deadline - w.estimate_seconds(empty.uplink_mbps))
-        orders = (sorted(held + offers, key=get_value, reverse=True), by_slack + offers)
+        empty, default, now = self._empty, self._default, self._now
+        uplink_mbps, options = empty.uplink_mbps, []
+        by_slack = sorted(self._held, key=lambda w: w.deadline - w.estimate_seconds(uplink_mbps))
+        orders = (sorted(self._held + offers, key=get_value, reverse=True), by_slack + offers)
         challengers.sort(key=get_value, reverse=True)
-        options: dict[frozenset[Work], tuple[Work, Packing]] = {}
-        for challenger in challengers[: policy.MAX_CHALLENGER_COUNT]:
-            for order in orders if default.slot_count or challenger.job.projected_lag > 0 else ():
-                packing = empty.fill(chain((challenger,), order))
-                if challenger in packing.works and (
-                    packing.value > default.value
-                    or (
-                        now >= challenger.job.starvation_time
-                        and all(w in packing.works or is_above_floor(w) for w in default.works)
-                    )
-                ):
-                    options.setdefault(frozenset(packing.works), (challenger, packing))
-        ranked = sorted(options.values(), key=lambda option: -option[1].value)
+        for challenger, order in product(challengers[: policy.MAX_CHALLENGER_COUNT], orders):
+            lag, is_starving = challenger.job.projected_lag, now >= challenger.job.starvation_time
+            if lag <= 0 and not default.slot_count:
+                continue
+            packing = empty.fill([challenger, *order])
+            losers = [work for work in default.works if work not in packing.works]
+            if packing.value > default.value or (is_starving and all(map(is_above_floor, losers))):
+                is_urgent = challenger.held or lag > policy.FLOOR_LAG_SECONDS
+                margin = policy.ESTIMATE_TOLERANCE if is_urgent else policy.SAFE_MARGIN
+                if self._can_run(packing, margin):
+                    return packing, []
+                if is_starving and challenger.held is None:
+                    options.append((challenger, packing))
         if not self._can_run(default, policy.ESTIMATE_TOLERANCE):  # A suspended lease is late.
-            ranked.append((by_slack[0], empty.fill(by_slack + offers)))
-        for challenger, packing in ranked:
-            is_urgent = challenger.held or challenger.job.projected_lag > policy.FLOOR_LAG_SECONDS
-            if self._can_run(
-                packing, policy.ESTIMATE_TOLERANCE if is_urgent else policy.SAFE_MARGIN
-            ):
+            packing = empty.fill(orders[1])
+            if self._can_run(packing, policy.ESTIMATE_TOLERANCE):
                 return packing, []
-        for challenger, packing in ranked:
-            is_starving = challenger.held is None and now >= challenger.job.starvation_time
-            if is_starving and (revoked := self._select_revocations(challenger, packing)):
+        for challenger, packing in options:
+            if revoked := self._select_revocations(challenger, packing):
                 return packing, revoked
-        if now >= challengers[0].job.starvation_time:
-            challengers[0].job.conflicts.update(
-                task for w in default.works for task in w.job.job.tasks
-            )
-        return self._backfill(next((work for work in challengers if work.held), challengers[0])), []
+        for work in default.works if options else ():
+            options[0][0].job.conflicts.update(work.job.job.tasks)
+        return self._backfill(next((w for w in challengers if w.held), challengers[0])), []
 
     def _can_run(self, packing: Packing, margin: float, revoked: tuple[Work, ...] = ()) -> bool:
         waiting = [work for work in self._held if work not in packing.works and work not in revoked]

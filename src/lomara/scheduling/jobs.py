@@ -49,7 +49,7 @@ class JobState:
 
         # From the plan.
         self.supply = Supply()
-        self.obstacles: list[str] = []  # Why too few online boxes can run it.
+        self.can_publish = True  # At least min_updates online boxes can run it.
         self.loss_fraction = 0.0  # Of its device time, with vanished boxes.
         self.drf_share = 0.0  # Its DRF allocation over its entitlement.
         self.period_seconds = spec.round_seconds  # Longer if its rounds wait for min_updates.
@@ -74,6 +74,12 @@ class JobState:
         self.is_deferred = False
         self.search_count = 0  # The idle boxes that it has yet to examine. -1: all.
         self.conflicts: Counter[str] = Counter()  # How often each task's lease kept it off a box.
+
+    def set_entitlement(self, slot_count: float, now: float) -> None:
+        """The change does not apply to the part of the round that has passed."""
+        change = slot_count - self.ledger.entitled_slot_count
+        self.started_seconds += change * min(now - self.open_time, self.quota_seconds)
+        self.ledger.set_entitlement(slot_count, now)
 
     def update_times(self, now: float) -> None:
         job, spec = self.job, self.job.spec

@@ -23,7 +23,7 @@ def apply_drf(jobs: Sequence[JobState], claims: Sequence[Claim], capacity: Float
     demands = np.array([get_slot_demand(job) for job in jobs])
     entitled = np.array([job.ledger.entitled_slot_count for job in jobs])
     # A job that cannot publish uses each box only once, and leaves its part to the others.
-    can_publish = np.array([job.is_pending and not job.obstacles for job in jobs])
+    can_publish = np.array([job.is_pending and job.can_publish for job in jobs])
     minimums = entitled * can_publish * [_get_least_share(job, job.loss_fraction) for job in jobs]
     maximums = np.array([_count_usable_slots(job) for job in jobs]) * can_publish
     allocations = compute_drf_allocation(capacity, demands, claims, minimums, maximums)
@@ -53,6 +53,8 @@ def _get_least_share(job: JobState, loss_fraction: float) -> float:
         # Its slots fall to none before each seal, so a window that ends in mid-round has less.
         remainder = WINDOW_SECONDS % job.period_seconds
         share *= 1 + min(remainder, job.period_seconds - remainder) / 2 / WINDOW_SECONDS
+        if job.period_seconds > job.job.spec.round_seconds:  # The seal revokes the extra leases.
+            share *= policy.OVER_SELECTION
     return share
 
 
@@ -113,24 +115,22 @@ def update_priority(job: JobState, now: float) -> None:
     if not job.is_pending:  # Evaluations are few, so they go first. A paused job's leases go last.
         lag = WINDOW_SECONDS if job.job.demand == "evaluate" else -WINDOW_SECONDS
     job.projected_lag = lag
-    job.priority = math.exp(
-        max(min(lag, WINDOW_SECONDS), -WINDOW_SECONDS) / policy.LAG_SCALE_SECONDS
-    )
+    lag = -WINDOW_SECONDS if lag < -WINDOW_SECONDS else lag
+    lag = WINDOW_SECONDS if lag > WINDOW_SECONDS else lag
+    job.priority = math.exp(lag / policy.LAG_SCALE_SECONDS)
     if lag <= policy.FLOOR_LAG_SECONDS or not job.is_pending:
         job.starvation_time = math.inf
     elif job.starvation_time == math.inf:
         job.starvation_time = now + policy.STARVATION_SECONDS
 
 
-def count_floor_slots(job: JobState) -> float:
-    """Return the slots under which the job's projected lag exceeds FLOOR_LAG_SECONDS."""
-    excess = (job.projected_lag - policy.FLOOR_LAG_SECONDS) / policy.HORIZON_SECONDS
-    return max(0.0, count_slots(job) + excess * job.unit_slot_count) * job.is_pending
-
-
-def update_pacing(job: JobState, now: float) -> None:
-    """Limit the job's leases, so that it does not use all of its boxes at the start of a round."""
+def update_limits(job: JobState, now: float) -> None:
+    """Keep the job from using up max_leases on small boxes, or its boxes at a round's start."""
     spec, seconds = job.job.spec, job.lease_seconds * job.duration_factor
+    # A stalled round takes any box, since the large ones may be fewer than min_updates.
+    is_stalled = now >= job.open_time + spec.round_seconds and job.is_round_late(now)
+    max_leases = math.inf if is_stalled else spec.max_leases or math.inf
+    job.least_slot_count = int(job.ledger.entitled_slot_count / max_leases + 0.25)
     spread_seconds = compute_spread_seconds(spec.round_seconds)
     job.paced_lease_count = math.inf
     if 0 < seconds < spread_seconds and spec.target_updates is None and job.is_pending:

@@ -13,32 +13,32 @@ from lomara.scheduling.dispatch import Dispatcher
 from lomara.scheduling.drf import compute_effective_weights
 from lomara.scheduling.fleet import BoxState, Fleet, HeldLease
 from lomara.scheduling.jobs import JobState
-from lomara.scheduling.lag import update_lag, update_pacing
+from lomara.scheduling.lag import update_lag, update_limits
 from lomara.scheduling.planner import Planner, list_claims
 from lomara.scheduling.queue import BoxQueue
 
 
 class SchedulingObserver(StateObserver):
     def __init__(self, state: ClusterState, report_error: Callable[[Exception], None]) -> None:
-        self._state = state
-        self._fleet = Fleet()
-        self._jobs: dict[str, JobState] = {}
+        self.state = state
+        self.fleet = Fleet()
+        self.jobs: dict[str, JobState] = {}
         self._dispatcher = Dispatcher([])
-        self._planner = Planner(state, self._fleet, report_error)
-        self._queue = BoxQueue(self._fleet, state.time)
+        self.planner = Planner(state, self.fleet, report_error)
+        self._queue = BoxQueue(self.fleet, state.time)
         self._removed_job: JobState | None = None  # The last one, which a split may replace.
         self._are_jobs_changed = True
         self._vanished_slot_count = 0.0
 
-    def _divide_among_tasks(self, task_names: tuple[str, ...]) -> dict[str, float]:
+    def divide_among_tasks(self, task_names: tuple[str, ...]) -> dict[str, float]:
         """Return each task's part of a merged lease: its entitlement over their sum."""
         if len(task_names) == 1:
             return {task_names[0]: 1.0}
-        parts = {name: self._planner.slot_counts.get(name, 0.0) for name in task_names}
+        parts = {name: self.planner.slot_counts.get(name, 0.0) for name in task_names}
         if not all(parts.values()):  # Their weights decide until they are planned.
-            names = list(self._state.tasks)
+            names = list(self.state.tasks)
             weights = compute_effective_weights(
-                list_claims(self._state, [(n,) for n in names]), np.ones(len(names), bool)
+                list_claims(self.state, [(n,) for n in names]), np.ones(len(names), bool)
             )
             parts = dict.fromkeys(task_names, 1e-9) | {
                 n: float(w) for n, w in zip(names, weights, strict=True) if n in parts
@@ -49,9 +49,9 @@ class SchedulingObserver(StateObserver):
     def _find_charges(self, lease: Lease) -> list[tuple[JobState, float]]:
         """Divide a lease of a job that has been split among the jobs of its tasks."""
         fractions: dict[JobState, float] = {}
-        for name, fraction in self._divide_among_tasks(lease.tasks).items():
-            task = self._state.tasks.get(name)
-            if job := task and self._jobs.get(task.job):
+        for name, fraction in self.divide_among_tasks(lease.tasks).items():
+            task = self.state.tasks.get(name)
+            if job := task and self.jobs.get(task.job):
                 fractions[job] = fractions.get(job, 0.0) + fraction
         return list(fractions.items())
 
@@ -68,21 +68,21 @@ class SchedulingObserver(StateObserver):
         held.uplink_mbps, held.change_time = uplink_mbps, time
 
     def on_box_changed(self, box: Box) -> None:
-        state = self._fleet.boxes.get(box.name)
+        state = self.fleet.boxes.get(box.name)
         if (
             state is None
             or state.capacity is not box.capacity
             or state.is_online != (box.worker is not None)
         ):
-            state = self._fleet.update_box(box)
+            state = self.fleet.update_box(box)
         if box.free_slot_count > 0 or state.is_revoking:
             self._queue.changed[state] = None
 
     def on_box_removed(self, box: Box) -> None:
-        self._queue.changed.pop(self._fleet.remove_box(box.name), None)
+        self._queue.changed.pop(self.fleet.remove_box(box.name), None)
 
     def on_lease_started(self, lease: Lease) -> None:
-        now, box, job = self._state.time, self._fleet.boxes[lease.box], self._jobs.get(lease.job)
+        now, box, job = self.state.time, self.fleet.boxes[lease.box], self.jobs.get(lease.job)
         charges = job.charges if job else self._find_charges(lease)
         if not charges:
             return
@@ -92,7 +92,7 @@ class SchedulingObserver(StateObserver):
             seconds += job.upload_megabits / min(lease.uplink_mbps, box.uplink_limit)
             estimates.record_grant(job, seconds)
             credit = job.slow_box_credit + policy.SLOW_BOX_PARTICIPATION * job.supply.slow_fraction
-            is_slow = box.capacity.uplink_mbps < self._planner.census.slow_uplink_mbps
+            is_slow = box.capacity.uplink_mbps < self.planner.census.slow_uplink_mbps
             job.slow_box_credit = max(credit - is_slow, -1.0)
         if lease.start_time >= job.open_time:
             job.started_seconds += seconds * job.duration_factor * lease.slot_count
@@ -115,7 +115,7 @@ class SchedulingObserver(StateObserver):
         self.on_lease_resumed(lease)
 
     def on_lease_resumed(self, lease: Lease) -> None:
-        box, now = self._fleet.boxes[lease.box], self._state.time
+        box, now = self.fleet.boxes[lease.box], self.state.time
         if held := box.leases.get(lease.id):
             was_running = held.uplink_mbps > 0
             self._set_slice(held, 0.0 if lease.suspended else lease.uplink_mbps, now)
@@ -126,7 +126,7 @@ class SchedulingObserver(StateObserver):
     def on_lease_stopped(
         self, lease: Lease, reason: StopReason, time: float, release: Release | None
     ) -> None:
-        box = self._fleet.boxes[lease.box]
+        box = self.fleet.boxes[lease.box]
         if reason in ("failed", "refused", "expired"):
             self._record_failure(box, lease)
         if (held := box.leases.pop(lease.id, None)) is None:
@@ -147,29 +147,29 @@ class SchedulingObserver(StateObserver):
             job.lease_count -= 1
             if is_void and job.is_pending:
                 job.ledger.erase(seconds * fraction, lease.start_time, time)
-                update_lag(job, 0.0, self._state.time)
-            self._dispatcher.update_job(job, self._state.time)
+                update_lag(job, 0.0, self.state.time)
+            self._dispatcher.update_job(job, self.state.time)
 
     def on_lease_decided(self, lease: Lease) -> None:
-        box = self._fleet.boxes[lease.box]
+        box = self.fleet.boxes[lease.box]
         if lease.decision == "acknowledged":
             if box.failures:
                 box.failures.pop(lease.job, None)
-            if job := self._jobs.get(lease.job):
+            if job := self.jobs.get(lease.job):
                 job.failure_count = 0
         elif box.box.rejections.get(parse_lease_id(lease.id)[1]) not in ("lease_ended", "stale"):
             self._record_failure(box, lease)
 
     def _record_failure(self, box: BoxState, lease: Lease) -> None:
-        estimates.record_failure(box, lease.job, self._state.time)
-        if job := self._jobs.get(lease.job):
+        estimates.record_failure(box, lease.job, self.state.time)
+        if job := self.jobs.get(lease.job):
             job.failure_count += 1
 
     def on_job_changed(self, job: Job) -> None:
-        now, tasks = self._state.time, self._state.tasks
-        state = self._jobs.get(job.name)
+        now, tasks = self.state.time, self.state.tasks
+        state = self.jobs.get(job.name)
         if state is None:
-            state = self._jobs[job.name] = JobState(job, now)
+            state = self.jobs[job.name] = JobState(job, now)
             self._inherit(state)
         is_pending = all(tasks[name].status == "running" for name in job.tasks)
         if is_pending != state.is_pending:
@@ -185,11 +185,11 @@ class SchedulingObserver(StateObserver):
         state.search_count = -1
         if state.index >= 0:
             update_lag(state, 0.0, now)
-            update_pacing(state, now)
+            update_limits(state, now)
         self._dispatcher.update_job(state, now)
 
     def on_job_removed(self, job: Job) -> None:
-        if removed := self._jobs.pop(job.name, None):
+        if removed := self.jobs.pop(job.name, None):
             removed.index = -1
             self._removed_job = removed
         self._are_jobs_changed = True
@@ -199,11 +199,11 @@ class SchedulingObserver(StateObserver):
 
     def _inherit(self, job: JobState) -> None:
         """A job that a split created continues its parent's leases, windows and lag."""
-        parent, tasks, now = self._removed_job, job.job.tasks, self._state.time
+        parent, tasks, now = self._removed_job, job.job.tasks, self.state.time
         for box_name, lease_id in job.job.leases.items():
-            box = self._fleet.boxes.get(box_name)
+            box = self.fleet.boxes.get(box_name)
             if held := box and box.leases.get(lease_id):
-                parts = self._divide_among_tasks(held.lease.tasks)
+                parts = self.divide_among_tasks(held.lease.tasks)
                 fraction = sum(parts[name] for name in tasks)
                 held.job, held.charges = job, [*held.charges, (job, fraction)]
                 job.lease_count += 1
@@ -213,9 +213,9 @@ class SchedulingObserver(StateObserver):
             parent is not None
             and parent.is_pending
             and set(tasks) <= set(parent.job.tasks)
-            and all(name in self._state.tasks for name in parent.job.tasks)
+            and all(name in self.state.tasks for name in parent.job.tasks)
         ):
-            parts = self._divide_among_tasks(parent.job.tasks)
+            parts = self.divide_among_tasks(parent.job.tasks)
             job.ledger.inherit(parent.ledger, sum(parts[name] for name in tasks), now)
             job.is_pending, job.pending_since = True, parent.pending_since
             job.train_seconds, job.lag_seconds = parent.train_seconds, parent.lag_seconds

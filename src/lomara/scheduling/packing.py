@@ -97,16 +97,18 @@ def can_wait(
     They must meet their deadlines even if their uploads take `margin` times as long.
     """
     # With target_updates, a lease can become stale long before its deadline.
-    if len(waiting) > box.capacity.max_suspended_leases or any(
-        work.job.job.spec.target_updates for work in waiting
-    ):
+    room, factor = box.capacity.max_suspended_leases, policy.ESTIMATE_TOLERANCE
+    if len(waiting) > room or any(work.job.job.spec.target_updates for work in waiting):
         return False
+    factor = factor if box.is_speed_measured else policy.UNMEASURED_MARGIN
+    rate = min(empty.uplink_mbps, box.uplink_limit)
+    seconds = sum(work.estimate_seconds(rate) for work in running + waiting) * max(factor, margin)
+    if all(now + seconds < work.deadline for work in waiting):
+        return True  # Even one after another, they would all end in time.
     running = [copy(work) for work in running]
     waiting = sorted(map(copy, waiting), key=attrgetter("deadline"))
     for work in waiting:
-        work.fixed_seconds *= (
-            policy.ESTIMATE_TOLERANCE if box.is_speed_measured else policy.UNMEASURED_MARGIN
-        )
+        work.fixed_seconds *= factor
         work.megabits *= margin
     while waiting and running:
         rates = [min(rate, box.uplink_limit) for rate in divide_uplink(running, empty.uplink_mbps)]

@@ -5,11 +5,11 @@ TARGET_SHARE = 0.96
 # It rises by at most this fraction for the device time that is lost with vanished boxes.
 MAX_LOSS_FRACTION = 0.08
 # A job's present deficit of slots is projected this far, and added to its lag.
-HORIZON_SECONDS = 60.0
+HORIZON_SECONDS = 40.0
 # This much projected lag multiplies a job's priority by e.
-LAG_SCALE_SECONDS = 8.0
+LAG_SCALE_SECONDS = 5.0
 # A job is under its floor when its projected lag exceeds this.
-FLOOR_LAG_SECONDS = 20.0
+FLOOR_LAG_SECONDS = 16.0
 # The promise allows a lag of 60 s in a window. Repaying more would only take another job's share.
 MAX_LAG_SECONDS = 60.0
 # A job that has been under its floor for this long displaces any job that stays above its own.
@@ -24,7 +24,7 @@ SWEEP_SECONDS = 6.0
 # A synchronous job's leases should have started after this fraction of the time in which they can.
 START_WINDOW_FRACTION = 0.8
 # Before that time it makes up for its round's missing leases, at this multiple of its target.
-CATCH_UP_FACTOR = 3.0
+CATCH_UP_FACTOR = 1.5
 # Pacing keeps the worst window of a job that runs in bursts at this fraction of the mean.
 PACED_SHARE = 0.98
 # A late round leases this many times the boxes that it lacks, since some will drop out.

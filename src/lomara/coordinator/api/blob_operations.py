@@ -5,10 +5,13 @@ import time
 import msgspec
 
 from lomara.coordinator.api.calls import Action, Call, Change, Query
+from lomara.coordinator.api.task_operations import hide_other_tenants
 from lomara.coordinator.api.version_operations import select_version
 from lomara.core.blobs import get_blob
 from lomara.core.commands import SubmitTask
 from lomara.core.retention import get_retained_version
+from lomara.leadership.obstacles import check_feasibility
+from lomara.leadership.outlook import forecast_outlook
 from lomara.protocol import api
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.identifiers import create_task_id
@@ -103,7 +106,7 @@ def submit_task(call: Call) -> Change:
     spec, model = command.spec, command.model
     call.check_tenant(spec.tenant)
     scheduler = call.controller.scheduler
-    warnings = scheduler.check_feasibility(spec, model.size, command.info.update_bytes)
+    warnings = check_feasibility(scheduler, spec, model.size, command.info.update_bytes)
     warnings += [
         f"config.{key} goes to the trainer; to set the task's {key}, move it above [config]"
         for key in spec.config
@@ -112,11 +115,13 @@ def submit_task(call: Call) -> Change:
     budget = command.info.privacy
     if budget and budget.last_version < (spec.max_versions or 0):
         warnings.append(f"the privacy budget ends the task at version {budget.last_version}")
+    outlook = forecast_outlook(scheduler, spec, model.size, command.info.update_bytes)
+    hide_other_tenants(call, outlook)
     return Change(
         [command],
         spec.name,
         f"tenant={spec.tenant} digest={model.digest}",
-        api.SubmitResponse(spec.name, model.digest, warnings),
+        api.SubmitResponse(spec.name, model.digest, warnings, outlook),
         is_response_stored=True,
     )
 

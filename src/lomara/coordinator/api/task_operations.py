@@ -3,7 +3,7 @@
 from collections import defaultdict
 from typing import Literal
 
-from msgspec.structs import asdict, replace
+from msgspec.structs import asdict
 
 from lomara.coordinator.api.access import can_access_tenant
 from lomara.coordinator.api.calls import Action, Call, Change, Query
@@ -14,27 +14,27 @@ from lomara.core.changes import plan_change
 from lomara.core.commands import ChangeTask, SetWeight, SplitJob, TaskAction, UpdateTask
 from lomara.core.retention import find_best_version
 from lomara.core.state import Job, ManifestEntry, Task
+from lomara.leadership.obstacles import check_feasibility
 from lomara.protocol import api
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.spec_encoding import convert_to_table
 
 
-def _explain_share(call: Call, name: str) -> api.ShareStatus:
+def hide_other_tenants(call: Call, outlook: api.Outlook | None) -> None:
     """A member is not told the names of other tenants' tasks."""
-    share, tasks = call.controller.explain_share(name), call.state.tasks
-    if share.outlook is None or not share.outlook.conflicting_tasks:
-        return share
-    names = [
-        other
-        for job_name in share.outlook.conflicting_tasks
-        for other in job_name.split("+")
-        if other in tasks and can_access_tenant(call.identity, tasks[other].spec.tenant)
-    ]
-    return replace(share, outlook=replace(share.outlook, conflicting_tasks=names))
+    if outlook is not None:
+        tasks = call.state.tasks
+        names = (name for job_name in outlook.conflicting_tasks for name in job_name.split("+"))
+        outlook.conflicting_tasks = [
+            name
+            for name in names
+            if name in tasks and can_access_tenant(call.identity, tasks[name].spec.tenant)
+        ]
 
 
 def _summarize_task(call: Call, task: Task) -> api.TaskSummary:
-    spec, share = task.spec, _explain_share(call, task.spec.name)
+    spec, share = task.spec, call.controller.explain_share(task.spec.name)
+    hide_other_tenants(call, share.outlook)
     return api.TaskSummary(
         name=spec.name,
         tenant=spec.tenant,
@@ -122,7 +122,7 @@ def update_task(call: Call) -> Change:
     plan = plan_change(call.state, task, request.changes, request.from_version)
     others = [call.get_task(member).spec.name for member in plan.patches if member != name]
     scheduler = call.controller.scheduler
-    warnings = scheduler.check_feasibility(plan.spec, job.download_bytes, job.upload_bytes)
+    warnings = check_feasibility(scheduler, plan.spec, job.download_bytes, job.upload_bytes)
     if others:
         warnings.append(f"the keys that merged tasks share also change in {', '.join(others)}")
     if plan.earlier_update_count:

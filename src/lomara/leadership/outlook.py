@@ -1,0 +1,108 @@
+"""What a task can expect beside the others, and which setting limits it."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from lomara.protocol.api import Outlook, ShareStatus
+from lomara.protocol.tasks import TaskSpec
+from lomara.scheduling import policy
+from lomara.scheduling.census import Census, Supply
+from lomara.scheduling.drf import Claim
+from lomara.scheduling.jobs import JobState
+from lomara.scheduling.planner import estimate_entitlements
+from lomara.scheduling.requirements import Requirements
+from lomara.scheduling.scheduler import Scheduler
+
+# A task's spec, its supply and its entitled slots.
+Demand = tuple[TaskSpec, Supply, float]
+
+
+# A limit is taken to bind when the entitlement is this near to it.
+BINDING_FRACTION = 0.95
+MAX_CONFLICT_COUNT = 5
+
+
+def forecast_outlook(
+    scheduler: Scheduler, spec: TaskSpec, download_bytes: int, upload_bytes: int
+) -> Outlook | None:
+    """Return what a task can expect once it is submitted, or None if no box is online."""
+    requirements = Requirements(spec, (spec.tenant,), (spec.name,), download_bytes, upload_bytes)
+    census = Census(scheduler.fleet.take_snapshot())
+    if not (slot_count := float(census.fleet.slot_counts.sum())):
+        return None
+    census.add_job(requirements)
+    state, supply = scheduler.state, census.supplies[requirements]
+    tasks = [
+        task for name, task in state.tasks.items() if task.status == "running" and name != spec.name
+    ]
+    specs = [*(task.spec for task in tasks), spec]
+    jobs = [scheduler.jobs[task.job] for task in tasks]
+    # A task that is not planned yet is taken to be able to use any slot.
+    maximums = [job.supply.slot_count if job.index >= 0 else slot_count for job in jobs]
+    claims = [
+        Claim(index, item.tenant, state.tenant_weights.get(item.tenant, 1.0), item.weight)
+        for index, item in enumerate(specs)
+    ]
+    counts = estimate_entitlements(slot_count, claims, np.array([*maximums, supply.slot_count]))
+    demands = list(
+        zip(specs, [*(job.supply for job in jobs), supply], counts.tolist(), strict=True)
+    )
+    return _create_outlook(demands[-1], demands[:-1], slot_count)
+
+
+def get_outlook(
+    scheduler: Scheduler, job: JobState, spec: TaskSpec, status: ShareStatus
+) -> Outlook:
+    """Return the forecast for a running task, or what it has met if it lags."""
+    others = [
+        (other.job.spec, other.supply, other.ledger.entitled_slot_count)
+        for other in (scheduler.fleet.jobs if job.is_synchronous else ())
+        if other.is_pending and other is not job
+    ]
+    demand = (spec, job.supply, status.entitled_slot_count)
+    outlook = _create_outlook(demand, others, float(scheduler.planner.capacity[0]))
+    if (
+        status.window_share is not None
+        and job.lag_seconds > policy.FLOOR_LAG_SECONDS
+        and job.can_publish
+    ):
+        outlook.expected_share = min(status.window_share, 1.0)
+        names = [name for name, _ in job.conflicts.most_common(MAX_CONFLICT_COUNT)]
+        outlook.conflicting_tasks = names or outlook.conflicting_tasks
+        if not outlook.conflicting_tasks and outlook.limiting_setting != "max_leases":
+            outlook.limiting_setting = "max_staleness"  # Its other boxes are too slow for it.
+    return outlook
+
+
+def _get_duty(spec: TaskSpec, supply: Supply) -> float:
+    """Return the fraction of the time for which a slot can run the task."""
+    if spec.max_staleness or spec.target_updates:
+        return 1.0
+    fraction = supply.lease_seconds / spec.round_seconds  # No lease starts this close to a seal.
+    return max(min(fraction, 1.0), 1 - fraction / 2)
+
+
+def _create_outlook(demand: Demand, others: Sequence[Demand], slot_count: float) -> Outlook:
+    """Forecast by declared values alone. `slot_count` is the online fleet's."""
+    spec, supply, entitled = demand
+    setting, share, conflicts = "weight", 1.0, []
+    limit = (spec.max_leases or np.inf) * supply.slots_per_lease
+    if entitled >= BINDING_FRACTION * min(supply.slot_count, limit):
+        setting = "dataset" if supply.lease_seconds >= spec.round_seconds else "round_seconds"
+        setting = "max_leases" if entitled >= BINDING_FRACTION * limit else setting
+    duty = _get_duty(spec, supply)
+    if duty < 1 and entitled > 0:
+        # Synchronous rounds leave the same idle time in all slots that no other task fills.
+        peaks = {
+            s.name: count / _get_duty(s, item)
+            for s, item, count in others
+            if _get_duty(s, item) < 1
+        }
+        shared = slot_count / (entitled / duty + sum(peaks.values()))
+        share = min(1.0, shared, limit * duty / entitled)
+        setting = "max_staleness" if shared < 1 else "max_leases" if share < 1 else setting
+        conflicts = sorted(peaks) if shared < 1 else []
+    if supply.box_count < spec.min_updates:
+        setting, share = "min_updates", 0.0
+    return Outlook(entitled, entitled / max(slot_count, 1.0), share, setting, conflicts)
