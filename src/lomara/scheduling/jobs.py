@@ -3,7 +3,7 @@
 import math
 from collections import Counter
 
-from lomara.core.state import Job
+from lomara.core.state import ClusterState, Job
 from lomara.protocol.box import Capacity
 from lomara.scheduling import policy
 from lomara.scheduling.census import Supply
@@ -81,8 +81,8 @@ class JobState:
         self.started_seconds += change * min(now - self.open_time, self.quota_seconds)
         self.ledger.set_entitlement(slot_count, now)
 
-    def update_times(self, now: float) -> None:
-        job, spec = self.job, self.job.spec
+    def update_times(self, state: ClusterState) -> None:
+        job, spec, now = self.job, self.job.spec, state.time
         if job.open_round.open_time != self.open_time:
             self.open_time, self.started_seconds = job.open_round.open_time, 0.0
             self.lag_seconds += min(self.lag_error, policy.MAX_LAG_SECONDS)
@@ -92,6 +92,7 @@ class JobState:
         margin = min(
             policy.COMMIT_MARGIN_SECONDS, policy.COMMIT_MARGIN_FRACTION * spec.round_seconds
         )
+        margin *= policy.SAFE_MARGIN if state.gateway_sites else 1  # A gateway adds, then sends.
         self.finish_time = due_time + later_round_count * spec.round_seconds - margin
 
     def is_round_late(self, now: float) -> bool:

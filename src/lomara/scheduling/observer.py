@@ -181,7 +181,7 @@ class SchedulingObserver(StateObserver):
             self._are_jobs_changed = True
         if (is_pending or job.demand != "none") != (state.index >= 0):
             self._are_jobs_changed = True
-        state.update_times(now)
+        state.update_times(self.state)
         state.search_count = -1
         if state.index >= 0:
             update_lag(state, 0.0, now)

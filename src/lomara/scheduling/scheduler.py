@@ -163,7 +163,7 @@ class Scheduler(SchedulingObserver):
             claims = list_claims(self.state, [job.job.tasks for job in jobs])
             lag.apply_drf(jobs, claims, planner.capacity)
         for job in jobs:
-            job.update_times(now)
+            job.update_times(self.state)
             lag.update_lag(job, elapsed, now)
             lag.update_limits(job, now)
             self._dispatcher.update_job(job, now)
