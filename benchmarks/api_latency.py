@@ -173,11 +173,11 @@ async def time_views(profile, task, samples):
             await page.goto(f"{page_url}#{fragment}")
             await page.evaluate("""async () => {
                 const view = document.getElementById("view");
-                while (!view.dataset.fragment) await new Promise(requestAnimationFrame);
+                while (!view.dataset.path) await new Promise(requestAnimationFrame);
                 await new Promise(requestAnimationFrame);
             }""")
             samples[f"view #{fragment}"].append(time.perf_counter() - start_time)
-            assert await page.locator("#view .alert").count() == 0
+            assert await page.get_by_text("This page cannot be shown").count() == 0
 
 
 async def measure_cluster(profile):

@@ -1,5 +1,7 @@
 # Design review of the whole source
 
+## First review
+
 The packages were written in parallel against shared message types. This review looked for what that
 leaves behind: imports that cross the architecture, logic written twice, and code without a caller.
 It changed no message and no decision. Snapshots lost one unread field.
@@ -9,7 +11,7 @@ Method: read every module outside `scheduling`, `verification`, `simulation/virt
 a textual duplicate finder, vulture, ruff's `ARG` rules, and a script that lists fields that are
 never read and defaults that are never overridden.
 
-## Imports
+### Imports
 
 The import test passed before the review, but only because its list of layers had been fitted to
 the code: `deployment.config` was a layer of its own, far below the rest of its package.
@@ -23,7 +25,7 @@ the code: `deployment.config` was a layer of its own, far below the rest of its 
 
 The test that forbids I/O modules now covers `protocol`, `aggregation` and `leadership` too.
 
-## Written twice
+### Written twice
 
 The textual finder listed 56 pairs, nearly all import lists, route tables and constructors of equal
 shape. It found none of the following, which differ in text or are one line long:
@@ -44,7 +46,7 @@ shape. It found none of the following, which differ in text or are one line long
 The constants mattered most. Several had one copy at either end of a connection, so changing one
 copy would have broken the protocol without any type error.
 
-## Alike, and kept apart
+### Alike, and kept apart
 
 - **HTTP clients.** The SDK blocks and retries under an idempotency key. The agent makes one pass in
   random order. The gateway follows the elected leader. The etcd client hedges. A common client
@@ -59,15 +61,81 @@ copy would have broken the protocol without any type error.
 - **API bodies and state records** such as `ManifestUpdate` and `ManifestEntry`. The API can stay
   stable while the stored format changes.
 
-## Dead code
+### Dead code
 
 `CompletedUpload.abandon`, `RoundSummary.update_norm` (computed each round, and ignored by the split
 decision), a counter in the placer and two parameters. Vulture missed `update_norm`, because a keyword
 argument of that name counts as a use. The parameters that ruff still calls unused belong to
 handlers and callbacks with a fixed signature.
 
-## Left as it is
+### Left as it is
 
 - The tests have six `wait_until` helpers, with different timeouts and for blocking, awaitable and
   plain conditions.
 - Methods keep a bare verb where the receiver is the noun (`log.append`, `scheduler.plan`).
+
+## Second review
+
+After suspension, credits, gateways, bundles and privacy had been added in parallel. It changed no
+message, stored format or decision. Two error messages now name a key or a lease, and one a count.
+
+Method: vulture, the duplicate finder, and scripts that list functions and constants with the same
+name, fields that are never read, and the first word of every function's name. Then reading: most of
+`gateway`, and the connection, policy and supervision code of `agent`, `aggregator`, `consensus`,
+`deployment` and `runtime`. The other packages were seen only through those tools and searches.
+
+### One meaning for each word
+
+| Was | Is | Kept for compatibility |
+| --- | --- | --- |
+| A round's *merge* | Its *aggregation*. Merging is the grouping of tasks. | The tags `MergeRound` and `RoundMerged`; `open_round.merging` in the API |
+| A job's *merger* | Its *reducer*, because *aggregator* is a kind of node | |
+| *Hints* | *Pre-aggregation* | The field `is_hint` between workers |
+| A transfer's *turn* | Its *quantum*, as in deficit round robin | |
+| `LeaderGateway` | `LeaderForwarder` | |
+| Two constants `MAX_HOLD_SECONDS`, of 15 and 600 | The first is `NODE_HOLD_SECONDS`. | |
+
+Older journal entries keep the old words. "JSON merge patch" is the name of RFC 7396.
+
+### One clock
+
+`ClusterClock` in `protocol/clock.py` holds the conversions between cluster and real seconds, the
+lower bound on an accelerated heartbeat interval, and `MASS_SILENCE_*`. Before, each server module
+multiplied or divided by `time_scale` itself, and the reader had to infer the direction. The number
+remains in the configuration, the state, three messages, the simulators' options and two lines of
+the dashboard's JavaScript.
+
+Removing it from the servers was rejected. Failure detection must stay in real seconds while leases
+run faster, so two units remain whatever the design, and boxes of protocol 1 read the number.
+
+The rule for mass silence is not limited to `time_scale > 1`. At 1 it still gives joining boxes 18.5 s
+instead of 10 s when many are silent together, so a guard would have changed a mass reconnection.
+
+### Written twice, and files with several jobs
+
+| Finding | Change |
+| --- | --- |
+| Seven delays and timeouts doubled by hand, four of them in the etcd supervisor | `runtime.backoff`. The first review had kept such loops apart, when they were fewer. |
+| Paths in the agent's and the gateway's policy files | `runtime.paths.expand_key_path` |
+| Five `wait_until` loops in the tests | Two, blocking and asynchronous. Each caller keeps its timeout and interval. |
+| Four ways to run the CLI in a test | `support.commands` |
+| `agent/box.py`, 464 lines: connection, gateway search, admission and receipts | 321 lines, with `selection`, `capacity` and `answers` |
+| `aggregator/control.py` also timed heartbeats and built grants | `heartbeats` and `grants` |
+
+The duplicate finder's 40 largest pairs were imports, route tables, test data, option lists and the
+three deadline loops below. Vulture found two close codes that only a test used.
+
+Kept apart: the deadline loops of `deployment` and `simulation.faults`, of which only the comparison
+with the deadline is common; and the supervisors of servers, etcd and trainers, which restart on
+different conditions and already share `runtime.children`.
+
+### What no tool had noticed
+
+Two benchmarks no longer ran. `api_latency.py` imported a constant that had moved, and waited for a
+dashboard attribute that had been renamed. The mock fleet of `leader_cost.py` ignored suspensions and
+reported them as boxes leased beyond their slots. A test now imports every benchmark. It would have
+caught only the first of those three faults.
+
+The manual's 267 `lomara` command lines were checked against the CLI's commands and options. Those
+in shell blocks that need one local cluster were run, from `up` to `restore`. The benchmarks, the
+simulators, `cluster recover`, systemd and Prometheus were not run for this review.
