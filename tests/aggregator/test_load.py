@@ -33,6 +33,10 @@ def test_queue_lowers_the_credits_below_the_rate_served_until_it_ends():
     assert estimate_capacity(overload, (10, 0.25, 0.5, 0.0)) > 0.5
 
 
+def test_credits_recover_within_seconds_of_a_mass_reconnection():
+    assert estimate_capacity((30, 0.05, 1.0, 0.0), (6, 0.05, 0.1, 0.0)) > 0.25
+
+
 def test_work_other_than_transfers_leaves_the_credits_of_an_idle_worker():
     assert estimate_capacity((600, 0.0, 1.0, 0.0)) >= 1
 

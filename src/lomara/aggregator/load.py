@@ -42,6 +42,8 @@ HALVING_DELAY_SECONDS = 10.0
 
 # The nominal capacity counts as much as a steady load of this fraction of it.
 _PRIOR_WORK = 0.005
+# The capacity is at least this part of what the last seconds alone suggest.
+_RECENT_FRACTION = 0.7
 MAX_BATCH_SIZE = 64  # Queued steps that start in one iteration of the event loop.
 MIN_AGGREGATION_COUNT = 2
 MAX_AGGREGATION_COUNT = 32
@@ -57,7 +59,7 @@ class CreditEstimator:
     def __init__(self) -> None:
         self._mean_product = 0.0  # Of work and utilization.
         self._mean_square = 0.0  # Of work.
-        self._delay_seconds = 0.0
+        self._delay_seconds = self._recent_work = self._recent_utilization = 0.0
 
     def add_sample(
         self, seconds: float, work: float, utilization: float, delay_seconds: float
@@ -68,10 +70,16 @@ class CreditEstimator:
         self._mean_square += step * (weighted_work * work - self._mean_square)
         step = -math.expm1(-seconds / DELAY_HISTORY_SECONDS)
         self._delay_seconds += step * (delay_seconds - self._delay_seconds)
+        self._recent_work += step * (work - self._recent_work)
+        self._recent_utilization += step * (utilization - self._recent_utilization)
 
     def compute_credits(self) -> Credits:
         prior = _PRIOR_WORK**2
         capacity = (self._mean_square + prior) / (self._mean_product + prior)
+        if self._recent_utilization:  # Light samples are slow to outweigh a period of other work.
+            capacity = max(
+                capacity, _RECENT_FRACTION * self._recent_work / self._recent_utilization
+            )
         excess_seconds = self._delay_seconds - TARGET_DELAY_SECONDS
         capacity /= 1 + min(1.0, excess_seconds / HALVING_DELAY_SECONDS)
         aggregation_count = MAX_AGGREGATION_COUNT / (1 + self._delay_seconds / TARGET_DELAY_SECONDS)
