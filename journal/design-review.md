@@ -92,6 +92,7 @@ name, fields that are never read, and the first word of every function's name. T
 | A job's *merger* | Its *reducer*, because *aggregator* is a kind of node | |
 | *Hints* | *Pre-aggregation* | The field `is_hint` between workers |
 | A transfer's *turn* | Its *quantum*, as in deficit round robin | |
+| `Census` | `SupplyTable` | |
 | `LeaderGateway` | `LeaderForwarder` | |
 | Two constants `MAX_HOLD_SECONDS`, of 15 and 600 | The first is `NODE_HOLD_SECONDS`. | |
 
@@ -103,7 +104,7 @@ Older journal entries keep the old words. "JSON merge patch" is the name of RFC 
 lower bound on an accelerated heartbeat interval, and `MASS_SILENCE_*`. Before, each server module
 multiplied or divided by `time_scale` itself, and the reader had to infer the direction. The number
 remains in the configuration, the state, three messages, the simulators' options and two lines of
-the dashboard's JavaScript.
+the dashboard's JavaScript. A test forbids arithmetic on it outside the clock and the simulators.
 
 Removing it from the servers was rejected. Failure detection must stay in real seconds while leases
 run faster, so two units remain whatever the design, and boxes of protocol 1 read the number.

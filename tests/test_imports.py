@@ -133,3 +133,14 @@ def test_every_benchmark_imports() -> None:
         env=os.environ | {"PYTHONPATH": search_path},
         check=True,
     )
+
+
+def test_only_the_clock_computes_with_time_scale() -> None:
+    paths = [
+        path.relative_to(PACKAGE).as_posix()
+        for path in PACKAGE.rglob("*.py")
+        if re.search(r"[*/]=? [\w.]*time_scale|time_scale [*/]", path.read_text())
+    ]
+
+    # The simulators and their commands choose the scale, and size their runs by it.
+    assert [x for x in paths if not x.startswith(("simulation/", "cli/"))] == ["protocol/clock.py"]

@@ -39,7 +39,7 @@ def explain_share(scheduler: Scheduler, task_name: str) -> ShareStatus:
         dominant_share=dominant_share,
     )
     if job.is_pending:
-        fleet = scheduler.planner.census.fleet
+        fleet = scheduler.planner.supply_table.fleet
         obstacles = [] if job.can_publish else find_obstacles(job.requirements, fleet)
         status.reason = obstacles[0] if obstacles else _describe_wait(job, now)
         status.floor_slot_count = _count_floor_slots(job) * fraction

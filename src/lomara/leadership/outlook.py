@@ -7,12 +7,12 @@ import numpy as np
 from lomara.protocol.api import Outlook, ShareStatus
 from lomara.protocol.tasks import TaskSpec
 from lomara.scheduling import policy
-from lomara.scheduling.census import Census, Supply
 from lomara.scheduling.drf import Claim
 from lomara.scheduling.jobs import JobState
 from lomara.scheduling.planner import estimate_entitlements
 from lomara.scheduling.requirements import Requirements
 from lomara.scheduling.scheduler import Scheduler
+from lomara.scheduling.supply import Supply, SupplyTable
 
 # A task's spec, its supply and its entitled slots.
 Demand = tuple[TaskSpec, Supply, float]
@@ -28,11 +28,11 @@ def forecast_outlook(
 ) -> Outlook | None:
     """Return what a task can expect once it is submitted, or None if no box is online."""
     requirements = Requirements(spec, (spec.tenant,), (spec.name,), download_bytes, upload_bytes)
-    census = Census(scheduler.fleet.take_snapshot())
-    if not (slot_count := float(census.fleet.slot_counts.sum())):
+    supply_table = SupplyTable(scheduler.fleet.take_snapshot())
+    if not (slot_count := float(supply_table.fleet.slot_counts.sum())):
         return None
-    census.add_job(requirements)
-    state, supply = scheduler.state, census.supplies[requirements]
+    supply_table.add_job(requirements)
+    state, supply = scheduler.state, supply_table.supplies[requirements]
     tasks = [
         task for name, task in state.tasks.items() if task.status == "running" and name != spec.name
     ]

@@ -10,10 +10,10 @@ from collections.abc import Generator, Sequence
 import numpy as np
 
 from lomara.core.state import CAPACITY_TOLERANCE
-from lomara.scheduling.census import Census, estimate_pass_seconds
 from lomara.scheduling.drf import Claim, FloatArray
 from lomara.scheduling.max_min import Polytope, solve_max_min
 from lomara.scheduling.requirements import Requirements
+from lomara.scheduling.supply import SupplyTable, estimate_pass_seconds
 
 # Above this many (class, job) pairs, the program uses a weighted sample of the classes.
 MAX_VARIABLE_COUNT = 12_000
@@ -32,16 +32,19 @@ def compute_entitlements(
     jobs: Sequence[Requirements],
     claims: Sequence[Claim],
     maximums: FloatArray,
-    census: Census,
+    supply_table: SupplyTable,
 ) -> Generator[float, None, FloatArray]:
     """Return each task's slots, up to `maximums`. Yields the estimated CPU seconds of each step."""
-    fleet = census.fleet
+    fleet = supply_table.fleet
     box_count = len(fleet.uplinks)
     _, first_boxes, class_indices, sizes = np.unique(
-        census.compute_class_keys(), return_index=True, return_inverse=True, return_counts=True
+        supply_table.compute_class_keys(),
+        return_index=True,
+        return_inverse=True,
+        return_counts=True,
     )
-    importances = np.bincount(class_indices, census.importances).astype(float)
-    scales = _sample_classes(importances, census.job_counts[first_boxes])
+    importances = np.bincount(class_indices, supply_table.importances).astype(float)
+    scales = _sample_classes(importances, supply_table.job_counts[first_boxes])
     sampled = np.flatnonzero(scales)
     yield estimate_pass_seconds(4 * box_count)
 

@@ -6,9 +6,9 @@ from collections import Counter
 from lomara.core.state import ClusterState, Job
 from lomara.protocol.box import Capacity
 from lomara.scheduling import policy
-from lomara.scheduling.census import Supply
 from lomara.scheduling.ledger import Ledger
 from lomara.scheduling.requirements import MEGABITS_PER_BYTE, Requirements
+from lomara.scheduling.supply import Supply
 
 
 class JobState:

@@ -92,7 +92,7 @@ class SchedulingObserver(StateObserver):
             seconds += job.upload_megabits / min(lease.uplink_mbps, box.uplink_limit)
             estimates.record_grant(job, seconds)
             credit = job.slow_box_credit + policy.SLOW_BOX_PARTICIPATION * job.supply.slow_fraction
-            is_slow = box.capacity.uplink_mbps < self.planner.census.slow_uplink_mbps
+            is_slow = box.capacity.uplink_mbps < self.planner.supply_table.slow_uplink_mbps
             job.slow_box_credit = max(credit - is_slow, -1.0)
         if lease.start_time >= job.open_time:
             job.started_seconds += seconds * job.duration_factor * lease.slot_count

@@ -7,10 +7,10 @@ import numpy as np
 
 from lomara.core.state import ClusterState
 from lomara.scheduling import policy
-from lomara.scheduling.census import Census, estimate_pass_seconds
 from lomara.scheduling.drf import Claim, FloatArray, compute_drf_allocation
 from lomara.scheduling.entitlement import compute_entitlements
 from lomara.scheduling.fleet import Fleet
+from lomara.scheduling.supply import SupplyTable, estimate_pass_seconds
 
 # The estimated CPU time that one call may spend on the entitlement.
 MAX_STEP_SECONDS = 0.012
@@ -45,9 +45,9 @@ class Planner:
         self, state: ClusterState, fleet: Fleet, report_error: Callable[[Exception], None]
     ) -> None:
         self._state, self._fleet, self._report_error = state, fleet, report_error
-        self.census = Census(fleet.take_snapshot())
+        self.supply_table = SupplyTable(fleet.take_snapshot())
         self.capacity: FloatArray = np.zeros(3)  # Online slots, compute and uplink.
-        self.slot_counts: dict[str, float] = {}  # By task, for the census's fleet.
+        self.slot_counts: dict[str, float] = {}  # By task, for the supply table's fleet.
         self.has_entitlements = False  # For the present jobs.
         self.has_news = False  # The entitlements have changed since the caller reset this.
         self._corrections: dict[str, float] = {}  # The last solution over its estimate, by task.
@@ -82,7 +82,7 @@ class Planner:
         now, counts = self._state.time, self._box_counts
         changes = np.abs(self._fleet.offering_counts - counts) / np.maximum(counts, 1)
         drift = changes.max(initial=0) / policy.MAX_FLEET_DRIFT
-        is_changed = self._fleet.change_count != self.census.fleet.change_count
+        is_changed = self._fleet.change_count != self.supply_table.fleet.change_count
         is_due = drift > 1 or (is_changed and now > self._solution_time + MAX_SOLUTION_AGE_SECONDS)
         if drift > 10 and self._box_counts is self._solved_box_counts:
             self._solver, self._resume_time = self._solve(is_urgent=True), now
@@ -91,7 +91,7 @@ class Planner:
 
     def _solve(self, *, is_urgent: bool) -> Generator[float, None, None]:
         """If `is_urgent`, an estimate serves until the exact solution is ready."""
-        state, jobs, old = self._state, self._fleet.jobs, self.census
+        state, jobs, old = self._state, self._fleet.jobs, self.supply_table
         # A merged task is owed what it would be owed apart, on the boxes that its job can use.
         tasks = {name: job.requirements for job in jobs for name in job.job.tasks}
         tasks |= {
@@ -101,25 +101,29 @@ class Planner:
         }
         needed = dict.fromkeys([*tasks.values(), *(job.requirements for job in jobs)])
         drift = (self._fleet.change_count - old.fleet.change_count) / max(len(old.fleet.uplinks), 1)
-        # A census cannot forget a job, so it is replaced when one leaves.
+        # A supply table cannot forget a job, so it is replaced when one leaves.
         if not is_urgent or drift > policy.MAX_FLEET_DRIFT or old.supplies.keys() - needed.keys():
-            self.census = Census(self._fleet.take_snapshot())
-        census, fleet, resume_time = self.census, self.census.fleet, self._program_time
+            self.supply_table = SupplyTable(self._fleet.take_snapshot())
+        supply_table, fleet, resume_time = (
+            self.supply_table,
+            self.supply_table.fleet,
+            self._program_time,
+        )
         self._box_counts = self._fleet.offering_counts.copy()
         for item in needed:
-            if item not in census.supplies:
-                census.add_job(item)
+            if item not in supply_table.supplies:
+                supply_table.add_job(item)
                 yield estimate_pass_seconds(len(fleet.uplinks))
         self.capacity = np.sum([fleet.slot_counts, fleet.compute_units, fleet.uplinks], axis=1)
         for job in jobs:
-            job.supply = census.supplies[job.requirements]
+            job.supply = supply_table.supplies[job.requirements]
             job.can_publish = job.supply.box_count >= job.job.spec.min_updates
             if job.grant_count == 0:
                 job.lease_seconds = job.supply.lease_seconds
                 job.squared_seconds = job.lease_seconds**2
 
         claims = list_claims(state, [(name,) for name in tasks])
-        maximums = np.array([census.supplies[item].slot_count for item in tasks.values()])
+        maximums = np.array([supply_table.supplies[item].slot_count for item in tasks.values()])
         maximums *= [job.is_pending for job in jobs for _ in job.job.tasks]
         estimates = estimate_entitlements(self.capacity[0], claims, maximums)
         if is_urgent:
@@ -128,7 +132,7 @@ class Planner:
             self._resume_time = resume_time
             yield 0.0
         try:
-            program = compute_entitlements(list(tasks.values()), claims, maximums, census)
+            program = compute_entitlements(list(tasks.values()), claims, maximums, supply_table)
             slot_counts = (yield from program) if maximums.any() else maximums
         except Exception as error:  # The last entitlements serve until the next solution.
             self._report_error(error)

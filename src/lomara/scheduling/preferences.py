@@ -6,10 +6,10 @@ from collections.abc import Sequence
 import numpy as np
 
 from lomara.scheduling import policy
-from lomara.scheduling.census import UPLINK_CLASSES_PER_OCTAVE
 from lomara.scheduling.drf import FloatArray
 from lomara.scheduling.fleet import BoxState
 from lomara.scheduling.jobs import JobState
+from lomara.scheduling.supply import UPLINK_CLASSES_PER_OCTAVE
 from lomara.scheduling.work import Work
 
 

@@ -142,9 +142,6 @@ class Scheduler(SchedulingObserver):
                 job.server_lease_count = limit
                 self._dispatcher.update_job(job, self.state.time)
 
-    def get_entitled_slot_count(self, job_name: str) -> float:
-        return self.jobs[job_name].ledger.entitled_slot_count
-
     def _refresh(self, now: float) -> None:
         """Scale the entitlements to the online fleet, and update every job's target and lag."""
         planner, jobs = self.planner, self.fleet.jobs
@@ -168,7 +165,7 @@ class Scheduler(SchedulingObserver):
             lag.update_limits(job, now)
             self._dispatcher.update_job(job, now)
         if is_plan_due:
-            self._dispatcher.preferences = Preferences(jobs, planner.census.slow_uplink_mbps)
+            self._dispatcher.preferences = Preferences(jobs, planner.supply_table.slow_uplink_mbps)
         planner.has_news = False
 
     def _record_samples(self, now: float) -> None:

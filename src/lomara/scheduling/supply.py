@@ -32,7 +32,7 @@ class Supply:
     downlink_mbps: float = 1.0  # The harmonic mean.
 
 
-class Census:
+class SupplyTable:
     """Jobs are added one at a time, so a submission costs one pass over the boxes."""
 
     def __init__(self, fleet: FleetSnapshot) -> None:
