@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from support.scheduling import run_to_end
 
-from lomara.scheduling.drf import Claim, compute_drf_allocation, find_dominant_share
+from lomara.scheduling.drf import Claim, compute_drf_allocation
 from lomara.scheduling.max_min import Polytope, solve_max_min
 
 
@@ -78,10 +78,7 @@ def test_drf_vector(name):
 
 def test_mesos_order_of_weighted_dominant_shares():
     clients = {"a": ((5, 5), 1), "b": ((6, 6), 2), "c": ((4, 4), 1), "d": ((10, 20), 10)}
-    shares = {
-        name: find_dominant_share(np.array(usage), np.array([100, 100]))[1] / weight
-        for name, (usage, weight) in clients.items()
-    }
+    shares = {name: max(usage) / 100 / weight for name, (usage, weight) in clients.items()}
     assert sorted(shares, key=shares.get) == ["d", "b", "c", "a"]
 
 

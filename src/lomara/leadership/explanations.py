@@ -8,7 +8,6 @@ from lomara.leadership.obstacles import find_obstacles
 from lomara.leadership.outlook import get_outlook
 from lomara.protocol.api import ShareStatus
 from lomara.scheduling import policy
-from lomara.scheduling.drf import find_dominant_share
 from lomara.scheduling.jobs import JobState
 from lomara.scheduling.lag import count_slots, get_slot_demand
 from lomara.scheduling.ledger import WINDOW_SECONDS
@@ -24,9 +23,7 @@ def explain_share(scheduler: Scheduler, task_name: str) -> ShareStatus:
     ledger, fraction = job.ledger, scheduler.divide_among_tasks(job.job.tasks)[task_name]
     slot_count = max(0.0, ledger.slot_count) * fraction
     usage = slot_count * np.array(get_slot_demand(job))
-    resource, dominant_share = find_dominant_share(
-        usage, np.maximum(scheduler.planner.capacity, 1e-9)
-    )
+    shares = usage / np.maximum(scheduler.planner.capacity, 1e-9)
     received, entitled = ledger.get_window_totals(now)
     status = ShareStatus(
         running_slot_count=slot_count,
@@ -35,8 +32,8 @@ def explain_share(scheduler: Scheduler, task_name: str) -> ShareStatus:
         eligible_box_count=job.supply.box_count,
         window_device_seconds=received * fraction,
         window_entitled_seconds=entitled * fraction,
-        dominant_resource=RESOURCE_NAMES[resource],
-        dominant_share=dominant_share,
+        dominant_resource=RESOURCE_NAMES[shares.argmax()],
+        dominant_share=float(shares.max()),
     )
     if job.is_pending:
         fleet = scheduler.planner.supply_table.fleet

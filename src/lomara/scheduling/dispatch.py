@@ -9,7 +9,7 @@ import numpy as np
 from lomara.core.commands import ChangeSlices, GrantLease, PreemptLease
 from lomara.core.state import CAPACITY_TOLERANCE
 from lomara.scheduling import policy
-from lomara.scheduling.displacement import Displacement, get_lease_lag, get_value
+from lomara.scheduling.displacement import Displacement, get_value
 from lomara.scheduling.estimates import expire_estimates
 from lomara.scheduling.fleet import BoxState
 from lomara.scheduling.jobs import JobState
@@ -22,9 +22,7 @@ Decision = GrantLease | ChangeSlices | PreemptLease
 
 _SLACK = 1 + CAPACITY_TOLERANCE / 4
 # An offer of a job that is under its floor is worth at least this.
-_FLOOR_VALUE = math.exp(
-    policy.FLOOR_LAG_SECONDS / policy.LAG_SCALE_SECONDS - policy.THROUGHPUT_PREFERENCE
-)
+_FLOOR_VALUE = math.exp(policy.FLOOR_LAG_SECONDS / policy.LAG_SCALE_SECONDS - 1)
 
 
 class Dispatcher:
@@ -65,76 +63,62 @@ class Dispatcher:
         packing, held, challengers = _pack_held_leases(box, empty, now)
         offers = self._add_offers(box, packing, challengers, now) if box.group.lease_count else []
         if challengers:
-            packing, revoked = Displacement(box, empty, packing, held, now).choose(
-                challengers, offers
-            )
+            displacement = Displacement(box, empty, packing, held, now)
+            packing, revoked = displacement.choose(challengers, offers)
             if revoked:
                 box.is_revoking = True
                 return [PreemptLease(work.held.lease.id) for work in revoked if work.held]
         works, uplink_mbps = packing.works, empty.uplink_mbps / _SLACK
         slices = divide_uplink(works, uplink_mbps)
         if not box.capacity.max_suspended_leases and offers:
-            slices = self._limit_fixed_slices(box, works, slices)
+            self._limit_fixed_slices(box, works, slices)
         return _create_decisions(box, works, held, keep_slices(works, slices, uplink_mbps), now)
 
     def _add_offers(
         self, box: BoxState, packing: Packing, challengers: list[Work], now: float
     ) -> list[Work]:
         """Add offers by falling value to `packing`, or else to `challengers`. Return them all."""
-        name, offers, challenger_count = box.box.name, [], 0
+        name, offers, room = box.box.name, list[Work](), policy.MAX_CHALLENGER_COUNT
         # Once the box is full, an offer matters only if it can displace a lease.
-        least_value = min([_FLOOR_VALUE, *map(get_value, packing.works)])
+        least = min(map(get_value, packing.works), default=math.inf)
+        least = least if packing.slot_count or least < _FLOOR_VALUE else _FLOOR_VALUE
         values = self._priorities * box.group.offered
         values *= self.preferences.get_factors(box, packing.works)[0]
-        while (value := values.item(index := int(values.argmax()))) > (
-            0 if packing.slot_count else least_value
-        ):
+        while True:
+            value = values.item(index := int(values.argmax()))
+            if value <= (0.0 if packing.slot_count else least):
+                return offers
             job, values[index] = self._jobs[index], 0.0
-            core = job.job
-            if (
-                name in core.contributors
-                or name in core.leases
-                or not (offer := create_offer(box, job, now))
-            ):
+            is_used = name in job.job.contributors or name in job.job.leases
+            if is_used or not (offer := create_offer(box, job, now)):
                 continue
             offer.value = value
             offers.append(offer)
-            if not packing.add(offer) and challenger_count < policy.MAX_CHALLENGER_COUNT:
+            if not packing.add(offer) and room:
                 challengers.append(offer)
-                if (challenger_count := challenger_count + 1) == policy.MAX_CHALLENGER_COUNT:
-                    values *= self._compute_units <= packing.compute_units * (
-                        packing.slot_count > 0
-                    )
-        return offers
+                if not (room := room - 1):
+                    least = math.inf
+                    values *= self._compute_units <= packing.compute_units
 
-    def _limit_fixed_slices(
-        self, box: BoxState, works: list[Work], slices: list[float]
-    ) -> list[float]:
+    def _limit_fixed_slices(self, box: BoxState, works: list[Work], slices: list[float]) -> None:
         """A slice that can never change leaves uplink for the leases that will run beside it."""
-        capacity, other_count = box.capacity, box.group.lease_count - 1
+        capacity, tolerance = box.capacity, policy.ESTIMATE_TOLERANCE
         mean_part = 1.0 if capacity.borrows_uplink else self.preferences.get_factors(box, ())[1]
         for index, work in enumerate(works):
             if work.part and work.slot_count < capacity.slot_count:
-                limit = (
-                    capacity.uplink_mbps
-                    * work.part
-                    / (work.part + other_count * mean_part)
-                    * policy.ESTIMATE_TOLERANCE
-                )
+                fraction = work.part / (work.part + (box.group.lease_count - 1) * mean_part)
                 # A task may yet be submitted, so a lease that runs alone takes only what helps.
                 useful = work.megabits / (work.fixed_seconds * policy.SLICE_TOLERANCE + 1e-9)
-                limit = min(limit, max(useful, capacity.uplink_mbps / capacity.slot_count))
-                limit = max(limit, work.least_uplink * policy.ESTIMATE_TOLERANCE)
-                slices[index] = min(slices[index], limit)
-        return slices
+                useful = max(useful, capacity.uplink_mbps / capacity.slot_count)
+                limit = min(fraction * capacity.uplink_mbps * tolerance, useful)
+                slices[index] = min(slices[index], max(limit, work.least_uplink * tolerance))
 
 
 def _get_capacity(box: BoxState) -> Packing | None:
     """Return what the box's revoked leases leave, or None if the decision awaits their release."""
     capacity = box.capacity
-    empty = Packing(
-        capacity.slot_count, capacity.compute_units * _SLACK, capacity.uplink_mbps * _SLACK, []
-    )
+    compute_units, uplink_mbps = capacity.compute_units * _SLACK, capacity.uplink_mbps * _SLACK
+    empty = Packing(capacity.slot_count, compute_units, uplink_mbps, [])
     for lease in box.box.leases.values():
         if lease.holding and lease.id not in box.leases:
             if box.is_revoking or lease.suspended:
@@ -154,10 +138,11 @@ def _pack_held_leases(
     running, suspended, waiting = list[Work](), list[Work](), []
     for held in box.leases.values():
         work = create_remainder(box, held, now)
-        lag = min(get_lease_lag(work), policy.MAX_LAG_SECONDS)
-        work.value = (
-            held.job.priority * policy.RUNNING_FACTOR * math.exp(lag / policy.LAG_SCALE_SECONDS)
-        )
+        # Losing a lease raises its job's lag, the more so if a long one may then miss its deadline.
+        seconds = max(policy.HORIZON_SECONDS, held.planned_seconds / 2) if held.uplink_mbps else 0.0
+        lag = min(work.slot_count * seconds / held.job.unit_slot_count, policy.MAX_LAG_SECONDS)
+        factor = policy.RUNNING_FACTOR * math.exp(lag / policy.LAG_SCALE_SECONDS)
+        work.value = held.job.priority * factor
         (running if held.uplink_mbps else suspended).append(work)
     packing = empty.fill(running)
     if len(packing.works) < len(running):  # The estimates have changed, and one may be late.
@@ -184,18 +169,9 @@ def _create_decisions(
                 changes[work.held.lease.id] = 0.0
     for work, uplink in zip(works, slices, strict=False):
         if work.held is None:
-            job = work.job
-            decisions.append(
-                GrantLease(
-                    name,
-                    job.job.name,
-                    work.slot_count,
-                    job.compute_units,
-                    uplink,
-                    work.deadline,
-                    work.work_fraction,
-                )
-            )
+            size = (work.slot_count, work.job.compute_units, uplink)
+            grant = GrantLease(name, work.job.job.name, *size, work.deadline, work.work_fraction)
+            decisions.append(grant)
         elif uplink != work.held.uplink_mbps:
             changes[work.held.lease.id] = uplink
     return [ChangeSlices(name, changes), *decisions] if changes else decisions

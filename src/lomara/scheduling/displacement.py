@@ -3,6 +3,8 @@
 from itertools import product
 from operator import attrgetter
 
+from msgspec import Struct
+
 from lomara.scheduling import policy
 from lomara.scheduling.fleet import BoxState
 from lomara.scheduling.ledger import WINDOW_SECONDS
@@ -12,14 +14,6 @@ from lomara.scheduling.work import Work
 get_value = attrgetter("value")
 
 
-def get_lease_lag(work: Work) -> float:
-    """Return how much a job's projected lag rises if this lease does not run."""
-    if work.held is None or not work.held.uplink_mbps:
-        return 0.0
-    seconds = max(policy.HORIZON_SECONDS, work.held.planned_seconds / 2)
-    return work.slot_count * seconds / work.job.unit_slot_count
-
-
 def is_above_floor(work: Work) -> bool:
     """Return whether the work's job is above its floor even without it."""
     job, is_running = work.job, work.held is not None and work.held.uplink_mbps > 0
@@ -27,26 +21,19 @@ def is_above_floor(work: Work) -> bool:
     return not job.is_pending or job.projected_lag + lag <= policy.FLOOR_LAG_SECONDS
 
 
-class Displacement:
-    """`default` keeps the running leases, and `empty` is the box's capacity."""
-
-    def __init__(
-        self, box: BoxState, empty: Packing, default: Packing, held: list[Work], now: float
-    ) -> None:
-        self._box, self._empty, self._default, self._held, self._now = (
-            box,
-            empty,
-            default,
-            held,
-            now,
-        )
+class Displacement(Struct):
+    box: BoxState
+    empty: Packing  # The box's capacity.
+    default: Packing  # It keeps the running leases.
+    held: list[Work]
+    now: float
 
     def choose(self, challengers: list[Work], offers: list[Work]) -> tuple[Packing, list[Work]]:
         """Return the leases to run, and those that must be revoked first."""
-        empty, default, now = self._empty, self._default, self._now
+        empty, default, now = self.empty, self.default, self.now
         uplink_mbps, options = empty.uplink_mbps, []
-        by_slack = sorted(self._held, key=lambda w: w.deadline - w.estimate_seconds(uplink_mbps))
-        orders = (sorted(self._held + offers, key=get_value, reverse=True), by_slack + offers)
+        by_slack = sorted(self.held, key=lambda w: w.deadline - w.estimate_seconds(uplink_mbps))
+        orders = (sorted(self.held + offers, key=get_value, reverse=True), by_slack + offers)
         challengers.sort(key=get_value, reverse=True)
         for challenger, order in product(challengers[: policy.MAX_CHALLENGER_COUNT], orders):
             lag, is_starving = challenger.job.projected_lag, now >= challenger.job.starvation_time
@@ -73,29 +60,22 @@ class Displacement:
         return self._backfill(next((w for w in challengers if w.held), challengers[0])), []
 
     def _can_run(self, packing: Packing, margin: float, revoked: tuple[Work, ...] = ()) -> bool:
-        waiting = [work for work in self._held if work not in packing.works and work not in revoked]
-        return not waiting or can_wait(
-            self._box, self._empty, packing.works, waiting, margin, self._now
-        )
+        works = packing.works
+        waiting = [work for work in self.held if work not in works and work not in revoked]
+        return not waiting or can_wait(self.box, self.empty, works, waiting, margin, self.now)
 
     def _select_revocations(self, challenger: Work, packing: Packing) -> list[Work]:
         """Return the youngest leases without which the others can wait, if they are worth less."""
-        now, uplink_mbps = self._now, self._empty.uplink_mbps
-        victims = [
-            (w.held.get_run_seconds(now), w)
-            for w in self._held
-            if w.held and w not in packing.works
-        ]
+        now, uplink_mbps = self.now, self.empty.uplink_mbps
+        losers = [work for work in self.held if work not in packing.works]
+        victims = [(work.held.get_run_seconds(now), work) for work in losers if work.held]
         revoked, cost = [], 0.0
         for lost_seconds, work in sorted(victims, key=lambda victim: victim[0]):
             ledger, lost = work.job.ledger, lost_seconds * work.slot_count
-            if not is_above_floor(work):
-                return []
             received, owed = ledger.get_window_totals(now)
-            allowance = (1 - policy.TARGET_SHARE) * max(
-                owed, WINDOW_SECONDS * ledger.entitled_slot_count
-            )
-            if owed - received + lost > allowance:
+            window = max(owed, WINDOW_SECONDS * ledger.entitled_slot_count)
+            is_affordable = owed - received + lost <= (1 - policy.TARGET_SHARE) * window
+            if not (is_affordable and is_above_floor(work)):
                 return []
             gained_seconds = min(item.estimate_seconds(uplink_mbps) for item in (challenger, work))
             cost += work.value * work.slot_count * (1 + lost_seconds / (gained_seconds + 1e-9))
@@ -106,7 +86,7 @@ class Displacement:
 
     def _backfill(self, challenger: Work) -> Packing:
         """Leave out the new leases that would keep `challenger` waiting when the others end."""
-        empty, default, uplink_mbps = self._empty, self._default, self._empty.uplink_mbps / 2
+        empty, default, uplink_mbps = self.empty, self.default, self.empty.uplink_mbps / 2
         ends = [work.estimate_seconds(uplink_mbps) for work in default.works if work.held]
         if not 0 < len(ends) < len(default.works):
             return default
@@ -114,19 +94,11 @@ class Displacement:
         value = challenger.value * challenger.slot_count * seconds / (seconds + max(ends) + 1e-9)
         for work in default.works:
             own_seconds = work.estimate_seconds(uplink_mbps)
-            is_harmless = (
-                work.held
-                or own_seconds <= max(ends)
-                or len(empty.fill((challenger, work)).works) == 2
-            )
-            can_yield = work.deadline - self._now > own_seconds * policy.SAFE_MARGIN + seconds
-            if is_harmless or (
-                challenger.held is None
-                and (
-                    challenger.job.projected_lag <= 0
-                    or work.value * work.slot_count * policy.RUNNING_FACTOR / 2 > value
-                    or (can_yield and self._box.capacity.max_suspended_leases)
-                )
-            ):
+            slack = work.deadline - self.now - own_seconds * policy.SAFE_MARGIN
+            is_harmless = own_seconds <= max(ends) or len(empty.fill((challenger, work)).works) == 2
+            can_yield = slack > seconds and self.box.capacity.max_suspended_leases
+            is_worthy = work.value * work.slot_count * policy.RUNNING_FACTOR / 2 > value
+            is_allowed = can_yield or is_worthy or challenger.job.projected_lag <= 0
+            if work.held or is_harmless or (challenger.held is None and is_allowed):
                 works.append(work)
         return empty.fill(works)

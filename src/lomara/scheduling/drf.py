@@ -34,12 +34,6 @@ def compute_effective_weights(claims: Iterable[Claim], active: NDArray[np.bool_]
     return weights
 
 
-def find_dominant_share(usage: FloatArray, capacity: FloatArray) -> tuple[int, float]:
-    """Return the index of the resource of which `usage` is the largest fraction, and the latter."""
-    shares = usage / capacity
-    return int(shares.argmax()), float(shares.max())
-
-
 def compute_drf_allocation(
     capacity: FloatArray,
     demands: FloatArray,

@@ -30,6 +30,7 @@ Shape = tuple[int, float, float]  # Slots, compute units, and the fraction of th
 
 def compute_entitlements(
     jobs: Sequence[Requirements],
+    lease_fractions: FloatArray,
     claims: Sequence[Claim],
     maximums: FloatArray,
     supply_table: SupplyTable,
@@ -53,7 +54,9 @@ def compute_entitlements(
     for index, job in enumerate(jobs):
         rates, _ = job.compute_lease_rates(fleet)
         counts = (np.bincount(class_indices, rates) * scales)[sampled]
-        lease_counts[:, index] = counts * (rates.sum() / max(counts.sum(), 1e-12))
+        lease_counts[:, index] = counts * (
+            lease_fractions[index] * rates.sum() / (counts.sum() + 1e-12)
+        )
         slot_counts[:, index] = job.compute_slot_counts(fleet)[first_boxes[sampled]]
         fractions = job.compute_least_uplinks(fleet) / fleet.uplinks
         uplink_fractions[:, index] = (np.bincount(class_indices, fractions) / sizes)[sampled]
@@ -61,7 +64,7 @@ def compute_entitlements(
 
     polytope = Polytope(len(jobs))
     limit_rows = {
-        index: polytope.add_row(job.spec.max_leases)
+        index: polytope.add_row(job.spec.max_leases * lease_fractions[index])
         for index, job in enumerate(jobs)
         if job.spec.max_leases
     }

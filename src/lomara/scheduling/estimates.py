@@ -62,9 +62,8 @@ def record_release(box: BoxState, held: HeldLease, release: Release, now: float)
     seconds = upload_seconds if is_complete else upload_seconds + max(0.0, lease.deadline - now)
     rate = job.upload_megabits / seconds
     if rate * policy.ESTIMATE_TOLERANCE < allowed / upload_seconds:
-        box.uplink_limit = (
-            rate if is_complete else min(box.uplink_limit, rate / policy.ESTIMATE_TOLERANCE)
-        )
+        bound = min(box.uplink_limit, rate / policy.ESTIMATE_TOLERANCE)
+        box.uplink_limit = rate if is_complete else bound
         box.slow_upload_count += 1
         seconds = run_seconds * policy.ESTIMATE_GROWTH ** min(box.slow_upload_count, 16)
         box.limit_expiry_time = now + min(seconds, WINDOW_SECONDS)

@@ -33,9 +33,7 @@ class HeldLease(Struct, gc=False):
 
 
 class BoxGroup:
-    """Boxes that differ only in their link rates."""
-
-    __slots__ = ("box_count", "capacity", "index", "lease_count", "offered", "online_count")
+    """Boxes that differ only in their link rates, which are 0 in `capacity`."""
 
     def __init__(self, index: int, capacity: Capacity, jobs: Sequence[JobState]) -> None:
         self.index, self.capacity = index, capacity
@@ -59,9 +57,7 @@ class BoxState(Struct, eq=False):
     capacity: Capacity
     is_online: bool = False
     leases: dict[str, HeldLease] = {}  # By lease ID.
-    failures: dict[
-        str, tuple[int, float]
-    ] = {}  # By job name: how many in a row, and when to retry.
+    failures: dict[str, tuple[int, float]] = {}  # By job name: the streak, and when to retry.
     slowdown: float = 1.0  # Its training time over that of the median box.
     is_speed_measured: bool = False
     uplink_limit: float = math.inf  # The measured rate of an upload that was below its slice.
@@ -71,6 +67,10 @@ class BoxState(Struct, eq=False):
     wake_time: float = math.inf  # When it needs a decision even if nothing happens.
     is_revoking: bool = False  # It must confirm revocations before its next decision.
     is_idle: bool = False  # It is in the queue's list of boxes with a free slot.
+
+    def is_available(self, job: JobState) -> bool:
+        is_used = self.box.name in job.job.contributors or self.box.name in job.job.leases
+        return not is_used and self.group.offered[job.index] > 0
 
 
 class Fleet:
@@ -120,24 +120,18 @@ class Fleet:
 
     def take_snapshot(self, *, include_offline: bool = False) -> FleetSnapshot:
         rows = np.array(self._rows).reshape(-1, 4)
-        _, indices, uplinks, downlinks = rows[(rows[:, 0] > 0) | include_offline].T.copy()
-        groups, group_indices = list(self._capacities), indices.astype(np.intp)
-        return FleetSnapshot(
-            self.change_count,
-            groups,
-            group_indices,
-            np.array([group.slot_count for group in groups], dtype=float)[group_indices],
-            np.array([group.compute_units for group in groups], dtype=float)[group_indices],
-            uplinks,
-            downlinks,
-        )
+        _, row_groups, uplinks, downlinks = rows[(rows[:, 0] > 0) | include_offline].T.copy()
+        groups, indices = list(self._capacities), row_groups.astype(np.intp)
+        sizes = np.array([(g.slot_count, g.compute_units) for g in groups], dtype=float)
+        slots, compute = sizes.reshape(-1, 2)[indices].T.copy()
+        return FleetSnapshot(self.change_count, groups, indices, slots, compute, uplinks, downlinks)
 
     def _join_group(self, capacity: Capacity) -> BoxGroup:
-        group = self._groups.get(key := _get_group_key(capacity))
+        group = self._groups.get(key := replace(capacity, uplink_mbps=0.0, downlink_mbps=0.0))
         if group is None:
             index = self._free_indices.pop() if self._free_indices else len(self._capacities)
-            self._capacities[index : index + 1] = [capacity]
-            group = self._groups[key] = BoxGroup(index, capacity, self.jobs)
+            self._capacities[index : index + 1] = [key]
+            group = self._groups[key] = BoxGroup(index, key, self.jobs)
         group.box_count += 1
         return group
 
@@ -148,9 +142,5 @@ class Fleet:
             self.offering_counts -= group.offered
         group.box_count -= 1
         if group.box_count == 0:
-            del self._groups[_get_group_key(group.capacity)]
+            del self._groups[group.capacity]
             self._free_indices.append(group.index)
-
-
-def _get_group_key(capacity: Capacity) -> Capacity:
-    return replace(capacity, uplink_mbps=0.0, downlink_mbps=0.0)

@@ -24,9 +24,8 @@ class JobState:
 
         # From the spec.
         spec = job.spec
-        self.requirements = Requirements(
-            spec, job.tenants, job.tasks, job.download_bytes, job.upload_bytes
-        )
+        sizes = (job.download_bytes, job.upload_bytes)
+        self.requirements = Requirements(spec, job.tenants, job.tasks, *sizes)
         self.compute_units = spec.compute_units
         self.declared_uplink = spec.uplink_mbps or 0.0
         self.download_megabits = job.download_bytes * MEGABITS_PER_BYTE
@@ -40,11 +39,10 @@ class JobState:
 
         # Estimates.
         self.train_seconds = spec.train_seconds  # On the median box.
-        self.measurement_count = 0
         self.lease_seconds = 0.0  # The mean that recent grants were planned to take.
         self.squared_seconds = 0.0  # The mean of their squares.
         self.duration_factor = 1.0  # The time that its leases took, over the planned time.
-        self.grant_count = 0
+        self.grant_count = self.measurement_count = 0
         self.failure_count = 0  # Since the last acknowledged update.
 
         # From the plan.
@@ -55,7 +53,7 @@ class JobState:
         self.period_seconds = spec.round_seconds  # Longer if its rounds wait for min_updates.
         self.uplink_weight = 1.0  # See compute_part.
         self.least_slot_count = 1  # Per lease, for max_leases to permit the entitlement.
-        self.paced_lease_count = math.inf  # By pacing.
+        self.paced_lease_count = math.inf
         self.server_lease_count = math.inf  # What the servers can take.
 
         # See lag.py.
@@ -89,9 +87,7 @@ class JobState:
             self.lag_error = 0.0
         due_time = max(now, self.open_time + spec.round_seconds)
         later_round_count = spec.max_staleness - (job.sealed_round is not None)
-        margin = min(
-            policy.COMMIT_MARGIN_SECONDS, policy.COMMIT_MARGIN_FRACTION * spec.round_seconds
-        )
+        margin = min(policy.COMMIT_SECONDS, policy.COMMIT_FRACTION * spec.round_seconds)
         margin *= policy.SAFE_MARGIN if state.gateway_sites else 1  # A gateway adds, then sends.
         self.finish_time = due_time + later_round_count * spec.round_seconds - margin
 
@@ -99,16 +95,10 @@ class JobState:
         """Return whether the open round will wait for a lease that is granted now."""
         spec = self.job.spec
         missing_count = spec.min_updates - len(self.job.open_round.boxes)
-        return (
-            int(missing_count * policy.OVER_SELECTION) > self.lease_count
-            and now + self.lease_seconds >= self.open_time + spec.round_seconds
-        )
+        is_due = now + self.lease_seconds >= self.open_time + spec.round_seconds
+        return is_due and int(missing_count * policy.OVER_SELECTION) > self.lease_count
 
     def count_lease_slots(self, capacity: Capacity) -> int:
         """A lease holds every slot of a box whose compute or uplink its declared slice fills."""
-        if (
-            self.compute_units >= capacity.compute_units
-            or self.declared_uplink >= capacity.uplink_mbps
-        ):
-            return capacity.slot_count
-        return 1
+        is_full = self.compute_units >= capacity.compute_units
+        return capacity.slot_count if is_full or self.declared_uplink >= capacity.uplink_mbps else 1

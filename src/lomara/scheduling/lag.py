@@ -42,9 +42,8 @@ def apply_drf(jobs: Sequence[JobState], claims: Sequence[Claim], capacity: Float
 def _count_usable_slots(job: JobState) -> float:
     spec, seconds = job.job.spec, job.lease_seconds * job.duration_factor
     duty = 1.0 if spec.target_updates else min(1.0, seconds / spec.round_seconds)
-    return (
-        min(job.supply.box_count * duty, spec.max_leases or math.inf) * job.supply.slots_per_lease
-    )
+    lease_count = min(job.supply.box_count * duty, spec.max_leases or math.inf)
+    return lease_count * job.supply.slots_per_lease
 
 
 def _get_least_share(job: JobState, loss_fraction: float) -> float:

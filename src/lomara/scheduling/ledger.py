@@ -19,19 +19,9 @@ class SavedLedger(Struct, array_like=True):
 class Ledger:
     """Cumulative slot-seconds, each kept as `rate * time + offset` so that a change is O(1)."""
 
-    __slots__ = (
-        "_entitled_offset",
-        "_received_offset",
-        "_samples",
-        "entitled_slot_count",
-        "slot_count",
-    )
-
     def __init__(self, now: float) -> None:
-        self.slot_count = 0.0
-        self.entitled_slot_count = 0.0
-        self._received_offset = 0.0
-        self._entitled_offset = 0.0
+        self.slot_count = self.entitled_slot_count = 0.0
+        self._received_offset = self._entitled_offset = 0.0
         # Rows: time, cumulative received, cumulative entitled. Oldest sample first.
         self._samples = np.array([[now], [0.0], [0.0]])
 
@@ -68,10 +58,11 @@ class Ledger:
         held = total_received - float(np.interp(start_time, times, received))
         return max(0.0, held), max(0.0, owed)
 
-    def save(self, now: float) -> SavedLedger:
-        return SavedLedger(
-            now, *self.get_totals(now), self._samples.tolist(), self.entitled_slot_count
-        )
+    def save(self, now: float, fraction: float = 1.0) -> SavedLedger:
+        """Return `fraction` of the history and of the entitlement."""
+        received, entitled = (fraction * total for total in self.get_totals(now))
+        samples = (self._samples * np.array([[1.0], [fraction], [fraction]])).tolist()
+        return SavedLedger(now, received, entitled, samples, fraction * self.entitled_slot_count)
 
     def load(self, saved: SavedLedger) -> None:
         """Adopt the saved history, and keep the current slots."""
@@ -80,18 +71,7 @@ class Ledger:
         self._entitled_offset = saved.entitled - self.entitled_slot_count * saved.time
         self._samples = np.array(saved.samples)
 
-    def inherit(self, parent: "Ledger", fraction: float, now: float) -> None:
-        """Adopt `fraction` of the parent's history and entitlement, and keep the current slots."""
-        slot_count = fraction * parent.entitled_slot_count
-        received, entitled = parent.get_totals(now)
-        samples = parent._samples * np.array([[1.0], [fraction], [fraction]])
-        self.load(
-            SavedLedger(now, fraction * received, fraction * entitled, samples.tolist(), slot_count)
-        )
-
     def get_totals(self, now: float) -> tuple[float, float]:
         """Return the cumulative slot-seconds received and owed."""
-        return (
-            self.slot_count * now + self._received_offset,
-            self.entitled_slot_count * now + self._entitled_offset,
-        )
+        received = self.slot_count * now + self._received_offset
+        return received, self.entitled_slot_count * now + self._entitled_offset

@@ -2,19 +2,16 @@
 
 from collections.abc import Callable
 
-import numpy as np
-
 from lomara.core.observer import StateObserver, StopReason
 from lomara.core.state import Box, ClusterState, Job, Lease
 from lomara.protocol.box import Release
 from lomara.protocol.values import parse_lease_id
 from lomara.scheduling import estimates, policy
 from lomara.scheduling.dispatch import Dispatcher
-from lomara.scheduling.drf import compute_effective_weights
 from lomara.scheduling.fleet import BoxState, Fleet, HeldLease
 from lomara.scheduling.jobs import JobState
 from lomara.scheduling.lag import update_lag, update_limits
-from lomara.scheduling.planner import Planner, list_claims
+from lomara.scheduling.planner import Planner, compute_task_weights
 from lomara.scheduling.queue import BoxQueue
 
 
@@ -32,19 +29,11 @@ class SchedulingObserver(StateObserver):
 
     def divide_among_tasks(self, task_names: tuple[str, ...]) -> dict[str, float]:
         """Return each task's part of a merged lease: its entitlement over their sum."""
-        if len(task_names) == 1:
-            return {task_names[0]: 1.0}
-        parts = {name: self.planner.slot_counts.get(name, 0.0) for name in task_names}
-        if not all(parts.values()):  # Their weights decide until they are planned.
-            names = list(self.state.tasks)
-            weights = compute_effective_weights(
-                list_claims(self.state, [(n,) for n in names]), np.ones(len(names), bool)
-            )
-            parts = dict.fromkeys(task_names, 1e-9) | {
-                n: float(w) for n, w in zip(names, weights, strict=True) if n in parts
-            }
-        total = sum(parts.values())
-        return {name: part / total for name, part in parts.items()}
+        parts = self.planner.slot_counts
+        if len(task_names) > 1 and not all(map(parts.get, task_names)):  # They are not planned yet.
+            parts = compute_task_weights(self.state, list(self.state.tasks))
+        total = sum(parts.get(name, 0.0) + 1e-9 for name in task_names)
+        return {name: (parts.get(name, 0.0) + 1e-9) / total for name in task_names}
 
     def _find_charges(self, lease: Lease) -> list[tuple[JobState, float]]:
         """Divide a lease of a job that has been split among the jobs of its tasks."""
@@ -69,11 +58,8 @@ class SchedulingObserver(StateObserver):
 
     def on_box_changed(self, box: Box) -> None:
         state = self.fleet.boxes.get(box.name)
-        if (
-            state is None
-            or state.capacity is not box.capacity
-            or state.is_online != (box.worker is not None)
-        ):
+        is_online = box.worker is not None
+        if state is None or state.capacity is not box.capacity or state.is_online != is_online:
             state = self.fleet.update_box(box)
         if box.free_slot_count > 0 or state.is_revoking:
             self._queue.changed[state] = None
@@ -111,9 +97,6 @@ class SchedulingObserver(StateObserver):
             job.lease_count += 1
             self._dispatcher.update_job(job, now)
 
-    def on_lease_suspended(self, lease: Lease) -> None:
-        self.on_lease_resumed(lease)
-
     def on_lease_resumed(self, lease: Lease) -> None:
         box, now = self.fleet.boxes[lease.box], self.state.time
         if held := box.leases.get(lease.id):
@@ -122,6 +105,8 @@ class SchedulingObserver(StateObserver):
             if lease.suspended or not was_running:
                 for job, _ in held.charges:
                     self._dispatcher.update_job(job, now)
+
+    on_lease_suspended = on_lease_resumed
 
     def on_lease_stopped(
         self, lease: Lease, reason: StopReason, time: float, release: Release | None
@@ -135,9 +120,8 @@ class SchedulingObserver(StateObserver):
             estimates.record_release(box, held, release, time)
         self._set_slice(held, 0.0, max(time, held.change_time))
         seconds, job = held.run_seconds * lease.slot_count, held.job
-        is_void = reason == "revoked" or (
-            reason == "expired" and bool(lease.suspended or lease.suspended_seconds)
-        )
+        was_suspended = lease.suspended or lease.suspended_seconds
+        is_void = reason == "revoked" or (reason == "expired" and was_suspended)
         if lease.start_time >= job.open_time:
             planned = held.planned_seconds * job.duration_factor * lease.slot_count
             job.started_seconds += (seconds if reason == "uploaded" else 0.0) - planned
@@ -209,14 +193,10 @@ class SchedulingObserver(StateObserver):
                 job.lease_count += 1
                 job.uplink_mbps += held.uplink_mbps * fraction
                 job.ledger.add_slots(fraction * held.lease.slot_count * (held.uplink_mbps > 0), now)
-        if (
-            parent is not None
-            and parent.is_pending
-            and set(tasks) <= set(parent.job.tasks)
-            and all(name in self.state.tasks for name in parent.job.tasks)
-        ):
+        is_child = parent and set(tasks) <= set(parent.job.tasks) <= self.state.tasks.keys()
+        if parent and parent.is_pending and is_child:
             parts = self.divide_among_tasks(parent.job.tasks)
-            job.ledger.inherit(parent.ledger, sum(parts[name] for name in tasks), now)
+            job.ledger.load(parent.ledger.save(now, sum(parts[name] for name in tasks)))
             job.is_pending, job.pending_since = True, parent.pending_since
             job.train_seconds, job.lag_seconds = parent.train_seconds, parent.lag_seconds
             job.totals = job.ledger.get_totals(now)

@@ -23,11 +23,9 @@ class Packing(Struct, gc=False):
 
     def add(self, work: Work) -> bool:
         """Add the work if it fits, and return whether it did."""
-        if (
-            work.slot_count > self.slot_count
-            or work.job.compute_units > self.compute_units
-            or work.least_uplink > self.uplink_mbps
-        ):
+        if work.slot_count > self.slot_count or work.least_uplink > self.uplink_mbps:
+            return False
+        if work.job.compute_units > self.compute_units:
             return False
         self.slot_count -= work.slot_count
         self.compute_units -= work.job.compute_units
@@ -77,20 +75,14 @@ def keep_slices(works: list[Work], best_slices: list[float], uplink_mbps: float)
         work = works[index]
         uplink = slices[index] = slices[index] or best * min(1.0, free / new_total)
         tolerance = policy.SLICE_TOLERANCE * work.job.lease_seconds
-        if uplink < best and (
-            uplink < work.least_uplink or work.megabits * (1 / uplink - 1 / best) > tolerance
-        ):
+        is_slow = uplink < work.least_uplink or work.megabits * (1 / uplink - 1 / best) > tolerance
+        if uplink < best and is_slow:
             return best_slices
     return slices if free >= -1e-12 * uplink_mbps else best_slices
 
 
 def can_wait(
-    box: BoxState,
-    empty: Packing,
-    running: list[Work],
-    waiting: list[Work],
-    margin: float,
-    now: float,
+    box: BoxState, empty: Packing, works: list[Work], waiting: list[Work], margin: float, now: float
 ) -> bool:
     """Return whether the box can suspend `waiting`, if each resumes as soon as it fits.
 
@@ -101,11 +93,11 @@ def can_wait(
     if len(waiting) > room or any(work.job.job.spec.target_updates for work in waiting):
         return False
     factor = factor if box.is_speed_measured else policy.UNMEASURED_MARGIN
-    rate = min(empty.uplink_mbps, box.uplink_limit)
-    seconds = sum(work.estimate_seconds(rate) for work in running + waiting) * max(factor, margin)
+    rate_limit = min(empty.uplink_mbps, box.uplink_limit)
+    seconds = sum(w.estimate_seconds(rate_limit) for w in works + waiting) * max(factor, margin)
     if all(now + seconds < work.deadline for work in waiting):
         return True  # Even one after another, they would all end in time.
-    running = [copy(work) for work in running]
+    running = list(map(copy, works))
     waiting = sorted(map(copy, waiting), key=attrgetter("deadline"))
     for work in waiting:
         work.fixed_seconds *= factor
@@ -121,9 +113,7 @@ def can_wait(
         works = [work for work, end in zip(running, ends, strict=True) if end > step] + waiting
         for work in works:
             least = compute_least_uplink(work.fixed_seconds, work.megabits, work.deadline - now)
-            if least <= min(
-                empty.uplink_mbps if work.part else work.least_uplink, box.uplink_limit
-            ):
+            if least <= (rate_limit if work.part else min(work.least_uplink, rate_limit)):
                 work.least_uplink = least if work.part else work.least_uplink
             elif work in waiting:
                 return False

@@ -1,13 +1,12 @@
 """Keeps every task's entitlement current, within a bounded time per call."""
 
 from collections.abc import Callable, Generator, Sequence
-from dataclasses import replace
 
 import numpy as np
 
 from lomara.core.state import ClusterState
-from lomara.scheduling import policy
-from lomara.scheduling.drf import Claim, FloatArray, compute_drf_allocation
+from lomara.scheduling import drf, policy
+from lomara.scheduling.drf import Claim, FloatArray
 from lomara.scheduling.entitlement import compute_entitlements
 from lomara.scheduling.fleet import Fleet
 from lomara.scheduling.supply import SupplyTable, estimate_pass_seconds
@@ -21,13 +20,14 @@ MAX_SOLUTION_AGE_SECONDS = 60.0
 
 def list_claims(state: ClusterState, consumers: Sequence[Sequence[str]]) -> list[Claim]:
     """Each consumer is given by the names of its tasks."""
-    specs = [
-        (index, state.tasks[task].spec) for index, tasks in enumerate(consumers) for task in tasks
-    ]
-    return [
-        Claim(index, spec.tenant, state.tenant_weights.get(spec.tenant, 1.0), spec.weight)
-        for index, spec in specs
-    ]
+    specs = [(i, state.tasks[task].spec) for i, tasks in enumerate(consumers) for task in tasks]
+    return [Claim(i, s.tenant, state.tenant_weights.get(s.tenant, 1.0), s.weight) for i, s in specs]
+
+
+def compute_task_weights(state: ClusterState, names: list[str]) -> dict[str, float]:
+    claims = list_claims(state, [(name,) for name in names])
+    weights = drf.compute_effective_weights(claims, np.ones(len(names), dtype=bool))
+    return dict(zip(names, weights.tolist(), strict=True))
 
 
 def estimate_entitlements(
@@ -37,7 +37,7 @@ def estimate_entitlements(
     if not maximums.any():
         return maximums
     demands, minimums = np.ones((len(maximums), 1)), np.zeros(len(maximums))
-    return compute_drf_allocation(np.array([slot_count]), demands, claims, minimums, maximums)
+    return drf.compute_drf_allocation(np.array([slot_count]), demands, claims, minimums, maximums)
 
 
 class Planner:
@@ -92,39 +92,32 @@ class Planner:
     def _solve(self, *, is_urgent: bool) -> Generator[float, None, None]:
         """If `is_urgent`, an estimate serves until the exact solution is ready."""
         state, jobs, old = self._state, self._fleet.jobs, self.supply_table
-        # A merged task is owed what it would be owed apart, on the boxes that its job can use.
-        tasks = {name: job.requirements for job in jobs for name in job.job.tasks}
-        tasks |= {
-            n: replace(item, spec=state.tasks[n].spec)
-            for n, item in tasks.items()
-            if len(item.tasks) > 1
-        }
-        needed = dict.fromkeys([*tasks.values(), *(job.requirements for job in jobs)])
+        needed = [job.requirements for job in jobs]
         drift = (self._fleet.change_count - old.fleet.change_count) / max(len(old.fleet.uplinks), 1)
         # A supply table cannot forget a job, so it is replaced when one leaves.
-        if not is_urgent or drift > policy.MAX_FLEET_DRIFT or old.supplies.keys() - needed.keys():
+        if not is_urgent or drift > policy.MAX_FLEET_DRIFT or old.supplies.keys() - needed:
             self.supply_table = SupplyTable(self._fleet.take_snapshot())
-        supply_table, fleet, resume_time = (
-            self.supply_table,
-            self.supply_table.fleet,
-            self._program_time,
-        )
+        table, fleet, resume_time = self.supply_table, self.supply_table.fleet, self._program_time
         self._box_counts = self._fleet.offering_counts.copy()
         for item in needed:
-            if item not in supply_table.supplies:
-                supply_table.add_job(item)
+            if item not in table.supplies:
+                table.add_job(item)
                 yield estimate_pass_seconds(len(fleet.uplinks))
         self.capacity = np.sum([fleet.slot_counts, fleet.compute_units, fleet.uplinks], axis=1)
         for job in jobs:
-            job.supply = supply_table.supplies[job.requirements]
+            job.supply = table.supplies[job.requirements]
             job.can_publish = job.supply.box_count >= job.job.spec.min_updates
             if job.grant_count == 0:
                 job.lease_seconds = job.supply.lease_seconds
                 job.squared_seconds = job.lease_seconds**2
 
+        # Each task of a merged job is a consumer, with its weight's part of the job's limits.
+        tasks = {name: job for job in jobs for name in job.job.tasks}
         claims = list_claims(state, [(name,) for name in tasks])
-        maximums = np.array([supply_table.supplies[item].slot_count for item in tasks.values()])
-        maximums *= [job.is_pending for job in jobs for _ in job.job.tasks]
+        weights = np.array(list(compute_task_weights(state, list(tasks)).values()))
+        indices = [job.index for job in tasks.values()]
+        fractions = weights / np.bincount(indices, weights)[indices] if tasks else weights
+        maximums = fractions * [job.supply.slot_count * job.is_pending for job in tasks.values()]
         estimates = estimate_entitlements(self.capacity[0], claims, maximums)
         if is_urgent:
             corrections = [self._corrections.get(name, 1.0) for name in tasks]
@@ -132,7 +125,8 @@ class Planner:
             self._resume_time = resume_time
             yield 0.0
         try:
-            program = compute_entitlements(list(tasks.values()), claims, maximums, supply_table)
+            needed = [job.requirements for job in tasks.values()]
+            program = compute_entitlements(needed, fractions, claims, maximums, table)
             slot_counts = (yield from program) if maximums.any() else maximums
         except Exception as error:  # The last entitlements serve until the next solution.
             self._report_error(error)

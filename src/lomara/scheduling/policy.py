@@ -35,8 +35,8 @@ SLOW_BOX_PARTICIPATION = 0.68
 THROUGHPUT_PREFERENCE = 1.0
 
 # An upload ends this long before its round is sealed, or this fraction of round_seconds if less.
-COMMIT_MARGIN_SECONDS = 4.0
-COMMIT_MARGIN_FRACTION = 0.02
+COMMIT_SECONDS = 4.0
+COMMIT_FRACTION = 0.02
 # A lease must meet its deadline even if it takes this many times as long as estimated.
 TIME_MARGIN = 1.03
 # A measurement within this factor confirms an estimate, so a suspension leaves this margin.

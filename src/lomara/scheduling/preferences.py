@@ -12,13 +12,15 @@ from lomara.scheduling.jobs import JobState
 from lomara.scheduling.supply import UPLINK_CLASSES_PER_OCTAVE
 from lomara.scheduling.work import Work
 
+Row = tuple[FloatArray, float]
+
 
 class Preferences:
     """The geometric mean of throughput gains most where a lease is short for its job."""
 
     def __init__(self, jobs: Sequence[JobState], slow_uplink_mbps: float) -> None:
-        self._slow_uplink_mbps = slow_uplink_mbps
-        self._results: dict[tuple[int, int, bool], tuple[FloatArray, float]] = {}
+        self._slow_mbps = slow_uplink_mbps
+        self._results: dict[tuple[int, int, bool], Row] = {}
         rows = [
             (
                 job.download_megabits / job.supply.downlink_mbps + job.train_seconds + 1e-9,
@@ -34,23 +36,19 @@ class Preferences:
         ]
         self._columns = np.array(rows).T
 
-    def get_factors(self, box: BoxState, others: Sequence[Work]) -> tuple[FloatArray, float]:
+    def get_factors(self, box: BoxState, others: Sequence[Work]) -> Row:
         """Return a factor on each job's priority beside `others`, and the jobs' mean part."""
         uplink_mbps, partner, part = box.capacity.uplink_mbps, -1, 0.0
         for work in others:
             if work.part > part:
                 partner, part = work.job.index, work.part
-        uplink_class = round(
-            math.log2(uplink_mbps / box.group.lease_count) * UPLINK_CLASSES_PER_OCTAVE
-        )
-        key = (uplink_class, partner, uplink_mbps < self._slow_uplink_mbps)
+        octave = math.log2(uplink_mbps / box.group.lease_count)
+        key = (round(octave * UPLINK_CLASSES_PER_OCTAVE), partner, uplink_mbps < self._slow_mbps)
         if (result := self._results.get(key)) is None:
-            result = self._results[key] = self._compute_factors(*key)
+            result = self._results[key] = self._compute_row(*key)
         return result
 
-    def _compute_factors(
-        self, uplink_class: int, partner: int, is_slow: bool
-    ) -> tuple[FloatArray, float]:
+    def _compute_row(self, uplink_class: int, partner: int, is_slow: bool) -> Row:
         fixed_seconds, megabits, declared, mean_seconds, weights, slot_counts, debts = self._columns
         uplinks = even = 2 ** (uplink_class / UPLINK_CLASSES_PER_OCTAVE)
         parts = weights / (fixed_seconds + megabits / even)
@@ -58,6 +56,5 @@ class Preferences:
             uplinks = 2 * even * parts / (parts + parts[partner])
         seconds = fixed_seconds + megabits / np.where(declared > 0, declared, uplinks)
         gains = np.minimum(mean_seconds / seconds, 2) - 1 + debts.clip(0, 2) * is_slow
-        return np.exp(policy.THROUGHPUT_PREFERENCE * gains), float(
-            parts @ slot_counts / slot_counts.sum()
-        )
+        mean_part = float(parts @ slot_counts / slot_counts.sum())
+        return np.exp(policy.THROUGHPUT_PREFERENCE * gains), mean_part

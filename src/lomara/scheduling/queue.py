@@ -66,7 +66,7 @@ class BoxQueue:
             if box.is_idle:
                 idle.append(box)
                 free = box.box.free_compute_units + 1e-9
-                if any(job.compute_units <= free and _is_available(box, job) for job in jobs):
+                if any(job.compute_units <= free and box.is_available(job) for job in jobs):
                     self._ready.append(box)
         for job in jobs:
             left_count = min(job.search_count, idle_count) if job.search_count > 0 else idle_count
@@ -89,24 +89,13 @@ class BoxQueue:
                 job.search_count = job.search_count or -1  # Estimates and delays expire.
                 seconds = min(seconds, job.job.spec.round_seconds / policy.SWEEP_SECONDS)
             self._sweep_seconds = max(seconds, len(boxes) / _MAX_SWEEP_RATE)
-        jobs = [
-            job for job in self._fleet.jobs if job.projected_lag > 0 and job.job.demand != "none"
-        ]
+        jobs = [j for j in self._fleet.jobs if j.projected_lag > 0 and j.job.demand != "none"]
         jobs.sort(key=lambda job: -job.priority)
-        self._ready += [
-            b
-            for b in sweep[-count:]
-            if b.wake_time <= now or (jobs and _may_displace(b, jobs, now))
-        ]
+        for box in sweep[-count:]:
+            if box.wake_time <= now or (jobs and _may_displace(box, jobs, now)):
+                self._ready.append(box)
         del sweep[-count:]
         return True
-
-
-def _is_available(box: BoxState, job: JobState) -> bool:
-    name, core = box.box.name, job.job
-    return (
-        name not in core.contributors and name not in core.leases and box.group.offered[job.index]
-    )
 
 
 def _may_displace(box: BoxState, jobs: Sequence[JobState], now: float) -> bool:
@@ -120,7 +109,7 @@ def _may_displace(box: BoxState, jobs: Sequence[JobState], now: float) -> bool:
         if job.priority <= least * (1 if now >= job.starvation_time else factor):
             if job.projected_lag <= policy.FLOOR_LAG_SECONDS or job.priority <= least:
                 return False
-        elif job.is_open and _is_available(box, job):
+        elif job.is_open and box.is_available(job):
             seconds = job.train_seconds * box.slowdown * job.job.spec.min_work_fraction
             if now + seconds < job.finish_time or job.is_round_late(now):
                 return True

@@ -24,9 +24,8 @@ class Work(Struct, gc=False, eq=False):
 
     def estimate_seconds(self, uplink_mbps: float) -> float:
         """`uplink_mbps` applies unless the slice is fixed."""
-        return self.fixed_seconds + self.megabits / (
-            uplink_mbps if self.part else self.least_uplink
-        )
+        rate = uplink_mbps if self.part else self.least_uplink
+        return self.fixed_seconds + self.megabits / rate
 
 
 def compute_least_uplink(fixed_seconds: float, megabits: float, seconds: float) -> float:
@@ -49,19 +48,16 @@ def compute_part(box: BoxState, job: JobState, fixed_seconds: float) -> float:
 def create_offer(box: BoxState, job: JobState, now: float) -> Work | None:
     """Return a new lease of the job, if one could end in time with the box to itself."""
     capacity, spec, slot_count = box.capacity, job.job.spec, job.count_lease_slots(box.capacity)
-    if (
-        slot_count < job.least_slot_count
-        or job.declared_uplink > capacity.uplink_mbps
-        or (box.failures and now < box.failures.get(job.job.name, (0, now))[1])
-    ):
+    if slot_count < job.least_slot_count or job.declared_uplink > capacity.uplink_mbps:
+        return None
+    if box.failures and now < box.failures.get(job.job.name, (0, now))[1]:
         return None
     fixed_seconds = estimate_fixed_seconds(box, job, 1.0)
     megabits, deadline, fraction = job.upload_megabits, job.finish_time, 1.0
-    if not job.is_pending:  # An evaluation uploads nothing, so it takes a token slice.
+    if job.job.demand == "evaluate":  # It uploads nothing, so it takes a token slice.
         deadline = now + max(job.requirements.time_limit, policy.SAFE_MARGIN * fixed_seconds)
-        return Work(
-            job, None, slot_count, fixed_seconds, 0, deadline, capacity.uplink_mbps / 1e3, 0
-        )
+        least = capacity.uplink_mbps / 1000
+        return Work(job, None, slot_count, fixed_seconds, 0.0, deadline, least, 0.0)
     largest = min(job.declared_uplink or capacity.uplink_mbps, box.uplink_limit)
     least = compute_least_uplink(fixed_seconds, megabits, deadline - now)
     if least > largest:
