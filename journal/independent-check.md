@@ -342,3 +342,81 @@ and no other test lost an assertion. The driver's longer wait with `--drain-seco
 pending list and the manifests are checked as before. It does accept a cancelled task's last rounds as late as they are due.
 
 Not covered: a real overload, a rolling upgrade, power loss, and the scheduler's diff.
+
+## The check of identities, gateways, privacy and the new scheduler
+
+A seventh model, which wrote none of the product, extended the check to what it had missed. The machine's load was
+about 50 on 32 cores. `merge` is now called `aggregation`.
+
+| Promise | Source | Checked by |
+| --- | --- | --- |
+| A restore keeps what was acknowledged before the backup, and takes nothing that began after it; no lease ID is reused | deployment.md, protocol.md | `check_exactly_once`, `check_answers` |
+| A resubmitted name gets nothing of the deleted task | protocol.md | The record is keyed by task ID, and boxes upload revoked leases late |
+| `fedavgm`, `fedadam`, their state through failovers and restores; `bfloat16` and `int8`; statistics bypass the optimizer | aggregation.md | `check_tensors` |
+| Honest updates of 20 to 1,000,000 samples give the weighted mean; one that is a million times too large is marked and negligible | security.md | `check_tensors` |
+| A change applies from exactly its version | researcher.md | `check_configs`, `check_tensors`, `check_minimum` |
+| One new draw of noise in each private version; epsilon; no version after a restore | privacy.md | `check_noise` |
+| Capacity at every change of a slice, and the number of suspended leases | Promise 3 | `check_capacity` |
+| With `min_sum_size`, only large sums leave, and any two are equal or disjoint | gateways.md | `check_sums`, on the requests that reach the nodes and not on the gateway's own log |
+| Five coordinators work with two down after a failed rejoin | guarantees.md | `interrupt_rejoin` |
+
+Sixteen more damaged records show that these checks can fail. Not covered here: error feedback and clipping, which are the
+agent's; borrowed uplink; bundles; evaluations; a restore into a new cluster; a gateway that loses its identity; power loss.
+
+| Commit | Scenario, seed | Seconds | Receipts | Versions | Suspensions | Result |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before `4bd7c72` | `gateways`, 2 | 360 | 5,420 | 1,297 | 0 | No violation; 1,086 sums |
+| `4bd7c72` | `gateways`, 3 | 333 | 4,420 | 1,108 | 0 | No violation; 1,406 sums |
+| `923fad5` | `operations`, 4 | 194 | 1,580 | 507 | 0 | No violation |
+| `ced8700`, with its author's unlanded edits | `suspension`, 6 | 171 | 319 | 81 | 275 | No violation |
+| `b41762e` | `three`, 7 | 171 | 2,128 | 631 | 0 | No violation |
+| `b41762e` | `aggregation`, 5 | 297 | 1,884 | 444 | 0 | No violation; longest lag 11.3 s |
+| `b41762e` | `share`, 5 | 649 | 2,354 | 199 | 0 | **Worst shares 0.898, 0.916, 0.924 and 0.934** |
+| `01f305c` | `gateways`, 8 | 380 | 4,314 | 1,169 | 1,586 | No violation; 1,295 sums |
+| `01f305c` | `five`, 9 | 183 | 2,079 | 674 | 0 | No violation |
+| `01f305c` | `rejoin`, 10 | 155 | 2,658 | 838 | 602 | No violation |
+
+The first runs, with seed 1, failed twice through the checker's own errors, and once on the first defect below. The checker
+took an outlier's weight for 0, which left an error of 2e-5. It also counted a receipt that a gateway repeats from its cache after a
+restore, which is as void as the first one.
+
+### What it found
+
+| Defect | Found by | Resolution |
+| --- | --- | --- |
+| With `min_sum_size`, a cancelled task's last updates, too few for a sum, stayed unanswered for 600 s. | `gateways` timed out at its end | The gateway drops them once no upload is in progress. |
+| On boxes that cannot suspend, the new scheduler revoked 333 leases in a steady state, which is 5.7% of the slot time, and 110 of one task's 791 leases expired. | `share` | Reported to its author; not fixed by this check. |
+| A restore undid later revocations, token deletions and site rules. | Review | Each coordinator keeps them in `access.json`, outside `data/`. See below. |
+| A removed node's certificate was accepted by etcd, the supervisors, the link and the workers. | Review | The node list has the revoked serials, and etcd gets them as a revocation list. Tested with 3.4.16 and 3.5.30. |
+| In a positional model without counters, a PReLU after a BatchNorm hid its variance, and one after a new GroupNorm was taken for a variance. | Ten PyTorch models, in four forms | A complete layer is matched first. |
+
+For the restore, I rejected distrusting every earlier certificate: all boxes would have to enrol again after each restore, and the
+check would be needed on every port. A restore that cannot confirm the revocations is refused instead. My first ordering of the
+records, by the time of writing, was wrong: a lagging follower can write older rules after the leader has written the newest.
+
+Left as they are:
+
+- A removed coordinator's disk has the client CA's key, and only a new cluster changes that.
+- A rejoin took 43 s while another coordinator was paused, against 1 s while it was dead. The cluster kept publishing.
+- Unnamed statistics stay ambiguous. A BatchNorm with no scale, offset or counter is missed, and an RMSNorm after a LayerNorm is taken
+  for a variance, as are a trained PReLU after a GroupNorm and a LayerNorm without offset after an LSTM.
+- An honest box is an outlier in every round if its step is over 750 times the others' and over half the model's norm, as with steps
+  of 0.02, 0.03 and 90 for 20, 30 and 90,000 samples. So are two boxes of ten at 50 times.
+- An `evaluate` that never returns costs its lease's training.
+
+Three real agents ran 18 tasks with other inputs: unequal and huge sample counts, jumps of the step by 1e10, four dtypes, six kinds of failing
+`evaluate`, 13 positional Flower arrays, and a resubmitted `bfloat16` task. Every published value was right. A `sample_count` of `5.0` is a `TypeError`.
+
+### The changed tests
+
+| Test | Verdict |
+| --- | --- |
+| `test_wiped_cluster_does_not_bootstrap_again`, `test_roles.py`, `invariants.py` | As strict. The minimum is no longer checked again for versions before a change. Members may now set their tasks' weights. |
+| `test_one_box_corrupts_no_tensor_of_the_first_version` | Stricter: 0.01 within 0.1%, where 0.2 was allowed. |
+| `test_outliers.py` against the old `test_bounds.py` | Five of the six old exact-mean cases that set no bound still hold when replayed. One sample with 900 times the norm is now an outlier. No new case varies the sample counts; the check above does. |
+| `test_stored_state.py` | It skips three fields of the removed bounds, and nothing else. |
+| `test_flush.py`, the overload tests | Each old behaviour that still exists has a successor. |
+| The allowance of promise 5 | Stricter for a grant with a commit time: none, against 2 s. That time is the leader's own word, so only `check_minority` here is independent of it. |
+| Heartbeats | The test follows the new interval. A vanished box counts as device time for up to 6 s longer. |
+| `scheduling/test_policy.py` | **Weaker in four tests.** The slow-uplink test allows 25 lost leases, not 20. The slow-hospitals test now accepts revocations. The late-task test ignores revocations after 500 s. The test of one preemption for each box and window is gone. These would have shown the revocations above. |
+| `test_delayed_requests_of_a_cancelled_holder_fail` | It was wrong, and load was not the cause. An etcd follower repeats a removed member's promotion until it times out: 9 of 9 followers did, and 3 of 3 leaders answered at once. It now asks every voter, and needs a refusal from all and `not found` from one. |
