@@ -40,6 +40,14 @@ class WorkerPools:
         router = self._find_site_router(box)
         if router and (name := router.choose_worker(job, uplink_mbps)):
             return name
+        # The centre is sized for sums, so a busy site queues its own transfers while it has spool.
+        names = [
+            x
+            for x in (router.pool if router else ())
+            if self._ledger.has_spool(x, job.upload_bytes)
+        ]
+        if names:
+            return min(names, key=self._ledger.get_load)
         if self._is_gateway_required(box):
             return box.worker  # Its full gateway must not hold back the job at every other site.
         return self._central_router.choose_worker(job, uplink_mbps, box.worker)
