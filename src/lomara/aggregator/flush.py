@@ -12,6 +12,8 @@ NODE_HOLD_SECONDS = 15.0  # Cluster seconds.
 ADD_BYTES_PER_SECOND = 1e9
 _STORE_BYTES_PER_SECOND = 40e6
 _COMMIT_SECONDS = 0.4
+# Every update may wait for its size at this rate: a quarter of its upload at 20 Mbps.
+_MIN_HOLD_BYTES_PER_SECOND = 10e6
 # Real seconds past its lease's deadline for which an update that cannot be stored is kept.
 _STORE_GRACE_SECONDS = 60.0
 
@@ -75,7 +77,9 @@ class FlushRule:
         add_seconds = self._clock.to_cluster_seconds(waiting_count * size / ADD_BYTES_PER_SECOND)
         end_time = now + store_seconds
         # A round without a due time ahead may be waiting for this update.
-        hold_seconds = store_seconds
+        hold_seconds = self._clock.to_cluster_seconds(
+            _COMMIT_SECONDS + size / _MIN_HOLD_BYTES_PER_SECOND
+        )
         if (spare_seconds := self._due_times.get(ticket.job, 0.0) - end_time) > 0:
             lease_seconds = ticket.train_seconds + size / (ticket.uplink_mbps * BYTES_PER_MEGABIT)
             hold_seconds = max(hold_seconds, HOLD_FRACTION * lease_seconds)

@@ -76,6 +76,8 @@ class TransferService:
         ticket = context.decode_ticket(request.ticket)
         self._check_access(peer, ticket, request)
         self._check_request_rate(ticket)
+        if isinstance(request, Download) and not peer.is_gateway:
+            self._sums.expect_update(ticket)  # Also while the download waits for admission.
         if context.load.is_congested and isinstance(request, Download | Upload):
             with send_pending_frames(connection, _QUEUE_PENDING_SECONDS):
                 await context.load.wait_for_admission(
@@ -85,8 +87,6 @@ class TransferService:
         self._box_requests[connection] = (peer, ticket, request)
         try:
             if isinstance(request, Download):
-                if not peer.is_gateway:
-                    self._sums.expect_update(ticket)
                 await self._send_model(connection, ticket, request.offset)
             elif isinstance(request, Upload):
                 await self._uploads.handle_upload(connection, ticket, request)
