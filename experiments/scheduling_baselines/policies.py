@@ -20,13 +20,16 @@ class GreedyPolicy(StateObserver):
     checks_deadlines = True
     has_pending_work = False
 
-    def __init__(self, state: ClusterState, saved: bytes | None = None) -> None:
+    def __init__(self, state: ClusterState, *_: object) -> None:
         self.state = state
         self._changed = dict(state.boxes)
         self._generator = random.Random(0)
 
     def save(self) -> bytes:
         return b""
+
+    def set_lease_limits(self, limits: dict[str, int]) -> None:
+        """The comparison has unlimited servers."""
 
     def rank_jobs(self, box: Box) -> list[Job]:
         raise NotImplementedError

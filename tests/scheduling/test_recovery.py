@@ -7,8 +7,9 @@ from msgspec.structs import replace
 from support.replicas import BOX_COUNT, WORKER_INFO, Replicas
 from support.scheduling import create_boxes, create_task, create_workload, start_simulation
 
+from lomara.core.commands import RemoveBoxes
 from lomara.protocol.box import Hello, Release
-from lomara.protocol.link import BoxJoined, BoxSent, ReportFrame
+from lomara.protocol.link import BoxJoined, BoxLeft, BoxSent, ReportFrame
 from lomara.scheduling.fleet import BoxGroup
 
 
@@ -53,3 +54,28 @@ def test_capacities_that_no_box_declares_any_more_are_forgotten():
 
     assert replicas.leader.explain_share("a").running_slot_count == BOX_COUNT
     assert count_groups() - initial_count <= 40
+
+
+def test_removed_box_is_forgotten_and_the_others_are_still_leased():
+    replicas = Replicas()
+    send_reports(replicas, [BoxLeft("box0", 1, 0.0)])
+    replicas.leader.apply(RemoveBoxes(["box0"]))
+    replicas.submit_task("a")
+
+    assert replicas.run_for(5) == BOX_COUNT - 1
+    for controller in (replicas.leader, replicas.follower):
+        fleet = controller.scheduler.fleet
+        assert "box0" not in fleet.boxes
+        assert len(fleet.take_snapshot(include_offline=True).uplinks) == BOX_COUNT - 1
+
+
+def test_box_that_stalled_in_training_is_leased_again():
+    task = create_task("a", train_seconds=4, round_seconds=12, max_staleness=0)
+    simulator = start_simulation(create_workload([create_boxes(10, 1)], [task]), 2)
+    boxes = list(simulator.controller.state.boxes.values())[:5]
+    for box in boxes:
+        release = Release(next(iter(box.leases)), "expired", None, 0.2, 60.0, 0.0)
+        simulator._worker.reports.append(BoxSent(release))
+
+    simulator.run_until(300)
+    assert min(box.next_sequence for box in boxes) >= 12

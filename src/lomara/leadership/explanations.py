@@ -9,7 +9,7 @@ from lomara.leadership.outlook import get_outlook
 from lomara.protocol.api import ShareStatus
 from lomara.scheduling import policy
 from lomara.scheduling.jobs import JobState
-from lomara.scheduling.lag import count_slots, get_slot_demand
+from lomara.scheduling.lag import get_slot_demand
 from lomara.scheduling.ledger import WINDOW_SECONDS
 from lomara.scheduling.scheduler import Scheduler
 
@@ -47,7 +47,7 @@ def explain_share(scheduler: Scheduler, task_name: str) -> ShareStatus:
 def _count_floor_slots(job: JobState) -> float:
     """Return the slots under which the job's projected lag exceeds FLOOR_LAG_SECONDS."""
     excess = (job.projected_lag - policy.FLOOR_LAG_SECONDS) / policy.HORIZON_SECONDS
-    return max(0.0, count_slots(job) + excess * job.unit_slot_count)
+    return max(0.0, job.ledger.slot_count + excess * job.unit_slot_count)
 
 
 def _describe_wait(job: JobState, now: float) -> str:

@@ -72,12 +72,14 @@ class Displacement(Struct):
         revoked, cost = [], 0.0
         for lost_seconds, work in sorted(victims, key=lambda victim: victim[0]):
             ledger, lost = work.job.ledger, lost_seconds * work.slot_count
+            left_seconds = work.estimate_seconds(uplink_mbps)
+            if left_seconds < policy.HORIZON_SECONDS or not is_above_floor(work):
+                return []  # A lease that ends soon is worth the wait.
             received, owed = ledger.get_window_totals(now)
             window = max(owed, WINDOW_SECONDS * ledger.entitled_slot_count)
-            is_affordable = owed - received + lost <= (1 - policy.TARGET_SHARE) * window
-            if not (is_affordable and is_above_floor(work)):
+            if owed - received + lost > (1 - policy.TARGET_SHARE) * window:
                 return []
-            gained_seconds = min(item.estimate_seconds(uplink_mbps) for item in (challenger, work))
+            gained_seconds = min(challenger.estimate_seconds(uplink_mbps), left_seconds)
             cost += work.value * work.slot_count * (1 + lost_seconds / (gained_seconds + 1e-9))
             revoked.append(work)
             if self._can_run(packing, policy.ESTIMATE_TOLERANCE, tuple(revoked)):
