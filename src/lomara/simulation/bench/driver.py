@@ -215,8 +215,9 @@ class WorkloadDriver:
             open_round = detail.open_round
             if not open_round.merging and open_round.box_count < detail.spec.min_updates:
                 break
-            if self._is_drain_limited and open_round.open_time != open_time:
-                # An uploaded lease of a stopped box can stay open, and keep a round open until due.
+            may_be_lost = self._is_drain_limited or self.gateway_count
+            if may_be_lost and open_round.open_time != open_time:
+                # An update that a stopped box or a gateway lost can keep a round open until due.
                 open_time = open_round.open_time
                 round_seconds = clock.to_real_seconds(detail.spec.round_seconds)
                 deadline = get_time() + round_seconds + FINAL_ROUND_TIMEOUT_SECONDS
