@@ -20,6 +20,7 @@ from deterministic.auditor import Auditor
 from deterministic.box import Box
 from deterministic.environment import Log, LogStore, Machine, VirtualLoop
 from deterministic.worker import Worker
+from lomara.coordinator import driver as driver_module
 from lomara.coordinator import term
 from lomara.coordinator.driver import Driver
 from lomara.core.commands import ChangeSlices, ChangeTask, SetWeight, SplitJob, SubmitTask
@@ -256,9 +257,14 @@ class Cluster:
         raise AssertionError(f"no recovery: {stalled=}, {under_replicated=}")
 
 
-# The leader commits the wall-clock time, so that must be virtual too.
+# The leader commits the wall-clock time, and followers time their takeover by their CPU time.
 VIRTUAL_TIME_MODULE = SimpleNamespace(
-    **vars(time) | {"time": lambda: 1e9 + asyncio.get_running_loop().time()}
+    **vars(time)
+    | {
+        "time": lambda: 1e9 + asyncio.get_running_loop().time(),
+        "monotonic": lambda: asyncio.get_running_loop().time(),
+        "thread_time": lambda: 0.0,
+    }
 )
 
 
@@ -269,6 +275,7 @@ def run_seed(seed: int, has_room: bool = False, cluster_class: type = Cluster) -
         mock.patch.object(aggregation, "MAX_COMPACTION_SUM_COUNT", 2),
         # Real CPU time would make a run depend on the machine.
         mock.patch.object(term, "time", VIRTUAL_TIME_MODULE),
+        mock.patch.object(driver_module, "time", VIRTUAL_TIME_MODULE),
         mock.patch.multiple(term, BATCH_CPU_SECONDS=math.inf, PLAN_STEP_SECONDS=math.inf),
         # A controller would recover from a scheduler's exception, and the seed would pass.
         mock.patch.object(scheduler_guard.logger, "error", side_effect=AssertionError),

@@ -81,15 +81,24 @@ def plant_stale_read():
 
 
 def plant_over_lease():
-    """Free all of a box's capacity when one of its leases ends."""
-    from lomara.core import leases
+    """Count one slot more than each box declares, with the compute and uplink for it."""
+    from msgspec.structs import replace
 
-    def free_all_capacity(box):
-        box.free_slot_count = box.capacity.slot_count
-        box.free_compute_units = box.capacity.compute_units
-        box.free_uplink_mbps = box.capacity.uplink_mbps
+    from lomara.core import sites
 
-    replace_function(leases.recompute_free_capacity, free_all_capacity)
+    original = sites.set_declared_capacity
+
+    def set_larger_capacity(state, box, declared):
+        factor = (declared.slot_count + 1) / declared.slot_count
+        larger = replace(
+            declared,
+            slot_count=declared.slot_count + 1,
+            compute_units=declared.compute_units * factor,
+            uplink_mbps=declared.uplink_mbps * factor,
+        )
+        original(state, box, larger)
+
+    replace_function(original, set_larger_capacity)
 
 
 if "lomara.coordinator.server" in sys.orig_argv:
