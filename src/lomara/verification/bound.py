@@ -9,12 +9,11 @@ import math
 from collections import Counter
 from typing import NamedTuple
 
-import highspy
 import numpy as np
 
 from lomara.verification.box_classes import Partition
 from lomara.verification.eligibility import Eligibility, FloatArray, IntArray
-from lomara.verification.linear_program import ConstraintMatrix, create_solver
+from lomara.verification.linear_program import ConstraintMatrix, find_least_cost
 from lomara.verification.run import Run
 from lomara.verification.share import PROMISED_SHARE, TaskShare
 from lomara.verification.throughput import WARM_UP_SECONDS, TaskThroughput
@@ -27,7 +26,7 @@ _TANGENT_POINTS = np.geomspace(1e-4, 1, 100)
 # With more pairs of a class and a demand, a task's limits per box hold only for its boxes together.
 # That is still an upper bound, and so many tasks rarely reach these limits.
 _MAX_LIMITED_PAIR_COUNT = 8000
-_OPTIMALITY_TOLERANCE = 1e-5
+_INITIAL_COLUMN_STRIDE = 29  # Of a large program. Coprime with the number of slices.
 
 
 class _Demand(NamedTuple):
@@ -111,6 +110,7 @@ class _Program:
                 ]
             )
         )
+        self._is_large = self._partition.class_count * len(demands) > _MAX_LIMITED_PAIR_COUNT
         online = eligibility.get_online_fractions(WARM_UP_SECONDS, run.end.time)
         self._box_counts = np.bincount(self._partition.labels, online).astype(float)
         self._uplink_mbps = self._partition.average_by_class(eligibility.uplink_mbps)
@@ -132,14 +132,12 @@ class _Program:
         lower_bounds = np.zeros(len(costs))
         lower_bounds[columns] = -np.inf
         limits = np.concatenate(self._limits)
-        solver = create_solver(costs, self._matrix.build(), limits, lower_bounds)
-        solver.setOptionValue("solver", "ipm")
-        solver.setOptionValue("ipm_optimality_tolerance", _OPTIMALITY_TOLERANCE)
-        solver.setOptionValue("run_crossover", "choose")  # Only if the result is imprecise.
-        solver.run()
-        if solver.getModelStatus() != highspy.HighsModelStatus.kOptimal:
+        is_initial = np.arange(len(costs)) % (_INITIAL_COLUMN_STRIDE if self._is_large else 1) == 0
+        for column in columns:
+            is_initial[column - 1 : column + 1] = True  # A demand's total and its logarithm.
+        cost = find_least_cost(costs, self._matrix.build(), limits, lower_bounds, is_initial)
+        if cost is None:
             return None
-        cost = solver.getObjectiveValue()
         return 3600 * math.exp(weights @ np.log([rate for _, rate in objectives]) - cost)
 
     def _add_rows(self, limits: FloatArray | list[float]) -> IntArray:
@@ -174,8 +172,7 @@ class _Program:
             matrix.add_entries(rows[labels, None], columns, size * demand.task_count * demand.usage)
         # A box holds one lease of the task at a time, and contributes once per version.
         box_counts = self._box_counts[labels]
-        is_large = self._partition.class_count * len(self._demands) > _MAX_LIMITED_PAIR_COUNT
-        box_limits = box_counts.sum(keepdims=True) if is_large else box_counts
+        box_limits = box_counts.sum(keepdims=True) if self._is_large else box_counts
         matrix.add_entries(self._add_rows(box_limits)[:, None], columns, 1)
         per_round = rates * task.round_seconds
         matrix.add_entries(self._add_rows(box_limits)[:, None], columns, per_round)

@@ -1,6 +1,7 @@
 """The verdict on each promise and the metrics of one run."""
 
 from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from itertools import chain, islice
 from typing import Literal
 
@@ -126,12 +127,17 @@ def create_report(
     """Check a history whose events are ordered by time. `simulate_alone` classifies misses."""
     run = index_history(events)
     eligibility = compute_eligibility(run)
-    leases = create_lease_columns(run)
-    table = tabulate_leases(run, eligibility, leases)
-    entitlements = compute_entitlements(run, eligibility)
-    shares = compute_shares(run, eligibility, table, entitlements)
-    throughput = compute_throughput(run, eligibility)
-    promises = _evaluate_promises(run, leases, shares, clock_skew_seconds)
+    with ThreadPoolExecutor(1) as executor:  # The solver releases the interpreter's lock.
+        pending_entitlements = executor.submit(compute_entitlements, run, eligibility)
+        leases = create_lease_columns(run)
+        table = tabulate_leases(run, eligibility, leases)
+        throughput = compute_throughput(run, eligibility)
+        entitlements = pending_entitlements.result()
+        shares = compute_shares(run, eligibility, table, entitlements)
+        bound = None
+        if include_bound:
+            bound = executor.submit(compute_throughput_bound, run, eligibility, shares, throughput)
+        promises = _evaluate_promises(run, leases, shares, clock_skew_seconds)
     tasks = {
         name: TaskReport(
             throughput[name].version_count,
@@ -174,11 +180,7 @@ def create_report(
         updates_per_hour=compute_mean_rate(
             throughput[name] for name in tasks if not tasks[name].exclusion
         ),
-        updates_per_hour_bound=(
-            compute_throughput_bound(run, eligibility, shares, throughput)
-            if include_bound
-            else None
-        ),
+        updates_per_hour_bound=bound.result() if bound else None,
         slow_box_participation=_find_least(task.slow_box_participation for task in tasks.values()),
         publish_lag_seconds=compute_percentiles([v.time - v.due_time for v in run.versions]),
         lease_gap_seconds=compute_lease_gap(run, eligibility, table),
