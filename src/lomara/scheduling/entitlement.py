@@ -38,12 +38,9 @@ def compute_entitlements(
     """Return each task's slots, up to `maximums`. Yields the estimated CPU seconds of each step."""
     fleet = supply_table.fleet
     box_count = len(fleet.uplinks)
-    _, first_boxes, class_indices, sizes = np.unique(
-        supply_table.compute_class_keys(),
-        return_index=True,
-        return_inverse=True,
-        return_counts=True,
-    )
+    keys = supply_table.compute_class_keys()
+    _, first_boxes, class_indices = np.unique(keys, return_index=True, return_inverse=True)
+    sizes = np.bincount(class_indices)
     importances = np.bincount(class_indices, supply_table.importances).astype(float)
     scales = _sample_classes(importances, supply_table.job_counts[first_boxes])
     sampled = np.flatnonzero(scales)

@@ -114,8 +114,7 @@ def update_priority(job: JobState, now: float) -> None:
     if not job.is_pending:  # Evaluations are few, so they go first. A paused job's leases go last.
         lag = WINDOW_SECONDS if job.job.demand == "evaluate" else -WINDOW_SECONDS
     job.projected_lag = lag
-    lag = -WINDOW_SECONDS if lag < -WINDOW_SECONDS else lag
-    lag = WINDOW_SECONDS if lag > WINDOW_SECONDS else lag
+    lag = math.copysign(WINDOW_SECONDS, lag) if abs(lag) > WINDOW_SECONDS else lag
     job.priority = math.exp(lag / policy.LAG_SCALE_SECONDS)
     if lag <= policy.FLOOR_LAG_SECONDS or not job.is_pending:
         job.starvation_time = math.inf

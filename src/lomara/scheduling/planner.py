@@ -13,8 +13,8 @@ from lomara.scheduling.supply import SupplyTable, estimate_pass_seconds
 
 # The estimated CPU time that one call may spend on the entitlement.
 MAX_STEP_SECONDS = 0.012
-# Solutions take at most this fraction of the time.
-MAX_SOLVER_DUTY = 0.02
+# Solutions take at most this fraction of the time, after a first burst.
+MAX_SOLVER_DUTY = 0.005
 MAX_SOLUTION_AGE_SECONDS = 60.0
 
 
@@ -52,7 +52,7 @@ class Planner:
         self.has_news = False  # The entitlements have changed since the caller reset this.
         self._corrections: dict[str, float] = {}  # The last solution over its estimate, by task.
         self._solver: Generator[float, None, None] | None = None
-        self._solution_time = self._resume_time = self._program_time = state.time
+        self._solution_time = self._resume_time = self._program_time = -np.inf
         self._box_counts = self._solved_box_counts = np.zeros(0)  # Being solved, and solved.
 
     @property
@@ -71,7 +71,8 @@ class Planner:
                 self._solver = None
             else:
                 budget -= seconds
-                self._program_time = max(self._program_time, now - 1) + seconds / MAX_SOLVER_DUTY
+                start_time = max(self._program_time, now - MAX_SOLUTION_AGE_SECONDS)
+                self._program_time = start_time + seconds / MAX_SOLVER_DUTY
 
     def get_scales(self) -> FloatArray:
         """Return each job's online boxes over those for which its entitlement was solved."""

@@ -18,7 +18,7 @@ STARVATION_SECONDS = 4.0
 RUNNING_FACTOR = 8.0
 # A box tries this many of the leases that do not fit beside its others.
 MAX_CHALLENGER_COUNT = 2
-# The jobs under their targets look at every box this often.
+# The jobs that lag look at every box this often.
 SWEEP_SECONDS = 6.0
 
 # A synchronous job's leases should have started after this fraction of the time in which they can.

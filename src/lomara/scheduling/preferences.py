@@ -20,7 +20,7 @@ class Preferences:
 
     def __init__(self, jobs: Sequence[JobState], slow_uplink_mbps: float) -> None:
         self._slow_mbps = slow_uplink_mbps
-        self._results: dict[tuple[int, int, bool], Row] = {}
+        self._results: dict[tuple[int, int | None, bool], Row] = {}
         rows = [
             (
                 job.download_megabits / job.supply.downlink_mbps + job.train_seconds + 1e-9,
@@ -38,22 +38,22 @@ class Preferences:
 
     def get_factors(self, box: BoxState, others: Sequence[Work]) -> Row:
         """Return a factor on each job's priority beside `others`, and the jobs' mean part."""
-        uplink_mbps, partner, part = box.capacity.uplink_mbps, -1, 0.0
-        for work in others:
-            if work.part > part:
-                partner, part = work.job.index, work.part
+        uplink_mbps, part = box.capacity.uplink_mbps, 0.0
+        for work in () if box.capacity.borrows_uplink else others:
+            part += work.part / len(others)
         octave = math.log2(uplink_mbps / box.group.lease_count)
+        partner = round(math.log2(part) * UPLINK_CLASSES_PER_OCTAVE) if part else None
         key = (round(octave * UPLINK_CLASSES_PER_OCTAVE), partner, uplink_mbps < self._slow_mbps)
         if (result := self._results.get(key)) is None:
             result = self._results[key] = self._compute_row(*key)
         return result
 
-    def _compute_row(self, uplink_class: int, partner: int, is_slow: bool) -> Row:
+    def _compute_row(self, uplink_class: int, partner: int | None, is_slow: bool) -> Row:
         fixed_seconds, megabits, declared, mean_seconds, weights, slot_counts, debts = self._columns
         uplinks = even = 2 ** (uplink_class / UPLINK_CLASSES_PER_OCTAVE)
         parts = weights / (fixed_seconds + megabits / even)
-        if partner >= 0:
-            uplinks = 2 * even * parts / (parts + parts[partner])
+        if partner is not None:
+            uplinks = 2 * even * parts / (parts + 2 ** (partner / UPLINK_CLASSES_PER_OCTAVE))
         seconds = fixed_seconds + megabits / np.where(declared > 0, declared, uplinks)
         gains = np.minimum(mean_seconds / seconds, 2) - 1 + debts.clip(0, 2) * is_slow
         mean_part = float(parts @ slot_counts / slot_counts.sum())

@@ -1,7 +1,4 @@
-"""The order in which boxes are decided.
-
-Boxes of one kind often join together. In random order, every job meets all kinds.
-"""
+"""The order in which boxes are decided. It is random, since like boxes often join together."""
 
 import math
 from collections import deque
@@ -17,6 +14,8 @@ from lomara.scheduling.jobs import JobState
 _STEP_BOX_COUNT = 200
 # Short rounds make the sweep faster, up to this many boxes a second.
 _MAX_SWEEP_RATE = 15_000
+# A decision costs far more than the sweep's test, so this many that change nothing delay it by 1 s.
+_MAX_FUTILE_RATE = 300
 
 
 class BoxQueue:
@@ -25,6 +24,7 @@ class BoxQueue:
     def __init__(self, fleet: Fleet, now: float) -> None:
         self._fleet = fleet
         self.changed: dict[BoxState, None] = {}
+        self._is_futile = False  # The caller decided nothing for the last box.
         self._ready: list[BoxState] = []
         self._idle: deque[BoxState] = deque()
         self._sweep: list[BoxState] = []  # The rest of the present pass over all boxes.
@@ -32,26 +32,31 @@ class BoxQueue:
         self._sweep_seconds = policy.SWEEP_SECONDS
         self._generator = np.random.default_rng(0)
 
-    def add_idle(self, box: BoxState) -> None:
-        if not box.is_idle:
+    def record_visit(self, box: BoxState, is_futile: bool) -> None:
+        self._is_futile = is_futile
+        if box.box.free_slot_count and not box.is_idle:
             box.is_idle = True
             self._idle.append(box)
+        if box.box.free_slot_count and not is_futile and box.wake_time < math.inf:
+            box.wake_time = -math.inf  # A suspension left a slot free.
 
     def iterate(self, now: float) -> Iterator[BoxState | None]:
         """Yield None for each step of a search, so that the caller can bound its time.
 
         A box leaves the queue only when the caller resumes, so the caller may stop early.
         """
-        ready = self._ready
+        ready, is_sweeping = self._ready, False
         while True:
             while ready:
                 yield ready[-1]
                 ready.pop()
+                self._sweep_time += (is_sweeping and self._is_futile) / _MAX_FUTILE_RATE
+            is_sweeping = not self.changed and self._advance_sweep(now)
             if self.changed:
                 ready += self.changed
                 self.changed.clear()
                 self._generator.shuffle(ready)
-            elif not (self._advance_sweep(now) or self._search_idle_boxes()):
+            elif not (is_sweeping or self._search_idle_boxes()):
                 return
             elif not ready:
                 yield None
@@ -74,7 +79,7 @@ class BoxQueue:
         return bool(jobs)
 
     def _advance_sweep(self, now: float) -> bool:
-        """Find the boxes that are overdue, or where a job under its target may displace a lease."""
+        """Find the boxes that are overdue, or where a lagging job may displace a lease."""
         boxes, sweep, seconds = self._fleet.indexed_boxes, self._sweep, self._sweep_seconds
         self._sweep_time = max(self._sweep_time, now - seconds)
         count = min(int((now - self._sweep_time) / seconds * len(boxes)), _STEP_BOX_COUNT)
@@ -89,13 +94,21 @@ class BoxQueue:
                 job.search_count = job.search_count or -1  # Estimates and delays expire.
                 seconds = min(seconds, job.job.spec.round_seconds / policy.SWEEP_SECONDS)
             self._sweep_seconds = max(seconds, len(boxes) / _MAX_SWEEP_RATE)
-        jobs = [j for j in self._fleet.jobs if j.projected_lag > 0 and j.job.demand != "none"]
+        jobs = [job for job in self._fleet.jobs if _is_contending(job, now)]
         jobs.sort(key=lambda job: -job.priority)
         for box in sweep[-count:]:
             if box.wake_time <= now or (jobs and _may_displace(box, jobs, now)):
                 self._ready.append(box)
         del sweep[-count:]
         return True
+
+
+def _is_contending(job: JobState, now: float) -> bool:
+    """Free slots serve a job that lags little. Few boxes are twice as fast as the median."""
+    seconds = job.train_seconds * job.job.spec.min_work_fraction / 2
+    can_start = job.is_open and (now + seconds < job.finish_time or job.is_round_late(now))
+    can_resume = job.lease_count * job.supply.slots_per_lease > job.ledger.slot_count + 0.5
+    return job.projected_lag > policy.LAG_SCALE_SECONDS and (can_start or can_resume)
 
 
 def _may_displace(box: BoxState, jobs: Sequence[JobState], now: float) -> bool:

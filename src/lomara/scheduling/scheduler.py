@@ -95,10 +95,8 @@ class Scheduler(SchedulingObserver):
         for box in queue.iterate(now):
             decisions = decide(box, now) if box and box.is_online else ()
             yield from decisions
-            if box and box.box.free_slot_count:
-                queue.add_idle(box)
-                if decisions and box.wake_time < math.inf:  # A suspension left a slot free.
-                    box.wake_time = now
+            if box:
+                queue.record_visit(box, not decisions)
             if not decisions and (idle_visit_count := idle_visit_count + 1) > MAX_IDLE_VISIT_COUNT:
                 return
         self.has_pending_work = planner.has_pending_step
@@ -130,10 +128,9 @@ class Scheduler(SchedulingObserver):
     def defer_job(self, job: Job) -> None:
         """The leader refused a grant of the job. Grant it nothing more in this pass."""
         state = self.jobs[job.name]
-        if not state.is_deferred:
-            state.is_deferred = True
-            self._deferred_jobs.append(state)
-            self._dispatcher.update_job(state, self.state.time)
+        state.is_deferred = True
+        self._deferred_jobs.append(state)
+        self._dispatcher.update_job(state, self.state.time)
 
     def set_lease_limits(self, limits: dict[str, int]) -> None:
         """Replace the most leases of each job that the servers can take."""
@@ -151,9 +148,7 @@ class Scheduler(SchedulingObserver):
             slot_count = sum(planner.slot_counts[name] for name in job.job.tasks)
             job.set_entitlement(slot_count * (1 if job.job.spec.max_leases else scale), now)
             self._exposure_seconds += elapsed * job.ledger.slot_count
-        is_sample_due = now >= self._next_sample_time
-        if is_sample_due:
-            self._next_sample_time = now + SAMPLE_SECONDS
+        if is_sample_due := now >= self._next_sample_time:
             self._record_samples(now)
         is_plan_due = (is_sample_due or planner.has_news) and jobs and planner.capacity.all()
         if is_plan_due:
@@ -169,6 +164,7 @@ class Scheduler(SchedulingObserver):
         planner.has_news = False
 
     def _record_samples(self, now: float) -> None:
+        self._next_sample_time = now + SAMPLE_SECONDS
         hazard = self._vanished_slot_count / (self._exposure_seconds + WINDOW_SECONDS)
         self._vanished_slot_count *= 1 - SAMPLE_SECONDS / WINDOW_SECONDS
         self._exposure_seconds *= 1 - SAMPLE_SECONDS / WINDOW_SECONDS

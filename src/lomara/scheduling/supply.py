@@ -60,12 +60,11 @@ class SupplyTable:
         slices = job.compute_least_uplinks(fleet) * eligible
         np.maximum(self._largest_slices, slices, out=self._largest_slices)
         usable_slot_count = float(rates @ slot_counts)
+        limit = (job.spec.max_leases or np.inf) * float(slot_counts.max())
         self.supplies[job] = Supply(
             box_count=count,
             slow_fraction=int((eligible & (fleet.uplinks < self.slow_uplink_mbps)).sum()) / count,
-            slot_count=min(
-                usable_slot_count, (job.spec.max_leases or np.inf) * float(slot_counts.max())
-            ),
+            slot_count=min(usable_slot_count, limit),
             slots_per_lease=usable_slot_count / float(rates.sum()),
             lease_seconds=float(durations @ eligible) / count,
             downlink_mbps=count / float((eligible / fleet.downlinks).sum()),
