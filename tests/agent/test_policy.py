@@ -27,6 +27,8 @@ def test_policy_with_bom_and_crlf_declares_its_capacity(tmp_path):
         ({"tenants": ["all"]}, 'write tenants = "all"'),
         ({"tenants": ["radiology", "All"]}, 'write tenants = "all"'),
         ({"scalars": ["all"]}, "no wildcard"),
+        ({"datasets": {"xray": {"options": {"scalars": []}}}}, "above the first table"),
+        ({"datasets": {"xray": {"options": {"require_gateway": True}}}}, "above the first table"),
         ({"trainers": {}}, "trainers"),
         ({"trainers": {"cnn": {"entry": "a b"}}}, "`trainers.cnn.entry`: expected `module` or"),
         ({"proxy": "socks5://proxy:3128"}, "`proxy`: expected http://"),

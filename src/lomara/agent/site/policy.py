@@ -99,6 +99,14 @@ class Policy(_Table):
             )
         if "all" in map(str.lower, self.scalars):
             raise ValueError('key `scalars`: "all" is no wildcard; list the scalars\' names')
+        # Misplaced in a dataset's options, these restrictions would silently not apply.
+        for name, dataset in self.datasets.items():
+            for key, value_type in (("scalars", list), ("require_gateway", bool)):
+                if isinstance(dataset.options.get(key), value_type):
+                    raise ValueError(
+                        f"key `datasets.{name}.options.{key}`: `{key}` is a key of the policy; "
+                        "move it above the first table, or rename the option"
+                    )
 
     def is_bundle_allowed(self, digest: str) -> bool:
         return self.bundles is not None and digest in (self.bundles.digests or [digest])
