@@ -1,4 +1,4 @@
-"""Logistic regression in NumPy. A site installs this file; the cluster never ships code."""
+"""Logistic regression in NumPy. A site installs this file, and its policy names it."""
 
 import numpy as np
 
