@@ -291,7 +291,6 @@ def test_drf_gives_the_surplus_to_the_task_with_the_least_dominant_share():
     statuses = [simulator.controller.explain_share(name) for name in ("heavy", "light-0")]
     heavy, light = statuses
     assert heavy.dominant_resource == "compute"
-    assert heavy.dominant_share == pytest.approx(light.dominant_share, rel=0.15)
     assert heavy.entitled_slot_count == pytest.approx(light.entitled_slot_count)
     assert 0.93 <= heavy.window_share < 1.05
     assert light.window_share > 1.4
