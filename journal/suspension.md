@@ -85,4 +85,23 @@ entitlements take 15 s. They equal the earlier oracle's within 0.01% on 30 gener
 16 hard workloads, in 5.6 s instead of 25.9.
 
 The throughput bound took 46 s on that workload. Summing its limits per box class, and skipping the
-crossover, leaves 26 s and raises it by 0.03%.
+crossover, left 26 s and raised it by 0.03%. Fewer tangents, a looser tolerance, coarser classes and no
+presolve each gained under a tenth. Starting with every 29th of its 148,000 columns and adding those with
+a negative reduced cost leaves 9 s with the primal simplex, and over 20 s with the interior point method.
+
+## A real cluster against the simulation
+
+The consortium at `575a6e9` with `--fleet-scale 0.1 --size-scale 0.002`, and `--time-scale 8` for the
+real cluster. One run each, on 32 cores beside other runs:
+
+| | updates an hour | worst share | worst useful share | participation | suspensions |
+| --- | --- | --- | --- | --- | --- |
+| Simulated | 4,933 | 0.962 | 0.947 | 0.583 | 326 |
+| Real | 4,907 | 0.950 | 0.924 | 0.535 | 931 |
+| Simulated, borrowing | 5,747 | 0.965 | 0.945 | 0.594 | 153 |
+| Real, borrowing | 5,745 | 0.952 | 0.945 | 0.548 | 1,138 |
+
+The rates and shares agree within 2.5%. Participation, the least of 14 ratios, is 8% lower; a run with
+480 boxes had it 4% higher. In that run, 92% of the real suspensions fell in the first 300 s: real
+submissions are a second or two apart, which the time scale multiplies, so the first tasks fill the
+fleet and then give most of it up. The simulator submits them in one tick.
