@@ -1,5 +1,7 @@
 # The scheduling policy: prices and one lookahead
 
+Commit `d384105` has this policy. [Dispatch by lag](scheduling-by-lag.md) replaced it.
+
 ## Problem
 
 [The first policy](scheduling-costs.md) kept the share on 110 of 200 generated workloads. It ranked

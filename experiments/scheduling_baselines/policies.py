@@ -92,7 +92,7 @@ class FirstComeFirstServed(GreedyPolicy):
 class PlainDrf(GreedyPolicy):
     """Hierarchical weighted DRF on the current slots, compute and uplink, without a floor."""
 
-    def __init__(self, state: ClusterState, saved: bytes | None = None) -> None:
+    def __init__(self, state: ClusterState, *_: object) -> None:
         super().__init__(state)
         self._capacity = np.zeros(3)
         self._usage: dict[str, np.ndarray] = defaultdict(lambda: np.zeros(3))
