@@ -31,3 +31,19 @@ Whether and when a box answers remains visible. Hiding it needs an update at a f
 leased box, also after a crash, and a broken trainer would then spend its budget on noise unnoticed.
 
 The first settings tried for `benchmarks/privacy.py` are the published ones; they were not tuned.
+
+## Accuracy
+
+Softmax regression on the 1,797 handwritten digits of Alpaydin and Kaynak (UCI, as shipped with
+scikit-learn), with 1,347 divided among the boxes and 450 held out. There are 20 synchronous versions with
+every box, `clip_norm = 1` and `delta = 1e-6`. Each cell has the mean and standard deviation of held-out accuracy
+over 5 splits, from `python benchmarks/privacy.py`, which runs the production arithmetic in one process.
+
+| Boxes | ε = 1 | ε = 2 | ε = 4 | ε = 8 | ε = 16 | No privacy |
+| --- | --- | --- | --- | --- | --- | --- |
+| 40 | 0.16 ± 0.03 | 0.31 ± 0.06 | 0.67 ± 0.05 | 0.84 ± 0.03 | 0.91 ± 0.01 | 0.94 ± 0.01 |
+| 200 | 0.59 ± 0.07 | 0.81 ± 0.04 | 0.89 ± 0.01 | 0.91 ± 0.01 | 0.91 ± 0.02 | 0.93 ± 0.01 |
+| 1,000 | 0.80 ± 0.01 | 0.85 ± 0.03 | 0.87 ± 0.01 | 0.87 ± 0.01 | 0.88 ± 0.02 | 0.91 ± 0.01 |
+
+The noise on the mean falls with the number of boxes in a version, so `min_updates` is the setting that buys
+accuracy. With 1,000 boxes, each has only one or two images, which limits the result even without noise.
