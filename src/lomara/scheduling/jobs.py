@@ -60,16 +60,14 @@ class JobState:
         self.lag_seconds = self.projected_lag = 0.0
         self.totals = (0.0, 0.0)  # The ledger's, when lag_seconds was last updated.
         self.unit_slot_count = 1.0  # Slot-seconds over this are seconds of lag.
-        self.target_slot_count = 0.0
         self.due_seconds = self.quota_seconds = spec.round_seconds  # See count_slots.
         self.lag_error = 0.0  # A synchronous job's real shortfall in the round, less its lag's.
-        self.priority = 0.0
+        self.target_slot_count = self.priority = 0.0
         self.starvation_time = math.inf  # When it will have been under its floor for too long.
 
         # For dispatch.
         self.slow_box_credit = 0.0  # Grants that the job owes to slow boxes.
-        self.is_open = False  # It takes another lease now.
-        self.is_deferred = False
+        self.is_open = self.is_deferred = False  # It takes another lease now; it was just refused.
         self.search_count = 0  # The idle boxes that it has yet to examine. -1: all.
         self.conflicts: Counter[str] = Counter()  # How often each task's lease kept it off a box.
 

@@ -32,8 +32,8 @@ class BoxQueue:
         self._sweep_seconds = policy.SWEEP_SECONDS
         self._generator = np.random.default_rng(0)
 
-    def record_visit(self, box: BoxState, is_futile: bool) -> None:
-        self._is_futile = is_futile
+    def record_visit(self, box: BoxState, is_futile: bool, now: float) -> None:
+        self._is_futile, box.retry_time = is_futile, now + policy.HORIZON_SECONDS * is_futile
         if box.box.free_slot_count and not box.is_idle:
             box.is_idle = True
             self._idle.append(box)
@@ -118,6 +118,7 @@ def _may_displace(box: BoxState, jobs: Sequence[JobState], now: float) -> bool:
         if held.uplink_mbps and held.job.priority < least:
             least = held.job.priority
     factor = policy.RUNNING_FACTOR / (box.box.free_slot_count + 1)
+    factor = math.inf if now < box.retry_time else factor
     for job in jobs:
         if job.priority <= least * (1 if now >= job.starvation_time else factor):
             if job.projected_lag <= policy.FLOOR_LAG_SECONDS or job.priority <= least:

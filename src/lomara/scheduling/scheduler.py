@@ -96,7 +96,7 @@ class Scheduler(SchedulingObserver):
             decisions = decide(box, now) if box and box.is_online else ()
             yield from decisions
             if box:
-                queue.record_visit(box, not decisions)
+                queue.record_visit(box, not decisions, now)
             if not decisions and (idle_visit_count := idle_visit_count + 1) > MAX_IDLE_VISIT_COUNT:
                 return
         self.has_pending_work = planner.has_pending_step
