@@ -89,6 +89,11 @@ crossover, left 26 s and raised it by 0.03%. Fewer tangents, a looser tolerance,
 presolve each gained under a tenth. Starting with every 29th of its 148,000 columns and adding those with
 a negative reduced cost leaves 9 s with the primal simplex, and over 20 s with the interior point method.
 
+At `feedfa5`, three such workloads (seeds 1 and 2, and seed 3 with `--spread 0`), run side by side on
+32 idle cores, were all simulated and judged within 230 s, with no miss. In a sampled profile the
+scheduler took 88 s, the checker 40, the state machine 23, the leader 19 and the virtual fleet 13.
+Their worst useful share is only about 0.65 to 0.7, whose cause was not examined.
+
 ## A real cluster against the simulation
 
 The consortium at `575a6e9` with `--fleet-scale 0.1 --size-scale 0.002`, and `--time-scale 8` for the
