@@ -116,12 +116,11 @@ def submit_task(call: Call) -> Change:
     if budget and budget.last_version < (spec.max_versions or 0):
         warnings.append(f"the privacy budget ends the task at version {budget.last_version}")
     outlook = forecast_outlook(scheduler, spec, model.size, command.info.update_bytes)
-    hide_other_tenants(call, outlook)
     return Change(
         [command],
         spec.name,
         f"tenant={spec.tenant} digest={model.digest}",
-        api.SubmitResponse(spec.name, model.digest, warnings, outlook),
+        api.SubmitResponse(spec.name, model.digest, warnings, hide_other_tenants(call, outlook)),
         is_response_stored=True,
     )
 

@@ -3,7 +3,7 @@
 from collections import defaultdict
 from typing import Literal
 
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
 from lomara.coordinator.api.access import can_access_tenant
 from lomara.coordinator.api.calls import Action, Call, Change, Query
@@ -20,21 +20,23 @@ from lomara.protocol.errors import LomaraError
 from lomara.protocol.spec_encoding import convert_to_table
 
 
-def hide_other_tenants(call: Call, outlook: api.Outlook | None) -> None:
+def hide_other_tenants(call: Call, outlook: api.Outlook | None) -> api.Outlook | None:
     """A member is not told the names of other tenants' tasks."""
-    if outlook is not None:
-        tasks = call.state.tasks
-        names = (name for job_name in outlook.conflicting_tasks for name in job_name.split("+"))
-        outlook.conflicting_tasks = [
-            name
-            for name in names
-            if name in tasks and can_access_tenant(call.identity, tasks[name].spec.tenant)
-        ]
+    if outlook is None:
+        return None
+    tasks = call.state.tasks
+    names = (name for job_name in outlook.conflicting_tasks for name in job_name.split("+"))
+    visible_names = [
+        name
+        for name in names
+        if name in tasks and can_access_tenant(call.identity, tasks[name].spec.tenant)
+    ]
+    return replace(outlook, conflicting_tasks=visible_names)
 
 
 def _summarize_task(call: Call, task: Task) -> api.TaskSummary:
     spec, share = task.spec, call.controller.explain_share(task.spec.name)
-    hide_other_tenants(call, share.outlook)
+    share = replace(share, outlook=hide_other_tenants(call, share.outlook))
     return api.TaskSummary(
         name=spec.name,
         tenant=spec.tenant,
