@@ -74,7 +74,7 @@ def test_leases_suspended_before_a_failover_are_resumed_and_published(tmp_path):
 def submit_task(client, name, seconds, **keys):  # noqa: F811
     keys |= {"dataset": "data", "trainer": "trainer", "min_updates": 1}
     spec = TaskSpec(name=name, tenant=name, train_seconds=seconds, round_seconds=seconds, **keys)
-    client.submit_task(spec, {"weight": np.zeros(4, np.float32)})
+    return client.submit_task(spec, {"weight": np.zeros(4, np.float32)})
 
 
 def test_real_trainer_makes_way_for_another_task_and_ends_when_cancelled(client, tmp_path):  # noqa: F811
@@ -86,7 +86,9 @@ def test_real_trainer_makes_way_for_another_task_and_ends_when_cancelled(client,
         wait_until(lambda: child_path.exists() and child_path.read_text())
         child = psutil.Process(int(child_path.read_text()))
 
-        submit_task(client, "short", 5, max_versions=1, target_updates=1)
+        assert client.get_task("long").share.outlook.limiting_setting == "dataset"
+        outlook = submit_task(client, "short", 5, max_versions=1, target_updates=1).outlook
+        assert (outlook.fleet_fraction, outlook.limiting_setting) == (0.5, "weight")
         wait_until(lambda: client.get_task("short").status == "finished")
         wait_until(lambda: child.status() != psutil.STATUS_STOPPED)
         assert not has_exited(child.pid)

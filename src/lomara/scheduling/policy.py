@@ -30,7 +30,7 @@ PACED_SHARE = 0.98
 # A late round leases this many times the boxes that it lacks, since some will drop out.
 OVER_SELECTION = 1.1
 # The fraction of a job's grants that go to slow boxes, relative to their part of its boxes.
-SLOW_BOX_PARTICIPATION = 0.68
+SLOW_BOX_PARTICIPATION = 0.64
 # The logarithm of a job's preference for a box, per unit of its relative throughput there.
 THROUGHPUT_PREFERENCE = 1.0
 
