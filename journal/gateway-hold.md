@@ -75,3 +75,15 @@ Both were kept. The margin is larger only in a cluster with gateways.
 `lomara bench workload` with the consortium at 4 sites, `--fleet-scale 0.1 --size-scale 0.005 --time-scale 3`, for 1,500 s,
 once each on a busy machine, before the two changes above. With gateways the centre took 1/16.8 of the boxes' bytes and
 sent 1/57. `worst_useful_share` was 0.937 against 0.946, `updates_per_hour` 5,015 against 5,059, and the longest publish lag 1.2 s.
+
+## A centre whose network is too slow
+
+At `9841e73`, the consortium ran at full size behind 170 gateways, with a centre of 5 virtual machines. Each received at
+most about 200 MB/s through its tunnel, with 3 of 8 cores busy, and sums and their copies need about 1,500 MB/s in all. The
+run was stopped at 420 s, with a publish lag of 50 s and full disks. The network was the limit, and two faults added to it.
+Neither change's own gain was measured.
+
+| Observation | Cause | Change |
+| --- | --- | --- |
+| From 300 to 360 s the centre received 900 MB/s and sent 260. Up to 13 GB of unfinished sums filled one spool. | TCP divides a link by connections, and hundreds of incoming sums outnumbered the copies that would complete them. | A worker admits 400 MB of a job's sums at once, until they are stored, and one from each site. |
+| Five tasks with large models were overdue with a few updates each. | An overdue round asked for every update at once, although it was far from its minimum. | It asks only once the uploaded leases can reach the minimum. |

@@ -1,6 +1,10 @@
 """Receiving a gateway's sum: the cluster checks it against its members before it stores it."""
 
+import asyncio
+import contextlib
 from collections import Counter
+from collections.abc import AsyncIterator
+from weakref import WeakValueDictionary
 
 from lomara.aggregation import get_sum_layout
 from lomara.aggregation.sum_validation import validate_sum
@@ -22,6 +26,26 @@ from lomara.transport.server import send_pending_frames
 
 # A mean of norms that are each within a bound can exceed it by this relative rounding error.
 _NORM_TOLERANCE = 1e-9
+MAX_ADMITTED_BYTES_PER_JOB = 400 * 10**6  # And two sums, however large.
+
+
+class SumAdmission:
+    """Bounds the sums that are being received or stored. See journal/gateway-hold.md.
+
+    Otherwise many incoming sums take the network from the copies that would complete them. A job's
+    sums wait only for each other, and a slow site delays no other by itself.
+    """
+
+    def __init__(self) -> None:
+        self._site_locks: WeakValueDictionary[tuple[str, str], asyncio.Lock] = WeakValueDictionary()
+        self._job_limiters: WeakValueDictionary[str, ByteLimiter] = WeakValueDictionary()
+
+    @contextlib.asynccontextmanager
+    async def admit_sum(self, job: str, site: str, size: int) -> AsyncIterator[None]:
+        lock = self._site_locks.setdefault((job, site), asyncio.Lock())
+        limiter = self._job_limiters.setdefault(job, ByteLimiter(MAX_ADMITTED_BYTES_PER_JOB))
+        async with lock, limiter.reserve(min(size, MAX_ADMITTED_BYTES_PER_JOB // 2)):
+            yield
 
 
 class GatewaySumReceiver:
@@ -31,6 +55,7 @@ class GatewaySumReceiver:
         self._context = context
         self._spool = spool
         self._store = ReplicatedSumStore(context)
+        self._admission = SumAdmission()
         self._limiter = ByteLimiter(context.get_memory_share(SUM_MEMORY_SHARE))
 
     async def handle_request(self, connection: Connection, peer: Peer, request: PutSum) -> None:
@@ -44,18 +69,20 @@ class GatewaySumReceiver:
                 await context.load.wait_for_admission("upload")
         if request.size != (size := get_sum_layout(layout).size):
             raise LomaraError("invalid", f"the sum has {request.size} bytes; expected {size}")
-        slot = self._spool.allocate(size)
-        if slot is None:
-            raise LomaraError("overloaded", f"the spool has no space for {size} bytes")
-        try:
+        async with contextlib.AsyncExitStack() as stack:
+            with send_pending_frames(connection):
+                admission = self._admission.admit_sum(tickets[0].job, tickets[0].site, size)
+                await stack.enter_async_context(admission)
+            slot = self._spool.allocate(size)
+            if slot is None:
+                raise LomaraError("overloaded", f"the spool has no space for {size} bytes")
+            stack.callback(slot.release)
             connection.send_header(Continue(0))
             await slot.receive(
                 connection, lambda part: context.load.record_bytes(len(part), is_upload=True)
             )
             with send_pending_frames(connection):
                 report = await self._store_sum(slot, layout, request.digest, tickets, updates)
-        finally:
-            slot.release()
         report.signature = context.signer.sign_sum(report)
         connection.send_header(SumAccepted(report))
 

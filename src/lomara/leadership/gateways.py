@@ -113,10 +113,12 @@ def _create_deadline(state: ClusterState, job: Job) -> link.RoundDeadline:
     # Every lease that no longer runs may be an update that a gateway holds.
     possible_count = len(current.boxes) + len(job.leases) - task.running_count
     is_waiting = (
-        state.time >= due_time
+        (state.time >= due_time and possible_count >= spec.min_updates)
         or task.status == "cancelled"
         or possible_count >= (spec.target_updates or math.inf)
     )
+    if state.time >= due_time:  # Sums cannot complete the round yet, so they keep their schedule.
+        due_time += spec.round_seconds * (1 + (state.time - due_time) // spec.round_seconds)
     open_version = get_open_version(state, job)
     return link.RoundDeadline(
         due_time=0.0 if is_waiting else due_time,
