@@ -340,3 +340,15 @@ def test_status_says_why_a_feasible_task_waits():
     assert "max_leases=3" in limited.reason
     assert limited.window_device_seconds == pytest.approx(90, rel=0.05)
     assert "all 20 eligible boxes" in controller.explain_share("everywhere").reason
+
+
+def test_short_leases_keep_their_share_on_boxes_that_cannot_suspend():
+    seconds = {"heavy": (20, 10), "light": (30, 20), "short": (10, 8), "long": (40, 30)}
+    tasks = [
+        create_task(name, train_seconds=train, round_seconds=period, update_mb=0.01)
+        for name, (train, period) in seconds.items()
+    ]
+    boxes = replace(create_boxes(40), max_suspended_leases=0)
+    weights = {"heavy": 4, "light": 2, "short": 3, "long": 3}
+    _, report = simulate(create_workload([boxes], tasks, 700, weights, speed_sigma=0.1))
+    assert report.worst_share >= 0.9

@@ -42,13 +42,9 @@ class Dispatcher:
             return
         update_priority(job, now)
         count, core = job.lease_count, job.job
-        is_open = (
-            (count < job.paced_lease_count or job.is_round_late(now))
-            and core.demand != "none"
-            and not job.is_deferred
-            and count < job.server_lease_count
-            and count < (core.spec.max_leases or math.inf)
-        )
+        is_open = count < job.server_lease_count and count < (core.spec.max_leases or math.inf)
+        is_open = is_open and core.demand != "none" and not job.is_deferred
+        is_open = is_open and (count < job.paced_lease_count or job.is_round_late(now))
         if is_open and not job.is_open:
             job.search_count = -1
         job.is_open = is_open
@@ -90,6 +86,8 @@ class Dispatcher:
                 return offers
             job, values[index] = self._jobs[index], 0.0
             is_used = name in job.job.contributors or name in job.job.leases
+            if is_used and packing.slot_count and _is_worth_waiting(box, packing, job, now):
+                return offers
             if is_used or not (offer := create_offer(box, job, now)):
                 continue
             offer.value = value
@@ -112,6 +110,14 @@ class Dispatcher:
                 useful = max(useful, capacity.uplink_mbps / capacity.slot_count)
                 limit = min(fraction * capacity.uplink_mbps * tolerance, useful)
                 slices[index] = min(slices[index], max(limit, work.least_uplink * tolerance))
+
+
+def _is_worth_waiting(box: BoxState, packing: Packing, job: JobState, now: float) -> bool:
+    """A box that cannot suspend waits for the imminent version of a job that lags."""
+    if box.capacity.max_suspended_leases or any(work.job is job for work in packing.works):
+        return False
+    is_imminent = 0 < job.open_time + job.job.spec.round_seconds - now < job.lease_seconds / 2
+    return is_imminent and job.projected_lag > policy.LAG_SCALE_SECONDS and packing.slot_count == 1
 
 
 def _get_capacity(box: BoxState) -> Packing | None:

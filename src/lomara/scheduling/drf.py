@@ -70,8 +70,6 @@ def compute_drf_allocation(
         growing = active & (levels >= minimums * (1 - _TOLERANCE))
         limits = np.where(growing, maximums, minimums)
         consumption = (rates * growing) @ shares
-        step = min(
-            ((limits - levels)[active] / rates[active]).min(),
-            (free[consumption > 0] / consumption[consumption > 0]).min(initial=np.inf),
-        )
+        exhaustion = (free[consumption > 0] / consumption[consumption > 0]).min(initial=np.inf)
+        step = min(((limits - levels)[active] / rates[active]).min(), exhaustion)
         levels += rates * step

@@ -68,9 +68,8 @@ def solve_max_min(
         for consumer, rate in enumerate(rates.tolist()):
             solver.changeCoeff(consumer, level_column, -rate)
             solver.changeRowBounds(consumer, amounts[consumer], np.inf)
-        solver.changeColBounds(
-            level_column, 0, ((maximums - amounts)[active] / rates[active]).min()
-        )
+        max_level = ((maximums - amounts)[active] / rates[active]).min()
+        solver.changeColBounds(level_column, 0, max_level)
         if not (yield from _run_solver(solver, entry_count)):
             # HiGHS ends about one warm start in 1,000 with the status kUnknown.
             solver.clearSolver()
@@ -90,9 +89,8 @@ def _run_solver(solver: highspy.Highs, entry_count: int) -> Generator[float, Non
     """Return whether it found the optimum. Yields the estimated CPU seconds of each step."""
     iteration_seconds = entry_count * _ITERATION_SECONDS_PER_ENTRY
     call_seconds = _CALL_SECONDS + entry_count * _CALL_SECONDS_PER_ENTRY
-    solver.setOptionValue(
-        "simplex_iteration_limit", max(50, int(_STEP_SECONDS / iteration_seconds))
-    )
+    iteration_limit = max(50, int(_STEP_SECONDS / iteration_seconds))
+    solver.setOptionValue("simplex_iteration_limit", iteration_limit)
     status = highspy.HighsModelStatus.kIterationLimit
     while status == highspy.HighsModelStatus.kIterationLimit:
         solver.run()

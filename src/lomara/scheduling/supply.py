@@ -75,12 +75,10 @@ class SupplyTable:
         fleet = self.fleet
         uplink_demands = self._largest_slices * np.minimum(fleet.slot_counts, self.job_counts)
         uplink_bins = np.floor(np.log2(fleet.uplinks) * UPLINK_CLASSES_PER_OCTAVE) % 4096
-        return (
-            self._keys
-            + self._hash_values(fleet.slot_counts)
-            + self._hash_values(np.unique(fleet.compute_units, return_inverse=True)[1])
-            + self._hash_values((uplink_bins + 1) * (uplink_demands > fleet.uplinks))
-        )
+        compute_indices = np.unique(fleet.compute_units, return_inverse=True)[1]
+        keys = self._hash_values(fleet.slot_counts) + self._hash_values(compute_indices)
+        keys += self._hash_values((uplink_bins + 1) * (uplink_demands > fleet.uplinks))
+        return self._keys + keys
 
     def _hash_values(self, values: NDArray[np.generic]) -> NDArray[np.uint64]:
         return values.astype(np.uint64) * self._generator.integers(2**64, dtype=np.uint64)
