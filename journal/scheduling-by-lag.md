@@ -27,7 +27,7 @@ not used for any change: `--seeds 2000-2199`, `--extreme --seeds 2000-2099` and
 | --- | --- | --- |
 | 200 generated | 185 | 193; all 7 misses are conflicts, of 0.84 to 0.90 |
 | 16 hard, which we tuned on | 14 | 16 |
-| `arrivals-among-long`, `family-across-tenants`: worst share | 0.78, 0.88 | 0.95, 0.95 |
+| `arrivals-among-long`, `family-across-tenants`: worst share | 0.78, 0.88 | 0.94, 0.95 |
 | `unreliable-declarations`: worst share | 0.41 | 0.40, a conflict |
 | 87 variants, all but `all-synchronous` | 78 | 84; the 3 misses are self-limited |
 | `all-synchronous`: worst share | 0.64 to 0.70 | 0.72 to 0.73 |
@@ -76,16 +76,16 @@ each limited to 0.80 to 0.94. Differences under 0.004 are noise. The rows are fr
 | A floor 20 s behind the target, and a margin for slow links | 0.856, 0.886 | Nearly every job hovered at its floor, so 0.69 suspensions per lease became 0.25. |
 | A priority that follows the lag 2.5 times as steeply, with a shorter horizon | 0.895, 0.907 | A job that needs 20 times the priority paid for it with 60 s of lag. The same stage made suspended leases resume first. |
 | A synchronous job holds its target of slots, and catches up only at the end | 0.887, 0.895 | The model's pace put the second wave in mid-round. |
-| Waiting for a lease that does not fit | 0.889, 0.895 | Cheap leases with no slack filled the slot beside each whole-box lease's rival. |
+| Waiting for a lease that does not fit | 0.889, 0.895 | Cheap leases with no slack kept taking the free slot of boxes that a whole-box job needed. |
 | The allowance for lost time fades with the lag | 0.902, 0.907 | It took 4% from short jobs in fleets that had nothing to spare. |
 | A synchronous job's lag is corrected at each seal | 0.911, 0.915 | Its revoked leases were invisible. |
 | A running lease's value grows with its length | 0.915, 0.917 | The useful share rose from 0.70 to 0.74. |
 | Revocation | 0.906, 0.907 | It matters only on boxes without room. |
 | The starving job's right to displace | 0.904, 0.907 | It gives the bound of 15 s. |
 
-We fitted nothing by search. One at a time, we halved or doubled 14 constants by hand. None moved the
-mean by more than 0.006, and we kept two such changes: a lag scale of 5 s for 8, with its horizon and
-floor, and a catch-up of 1.5 for 3.
+We ran no optimizer, but we did compare values of about 20 constants by hand, one at a time, on those
+seeds. In the last design none moved the mean by more than 0.007, and we kept two changes: a lag scale
+of 5 s for 8, with its horizon and floor, and a catch-up of 1.5 for 3.
 
 ## What failed
 
@@ -97,8 +97,8 @@ floor, and a catch-up of 1.5 for 3.
   consortium 1.8% of its updates. DRF now raises the target instead.
 - **Each merged task with a whole job's limits.** Three tasks were owed 324 slots where their job
   could hold 221. It lagged for ever, and took another task from 0.95 to 0.82.
-- **Deciding a box again at once after a suspension.** Two leases suspended each other without end
-  at one instant, in about a quarter of the generated workloads. The next sweep now does it.
+- **Deciding a box again at once after a suspension.** About a quarter of the generated workloads then
+  never left one instant, apparently because two leases kept suspending each other. The next sweep now does it.
 - **A sweep at a fixed rate.** After 140 arrivals on 120,000 boxes, deciding boxes in vain took over
   two cores. Futile decisions now delay the sweep, and the box's next visit.
 - **Revoking leases of 20 to 40 s** on boxes without room wasted 5.7% of a real cluster's slot time.
