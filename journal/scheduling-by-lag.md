@@ -111,6 +111,19 @@ of 5 s for 8, with its horizon and floor, and a catch-up of 1.5 for 3.
 - **Slices by update size where uploads borrow.** Equal slices made 0.7% more updates, with a tenth
   of the changes of slices.
 
+## Lost leases
+
+The price scheduler met three limits that this one misses. `tests/scheduling/test_lost_leases.py` keeps them as
+strict expected failures.
+
+| Workload | Limit | Lost now | Observed |
+| --- | --- | --- | --- |
+| Ten boxes with a tenth of their declared uplink | 20 | 21 | One box's estimate expired in mid-round, and its next lease was revoked at the seal. |
+| `hard-slow-hospitals` without dropouts | 0 | 10 of 589 | Leases granted from 806 to 880 s were revoked. Not traced. |
+| Two equal tasks of 500 s, 30 s apart, on one-slot boxes | 0 after the arrival | 21 of 141; 59 of 205 without room | The task that publishes first takes the slots that the other is about to need, and the other then revokes them. |
+
+The last case suggests that a box should wait for a version that is due soon, whatever the job's lag.
+
 ## Why the rest fail
 
 In the misses that we read, one of these held:

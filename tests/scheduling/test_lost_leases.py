@@ -1,0 +1,61 @@
+"""Limits on lost leases. journal/scheduling-by-lag.md says why the scheduler misses some.
+
+The failures are strict, so a scheduler that meets a limit must remove its marker.
+"""
+
+from collections import Counter
+
+import pytest
+from msgspec.structs import replace
+from support.scheduling import create_boxes, create_task, create_workload
+
+from lomara.simulation.virtual.generator import generate_workload
+from lomara.simulation.virtual.simulator import Simulator
+from lomara.simulation.workload import Scale, WorkloadEvent, load_workload
+from lomara.verification.history import LeaseEnd, LeaseStart
+
+loses_too_many_leases = pytest.mark.xfail(strict=True, raises=AssertionError)
+
+
+def list_lost_leases(workload, since: float = 0.0) -> list[LeaseEnd]:
+    """Return the ends of the leases that started at or after `since` and were not uploaded."""
+    events = Simulator(workload).run()
+    started = {item.lease for item in events if isinstance(item, LeaseStart) and item.time >= since}
+    ends = (item for item in events if isinstance(item, LeaseEnd) and item.lease in started)
+    return [end for end in ends if end.outcome != "uploaded"]
+
+
+@loses_too_many_leases
+def test_box_with_a_slow_real_uplink_loses_at_most_two_leases():
+    throttle = WorkloadEvent(0, "throttle", "boxes", fraction=0.5, factor=0.1)
+    task = create_task("a", update_mb=50, train_seconds=20, round_seconds=100, max_staleness=0)
+    workload = create_workload([create_boxes(20, 1)], [task], 500, events=[throttle])
+    assert len(list_lost_leases(workload)) <= 20
+
+
+@loses_too_many_leases
+def test_slow_hospitals_without_dropouts_lose_no_lease():
+    workload = load_workload("hard-slow-hospitals", Scale(0.2))
+    fleet = replace(workload.fleet, dropout_probability=0.0, speed_sigma=0.0)
+    assert not list_lost_leases(replace(workload, fleet=fleet, duration_seconds=1500))
+
+
+@loses_too_many_leases
+def test_late_task_costs_only_leases_that_predate_it():
+    keys = {"train_seconds": 500, "round_seconds": 500}
+    tasks = [create_task("early", **keys), create_task("late", start_seconds=30, **keys)]
+    workload = create_workload([create_boxes(60, slot_count=1)], tasks, 1200)
+    assert not list_lost_leases(workload, since=30)
+
+
+def test_box_is_revoked_at_most_once_in_a_window():
+    workload = generate_workload(113)
+    tasks = tuple(replace(task, start_seconds=0.0, stop_seconds=None) for task in workload.tasks)
+    fleet = replace(workload.fleet, speed_sigma=0.0)
+    workload = replace(workload, fleet=fleet, tasks=tasks, events=(), duration_seconds=600)
+    revocations = {
+        (end.lease.rpartition(":")[0], end.time)
+        for end in list_lost_leases(workload)
+        if end.outcome == "revoked" and end.time < 600
+    }
+    assert max(Counter(box for box, _ in revocations).values(), default=0) <= 1
