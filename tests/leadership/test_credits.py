@@ -103,6 +103,13 @@ def test_grants_wait_until_the_workers_start_the_earlier_downloads():
     assert count_leases(leader) > 1.5 * first_count
 
 
+def test_burst_of_large_updates_is_granted_whole_so_that_it_shares_sums():
+    # Each lease is 0.4 s of a worker's time, as one of 200 MB is.
+    leader = create_fleet(60, link.Credits(math.inf, 5000.0, 2, download_count=0))
+
+    assert (count_leases(leader), leader.controller.get_server_limit()) == (60, None)
+
+
 def test_update_larger_than_every_spool_is_reported_and_limits_no_other_task():
     leader = create_fleet(0)
     spec = replace(leader.controller.state.tasks["task"].spec, name="huge")

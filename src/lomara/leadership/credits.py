@@ -25,6 +25,11 @@ BACKLOG_DECAY_SECONDS = 10.0
 # Within this margin of its credits, the mean of a worker's pool decides instead. A lease that left
 # its box's home worker for a slightly emptier one would cost a handshake when time is shortest.
 POOLING_MARGIN = 0.3
+# Whatever their rate, a worker may hold one sum's worth of leases that are at most this many real
+# seconds of work. Granted in waves, they would make small sums, which cost more and so lower the
+# credits further. See journal/update-cost.md.
+BURST_LEASE_COUNT = 64
+MAX_BURST_SECONDS = 15.0
 # The running means cover about this many of a job's leases.
 HISTORY_LENGTH = 100
 
@@ -87,6 +92,16 @@ class Account:
         )
 
     @property
+    def has_small_burst(self) -> bool:
+        """Whether its leases cost mostly their bytes, and would soon end if all ran at once."""
+        count, load = len(self.leases), self.load
+        return (
+            count < BURST_LEASE_COUNT
+            and count * load < MAX_BURST_SECONDS * self.lease_rate
+            and self.byte_rate / self.credits.bytes_per_second > load / 2
+        )
+
+    @property
     def load(self) -> float:
         """Leases and bytes share the worker's time, so their fractions add up."""
         credits = self.credits
@@ -116,9 +131,10 @@ class CreditLedger(StateObserver):
                     self.on_lease_started(lease)
 
     def has_credit(self, worker_name: str, upload_bytes: int) -> bool:
-        pressure = self.accounts[worker_name].pressure
+        account = self.accounts[worker_name]
         return self.has_spool(worker_name, upload_bytes) and (
-            pressure < 1 - POOLING_MARGIN
+            account.has_small_burst
+            or (pressure := account.pressure) < 1 - POOLING_MARGIN
             or (
                 pressure < 1 + POOLING_MARGIN
                 and self._get_pool_pressure(worker_name) < self.max_pool_pressure
@@ -126,7 +142,8 @@ class CreditLedger(StateObserver):
         )
 
     def has_spare_time(self, worker_name: str) -> bool:
-        return self.accounts[worker_name].pressure < 1 - POOLING_MARGIN
+        account = self.accounts[worker_name]
+        return account.has_small_burst or account.pressure < 1 - POOLING_MARGIN
 
     def _get_pool_pressure(self, worker_name: str) -> float:
         state = self._state
