@@ -70,6 +70,10 @@ gateway still held for too long.
 
 Both were kept. The margin is larger only in a cluster with gateways.
 
+**Too few updates for `min_sum_size`.** One of 400 deterministic seeds stalled a task: each of a site's boxes waited for a
+sum that no other update could join. A gateway now gives up such updates once their base version is superseded and no other
+is expected. Too few updates of the latest version, or on separate gateways, still wait for up to 600 s past their deadline.
+
 ## On real processes
 
 `lomara bench workload` with the consortium at 4 sites, `--fleet-scale 0.1 --size-scale 0.005 --time-scale 3`, for 1,500 s,

@@ -62,6 +62,7 @@ def test_update_waits_less_if_it_is_superseded_or_its_last_round_needs_a_large_s
     )
 
     assert rule.get_hold_seconds(ticket, 0.0, 10_000) == pytest.approx(expected_seconds, abs=0.4)
+    assert rule.is_closed(ticket) == (base_version < 5)
 
 
 def test_round_that_waits_gets_the_update_at_once():

@@ -100,8 +100,12 @@ class GatewayFlushRule(FlushRule):
             return min(seconds, SUPERSEDED_HOLD_FACTOR * upload_seconds)
         return seconds
 
-    def is_cancelled(self, ticket: Ticket) -> bool:
-        return all(deadline.is_cancelled for deadline in self._list_deadlines(ticket))
+    def is_closed(self, ticket: Ticket) -> bool:
+        """Whether no further lease can be granted for the ticket's base version."""
+        return all(
+            deadline.is_cancelled or ticket.base_version < deadline.latest_version
+            for deadline in self._list_deadlines(ticket)
+        )
 
     def is_abandoned(self, ticket: Ticket, now: float) -> bool:
         return not self._list_deadlines(ticket) or now > ticket.deadline + MAX_HOLD_SECONDS

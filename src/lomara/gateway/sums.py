@@ -152,7 +152,8 @@ class GatewaySumWriter(SumWriter):
             seconds = context.cluster_clock.to_real_seconds(hold_seconds)
             self._committer.advance_flush_time(key, time.monotonic() + seconds)
             self._start_batches(key)
-            if self._gateway_rule.is_cancelled(ticket) and self._rule.is_full(key):
+            # Those that are too few for a sum would keep their boxes from the task in vain.
+            if self._gateway_rule.is_closed(ticket) and self._rule.is_full(key):
                 for lease_id in self._committer.list_ungrouped_leases(key):
                     self.withdraw_update(lease_id)
 
