@@ -132,6 +132,13 @@ expected, and its small sum lowered the credits further. `bench ingest` with TLS
 One run without credits gave 2.39, 97 and 42 at 20 MB. A worker may now always hold 64 leases that cost mostly their
 bytes, if they are at most 15 s of work (`bf7d657`). Raising the credits' time constants instead gave sums of only 9 to 15.
 
+| Afterward | `d384105`, one run | `bf7d657`, three runs |
+| --- | --- | --- |
+| 20 MB x 256: CPU-s/GB; updates a second | 2.26; 107 | 2.43 to 2.61; 96 to 99 |
+| 200 MB x 64 | 2.92; 8.6 | 2.50 to 2.78; 7.9 to 8.5 |
+
+At 20 MB that is within the range of the release's four runs, but 8% above their median. The cause was not isolated.
+
 ## 120,000 boxes
 
 One run of `benchmarks/headroom-faults.toml` at `50d64a9` on 32 idle Zen 3 cores, with the default install and
