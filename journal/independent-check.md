@@ -386,7 +386,7 @@ restore, which is as void as the first one.
 | Defect | Found by | Resolution |
 | --- | --- | --- |
 | With `min_sum_size`, a cancelled task's last updates, too few for a sum, stayed unanswered for 600 s. | `gateways` timed out at its end | The gateway drops them once no upload is in progress. |
-| On boxes that cannot suspend, the new scheduler revoked 333 leases in a steady state, which is 5.7% of the slot time, and 110 of one task's 791 leases expired. | `share` | Reported to its author; not fixed by this check. |
+| On boxes that cannot suspend, the new scheduler revoked 333 leases in a steady state, which is 5.7% of the slot time, and 110 of one task's 791 leases expired. | `share` | Its author fixed the revocations in two steps; see the last section. |
 | A restore undid later revocations, token deletions and site rules. | Review | Each coordinator keeps them in `access.json`, outside `data/`. See below. |
 | A removed node's certificate was accepted by etcd, the supervisors, the link and the workers. | Review | The node list has the revoked serials, and etcd gets them as a revocation list. Tested with 3.4.16 and 3.5.30. |
 | In a positional model without counters, a PReLU after a BatchNorm hid its variance, and one after a new GroupNorm was taken for a variance. | Ten PyTorch models, in four forms | A complete layer is matched first. |
@@ -416,8 +416,36 @@ Three real agents ran 18 tasks with other inputs: unequal and huge sample counts
 | `test_one_box_corrupts_no_tensor_of_the_first_version` | Stricter: 0.01 within 0.1%, where 0.2 was allowed. |
 | `test_outliers.py` against the old `test_bounds.py` | Five of the six old exact-mean cases that set no bound still hold when replayed. One sample with 900 times the norm is now an outlier. No new case varies the sample counts; the check above does. |
 | `test_stored_state.py` | It skips three fields of the removed bounds, and nothing else. |
-| `test_flush.py`, the overload tests | Each old behaviour that still exists has a successor. |
+| `test_flush.py`, the overload tests | Each old behaviour that still exists has a successor. Nothing tests that grants slow down while publications lag, which the old rule did. |
 | The allowance of promise 5 | Stricter for a grant with a commit time: none, against 2 s. That time is the leader's own word, so only `check_minority` here is independent of it. |
 | Heartbeats | The test follows the new interval. A vanished box counts as device time for up to 6 s longer. |
 | `scheduling/test_policy.py` | **Weaker in four tests.** The slow-uplink test allows 25 lost leases, not 20. The slow-hospitals test now accepts revocations. The late-task test ignores revocations after 500 s. The test of one preemption for each box and window is gone. All four concern lost leases, as does the defect above. |
 | `test_delayed_requests_of_a_cancelled_holder_fail` | It was wrong, and load was not the cause. An etcd follower repeats a removed member's promotion until it times out: 9 of 9 followers did, and 3 of 3 leaders answered at once. It now asks every voter, and needs a refusal from all and `not found` from one. |
+
+### The repeat after the last fixes
+
+`share` with seed 5 gave 0.885 at `feedfa5`, which only stopped revoking short leases. It gave 0.923 at `eb96b15`, where a box waits
+for a lagging task's next version. Then every scenario ran once at `92e40ff` with seed 21, and none reported a violation.
+
+| Scenario | Seconds | Receipts | Versions | Suspensions | Longest lag, s | Note |
+| --- | --- | --- | --- | --- | --- | --- |
+| `three` | 168 | 2,012 | 658 | 0 | 2.7 | |
+| `five` | 166 | 2,612 | 716 | 0 | 4.6 | |
+| `aggregation` | 244 | 2,116 | 435 | 0 | 11.5 | |
+| `share` | 647 | 2,373 | 199 | 0 | 1.9 | Worst shares 0.926, 0.927, 0.983 and 0.988; 186 leases expired |
+| `operations` | 148 | 1,803 | 538 | 472 | 2.8 | |
+| `rejoin` | 90 | 1,734 | 518 | 244 | 4.1 | |
+| `gateways` | 277 | 5,659 | 1,222 | 1,095 | 2.3 | 1,550 sums |
+| `suspension` | 118 | 176 | 44 | 134 | 0.1 | |
+
+`share` still has 8% fewer receipts than under the earlier scheduler. An expired lease counts as device time, so the shares do not show that.
+
+| Later change to a test | Verdict |
+| --- | --- |
+| `test_lost_leases.py` | It has the four old limits again. Three are strict expected failures, so the scheduler does not meet them. |
+| `plant_over_lease` | As strict: one extra slot is a smaller violation than the old one. |
+| The deterministic cluster's clocks | No assertion changed, and 20 seeds gave the same totals twice. The takeover's allowance for a snapshot is 0 there. |
+| `test_cluster_preemption.py` | The same assertions, on boxes that cannot suspend, as before. |
+| `test_cluster_split.py`, `test_arbitrary_input.py`, `test_worker_link.py`, `test_sessions.py`, the dispatch tests | As strict. A scheduler's exception still fails a test, through `forbid_scheduler_failures`. |
+| The tampered ticket in `test_box_protocol.py` | It now alters the signature and not the payload. One HMAC comparison refuses both. |
+| `test_credits.py` | New. Its rate limits would miss an excess of under 25%, and it accepts a share of 0.7 or 0.8 of the others' in a shortage. |
