@@ -34,6 +34,9 @@ one run, and the counts include the 20 or so updates that a whole run without a 
 | Work lost, lease-hours | 10 | 9 | 12 | **15** | 39 |
 | `worst_useful_share` | 0.954 | 0.956 | 0.955 | **0.950** | 0.891 |
 
+At `f3a8e66`, with the margin below, 150 s gives 1/14.2 in and 1/62 out, a useful share of 0.957 against 0.958, and 49,544 updates
+an hour against 49,264. No update is lost without a fault.
+
 150 s is the shortest that meets the twelfth. 300 s saves another sixth of the traffic, and one failure then costs a
 task 6% of a window. Most of the spool is reserved for leases that have not uploaded yet, so no hold time makes it small.
 
@@ -85,7 +88,7 @@ sent 1/57. `worst_useful_share` was 0.937 against 0.946, `updates_per_hour` 5,01
 At `9841e73`, the consortium ran at full size behind 170 gateways, with a centre of 5 virtual machines. Each received at
 most about 200 MB/s through its tunnel, with 3 of 8 cores busy, and sums and their copies need about 1,500 MB/s in all. The
 run was stopped at 420 s, with a publish lag of 50 s and full disks. The network was the limit, and two faults added to it.
-Neither change's own gain was measured.
+Neither change's own gain was measured, and the first may have slowed the next run (`scale.md`).
 
 | Observation | Cause | Change |
 | --- | --- | --- |

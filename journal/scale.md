@@ -491,3 +491,52 @@ manifest entries for leases that no recorded box started. We read the first two 
 only, and did not check that all of them belong to the lost shards. Shards should be copied off their
 machines during a run. On the
 remaining boxes the useful share was 0.925, and throughput 47,625 updates an hour.
+
+## Full size with gateways
+
+12,000 boxes sent real updates for 1,200 s, with TLS and a round trip of 30 ms to the centre. A machine had 21.6 GB for its
+spool, so the 40 sites needed 170 machines of 2 cores, each with a gateway and 70 boxes. The only policy key that was set
+is `spool_budget_mb`. Each run was made once.
+
+| Attempt | Result | Cause | Change |
+| --- | --- | --- | --- |
+| A rehearsal with 960 boxes (`40c2aab`) | A third of the first leases went to the centre, and filled its spool. | Gateways ran out of credits in the first burst. | Only a full spool sends a site's lease to the centre (`9649d68`). The next start sent none. |
+| A centre of 5 machines of 8 cores (`9841e73`) | Stopped at 420 s, with a publish lag of 50 s. | One machine received at most about 200 MB/s. | See `gateway-hold.md`. |
+| 20 machines of 4 cores (`f3a8e66`) | Below. | | |
+
+That run had a partition and a kill of the leader, and kills of an aggregator and a gateway. **It kept every promise, and
+missed the targets.** The simulation of the same file has one gateway for each site, and an unlimited centre.
+
+| | Measured | Simulated |
+| --- | --- | --- |
+| `worst_share` | 0.935 | 0.964 |
+| `worst_useful_share` | 0.341 | 0.943 |
+| `updates_per_hour` | 36,075 | 48,399 |
+| `slow_box_participation` | 0.24 | 0.50 |
+| Publish lag, median and maximum, s | 2.6, 34 | |
+| Receipt latency, median and p99, s | 36, 352 | |
+| Into and out of the centre, MB/s | 1,051 and 924, of the boxes' 6,389 | 754 and 188, of 7,460 |
+
+The drain was cut to 140 s, and the sites' machines were stopped about 350 s after the end, with updates still held. That lowers
+the useful share, but the windows that end by 900 s have only 0.51 too.
+
+Sums were delivered too slowly. The median receipt of a 2 MB update took 22 s at first and 52 s at the end, and that of a
+200 MB update 145 and 206 s. Held updates filled 123 of the 170 spools, so leases went to the centre, which took further
+bandwidth from the sums. We first blamed the sites' CPU, but their machines used 1.3 of 2 cores, and leases took no longer
+at the end. The cause is not isolated. These are the candidates:
+
+- The centre's network. Half of its machines received 135 to 173 MB/s on average in the second half, and one 4 MB/s.
+- The admission limit, which was new: two 200 MB sums of a job at once on each worker.
+- A gateway's sum keeps its memory while it waits for admission, and three large ones then block the small ones.
+- A longer delivery moves a gateway's send times earlier, which can make more sums.
+
+Three of the 82 versions that were due within the run were over 15 s late, at 27 to 34 s. All were due when the leader lost its
+quorum twice without a fault, at 124 and 150 s. The coordinators shared their tunnels with sums and models, which is the likely cause.
+
+| Mean over the run | Cores of the servers | Memory, GB | Peak disk, GB |
+| --- | --- | --- | --- |
+| The centre | 10.6 | 89 | 250 |
+| The site of 2,006 boxes, 25 gateways | 7.3 | 63 | 608, which was all of it |
+| A site of 180 boxes, 3 gateways | 0.8 | 7 | 56 |
+
+For each GB that was published, the centre used 2.5 s of CPU and the gateways 9.6 s.
