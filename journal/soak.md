@@ -15,5 +15,14 @@ The run had 371,831 leases and 6,275 recomputed versions, and kept every safety 
 
 Descriptors stayed near 500, etcd's files at 20 to 21 MB, and the gateways' disks at 847 to 884 MB.
 
-Memory is not flat. The nodes' growth slows, which would fit bounded caches and version records that are still filling. The
-gateways' growth is steady, at about 50 MB a quarter hour in all. We took no heap profile, so a leak is not excluded.
+Memory is not flat, so we looked for a leak. A run of 620 s at `a3a2e2d`, without faults, counted every server's objects by
+type and the length of every container attribute, every 50 real seconds. These grew by more than 250 entries, and each has a limit:
+
+| What grew | Limit |
+| --- | --- |
+| A worker's recent answers to uploads | 50,000. A small site's gateway takes hours to reach it. |
+| A worker's parsed model layouts | 1,024 |
+| A task's version records | 1,000 |
+| Tombstones of deleted blobs | The blob horizon |
+
+That fits the soak, but does not prove a plateau: no run was long enough to fill every cache, and the count misses native memory.
