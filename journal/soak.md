@@ -26,3 +26,6 @@ type and the length of every container attribute, every 50 real seconds. These g
 | Tombstones of deleted blobs | The blob horizon |
 
 That fits the soak, but does not prove a plateau: no run was long enough to fill every cache, and the count misses native memory.
+
+That run also missed the share, with 0.887 for the same task, whose rounds last 1.5 s. It ran at `--time-scale 2.4` on a busy
+machine, with the counting threads in every process.
