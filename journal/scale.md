@@ -530,6 +530,10 @@ at the end. The cause is not isolated. These are the candidates:
 - A gateway's sum keeps its memory while it waits for admission, and three large ones then block the small ones.
 - A longer delivery moves a gateway's send times earlier, which can make more sums.
 
+Of the updates that were uploaded from 500 to 1,100 s, 10% of the smallest and 49% of one large task's were never
+acknowledged, and from 0 to 32% by site. Some sites lost about a whole round of a 2 MB task, which fits the third candidate.
+Nothing was changed after this run.
+
 Three of the 82 versions that were due within the run were over 15 s late, at 27 to 34 s. All were due when the leader lost its
 quorum twice without a fault, at 124 and 150 s. The coordinators shared their tunnels with sums and models, which is the likely cause.
 
@@ -540,3 +544,13 @@ quorum twice without a fault, at 124 and 150 s. The coordinators shared their tu
 | A site of 180 boxes, 3 gateways | 0.8 | 7 | 56 |
 
 For each GB that was published, the centre used 2.5 s of CPU and the gateways 9.6 s.
+
+## Power loss with gateways
+
+At `28e5936`, 600 boxes at 4 sites ran for 900 s with `--size-scale 0.005 --time-scale 4`, on three central machines and one for
+each gateway. The leader's machine lost power at 343 s, all four gateways at 545 s, and the whole centre at 767 s. None of
+9,352 acknowledged updates was lost or doubled, and `worst_share` was 0.904. No node was cut off, so promise 5 was not tested.
+
+Gateways do not fsync what they hold, and dropped 142 damaged updates at their restart. `worst_useful_share` was 0.57, for a task
+with 200 MB updates. The largest loss was 71 leases of about 730 s each that were uploaded soon after the centre's outage and never
+acknowledged. They were probably stale, which was not confirmed.
