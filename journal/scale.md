@@ -200,7 +200,7 @@ leader's overload state in the directory, and raise both only while it holds.
 
 ### Attempt 4
 
-The documented command at `052d17b`, whose figures are in `docs/performance.md`. The four small runs above started on other cores when one task was
+The documented command at `052d17b`, whose figures are in `figures-d384105.md`. The four small runs above started on other cores when one task was
 still waiting for its last round.
 
 | | Attempt 3 | Attempt 4 |
@@ -320,7 +320,7 @@ Restoring from all 240,000 leases of the headroom run took over 1 s, so it uses 
 
 ### The full-size run
 
-12,000 boxes at full size on 140 aggregators (`9fb6aa1`) kept every promise; `docs/performance.md` has the
+12,000 boxes at full size on 140 aggregators (`9fb6aa1`) kept every promise; `figures-d384105.md` has the
 figures. Storing a model took at most 3.9 s in the ten slowest merges, so adding the subtotals is now the slow phase.
 
 | Late version | Add, store, s | Observation |
@@ -523,7 +523,8 @@ the useful share, but the windows that end by 900 s have only 0.51 too.
 Sums were delivered too slowly. The median receipt of a 2 MB update took 22 s at first and 52 s at the end, and that of a
 200 MB update 145 and 206 s. Held updates filled 123 of the 170 spools, so leases went to the centre, which took further
 bandwidth from the sums. We first blamed the sites' CPU, but their machines used 1.3 of 2 cores, and leases took no longer
-at the end. The cause is not isolated. These are the candidates:
+at the end. Of the updates that were uploaded from 500 to 1,100 s, 10% to 49% of each task's were never acknowledged, even those of 2 MB.
+This fault is open, and its cause is not isolated. These are the candidates:
 
 - The centre's network. Half of its machines received 135 to 173 MB/s on average in the second half, and one 4 MB/s.
 - The admission limit, which was new: two 200 MB sums of a job at once on each worker.

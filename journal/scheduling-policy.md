@@ -29,7 +29,7 @@ cannot know which versions a box has served. Neither was built.
 
 ## Results
 
-`docs/performance.md` has the current figures. All are from the simulator, which is deterministic.
+`figures-d384105.md` has this policy's last figures. All are from the simulator, which is deterministic.
 We tuned on seeds 0 to 999 and on the hard workloads, and report seeds from 1000.
 
 `python experiments/scheduling_baselines/compare.py`, at `514012d`. Each cell is the worst share and
