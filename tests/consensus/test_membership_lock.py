@@ -87,11 +87,17 @@ async def test_delayed_requests_of_a_cancelled_holder_fail(etcd: EtcdCluster) ->
         await stale.cancel_change()
         with pytest.raises(EtcdError, match="already exist"):
             await stale.add_learner(holder)
-        # Only etcd's leader names the cause. A follower repeats the request until it times out.
+        # Only etcd's leader names the cause. A follower repeats the request until it times out,
+        # which can make the leader time out too, so the leader is asked first.
         urls = [get_client_url(config, node) for node in config.cluster.coordinators[1:]]
+        statuses = {url: await client.call(url, "maintenance/status", {}, dict, 5) for url in urls}
+        (leader_url,) = [
+            url for url, item in statuses.items() if item["leader"] == item["header"]["member_id"]
+        ]
+        with pytest.raises(EtcdError, match="not found"):
+            await dataclasses.replace(stale, endpoint=leader_url).promote(learner)
         promotions = [dataclasses.replace(stale, endpoint=url).promote(learner) for url in urls]
         errors = await asyncio.gather(*promotions, return_exceptions=True)
         assert all(isinstance(error, EtcdError) for error in errors)
-        assert any("not found" in str(error) for error in errors)
         current = await read()
         assert (current.get_lock_holder(), current.voter_count) == (None, 5)
