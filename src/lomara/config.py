@@ -37,7 +37,13 @@ SUPERVISOR_PORT = 3
 _FIRST_WORKER_PORT = 10
 
 NodeRole = Literal["coordinator", "aggregator"]
-Host = Annotated[str, Meta(pattern=r"^[A-Za-z0-9:][A-Za-z0-9.:-]{0,252}\Z")]
+Host = Annotated[
+    str,
+    Meta(
+        pattern=r"^([A-Za-z0-9][A-Za-z0-9.-]{0,252}|([0-9A-Fa-f]{0,4}:){2}[0-9A-Fa-f.:]{0,40})\Z",
+        description="a DNS name or an IP address, without a scheme, brackets or a port",
+    ),
+]
 Port = Annotated[int, Meta(ge=1, le=65535)]
 
 
@@ -243,6 +249,11 @@ class NodeConfig:
     @property
     def listen_host(self) -> str:
         return self.settings.listen_host
+
+    @property
+    def listen_ports(self) -> list[int]:
+        ports = [*map(self.get_listen_port, range(self.spec.port_count))]
+        return [*ports, self.settings.shared_port] if self.settings.shared_port else ports
 
     def get_shared_address(self, node: NodeSpec) -> str:
         """Return the shared port of `node` if it is that of this node, which may have none."""

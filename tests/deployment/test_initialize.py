@@ -5,6 +5,7 @@ import pytest
 
 from lomara.config import NodeSettings, load_node_config
 from lomara.deployment.initialize import create_cluster, plan_nodes
+from lomara.deployment.local import LocalCluster
 from lomara.protocol.errors import LomaraError
 from lomara.security.profile import load_profile
 
@@ -67,6 +68,9 @@ def test_existing_cluster_is_never_overwritten(tmp_path: Path) -> None:
         ({"coordinator_count": 3, "aggregator_count": 1}, {}, "copy_count=2"),
         ({"coordinator_count": 3, "hosts": ["node.example"]}, {}, "expected 3 hosts"),
         ({"coordinator_count": 1, "hosts": ["node.example"]}, {"insecure": True}, "loopback"),
+        ({"coordinator_count": 1, "hosts": ["node.example:7400"]}, {}, "or a port"),
+        ({"coordinator_count": 1, "hosts": ["192.0.2.1:7400"]}, {}, "or a port"),
+        ({"coordinator_count": 1, "hosts": ["https://node.example"]}, {}, "without a scheme"),
         ({"coordinator_count": 1, "base_port": 65530}, {}, "65535"),
         ({"coordinator_count": 1}, {"time_scale": 0}, "time_scale"),
     ],
@@ -100,3 +104,19 @@ def test_node_paths_start_at_the_home_directory(tmp_path: Path, monkeypatch) -> 
         tmp_path / "spool",
     )
     assert (tmp_path / "data/bootstrap").exists()
+
+
+@pytest.mark.parametrize("host", ["::", "::1", "2001:db8::7", "::ffff:192.0.2.1", "a-1.example"])
+def test_host_may_be_a_name_or_an_ipv6_address(host: str) -> None:
+    assert plan_nodes(1, hosts=[host])[0].host == host
+
+
+def test_cluster_for_several_machines_does_not_start_on_one(tmp_path: Path) -> None:
+    nodes = plan_nodes(3, hosts=["127.0.0.2", "127.0.0.3", "127.0.0.4"])
+    directory = create_cluster(tmp_path, nodes, settings=NodeSettings(listen_host="0.0.0.0"))
+    expected = set(tmp_path.rglob("*"))
+
+    with pytest.raises(LomaraError, match="node0 and node1 both listen"), LocalCluster(directory):
+        pass
+
+    assert set(tmp_path.rglob("*")) == expected

@@ -212,3 +212,21 @@ def test_revocation_matches_only_its_kind(
     identity: Identity, revoked: dict[str, list[str]], expected: bool
 ) -> None:
     assert identity.is_revoked(revoked) == expected
+
+
+def test_node_certificate_without_hosts_is_only_a_client(
+    cluster: ClusterDirectory, node: Credentials, tmp_path: Path
+) -> None:
+    """RFC 5280 forbids an empty list of names, and cryptography 51 refuses to write one."""
+    credentials = Credentials(tmp_path / "client")
+    cluster.issue_credentials(credentials, Identity("node", "operator"), timedelta(days=1))
+
+    extensions = x509.load_pem_x509_certificate(
+        credentials.certificate_path.read_bytes()
+    ).extensions
+    identity = authenticate_client(
+        credentials.create_client_context(), node.create_server_context()
+    )
+
+    assert x509.SubjectAlternativeName.oid not in [extension.oid for extension in extensions]
+    assert (identity.role, identity.name) == ("node", "operator")

@@ -1,7 +1,7 @@
 """Creation of a cluster directory: authorities, node directories and the first profiles."""
 
 import secrets
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 from datetime import timedelta
 from pathlib import Path
@@ -104,7 +104,7 @@ class ClusterDirectory:
         identity: Identity,
         public_key: ec.EllipticCurvePublicKey,
         lifetime: timedelta,
-        hosts: Iterable[str] = (),
+        hosts: Collection[str] = (),
     ) -> str:
         """Return the content of an identity.crt."""
         authority = self.load_authority(identity)
@@ -127,7 +127,7 @@ class ClusterDirectory:
         credentials: Credentials,
         identity: Identity,
         lifetime: timedelta,
-        hosts: Iterable[str] = (),
+        hosts: Collection[str] = (),
     ) -> None:
         """Save a new key and its certificate."""
         key = create_private_key()
@@ -186,7 +186,11 @@ def plan_nodes(
         aggregator_count = len(hosts) or coordinator_count
     node_count = max(coordinator_count, aggregator_count)
     if hosts and len(hosts) != node_count:
-        raise LomaraError("invalid", f"expected {node_count} hosts, got {len(hosts)}")
+        raise LomaraError(
+            "invalid",
+            f"expected {node_count} hosts, for {coordinator_count} coordinators and "
+            f"{aggregator_count} aggregators, got {list(hosts)}; pass --host once for each node",
+        )
     counts: dict[NodeRole, int] = {"coordinator": coordinator_count, "aggregator": aggregator_count}
     all_hosts = list(hosts) or [LOOPBACK_HOST] * node_count
     nodes = []

@@ -123,6 +123,7 @@ class LocalCluster(ProcessGroups):
 
     def start(self, *, detach: bool = False) -> None:
         """Start the nodes that are not running, without waiting for them."""
+        _check_distinct_ports([self._load_node_config(name) for name in self.node_names])
         find_node_etcd(self._load_node_config(self.config.coordinators[0].name))
         for name in self.node_names:
             if self.get_node_pid(name) is None:
@@ -173,6 +174,20 @@ class LocalCluster(ProcessGroups):
 
     def _load_node_config(self, name: str) -> NodeConfig:
         return load_node_config(self.directory.get_node_directory(name))
+
+
+def _check_distinct_ports(configs: Sequence[NodeConfig]) -> None:
+    """Refuse a cluster that is for several machines before a start changes its directories."""
+    names: dict[tuple[str, int], str] = {}
+    for config in configs:
+        for port in config.listen_ports:
+            if (name := names.setdefault((config.listen_host, port), config.name)) != config.name:
+                raise LomaraError(
+                    "conflict",
+                    f"{name} and {config.name} both listen on {config.listen_host} port {port}, so "
+                    f"they need separate machines. Copy each directory in {config.directory.parent}"
+                    " to its machine and run `lomara node DIRECTORY` there",
+                )
 
 
 def _describe_unready_nodes(status: ClusterStatus, nodes: Sequence[NodeSpec]) -> str:

@@ -38,9 +38,7 @@ async def serve_node(directory: Path) -> None:
     """Run until cancelled, or until the node is removed from the cluster."""
     config = load_node_config(directory)
     with _lock_node_directory(config.directory):
-        ports = [*map(config.get_listen_port, range(config.spec.port_count))]
-        ports += filter(None, [config.settings.shared_port])
-        if listen_error := find_listen_error(config.listen_host, ports):
+        if listen_error := find_listen_error(config.listen_host, config.listen_ports):
             raise LomaraError("conflict", listen_error)
         config.credentials.create_client_context()  # Names an expired certificate at once.
         supervisors, servers = [], []

@@ -5,7 +5,7 @@ signs users, boxes and gateways; coordinators hold its key. Keys are P-256, for 
 """
 
 import ipaddress
-from collections.abc import Iterable
+from collections.abc import Collection
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
@@ -129,7 +129,7 @@ class Authority:
         identity: Identity,
         public_key: ec.EllipticCurvePublicKey,
         lifetime: timedelta,
-        hosts: Iterable[str] = (),
+        hosts: Collection[str] = (),
     ) -> x509.Certificate:
         """Sign `public_key`. Only nodes may serve, as `hosts`, and gateways, as their site."""
         validate_identity(identity)
@@ -145,7 +145,7 @@ class Authority:
         usages = [ExtendedKeyUsageOID.CLIENT_AUTH]
         if identity.role == "gateway":
             hosts = [get_gateway_server_name(identity.scope)]
-        if is_node or identity.role == "gateway":
+        if hosts and (is_node or identity.role == "gateway"):
             usages.append(ExtendedKeyUsageOID.SERVER_AUTH)
             names = x509.SubjectAlternativeName(map(_create_host_name, sorted(set(hosts))))
             builder = builder.add_extension(names, critical=False)
