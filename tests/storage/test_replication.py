@@ -289,11 +289,15 @@ class StubConnection:
             raise ConnectionResetError
 
 
-async def test_spool_uses_memory_then_reused_files_then_refuses(tmp_path: Path) -> None:
-    size = 5 * 2**20
-    spool = Spool(tmp_path, BufferPool(10**8), memory_bytes=size, file_bytes=2 * size)
+# A slow upload's file bypasses the page cache. A reused file changes between the two kinds.
+@pytest.mark.parametrize("upload_seconds", [(0, 0, 0), (60, 60, 0), (0, 60, 60)])
+async def test_spool_uses_memory_then_reused_files_then_refuses(
+    tmp_path: Path, upload_seconds: tuple[float, ...]
+) -> None:
+    size = 5 * 2**20 - 100
+    spool = Spool(tmp_path, BufferPool(10**8), memory_bytes=size + 100, file_bytes=2 * size + 200)
     for seed in range(3):
-        slots = [spool.allocate(size) for _ in range(3)]
+        slots = [spool.allocate(size, upload_seconds[seed]) for _ in range(3)]
         assert spool.allocate(size) is None
         contents = [random.Random(3 * seed + index).randbytes(size) for index in range(3)]
         for slot, content in zip(slots, contents, strict=True):
@@ -306,7 +310,10 @@ async def test_spool_uses_memory_then_reused_files_then_refuses(tmp_path: Path) 
             await slot.receive(connection, consumed.extend)
             assert consumed == content
         for slot, content in zip(slots, contents, strict=True):
-            assert bytes(slot.map_data()) == content
+            assert bytes(slot.map_data()) == bytes(slot.map_data(is_sparse=True)) == content
+            slot.save(saved_path := tmp_path / "saved")
+            assert saved_path.read_bytes() == content
+            saved_path.unlink()
             slot.release()
 
     assert len(list(tmp_path.iterdir())) == 2

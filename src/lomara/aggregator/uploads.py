@@ -16,7 +16,7 @@ from lomara.protocol.box import NoAnswer, Receipt, Rejection
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import Update, UpdateRejected
 from lomara.protocol.tensors import Layout
-from lomara.protocol.values import IntegerChanges
+from lomara.protocol.values import BYTES_PER_MEGABIT, IntegerChanges
 from lomara.storage.spool import Slot, Spool, SpoolError
 from lomara.transport.connection import Connection
 from lomara.transport.messages import Continue, Failure, Pending, Received, SumMember, Upload
@@ -180,7 +180,9 @@ class UploadReceiver:
             if (upload.digest, upload.slot.size) == (request.digest, request.size):
                 return upload
             self._drop_upload(upload)
-        slot = self._spool.allocate(request.size)
+        rate = self._context.cluster_clock.to_real_rate(ticket.uplink_mbps * BYTES_PER_MEGABIT)
+        allocate_slot = partial(self._spool.allocate, request.size, request.size / rate)
+        slot = allocate_slot()
         if slot is None:
             # The leader no longer counts the space of an interrupted upload whose lease ended.
             idle = [
@@ -189,7 +191,7 @@ class UploadReceiver:
             idle.sort(key=lambda item: item.idle_time, reverse=True)
             while slot is None and idle:
                 self._drop_upload(idle.pop())
-                slot = self._spool.allocate(request.size)
+                slot = allocate_slot()
         if slot is None:
             raise LomaraError("overloaded", f"the spool has no space for {request.size} bytes")
         scanner = UpdateScanner(layout, ticket.encoding)
@@ -230,7 +232,7 @@ class UploadReceiver:
             integer_changes = None
             if list_integer_tensors(layout):
                 integer_changes = await context.compute_threads.run(
-                    lambda: measure_integer_changes(upload.slot.map_data(), layout)
+                    lambda: measure_integer_changes(upload.slot.map_data(is_sparse=True), layout)
                 )
             update = create_update(ticket, request, norm, integer_changes)
             answer = await self._sums.commit_update(

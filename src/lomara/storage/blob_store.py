@@ -6,8 +6,6 @@ the size and the digest. See journal/blob-store.md.
 
 import contextlib
 import errno
-import fcntl
-import mmap
 import os
 import re
 import shutil
@@ -17,12 +15,11 @@ import time
 from collections.abc import Callable, Iterable
 from pathlib import Path
 
-import numpy as np
-
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tensors import allocate_buffer, compute_digest
 from lomara.protocol.values import Blob
 from lomara.runtime.files import sync_directory
+from lomara.storage.file_io import transfer_directly, transfer_range
 
 BLOB_DIRECTORY_NAME = "blobs"
 FORMAT_VERSION = 1
@@ -34,8 +31,6 @@ _MAGIC = b"LOMARABL"
 _TRAILER = struct.Struct("<16sQhh8s")
 _BLOB_ID = re.compile(r"[0-9]+-[A-Za-z0-9_-]+")
 _TEMPORARY_PREFIX = ".incomplete-"
-_MIN_DIRECT_BYTES = 256 * 1024
-_O_DIRECT: int = getattr(os, "O_DIRECT", 0)
 
 
 def get_usable_disk_bytes(directory: Path) -> int:
@@ -68,7 +63,7 @@ class BlobStore:
         )
         descriptor, temporary_path = tempfile.mkstemp(dir=self.directory, prefix=_TEMPORARY_PREFIX)
         try:
-            _transfer_file(os.pwritev, descriptor, data)
+            transfer_directly(os.pwritev, descriptor, data, 0)
             transfer_range(os.pwritev, descriptor, memoryview(trailer), blob.size)
             if self._durable:
                 os.fsync(descriptor)
@@ -95,7 +90,7 @@ class BlobStore:
             with self.get_path(blob_id).open("rb", buffering=0) as file:
                 digest, size = _read_trailer(file.fileno(), blob_id)
                 data = allocate(size)
-                _transfer_file(os.preadv, file.fileno(), data)
+                transfer_directly(os.preadv, file.fileno(), data, 0)
         except FileNotFoundError:
             raise LomaraError("not_found", f"blob {blob_id} is not stored") from None
         except OSError as error:
@@ -148,32 +143,3 @@ def _read_trailer(descriptor: int, blob_id: str) -> tuple[str, int]:
         if is_intact and size == offset:
             return digest.hex(), size
     raise LomaraError("corrupt", f"blob {blob_id} has no valid trailer")
-
-
-_Transfer = Callable[[int, list[memoryview], int], int]
-
-
-def transfer_range(transfer: _Transfer, descriptor: int, data: memoryview, offset: int) -> None:
-    """Repeat os.preadv or os.pwritev until all of `data` is transferred."""
-    while data:
-        byte_count = transfer(descriptor, [data], offset)
-        if byte_count == 0:
-            raise OSError(errno.EIO, "unexpected end of file")
-        data, offset = data[byte_count:], offset + byte_count
-
-
-def _transfer_file(transfer: _Transfer, descriptor: int, data: memoryview) -> None:
-    """Bypass the page cache for the whole pages of aligned memory, which saves most CPU time."""
-    direct_size = 0
-    is_aligned = np.frombuffer(data, np.uint8).ctypes.data % mmap.PAGESIZE == 0
-    if _O_DIRECT and is_aligned and len(data) >= _MIN_DIRECT_BYTES:
-        try:
-            fcntl.fcntl(descriptor, fcntl.F_SETFL, _O_DIRECT)
-            page_bytes = len(data) - len(data) % mmap.PAGESIZE
-            transfer_range(transfer, descriptor, data[:page_bytes], 0)
-            direct_size = page_bytes
-        except OSError as error:
-            if error.errno != errno.EINVAL:  # EINVAL: the file system has no direct I/O.
-                raise
-        fcntl.fcntl(descriptor, fcntl.F_SETFL, 0)
-    transfer_range(transfer, descriptor, data[direct_size:], direct_size)

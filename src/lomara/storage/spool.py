@@ -14,8 +14,9 @@ from itertools import count
 from pathlib import Path
 
 from lomara.runtime.concurrency import BackgroundTasks, ThreadPool
-from lomara.storage.blob_store import get_usable_disk_bytes, transfer_range
+from lomara.storage.blob_store import get_usable_disk_bytes
 from lomara.storage.buffers import BufferPool, round_to_size_class
+from lomara.storage.file_io import transfer_directly, transfer_range
 from lomara.transport.connection import Connection, Consumer
 
 logger = logging.getLogger(__name__)
@@ -24,11 +25,14 @@ logger = logging.getLogger(__name__)
 DISK_SHARE = 0.75
 _THREAD_COUNT = 8
 # An upload to a file holds one write buffer. Each write hands the GIL to a thread, so large ones
-# cost less. A buffer takes at most 1/32 of the spare memory, so they shrink as uploads multiply.
+# cost less. The uploads divide half of the spare memory equally, anew for each write, and none
+# takes over 1/32 of what is left.
 _MAX_CHUNK_BYTES = 4 * 1024 * 1024
 MIN_CHUNK_BYTES = 128 * 1024
 _SPARE_MEMORY_DIVISOR = 32
-# Real seconds.
+# Real seconds. Linux writes a cached page to the disk after the first, by default. A file that
+# lives longer bypasses the page cache, whose pages cost more CPU time than the disk's transfers.
+_WRITEBACK_SECONDS = 30.0
 _FAILURE_PAUSE_SECONDS = 5.0
 _IDLE_FILE_SECONDS = 60.0
 # Size classes round up by at most this factor.
@@ -53,8 +57,11 @@ class Slot(ABC):
         """
 
     @abstractmethod
-    def map_data(self) -> memoryview:
-        """Return the complete upload. For a file this blocks, and takes memory while it is held."""
+    def map_data(self, *, is_sparse: bool = False) -> memoryview:
+        """Return the complete upload. For a file this blocks, and takes memory while it is held.
+
+        is_sparse says that the caller reads only a small part of it.
+        """
 
     @abstractmethod
     def save(self, path: Path) -> None:
@@ -82,8 +89,12 @@ class Spool:
         memory_bytes: int,
         file_bytes: int | None,
         worker_count: int = 1,
+        hold_seconds: float = 0.0,
     ) -> None:
-        """worker_count spools share the disk. With file_bytes=None, they take DISK_SHARE of it."""
+        """worker_count spools share the disk. With file_bytes=None, they take DISK_SHARE of it.
+
+        hold_seconds is the real time for which a complete upload usually stays.
+        """
         shutil.rmtree(directory, ignore_errors=True)
         directory.mkdir(parents=True)
         self.written_bytes = 0  # To files.
@@ -95,6 +106,9 @@ class Spool:
         self._memory_bytes = 0
         self._file_budget_bytes = file_bytes
         self._worker_count = worker_count
+        self._hold_seconds = hold_seconds
+        self._write_buffer_count = 0
+        self._write_buffer_bytes = 0
         self._used_file_bytes = 0
         self._free_file_bytes = 0
         self._file_limit_bytes = self._compute_file_limit(get_usable_disk_bytes(directory))
@@ -110,7 +124,8 @@ class Spool:
         usable_bytes = max(self._file_limit_bytes, self._memory_budget_bytes)
         return int(usable_bytes / _ROUNDING_FACTOR)
 
-    def allocate(self, size: int) -> Slot | None:
+    def allocate(self, size: int, upload_seconds: float = 0.0) -> Slot | None:
+        """upload_seconds is the real time that the upload is expected to take."""
         capacity = round_to_size_class(size)
         has_file_space = self._used_file_bytes + capacity <= self._file_limit_bytes
         if self._memory_bytes + capacity <= self._memory_budget_bytes:
@@ -128,16 +143,19 @@ class Spool:
         self._used_file_bytes += capacity
         if self._free_files[capacity]:
             self._free_file_bytes -= capacity
-            return _FileSlot(self, size, self._free_files[capacity].pop()[0])
-        self._delete_free_files(idle_before=0.0)
-        return _FileSlot(self, size, self._directory / str(next(self._file_numbers)))
+            path, _ = self._free_files[capacity].pop()
+        else:
+            self._delete_free_files(idle_before=0.0)
+            path = self._directory / str(next(self._file_numbers))
+        is_direct = upload_seconds + self._hold_seconds > _WRITEBACK_SECONDS
+        return _FileSlot(self, size, path, is_direct)
 
     def adopt_file(self, path: Path, size: int) -> Slot:
         """Return a complete upload that Slot.save wrote, even if the spool has no space."""
         slot_path = self._directory / str(next(self._file_numbers))
         os.link(path, slot_path)
         self._used_file_bytes += round_to_size_class(size)
-        return _FileSlot(self, size, slot_path)
+        return _FileSlot(self, size, slot_path, is_direct=True)
 
     async def refresh_capacity(self) -> None:
         """Follow the free space of the disk, and delete the files that stay unused."""
@@ -165,18 +183,26 @@ class Spool:
     def _get_max_chunk_size(self) -> int:
         buffers = self._buffers
         spare_bytes = min(buffers.retainable_bytes, buffers.budget_bytes - buffers.used_bytes)
-        return min(spare_bytes // _SPARE_MEMORY_DIVISOR, _MAX_CHUNK_BYTES)
+        equal_bytes = (
+            (spare_bytes + self._write_buffer_bytes) // 2 // (self._write_buffer_count + 1)
+        )
+        return min(equal_bytes, spare_bytes // _SPARE_MEMORY_DIVISOR, _MAX_CHUNK_BYTES)
 
     @contextlib.contextmanager
     def _hold_write_buffer(self, upload_size: int) -> Iterator[memoryview]:
         # Powers of two let uploads reuse each other's buffers.
         chunk_size = 1 << (max(self._get_max_chunk_size(), MIN_CHUNK_BYTES).bit_length() - 1)
         buffer = self._buffers.allocate(min(upload_size, chunk_size))
-        self._buffers.retained_bytes += len(buffer)
+        self._count_write_buffers(1, len(buffer))
         try:
             yield buffer
         finally:
-            self._buffers.retained_bytes -= len(buffer)
+            self._count_write_buffers(-1, -len(buffer))
+
+    def _count_write_buffers(self, buffer_count: int, byte_count: int) -> None:
+        self._write_buffer_count += buffer_count
+        self._write_buffer_bytes += byte_count
+        self._buffers.retained_bytes += byte_count
 
     def _record_failure(self, error: OSError) -> None:
         logger.warning("the spool directory %s failed: %s", self._directory, error)
@@ -204,11 +230,12 @@ class _MemorySlot(Slot):
     async def receive(self, connection: Connection, consume: Consumer) -> None:
         await self._fill_buffer(connection, self._data[self.received_bytes :], consume)
 
-    def map_data(self) -> memoryview:
+    def map_data(self, *, is_sparse: bool = False) -> memoryview:
         return self._data
 
     def save(self, path: Path) -> None:
-        path.write_bytes(self._data)
+        with path.open("wb", buffering=0) as file:
+            transfer_directly(os.pwritev, file.fileno(), self._data, 0)
 
     def release(self) -> None:
         capacity = round_to_size_class(self.size)
@@ -222,26 +249,35 @@ class _FileSlot(Slot):
 
     is_file = True
 
-    def __init__(self, spool: Spool, size: int, path: Path) -> None:
+    def __init__(self, spool: Spool, size: int, path: Path, is_direct: bool) -> None:
         super().__init__(size)
         self._spool = spool
         self._path = path
+        self._is_direct = is_direct
 
     async def receive(self, connection: Connection, consume: Consumer) -> None:
-        with self._spool._hold_write_buffer(self.size) as buffer:
-            while (offset := self.received_bytes) < self.size:
+        while (offset := self.received_bytes) < self.size:
+            with self._spool._hold_write_buffer(self.size) as buffer:
+                # After a resumption, a short chunk aligns the later ones for direct I/O.
+                size = -offset % mmap.PAGESIZE or len(buffer)
                 try:
-                    await self._fill_buffer(connection, buffer[: self.size - offset], consume)
+                    await self._fill_buffer(
+                        connection, buffer[: min(size, self.size - offset)], consume
+                    )
                 except OSError:
                     await self._store_chunk(buffer[: self.received_bytes - offset], offset)
                     raise
                 await self._store_chunk(buffer[: self.received_bytes - offset], offset)
 
-    def map_data(self) -> memoryview:
-        with self._path.open("rb") as file:
+    def map_data(self, *, is_sparse: bool = False) -> memoryview:
+        with self._path.open("rb", buffering=0) as file:
             if os.fstat(file.fileno()).st_size < self.size:
                 raise SpoolError(errno.EIO, "the spool file is truncated")
-            flags = mmap.MAP_SHARED | _MAP_POPULATE
+            if self._is_direct and not is_sparse:
+                data = self._spool._buffers.allocate(self.size)
+                transfer_directly(os.preadv, file.fileno(), data, 0)
+                return data
+            flags = mmap.MAP_SHARED | (0 if is_sparse else _MAP_POPULATE)
             return memoryview(mmap.mmap(file.fileno(), self.size, flags, mmap.PROT_READ))
 
     def save(self, path: Path) -> None:
@@ -265,7 +301,8 @@ class _FileSlot(Slot):
     def _write_chunk(self, chunk: memoryview, offset: int) -> None:
         descriptor = os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o600)
         try:
-            transfer_range(os.pwritev, descriptor, chunk, offset)
+            transfer = transfer_directly if self._is_direct else transfer_range
+            transfer(os.pwritev, descriptor, chunk, offset)
         finally:
             os.close(descriptor)
 
