@@ -8,6 +8,8 @@ import pytest
 from lomara.aggregator.worker import Worker
 from lomara.config import NODE_FILE_NAME, load_node_config
 from lomara.deployment.initialize import create_cluster, plan_nodes
+from lomara.storage.buffers import BufferPool
+from lomara.storage.spool import Spool
 
 DISK_BYTES = 4 * 10**12
 WORKER_COUNT = 4
@@ -35,3 +37,16 @@ async def test_spool_follows_the_disk_unless_an_operator_set_a_budget(
     spool_bytes = Worker(load_node_config(directory), 0).get_info().spool_bytes
 
     assert 0.9 * expected_bytes < WORKER_COUNT * spool_bytes <= expected_bytes
+
+
+async def test_uploads_that_have_written_nothing_do_not_raise_the_capacity(tmp_path, monkeypatch):
+    """Their space is still free on the disk, and would be promised twice."""
+    monkeypatch.setattr(shutil, "disk_usage", lambda path: SimpleNamespace(free=DISK_BYTES))
+    spool = Spool(tmp_path / "spool", BufferPool(0), 0, None)
+    expected_bytes = spool.capacity_bytes
+
+    assert all(spool.allocate(DISK_BYTES // 8) for _ in range(4))
+    await spool.refresh_capacity()
+
+    assert spool.capacity_bytes == expected_bytes
+    await spool.close()

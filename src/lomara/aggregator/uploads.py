@@ -163,6 +163,10 @@ class UploadReceiver:
             if upload.connection is not None:
                 upload.connection.abort()
 
+    def is_incomplete(self, lease_id: str) -> bool:
+        """Whether the lease's upload has started here, and its last byte is not in."""
+        return lease_id in self._uploads and self._uploads[lease_id].outcome is None
+
     def drop_expired_uploads(self) -> None:
         """An interrupted upload stays until its deadline, because its lease may be suspended."""
         min_deadline = _get_min_deadline(self._context)

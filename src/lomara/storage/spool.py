@@ -111,6 +111,8 @@ class Spool:
         self._write_buffer_bytes = 0
         self._used_file_bytes = 0
         self._free_file_bytes = 0
+        # A slot takes disk space only as it is written.
+        self._file_sizes: dict[Path, int] = {}
         self._file_limit_bytes = self._compute_file_limit(get_usable_disk_bytes(directory))
         # (path, time freed) by size class. Overwriting a cached file costs a quarter of a new one.
         self._free_files: defaultdict[int, list[tuple[Path, float]]] = defaultdict(list)
@@ -155,6 +157,7 @@ class Spool:
         slot_path = self._directory / str(next(self._file_numbers))
         os.link(path, slot_path)
         self._used_file_bytes += round_to_size_class(size)
+        self._file_sizes[slot_path] = size
         return _FileSlot(self, size, slot_path, is_direct=True)
 
     async def refresh_capacity(self) -> None:
@@ -174,7 +177,7 @@ class Spool:
         shutil.rmtree(self._directory, ignore_errors=True)
 
     def _compute_file_limit(self, usable_disk_bytes: int) -> int:
-        owned_bytes = self._used_file_bytes + self._free_file_bytes
+        owned_bytes = sum(self._file_sizes.values())
         available_bytes = owned_bytes + usable_disk_bytes // self._worker_count
         if self._file_budget_bytes is None:
             return int(DISK_SHARE * available_bytes)
@@ -216,7 +219,9 @@ class Spool:
                 or self._used_file_bytes + self._free_file_bytes > self._file_limit_bytes
             ):
                 self._free_file_bytes -= capacity
-                self._tasks.start(self._threads.run(files.pop(0)[0].unlink, missing_ok=True))
+                path, _ = files.pop(0)
+                self._file_sizes.pop(path, None)
+                self._tasks.start(self._threads.run(path.unlink, missing_ok=True))
 
 
 class _MemorySlot(Slot):
@@ -297,6 +302,8 @@ class _FileSlot(Slot):
             spool._record_failure(error)
             raise SpoolError(f"cannot write to the spool: {error.strerror}") from error
         spool.written_bytes += len(chunk)
+        sizes = spool._file_sizes
+        sizes[self._path] = max(sizes.get(self._path, 0), offset + len(chunk))
 
     def _write_chunk(self, chunk: memoryview, offset: int) -> None:
         descriptor = os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o600)
