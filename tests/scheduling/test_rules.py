@@ -129,7 +129,7 @@ class OneBox:
         for job, seconds in ((new, new_lag), (self.held.job, held_lag)):
             job.projected_lag = seconds
             job.priority = math.exp(seconds / policy.LAG_SCALE_SECONDS)
-        dispatcher._priorities[new.index] = new.priority
+        dispatcher._priorities[new.index] = dispatcher._slow_priorities[new.index] = new.priority
         new.starvation_time = 0.0 if is_starving else math.inf
         return [type(decision) for decision in dispatcher.decide(self.box, self.now)]
 

@@ -30,8 +30,9 @@ class Dispatcher:
 
     def __init__(self, jobs: Sequence[JobState]) -> None:
         self._jobs = jobs
-        self.preferences = Preferences(jobs, 0.0)
+        self.preferences = Preferences(jobs)
         self._priorities = np.zeros(len(jobs))  # 0 for a job that takes no lease now.
+        self._slow_priorities = np.zeros(len(jobs))  # The same, for a slow box.
         self._compute_units = np.array([job.compute_units for job in jobs])
         for index, job in enumerate(jobs):
             job.index, job.is_open = index, False
@@ -49,6 +50,7 @@ class Dispatcher:
             job.search_count = -1
         job.is_open = is_open
         self._priorities[job.index] = job.priority if is_open else 0.0
+        self._slow_priorities[job.index] = job.priority * job.slow_box_weight if is_open else 0.0
 
     def decide(self, box: BoxState, now: float) -> list[Decision]:
         """Run the set of leases with the greatest value that lets every held lease finish."""
@@ -78,7 +80,8 @@ class Dispatcher:
         # Once the box is full, an offer matters only if it can displace a lease.
         least = min(map(get_value, packing.works), default=math.inf)
         least = least if packing.slot_count or least < _FLOOR_VALUE else _FLOOR_VALUE
-        values = self._priorities * box.group.offered
+        is_slow = box.capacity.uplink_mbps < self._jobs[0].supply.slow_uplink_mbps
+        values = (self._slow_priorities if is_slow else self._priorities) * box.group.offered
         values *= self.preferences.get_factors(box, packing.works)[0]
         while True:
             value = values.item(index := int(values.argmax()))

@@ -55,7 +55,7 @@ def record_release(box: BoxState, held: HeldLease, release: Release, now: float)
     ):
         _record_training(box, job, train_seconds)
         box.speed_expiry_time = now + run_seconds * policy.ESTIMATE_GROWTH**2
-    if upload_seconds < policy.MIN_MEASURED_SECONDS:
+    if upload_seconds < policy.MIN_MEASURED_SECONDS or held.restart_seconds:
         return
     allowed = count_megabits(held, run_seconds - upload_seconds, run_seconds, math.inf)
     # An expired upload would not have ended by the deadline.

@@ -25,8 +25,10 @@ class HeldLease(Struct, gc=False):
     uplink_mbps: float  # 0 while it is suspended.
     change_time: float  # When uplink_mbps was set.
     run_seconds: float  # Before change_time.
+    is_slow: bool  # Its box was slow at its grant.
     # Each earlier slice, after the run_seconds at which it ended.
     earlier_slices: tuple[tuple[float, float], ...] = ()
+    restart_seconds: float = 0.0  # The run time at which its upload had to start again.
 
     def get_run_seconds(self, now: float) -> float:
         return self.run_seconds + now - self.change_time if self.uplink_mbps else self.run_seconds

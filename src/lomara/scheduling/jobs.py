@@ -66,7 +66,8 @@ class JobState:
         self.starvation_time = math.inf  # When it will have been under its floor for too long.
 
         # For dispatch.
-        self.slow_box_credit = 0.0  # Grants that the job owes to slow boxes.
+        self.update_rate = self.slow_update_rate = 0.0  # Per window, of all and of slow leases.
+        self.slow_box_weight = 1.0  # An update from a slow box counts this many times.
         self.is_open = self.is_deferred = False  # It takes another lease now; it was just refused.
         self.search_count = 0  # The idle boxes that it has yet to examine. -1: all.
         self.conflicts: Counter[str] = Counter()  # How often each task's lease kept it off a box.

@@ -1,17 +1,19 @@
 """Keeps the scheduler's boxes, jobs and leases in step with the state, on every replica."""
 
+import math
 from collections.abc import Callable
 
 from lomara.core.observer import StateObserver, StopReason
 from lomara.core.state import Box, ClusterState, Job, Lease
 from lomara.protocol.box import Release
 from lomara.protocol.values import parse_lease_id
-from lomara.scheduling import estimates, policy
+from lomara.scheduling import estimates
 from lomara.scheduling.dispatch import Dispatcher
 from lomara.scheduling.fleet import BoxState, Fleet, HeldLease
 from lomara.scheduling.jobs import JobState
 from lomara.scheduling.lag import update_lag, update_limits
 from lomara.scheduling.planner import Planner, compute_task_weights
+from lomara.scheduling.preferences import record_participation
 from lomara.scheduling.queue import BoxQueue
 
 
@@ -77,12 +79,11 @@ class SchedulingObserver(StateObserver):
         if lease.train:
             seconds += job.upload_megabits / min(lease.uplink_mbps, box.uplink_limit)
             estimates.record_grant(job, seconds)
-            credit = job.slow_box_credit + policy.SLOW_BOX_PARTICIPATION * job.supply.slow_fraction
-            is_slow = box.capacity.uplink_mbps < self.planner.supply_table.slow_uplink_mbps
-            job.slow_box_credit = max(credit - is_slow, -1.0)
         if lease.start_time >= job.open_time:
             job.started_seconds += seconds * job.duration_factor * lease.slot_count
-        held = box.leases[lease.id] = HeldLease(lease, job, charges, seconds, 0.0, now, 0.0)
+        is_slow = box.capacity.uplink_mbps < job.supply.slow_uplink_mbps
+        held = box.leases[lease.id] = HeldLease(lease, job, charges, seconds, 0, now, 0, is_slow)
+        record_participation(held, 1)
         if lease.start_time < now:  # Its box has reconnected, or this replica has just started.
             end_time = (lease.change_time or now) if lease.suspended else now
             held.run_seconds = end_time - lease.start_time - lease.suspended_seconds
@@ -108,6 +109,12 @@ class SchedulingObserver(StateObserver):
 
     on_lease_suspended = on_lease_resumed
 
+    def on_lease_moved(self, lease: Lease, previous_worker: str) -> None:
+        """Its upload starts again from the first byte, so it may need a larger slice."""
+        box = self.fleet.boxes[lease.box]
+        if held := box.leases.get(lease.id):
+            held.restart_seconds, box.wake_time = held.get_run_seconds(self.state.time), -math.inf
+
     def on_lease_stopped(
         self, lease: Lease, reason: StopReason, time: float, release: Release | None
     ) -> None:
@@ -118,6 +125,7 @@ class SchedulingObserver(StateObserver):
             return
         if release is not None and lease.train and reason in ("uploaded", "expired"):
             estimates.record_release(box, held, release, time)
+        record_participation(held, -1)
         self._set_slice(held, 0.0, max(time, held.change_time))
         seconds, job = held.run_seconds * lease.slot_count, held.job
         was_suspended = lease.suspended or lease.suspended_seconds
@@ -189,7 +197,9 @@ class SchedulingObserver(StateObserver):
             if held := box and box.leases.get(lease_id):
                 parts = self.divide_among_tasks(held.lease.tasks)
                 fraction = sum(parts[name] for name in tasks)
+                record_participation(held, -1)
                 held.job, held.charges = job, [*held.charges, (job, fraction)]
+                record_participation(held, 1)
                 job.lease_count += 1
                 job.uplink_mbps += held.uplink_mbps * fraction
                 job.ledger.add_slots(fraction * held.lease.slot_count * (held.uplink_mbps > 0), now)

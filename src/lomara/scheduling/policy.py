@@ -29,10 +29,10 @@ CATCH_UP_FACTOR = 1.5
 PACED_SHARE = 0.98
 # A late round leases this many times the boxes that it lacks, since some will drop out.
 OVER_SELECTION = 1.1
-# The fraction of a job's grants that go to slow boxes, relative to their part of its boxes.
-SLOW_BOX_PARTICIPATION = 0.64
-# The logarithm of a job's preference for a box, per unit of its relative throughput there.
-THROUGHPUT_PREFERENCE = 1.0
+# The fraction of a job's updates that it wants from slow boxes, over their part of its boxes.
+SLOW_BOX_PARTICIPATION = 0.8
+# A job that has no lease on a slow box prefers one by this factor.
+MAX_SLOW_BOX_WEIGHT = 20.0
 
 # An upload ends this long before its round is sealed, or this fraction of round_seconds if less.
 COMMIT_SECONDS = 4.0

@@ -7,20 +7,33 @@ import numpy as np
 
 from lomara.scheduling import policy
 from lomara.scheduling.drf import FloatArray
-from lomara.scheduling.fleet import BoxState
+from lomara.scheduling.fleet import BoxState, HeldLease
 from lomara.scheduling.jobs import JobState
+from lomara.scheduling.ledger import WINDOW_SECONDS
 from lomara.scheduling.supply import UPLINK_CLASSES_PER_OCTAVE
 from lomara.scheduling.work import Work
 
 Row = tuple[FloatArray, float]
 
 
+def record_participation(held: HeldLease, sign: int) -> None:
+    """Count a lease that starts (`sign` 1) or stops (-1), and update its job's slow_box_weight.
+
+    A lease on a slow box is longer, so the weight follows rates of updates, not counts of leases.
+    """
+    job, rate = held.job, sign * held.lease.train * WINDOW_SECONDS / (held.planned_seconds + 1e-3)
+    job.update_rate += rate
+    job.slow_update_rate += rate * held.is_slow
+    target = policy.SLOW_BOX_PARTICIPATION * job.supply.slow_fraction * job.update_rate
+    deficit = (target - job.slow_update_rate) / (abs(target) + 1)
+    job.slow_box_weight = policy.MAX_SLOW_BOX_WEIGHT**deficit if deficit > 0 else 1.0
+
+
 class Preferences:
     """The geometric mean of throughput gains most where a lease is short for its job."""
 
-    def __init__(self, jobs: Sequence[JobState], slow_uplink_mbps: float) -> None:
-        self._slow_mbps = slow_uplink_mbps
-        self._results: dict[tuple[int, int | None, bool], Row] = {}
+    def __init__(self, jobs: Sequence[JobState]) -> None:
+        self._results: dict[tuple[int, int | None], Row] = {}
         rows = [
             (
                 job.download_megabits / job.supply.downlink_mbps + job.train_seconds + 1e-9,
@@ -29,8 +42,6 @@ class Preferences:
                 job.lease_seconds,
                 job.uplink_weight,
                 job.unit_slot_count,
-                # The grants that it owes to slow boxes, over a fifth of its leases on them.
-                job.slow_box_credit / (job.supply.slow_fraction * job.unit_slot_count / 5 + 1),
             )
             for job in jobs
         ]
@@ -43,18 +54,18 @@ class Preferences:
             part += work.part / len(others)
         octave = math.log2(uplink_mbps / box.group.lease_count)
         partner = round(math.log2(part) * UPLINK_CLASSES_PER_OCTAVE) if part else None
-        key = (round(octave * UPLINK_CLASSES_PER_OCTAVE), partner, uplink_mbps < self._slow_mbps)
+        key = (round(octave * UPLINK_CLASSES_PER_OCTAVE), partner)
         if (result := self._results.get(key)) is None:
             result = self._results[key] = self._compute_row(*key)
         return result
 
-    def _compute_row(self, uplink_class: int, partner: int | None, is_slow: bool) -> Row:
-        fixed_seconds, megabits, declared, mean_seconds, weights, slot_counts, debts = self._columns
+    def _compute_row(self, uplink_class: int, partner: int | None) -> Row:
+        fixed_seconds, megabits, declared, mean_seconds, weights, slot_counts = self._columns
         uplinks = even = 2 ** (uplink_class / UPLINK_CLASSES_PER_OCTAVE)
         parts = weights / (fixed_seconds + megabits / even)
         if partner is not None:
             uplinks = 2 * even * parts / (parts + 2 ** (partner / UPLINK_CLASSES_PER_OCTAVE))
         seconds = fixed_seconds + megabits / np.where(declared > 0, declared, uplinks)
-        gains = np.minimum(mean_seconds / seconds, 2) - 1 + debts.clip(0, 2) * is_slow
+        throughputs = np.minimum(mean_seconds / seconds, 2)
         mean_part = float(parts @ slot_counts / slot_counts.sum())
-        return np.exp(policy.THROUGHPUT_PREFERENCE * gains), mean_part
+        return np.exp(throughputs - 1), mean_part

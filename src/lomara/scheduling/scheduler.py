@@ -27,7 +27,7 @@ MAX_COMPOSITION_WAIT_SECONDS = 5.0
 class SavedJob(msgspec.Struct, array_like=True):
     ledger: SavedLedger
     train_seconds: float
-    slow_box_credit: float
+    slow_box_credit: float = 0.0  # Unused, but part of format 1.
 
 
 class SavedScheduler(msgspec.Struct):
@@ -63,7 +63,7 @@ class Scheduler(SchedulingObserver):
         saved = SavedScheduler(FORMAT_VERSION, {}, now := self.state.time)
         for name, job in self.jobs.items():
             ledger = job.ledger.save(now)
-            saved.jobs[name] = SavedJob(ledger, job.train_seconds, job.slow_box_credit)
+            saved.jobs[name] = SavedJob(ledger, job.train_seconds)
             saved.lags[name] = (job.lag_seconds, job.started_seconds)
         saved.slowdowns = [b.slowdown * b.is_speed_measured for b in self.fleet.boxes.values()]
         return msgspec.msgpack.encode(saved)
@@ -77,7 +77,7 @@ class Scheduler(SchedulingObserver):
             job = self.jobs[name]
             job.ledger.load(item.ledger)
             job.totals = job.ledger.get_totals(self.state.time)
-            job.train_seconds, job.slow_box_credit = item.train_seconds, item.slow_box_credit
+            job.train_seconds = item.train_seconds
             job.lag_seconds, job.started_seconds = saved.lags.get(name, (0.0, job.started_seconds))
 
     def plan(self) -> Iterator[Decision]:
@@ -160,7 +160,7 @@ class Scheduler(SchedulingObserver):
             lag.update_limits(job, now)
             self._dispatcher.update_job(job, now)
         if is_plan_due:
-            self._dispatcher.preferences = Preferences(jobs, planner.supply_table.slow_uplink_mbps)
+            self._dispatcher.preferences = Preferences(jobs)
         planner.has_news = False
 
     def _record_samples(self, now: float) -> None:

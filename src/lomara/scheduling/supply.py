@@ -26,6 +26,7 @@ class Supply:
 
     box_count: int = 0
     slow_fraction: float = 0.0  # Of those boxes.
+    slow_uplink_mbps: float = SLOW_UPLINK_MBPS  # A box below this is slow.
     slot_count: float = 0.0  # One lease per round on each box, within max_leases.
     slots_per_lease: float = 1.0
     lease_seconds: float = 0.0  # The mean, at median speed and the largest slice.
@@ -64,6 +65,7 @@ class SupplyTable:
         self.supplies[job] = Supply(
             box_count=count,
             slow_fraction=int((eligible & (fleet.uplinks < self.slow_uplink_mbps)).sum()) / count,
+            slow_uplink_mbps=self.slow_uplink_mbps,
             slot_count=min(usable_slot_count, limit),
             slots_per_lease=usable_slot_count / float(rates.sum()),
             lease_seconds=float(durations @ eligible) / count,

@@ -42,7 +42,8 @@ def compute_part(box: BoxState, job: JobState, fixed_seconds: float) -> float:
     if capacity.borrows_uplink:  # An upload takes what is idle anyway, so equal slices do as well.
         return 1.0
     seconds = fixed_seconds + job.upload_megabits * capacity.slot_count / capacity.uplink_mbps
-    return job.uplink_weight / (seconds + 1e-9)
+    weight = job.slow_box_weight if capacity.uplink_mbps < job.supply.slow_uplink_mbps else 1.0
+    return math.sqrt(weight) * job.uplink_weight / (seconds + 1e-9)
 
 
 def create_offer(box: BoxState, job: JobState, now: float) -> Work | None:
@@ -81,7 +82,8 @@ def create_remainder(box: BoxState, held: HeldLease, now: float) -> Work:
     run_seconds, megabits = held.get_run_seconds(now), job.upload_megabits * lease.train
     fixed_seconds = total_seconds - run_seconds
     if fixed_seconds < 0:  # A lease that is overdue is taken to need as long again.
-        sent = count_megabits(held, total_seconds, run_seconds, box.uplink_limit)
+        start = max(total_seconds, held.restart_seconds)
+        sent = count_megabits(held, start, run_seconds, box.uplink_limit)
         fixed_seconds, megabits = 0.0, max(abs(megabits - sent), policy.SLICE_TOLERANCE * megabits)
     least, part = lease.uplink_mbps, 0.0
     if capacity.max_suspended_leases and lease.train and not job.declared_uplink:
