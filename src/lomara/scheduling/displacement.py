@@ -31,7 +31,7 @@ class Displacement(Struct):
     def choose(self, challengers: list[Work], offers: list[Work]) -> tuple[Packing, list[Work]]:
         """Return the leases to run, and those that must be revoked first."""
         empty, default, now = self.empty, self.default, self.now
-        uplink_mbps, options = empty.uplink_mbps, []
+        uplink_mbps, options, previous = empty.uplink_mbps, [], list[Work]()
         by_slack = sorted(self.held, key=lambda w: w.deadline - w.estimate_seconds(uplink_mbps))
         orders = (sorted(self.held + offers, key=get_value, reverse=True), by_slack + offers)
         challengers.sort(key=get_value, reverse=True)
@@ -40,6 +40,9 @@ class Displacement(Struct):
             if lag <= 0 and not default.slot_count:
                 continue
             packing = empty.fill([challenger, *order])
+            if packing.works == previous:
+                continue
+            previous = packing.works
             losers = [work for work in default.works if work not in packing.works]
             if packing.value > default.value or (is_starving and all(map(is_above_floor, losers))):
                 is_urgent = challenger.held or lag > policy.FLOOR_LAG_SECONDS

@@ -3,6 +3,7 @@
 import math
 from collections import deque
 from collections.abc import Iterator, Sequence
+from operator import attrgetter
 
 import numpy as np
 
@@ -16,6 +17,8 @@ _STEP_BOX_COUNT = 200
 _MAX_SWEEP_RATE = 15_000
 # A decision costs far more than the sweep's test, so this many that change nothing delay it by 1 s.
 _MAX_FUTILE_RATE = 300
+# The sweep looks for further jobs that lag this often.
+_CONTENDER_SECONDS = 0.25
 
 
 class BoxQueue:
@@ -25,11 +28,14 @@ class BoxQueue:
         self._fleet = fleet
         self.changed: dict[BoxState, None] = {}
         self._is_futile = False  # The caller decided nothing for the last box.
+        self._batch_size = 1  # The most idle boxes that one step of a search makes ready.
         self._ready: list[BoxState] = []
         self._idle: deque[BoxState] = deque()
         self._sweep: list[BoxState] = []  # The rest of the present pass over all boxes.
         self._sweep_time = now  # Up to which it has advanced.
         self._sweep_seconds = policy.SWEEP_SECONDS
+        self._contenders: Sequence[JobState] = ()
+        self._contender_source, self._contender_time = fleet.jobs, now
         self._generator = np.random.default_rng(0)
 
     def record_visit(self, box: BoxState, is_futile: bool, now: float) -> None:
@@ -51,12 +57,12 @@ class BoxQueue:
                 yield ready[-1]
                 ready.pop()
                 self._sweep_time += (is_sweeping and self._is_futile) / _MAX_FUTILE_RATE
-            is_sweeping = not self.changed and self._advance_sweep(now)
+            is_sweeping = False
             if self.changed:
                 ready += self.changed
                 self.changed.clear()
                 self._generator.shuffle(ready)
-            elif not (is_sweeping or self._search_idle_boxes()):
+            elif not (self._search_idle_boxes() or (is_sweeping := self._advance_sweep(now))):
                 return
             elif not ready:
                 yield None
@@ -65,7 +71,10 @@ class BoxQueue:
         """A job examines each idle box once after it opens or publishes."""
         jobs = [job for job in self._fleet.jobs if job.search_count and job.is_open]
         idle, count, idle_count = self._idle, 0, len(self._idle)
-        while jobs and count < min(idle_count, _STEP_BOX_COUNT) and not self._ready:
+        # Batches grow while the jobs use the boxes, which spreads the cost of listing the jobs.
+        self._batch_size = 1 + (not self._is_futile) * min(self._batch_size, _STEP_BOX_COUNT)
+        limit = min(idle_count, _STEP_BOX_COUNT) if jobs else 0
+        while count < limit and len(self._ready) < self._batch_size:
             box, count = idle.popleft(), count + 1
             box.is_idle = box.is_online and box.box.free_slot_count > 0
             if box.is_idle:
@@ -94,8 +103,14 @@ class BoxQueue:
                 job.search_count = job.search_count or -1  # Estimates and delays expire.
                 seconds = min(seconds, job.job.spec.round_seconds / policy.SWEEP_SECONDS)
             self._sweep_seconds = max(seconds, len(boxes) / _MAX_SWEEP_RATE)
-        jobs = [job for job in self._fleet.jobs if _is_contending(job, now)]
-        jobs.sort(key=lambda job: -job.priority)
+        if now >= self._contender_time or self._contender_source is not self._fleet.jobs:
+            self._contender_time, self._contender_source = (
+                now + _CONTENDER_SECONDS,
+                self._fleet.jobs,
+            )
+            self._contenders = [job for job in self._fleet.jobs if _is_contending(job, now)]
+        jobs = [job for job in self._contenders if job.projected_lag > policy.LAG_SCALE_SECONDS]
+        jobs.sort(key=attrgetter("priority"), reverse=True)
         for box in sweep[-count:]:
             if box.wake_time <= now or (jobs and _may_displace(box, jobs, now)):
                 self._ready.append(box)

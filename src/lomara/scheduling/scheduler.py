@@ -87,8 +87,8 @@ class Scheduler(SchedulingObserver):
         self.has_pending_work = planner.has_pending_step
         # A new merged job must not find the fleet given away once its model is composed.
         start_time = now - self.state.clock.to_cluster_seconds(MAX_COMPOSITION_WAIT_SECONDS)
-        is_waiting = any(j.job.model_id is None and j.pending_since > start_time for j in jobs)
-        if not planner.has_entitlements or (is_waiting and not any(j.lease_count for j in jobs)):
+        waiting = (j.job.model_id is None and j.pending_since > start_time for j in jobs)
+        if not planner.has_entitlements or (not any(j.lease_count for j in jobs) and any(waiting)):
             return
         self.has_pending_work = True
         decide, idle_visit_count = self._dispatcher.decide, 0
