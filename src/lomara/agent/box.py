@@ -70,7 +70,7 @@ class Box:
         self._host = host
         self._connector = connector
         self._context = LeaseContext(
-            host, self.transfers, self.uplink, self.downlink, self._send_evaluation
+            host, self.transfers, self.uplink, self.downlink, self.connected, self._send_evaluation
         )
         self._connection: ControlConnection | None = None
         self._deferred_messages: list[BoxMessage] = []  # Produced between Hello and Welcome.

@@ -1,13 +1,14 @@
 """One lease on a box: download, local work and upload, within the lease's deadline."""
 
 import asyncio
-import contextlib
 import logging
 import time
 from collections.abc import Awaitable, Callable, Collection
 from dataclasses import dataclass
+from functools import partial
 
 from lomara.agent.pacing import DeadlineUnreachableError, Link, Pacer
+from lomara.agent.redelivery import Redelivery
 from lomara.agent.work import BoxHost, Outcome, ScalarsByTask, Update, Work, WorkError
 from lomara.protocol.box import Evaluation, Grant, Receipt, Rejection
 from lomara.protocol.clock import REAL_TIME_CLOCK, ClusterClock
@@ -21,9 +22,6 @@ from lomara.transport.messages import Upload
 
 logger = logging.getLogger(__name__)
 
-# An update is sent again at most this often, in case it is what makes the workers fail.
-MAX_RESEND_COUNT = 3
-
 
 @dataclass(slots=True)
 class LeaseContext:
@@ -33,6 +31,7 @@ class LeaseContext:
     transfers: BoxTransferClient
     uplink: Link
     downlink: Link
+    connected: asyncio.Event
     send_evaluation: Callable[[Evaluation], Awaitable[None]]
     clock: ClusterClock = REAL_TIME_CLOCK
     home_bulk_address: str = ""
@@ -70,6 +69,7 @@ class Lease:
         self.work: Work | None = None
         self._upload: tuple[Upload, Update, CompletedUpload] | None = None
         self._bulk_address = grant.bulk_address
+        self._resume_address = ""  # A worker that the lease has left, and its upload has not.
         self.phase_seconds: list[float] = []  # Download, training and upload, without suspensions.
         self._context = context
         self._on_end = on_end
@@ -108,45 +108,45 @@ class Lease:
             self.work.set_suspended(is_suspended)
 
     def move(self, bulk_address: str) -> None:
-        """Leave the lease's worker, which the leader has found to have failed."""
-        previous_address, self._bulk_address = self._bulk_address, bulk_address
-        if previous_address != bulk_address:
-            self._context.transfers.interrupt_transfers(previous_address)
+        """Leave the lease's worker, which the leader has found to have failed.
 
-    @property
-    def can_resend(self) -> bool:
-        """Whether the update may go to another worker, and could still count."""
-        return time.monotonic() < self._deadline and not self._context.has_min_sum_size
+        An upload that has no time to start again stays for as long as that worker takes its bytes:
+        a worker that is only cut off can still commit it when it returns.
+        """
+        previous_address, self._bulk_address = self._bulk_address, bulk_address
+        if previous_address == bulk_address:
+            return
+        if self._upload_pacer is None or self._upload_pacer.can_restart():
+            self._context.transfers.interrupt_transfers(previous_address)
+        else:
+            self._resume_address = previous_address
 
     async def wait_for_answer(self) -> Receipt | Rejection | None:
         """Return a worker's answer to the uploaded update, or None if none can give one."""
         if self._upload is None:
             return None
-        request, update, upload = self._upload
-        answer = await upload.wait_for_answer()
-        with contextlib.suppress(DeadlineUnreachableError, LomaraError, TimeoutError):
-            for _ in range(MAX_RESEND_COUNT):
-                if answer is not None or not self.can_resend:
-                    break
-                upload = await self._resend_update(request, update, upload.address)
-                answer = await upload.wait_for_answer()
-        return answer
+        context, (request, update, upload) = self._context, self._upload
+        resend_update = partial(self._resend_update, request, update)
+        return await Redelivery(context.connected, self._deadline, resend_update).wait_for_answer(
+            upload
+        )
 
     async def _resend_update(
         self, request: Upload, update: Update, failed_address: str
     ) -> CompletedUpload:
         """The lease's slice has been released, so this uses only the uplink that is idle."""
         context, link = self._context, self._context.uplink
+        if context.has_min_sum_size:
+            raise LomaraError("forbidden", "min_sum_size forbids sending an update again")
 
         def get_addresses() -> list[str]:
             return sorted(self._get_bulk_addresses(), key=lambda item: item == failed_address)
 
         with Pacer(link, 0.0, update.size, self._deadline, context.clock) as pacer:
             pacer.start_recovery()
-            async with asyncio.timeout(self._deadline - time.monotonic()):
-                return await context.transfers.upload(
-                    get_addresses, request, update.body, pacer.acquire
-                )
+            return await context.transfers.upload(
+                get_addresses, request, update.body, pacer.acquire, pacer.set_offset
+            )
 
     def _get_downlink_mbps(self) -> float:
         return self._context.downlink.mbps if self.uplink_mbps else 0.0
@@ -213,6 +213,8 @@ class Lease:
     def _get_bulk_addresses(self) -> list[str]:
         context = self._context
         addresses = [self._bulk_address, context.home_bulk_address]
+        if self._resume_address:
+            addresses.append(self._resume_address)
         if context.requires_gateway:
             addresses = [address for address in addresses if split_gateway_address(address)[0]]
             if not addresses:
@@ -267,8 +269,9 @@ class Lease:
             lease=grant.lease,
         )
 
-        def recover_upload() -> None:
-            if self.uplink_mbps and not grant.is_uplink_fixed:
+        def resume_upload(offset: int) -> None:
+            pacer.set_offset(offset)
+            if not offset and self.uplink_mbps and not grant.is_uplink_fixed:
                 pacer.start_recovery()
 
         try:
@@ -278,7 +281,7 @@ class Lease:
                     request,
                     update.body,
                     pacer.acquire,
-                    recover_upload,
+                    resume_upload,
                     grant.lease,
                 )
         finally:

@@ -114,6 +114,16 @@ class Pacer:
         self._max_rate = max(self._max_rate, self._link.mbps * self._bytes_per_megabit)
         self._link.update_rates()
 
+    def set_offset(self, offset: int) -> None:
+        """The transfer resumes at `offset`, so the bytes that were moved after it are lost."""
+        self._window_start_bytes += offset - self.moved_bytes
+        self.moved_bytes = offset
+
+    def can_restart(self) -> bool:
+        """Whether the whole transfer would still meet its deadline at its present slice."""
+        rate = self.slice_mbps * self._bytes_per_megabit
+        return not self.moved_bytes or self._size <= rate * (self._deadline - time.monotonic())
+
     def set_rate(self, limit_mbps: float, mbps: float) -> None:
         self._advance()
         rate = mbps * self._bytes_per_megabit

@@ -175,8 +175,6 @@ class IngestWorker(ABC, Generic[_Context, _Sums]):
         while True:
             await asyncio.sleep(_SWEEP_SECONDS)
             self._control.check_connections(_DRAIN_FRACTION_PER_SWEEP)
-            if not self._context.link.has_quorum:
-                self._uploads.interrupt_uploads()
 
     async def _run_certificate_checks(self) -> None:
         while True:

@@ -83,7 +83,9 @@ class TransferService:
                 await context.load.wait_for_admission(
                     "upload" if isinstance(request, Upload) else "download"
                 )
-        context.link.check_quorum()
+        # Only this worker can resume an upload, and it may have a leader again before the deadline.
+        if not (isinstance(request, Upload) and self._uploads.is_incomplete(ticket.lease)):
+            context.link.check_quorum()
         self._box_requests[connection] = (peer, ticket, request)
         try:
             if isinstance(request, Download):

@@ -75,8 +75,13 @@ class CompletedUpload:
         self._reply = reply
         self._control_answer = control_answer
 
+    async def query_worker(self) -> "CompletedUpload":
+        """Raise OSError or LomaraError, unless the worker has a leader and knows the update."""
+        connection, reply = await self._pool.send_request(self.address, Query(self._ticket))
+        return CompletedUpload(self._pool, self.address, self._ticket, connection, reply, None)
+
     async def wait_for_answer(self) -> Receipt | Rejection | None:
-        """Return the answer, or None if the worker cannot give one: the box then sends Resolve."""
+        """Return the answer, or None if the worker cannot give one now."""
         if self._control_answer and (answer := await asyncio.shield(self._control_answer)):
             return answer
         for query_count in range(self._control_answer is not None, _MAX_QUERY_COUNT + 1):
@@ -199,12 +204,12 @@ class BoxTransferClient:
         request: Upload,
         body: Sequence[bytes | memoryview],
         pace: Pacer | None = None,
-        on_restart: Callable[[], None] = lambda: None,
+        on_resume: Callable[[int], None] = lambda offset: None,
         lease_id: str | None = None,
     ) -> CompletedUpload:
         """Send the concatenation of `body`; return once a worker has it or has answered.
 
-        on_restart is called when the bytes of an earlier attempt are lost. With a lease_id, the
+        on_resume gets the offset at which each attempt after the first starts. With a lease_id, the
         answer may come through deliver_answer, which frees the connection for the next lease.
         """
         parts = [memoryview(part).cast("B") for part in body]
@@ -236,8 +241,8 @@ class BoxTransferClient:
             connection, reply = await self._pool.send_request(address, header, channel)
             with self._pool.abort_on_error(connection):
                 if isinstance(reply, Continue):
-                    if body_count and not reply.offset:
-                        on_restart()
+                    if body_count:
+                        on_resume(reply.offset)
                     body_count += 1
                     skipped = reply.offset
                     for part in parts:
@@ -256,11 +261,12 @@ async def _retry_transfer(
     get_progress: Callable[[], int],
 ) -> _Result:
     """Stay with an address while attempts make progress, because it holds the partial upload."""
-    address_index = 0
+    address, has_failed = "", False
     delay = Backoff(_MIN_RETRY_SECONDS, _MAX_RETRY_SECONDS)
     while True:
-        addresses = get_addresses()
-        address = addresses[address_index % len(addresses)]
+        addresses = list(dict.fromkeys(get_addresses()))
+        index = addresses.index(address) + has_failed if address in addresses else 0
+        address = addresses[index % len(addresses)]
         progress = get_progress()
         try:
             return await attempts.run(address, attempt(address))
@@ -270,6 +276,5 @@ async def _retry_transfer(
             if problem := describe_tls_error(error):
                 raise LomaraError("unauthenticated", f"{address}: {problem}") from error
             logger.debug("transfer with %s failed: %r", address, error)
-            if get_progress() == progress or isinstance(error, LomaraError):
-                address_index += 1
+            has_failed = get_progress() == progress or isinstance(error, LomaraError)
         await asyncio.sleep(random.uniform(0.5, 1.0) * delay.advance())

@@ -1,0 +1,93 @@
+"""Getting an answer for a complete upload whose worker has failed. See journal/faults.md."""
+
+import asyncio
+import contextlib
+import random
+import time
+from collections.abc import Awaitable, Callable
+
+from lomara.agent.pacing import DeadlineUnreachableError
+from lomara.protocol.box import Receipt, Rejection
+from lomara.protocol.errors import RETRYABLE_CODES, LomaraError
+from lomara.protocol.gateways import split_gateway_address
+from lomara.runtime.backoff import Backoff
+from lomara.transport.box_client import CompletedUpload
+
+# An update is sent again at most this often, in case it is what makes the workers fail.
+MAX_RESEND_COUNT = 3
+# Real seconds. After an outage of the leader, workers link to it within RESEND_DELAY_SECONDS of
+# each other, so no box repeats an update that its worker still has.
+RESEND_DELAY_SECONDS = 3.0
+_MIN_QUERY_DELAY_SECONDS = 0.5
+_MAX_QUERY_DELAY_SECONDS = 4.0
+
+
+class Redelivery:
+    """Sends the update again, and meanwhile asks the failed worker, which may return with it.
+
+    `connected` is set while the box has a control connection, which implies a leader. `deadline`
+    is the lease's, as a time.monotonic() value. resend_update takes the failed worker's address.
+    """
+
+    def __init__(
+        self,
+        connected: asyncio.Event,
+        deadline: float,
+        resend_update: Callable[[str], Awaitable[CompletedUpload]],
+    ) -> None:
+        self._connected = connected
+        self._deadline = deadline
+        self._resend_update = resend_update
+        self._resend_count = 0
+
+    async def wait_for_answer(self, upload: CompletedUpload) -> Receipt | Rejection | None:
+        """Return None once no worker has the update, or the deadline has passed."""
+        while (answer := await upload.wait_for_answer()) is None:
+            if (next_upload := await self._find_holder(upload)) is None:
+                return None
+            upload = next_upload
+        return answer
+
+    async def _find_holder(self, upload: CompletedUpload) -> CompletedUpload | None:
+        """Return the upload at the first worker that has both the update and a leader."""
+        tasks = [
+            asyncio.create_task(self._query_until_held(upload)),
+            asyncio.create_task(self._resend(upload.address)),
+        ]
+        try:
+            with contextlib.suppress(TimeoutError):
+                timeout_seconds = self._deadline - time.monotonic()
+                for result in asyncio.as_completed(tasks, timeout=timeout_seconds):
+                    if held_upload := await result:
+                        return held_upload
+            return None
+        finally:
+            for task in tasks:
+                task.cancel()
+
+    async def _query_until_held(self, upload: CompletedUpload) -> CompletedUpload | None:
+        delay = Backoff(_MIN_QUERY_DELAY_SECONDS, _MAX_QUERY_DELAY_SECONDS)
+        while True:
+            await self._connected.wait()
+            await asyncio.sleep(random.uniform(0.5, 1.0) * delay.advance())
+            try:
+                return await upload.query_worker()
+            except LomaraError as error:
+                if error.code not in RETRYABLE_CODES:
+                    return None
+            except ConnectionRefusedError:
+                # Only a gateway keeps its updates through a restart.
+                if not split_gateway_address(upload.address)[0]:
+                    return None
+            except OSError:
+                pass
+
+    async def _resend(self, failed_address: str) -> CompletedUpload | None:
+        if self._resend_count == MAX_RESEND_COUNT:
+            return None
+        await self._connected.wait()
+        await asyncio.sleep(RESEND_DELAY_SECONDS)
+        self._resend_count += 1
+        with contextlib.suppress(DeadlineUnreachableError, LomaraError):
+            return await self._resend_update(failed_address)
+        return None
