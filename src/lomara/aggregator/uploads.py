@@ -157,12 +157,6 @@ class UploadReceiver:
         if not await self._send_known_outcome(connection, ticket):
             raise LomaraError("not_found", f"this worker has no complete update of {ticket.lease}")
 
-    def interrupt_uploads(self) -> None:
-        """Make the boxes that are sending try another worker. They can still resume here."""
-        for upload in self._uploads.values():
-            if upload.connection is not None:
-                upload.connection.abort()
-
     def is_incomplete(self, lease_id: str) -> bool:
         """Whether the lease's upload has started here, and its last byte is not in."""
         return lease_id in self._uploads and self._uploads[lease_id].outcome is None
