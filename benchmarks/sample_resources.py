@@ -1,90 +1,121 @@
-"""Print a local cluster's memory, descriptors and disk use, one CSV line per interval.
+"""Sample the memory, descriptors and disk use of a local cluster, to see whether a long run leaks.
 
-Run it beside `lomara bench workload --directory DIRECTORY` to see whether a long run leaks:
-`python benchmarks/sample_resources.py DIRECTORY`. It ends when the cluster has been gone for a
-whole interval.
+Run `python benchmarks/sample_resources.py DIRECTORY` beside `lomara bench workload --directory
+DIRECTORY`. It writes every sample to DIRECTORY/resources.csv, and when the cluster has stopped it
+prints each series' median in the last third of every period.
 """
 
 import argparse
-import asyncio
 import contextlib
+import csv
+import itertools
+import statistics
 import time
+from collections import defaultdict
+from collections.abc import Iterator
 from pathlib import Path
+from typing import NamedTuple
 
 import psutil
 
-from lomara.config import load_node_config
-from lomara.consensus.client import EtcdError
-from lomara.consensus.endpoints import create_etcd_client, get_client_url
-from lomara.consensus.messages import MemberStatus
+PROGRAM_NAMES = {
+    "lomara.deployment.node": "parent",
+    "lomara.consensus.supervisor": "supervisor",
+    "lomara.coordinator.server": "coordinator",
+    "lomara.aggregator.worker": "worker",
+    "lomara.gateway.worker": "worker",
+    "lomara": "parent",
+}
+QUANTITIES = ("resident_mb", "descriptors", "disk_mb")
 
 
-def measure_processes(nodes_directory: Path) -> tuple[int, int, int]:
-    """Return the count, resident bytes and descriptors of the processes of the nodes."""
-    process_count = resident_bytes = descriptor_count = 0
+class Sample(NamedTuple):
+    seconds: int
+    name: str
+    pid: int  # 0 for a directory.
+    quantity: str
+    value: float
+
+
+def get_program_name(arguments: list[str]) -> str | None:
+    if Path(arguments[0]).name == "etcd":
+        return "etcd"
+    if arguments[1:2] != ["-m"] or (name := PROGRAM_NAMES.get(arguments[2])) is None:
+        return None
+    return f"{name} {arguments[-1]}" if name == "worker" else name
+
+
+def sample_processes(directories: list[Path], seconds: int) -> Iterator[Sample]:
+    """A process belongs to the node or gateway whose directory is in its command line."""
     for process in psutil.process_iter(["cmdline"]):
-        if any(str(nodes_directory) in argument for argument in process.info["cmdline"] or ()):
-            with contextlib.suppress(psutil.Error):
-                resident_bytes += process.memory_info().rss
-                descriptor_count += process.num_fds()
-                process_count += 1
-    return process_count, resident_bytes, descriptor_count
+        arguments = process.info["cmdline"] or []
+        for directory in directories:
+            is_member = any(f"{directory}/" in f"{argument}/" for argument in arguments)
+            if is_member and (program := get_program_name(arguments)):
+                name, pid = f"{directory.name} {program}", process.pid
+                with contextlib.suppress(psutil.Error):
+                    yield Sample(seconds, name, pid, "resident_mb", process.memory_info().rss / 1e6)
+                    yield Sample(seconds, name, pid, "descriptors", process.num_fds())
 
 
-def measure_files(directory: Path, pattern: str) -> int:
+def sample_disk(directory: Path, seconds: int) -> Sample:
     total_bytes = 0
-    with contextlib.suppress(FileNotFoundError):
-        for path in directory.glob(pattern):
-            with contextlib.suppress(FileNotFoundError):
-                total_bytes += path.stat().st_size
-    return total_bytes
+    for path in directory.rglob("*"):
+        with contextlib.suppress(FileNotFoundError):
+            total_bytes += path.stat().st_size
+    return Sample(seconds, directory.name, 0, "disk_mb", total_bytes / 1e6)
 
 
-async def measure_etcd_usage(nodes_directory: Path) -> int:
-    """Return the most bytes that a member which answers has in use. Its file never shrinks."""
-    config = load_node_config(min(nodes_directory.iterdir()))
-    sizes = [0]
-    async with create_etcd_client(config) as client:
-        for node in config.cluster.coordinators:
-            with contextlib.suppress(EtcdError):
-                url = get_client_url(config, node)
-                status = await client.call(url, "maintenance/status", {}, MemberStatus, 0.5)
-                sizes.append(status.db_size_in_use)
-    return max(sizes)
+def collect_samples(cluster_directory: Path, interval_seconds: float) -> Iterator[Sample]:
+    """Count time from the cluster's first process, and end when none is left."""
+    start_time: float | None = None
+    while True:
+        directories = [*cluster_directory.glob("nodes/*"), *cluster_directory.glob("gateways/*")]
+        seconds = 0 if start_time is None else round(time.monotonic() - start_time)
+        if samples := list(sample_processes(directories, seconds)):
+            start_time = start_time or time.monotonic()
+            yield from samples
+            with contextlib.suppress(FileNotFoundError):  # A subdirectory was deleted meanwhile.
+                yield from (sample_disk(directory, seconds) for directory in directories)
+        elif start_time is not None:
+            return
+        time.sleep(interval_seconds)
+
+
+def print_summary(samples: list[Sample], period_seconds: int) -> None:
+    series: defaultdict[tuple[str, str], list[Sample]] = defaultdict(list)
+    for sample in samples:
+        series[sample.quantity, sample.name].append(sample)
+    end_times = range(period_seconds, samples[-1].seconds + 1, period_seconds)
+    for quantity in QUANTITIES:
+        print(f"\n| {quantity} | restarts |", *(f"{time / 60:g} min |" for time in end_times))
+        print("|", *itertools.repeat("--- |", 2 + len(end_times)))
+        for name in sorted(name for kind, name in series if kind == quantity):
+            own = series[quantity, name]
+            windows = (
+                [x.value for x in own if end_time - period_seconds / 3 < x.seconds <= end_time]
+                for end_time in end_times
+            )
+            medians = (f"{statistics.median(x):.1f} |" if x else "|" for x in windows)
+            print(f"| {name} | {len({x.pid for x in own}) - 1} |", *medians)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=Path)
-    parser.add_argument("--interval-seconds", type=float, default=20.0)
+    parser.add_argument("--interval-seconds", type=float, default=10.0)
+    parser.add_argument("--period-seconds", type=int, default=900)
     arguments = parser.parse_args()
-    nodes_directory = arguments.directory.resolve() / "cluster" / "nodes"
-    gateway_directory = nodes_directory.with_name("gateways")
-    print(
-        "seconds,processes,resident_mb,descriptors,data_mb,etcd_database_mb,member_in_use_mb,"
-        "gateway_resident_mb,gateway_descriptors,gateway_disk_mb"
-    )
-    start_time, previous_count = time.monotonic(), 1
-    while True:
-        time.sleep(arguments.interval_seconds)
-        process_count, resident_bytes, descriptor_count = measure_processes(nodes_directory)
-        if process_count == previous_count == 0:
-            return
-        previous_count = process_count
-        _, gateway_bytes, gateway_descriptor_count = measure_processes(gateway_directory)
-        row = (
-            round(time.monotonic() - start_time),
-            process_count,
-            resident_bytes // 10**6,
-            descriptor_count,
-            measure_files(nodes_directory, "*/data/**/*") // 10**6,
-            measure_files(nodes_directory, "*/data/**/member/snap/db") // 10**6,
-            round(asyncio.run(measure_etcd_usage(nodes_directory)) / 1e6, 1),
-            gateway_bytes // 10**6,
-            gateway_descriptor_count,
-            measure_files(gateway_directory, "**/*") // 10**6,
-        )
-        print(*row, sep=",", flush=True)
+    directory = arguments.directory.resolve()
+    directory.mkdir(parents=True, exist_ok=True)
+    samples = []
+    with (directory / "resources.csv").open("w", buffering=1, newline="") as file:
+        writer = csv.writer(file)
+        writer.writerow(Sample._fields)
+        for sample in collect_samples(directory / "cluster", arguments.interval_seconds):
+            writer.writerow(sample)
+            samples.append(sample)
+    print_summary(samples, arguments.period_seconds)
 
 
 if __name__ == "__main__":
