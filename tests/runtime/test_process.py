@@ -20,6 +20,25 @@ async def main():
 
 run_process("node0/1", main)
 """
+CYCLE_SERVER = """
+import asyncio, sys, weakref
+from lomara.runtime import memory
+from lomara.runtime.process import run_process
+
+class Node: ...
+
+async def main():
+    await asyncio.sleep(0)
+    live_objects = [object() for _ in range(int(sys.argv[1]))]
+    node = Node()
+    node.cycle, reference = node, weakref.ref(node)
+    del node
+    await asyncio.sleep(0.2)
+    print("kept" if reference() else "freed")
+
+memory.RECLAIM_INTERVAL_SECONDS = 0.01
+run_process("node0", main)
+"""
 FAILING_SERVER = """
 from lomara.runtime.process import run_process
 
@@ -50,3 +69,12 @@ def test_failure_is_one_log_line_and_a_nonzero_status() -> None:
 
     assert result.returncode == 1
     assert "KeyError: 'missing'" in json.loads(result.stderr)["exception"]
+
+
+@pytest.mark.parametrize(("live_object_count", "expected"), [(0, "freed"), (600_000, "kept")])
+def test_reference_cycle_is_freed_unless_the_pause_would_be_long(
+    live_object_count: int, expected: str
+) -> None:
+    command = [sys.executable, "-c", CYCLE_SERVER, str(live_object_count)]
+
+    assert subprocess.check_output(command, text=True) == f"{expected}\n"

@@ -35,6 +35,10 @@ _GENERATION_FILE_NAME = "generation"
 # quarter of a member's CPU time. The slack stretches those sleeps. It is 5% of a Raft heartbeat.
 TIMER_SLACK_SECONDS = 0.002
 
+_GO_ENVIRONMENT = {
+    "GOMAXPROCS": "2",  # More threads only spin between its few requests.
+    "GODEBUG": "madvdontneed=1",  # Before Go 1.16, freed pages otherwise stay resident.
+}
 _TUNING = {
     "heartbeat-interval": "40",
     "election-timeout": "400",
@@ -206,7 +210,7 @@ class LocalMember:
         self._process = start_child(
             [str(self.binary.path), *(f"--{name}={value}" for name, value in options.items())],
             # Nothing is inherited: an ETCD_* or proxy variable would change etcd's behavior.
-            env={"GOMAXPROCS": "2"},  # More threads only spin between its few requests.
+            env=_GO_ENVIRONMENT,
             timer_slack_seconds=TIMER_SLACK_SECONDS,
             pass_fds=[self._lock_descriptor],
             stderr=subprocess.PIPE,

@@ -39,7 +39,14 @@ logger = logging.getLogger(__name__)
 
 
 class Driver:
-    def __init__(self, config: NodeConfig, log: ReplicatedLog) -> None:
+    def __init__(
+        self,
+        config: NodeConfig,
+        log: ReplicatedLog,
+        on_state_discarded: Callable[[], None] = lambda: None,
+    ) -> None:
+        """on_state_discarded is called before each load. Only a collection frees the old state."""
+        self._on_state_discarded = on_state_discarded
         self._config = config
         self._log = log
         self._snapshots = SnapshotWriter(config, log)
@@ -117,9 +124,10 @@ class Driver:
                 self.leader = None
                 await asyncio.sleep(POLL_INTERVAL_SECONDS)
             else:
-                self.controller = (
-                    Controller.load(snapshot) if snapshot else self._create_controller()
-                )
+                self.controller = self._create_controller()
+                self._on_state_discarded()
+                if snapshot:
+                    self.controller = Controller.load(snapshot)
                 return
 
     async def _follow(self) -> tuple[int, float]:

@@ -38,7 +38,8 @@ async def handle_link(
         raise web.HTTPUnauthorized(text=error.message) from error
     if not driver.is_leader:
         headers = {FAILOVER_HEADER: "1"} if driver.is_failover_in_progress else None
-        raise web.HTTPServiceUnavailable(text="this coordinator does not lead", headers=headers)
+        # Workers probe many times a second, and a raised response would be a reference cycle.
+        return web.Response(status=503, text="this coordinator does not lead", headers=headers)
     term = driver.get_term()
     rights = None
     if identity.role == "gateway":

@@ -15,6 +15,7 @@ from lomara.coordinator.link_handler import handle_link
 from lomara.protocol.link import LINK_PATH
 from lomara.runtime.http import serve_application
 from lomara.runtime.huge_pages import use_huge_pages
+from lomara.runtime.memory import reclaim_memory
 from lomara.runtime.process import run_process
 
 LISTEN_BACKLOG = 4096
@@ -23,7 +24,7 @@ LISTEN_BACKLOG = 4096
 async def serve_coordinator(node_directory: Path) -> None:
     config = load_node_config(node_directory)
     log = ReplicatedLog(config)
-    driver = Driver(config, log)
+    driver = Driver(config, log, on_state_discarded=reclaim_memory)
     app = web.Application()
     app.router.add_get(LINK_PATH, partial(handle_link, driver, config))
     add_routes(app, driver, config)

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import gc
 import logging
 import os
 import resource
@@ -14,13 +13,11 @@ import uvloop
 
 from lomara.protocol.errors import LomaraError
 from lomara.runtime.logs import configure_logging
+from lomara.runtime.memory import reclaim_memory_periodically, tune_collector
 
 logger = logging.getLogger(__name__)
 
 _MAX_DESCRIPTOR_LIMIT = 1_048_576
-# A full collection pauses in proportion to the number of live objects, and a process holds many
-# thousands of connections, so collections are made rare.
-_GC_THRESHOLDS = (50_000, 20, 100)
 
 
 def count_usable_cores() -> int:
@@ -32,8 +29,7 @@ def tune_process() -> None:
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     soft_limit = _MAX_DESCRIPTOR_LIMIT if hard_limit == resource.RLIM_INFINITY else hard_limit
     resource.setrlimit(resource.RLIMIT_NOFILE, (soft_limit, hard_limit))
-    gc.set_threshold(*_GC_THRESHOLDS)
-    gc.freeze()
+    tune_collector()
 
 
 def run_process(name: str, main: Callable[[], Coroutine[Any, Any, object]]) -> None:
@@ -66,5 +62,9 @@ async def _run_until_signal(main: Callable[[], Coroutine[Any, Any, object]]) -> 
 
     for signal_number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(signal_number, request_stop)
-    with contextlib.suppress(asyncio.CancelledError):
-        await task
+    reclaiming = asyncio.create_task(reclaim_memory_periodically())
+    try:
+        with contextlib.suppress(asyncio.CancelledError):
+            await task
+    finally:
+        reclaiming.cancel()

@@ -1,0 +1,39 @@
+"""Returns the memory that a long-running process no longer uses. See journal/soak.md."""
+
+import asyncio
+import ctypes
+import gc
+import sys
+
+RECLAIM_INTERVAL_SECONDS = 60.0  # Real seconds.
+# A full collection pauses the process for about 0.1 s with this many blocks more than at its start.
+MAX_COLLECTED_BLOCK_COUNT = 500_000
+# A collection pauses in proportion to the number of live objects, and a process holds many
+# thousands of connections, so those that allocations trigger are made rare.
+_GC_THRESHOLDS = (50_000, 20, 100)
+# Only glibc has it, and needs it: free() returns only the end of a heap to the kernel.
+_malloc_trim = getattr(ctypes.CDLL(None), "malloc_trim", None)
+
+
+def tune_collector() -> None:
+    gc.set_threshold(*_GC_THRESHOLDS)
+    gc.freeze()
+
+
+def reclaim_memory() -> None:
+    """Free every reference cycle, and then the heap's unused pages. This pauses the process."""
+    gc.collect()
+    if _malloc_trim is not None:
+        _malloc_trim(ctypes.c_size_t(0))
+
+
+async def reclaim_memory_periodically() -> None:
+    """A small process takes hours to reach _GC_THRESHOLDS, while its cycles hold large buffers.
+
+    A large one reaches them by itself, and a full collection would pause it for too long.
+    """
+    max_block_count = sys.getallocatedblocks() + MAX_COLLECTED_BLOCK_COUNT
+    while True:
+        await asyncio.sleep(RECLAIM_INTERVAL_SECONDS)
+        if sys.getallocatedblocks() <= max_block_count:
+            reclaim_memory()
