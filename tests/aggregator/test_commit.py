@@ -89,3 +89,18 @@ def test_batch_is_due_at_the_earliest_flush_time_of_its_updates() -> None:
     assert committer.get_flush_time("first") == 3.0
     assert take_batches(committer, 2.9, is_expected=True) == []
     assert list_leases(take_batches(committer, 3.0, is_expected=True)) == ["ab"]
+
+
+def test_batch_that_waits_for_memory_takes_the_later_updates_that_may_share_its_sum():
+    committer = SumCommitter(max_batch_size=4)
+    updates = [Update(name, 1, 1.0, 1.0, {}) for name in "ab"]
+    updates += [Update("outlier", 1, 1.0, 1e6, {}), *(Update(x, 1, 1.0, 1.0, {}) for x in "cd")]
+    committer.add_update("key", updates[0], 0.0)
+    (batch,) = committer.take_batches("key", 0.0)
+    for update in updates[1:]:
+        committer.add_update("key", update, 100.0)
+
+    committer.extend_batch(batch)
+
+    assert [update.lease for update in batch.updates] == ["a", "b", "c"]
+    assert committer.count_waiting_updates("key") == 2

@@ -1,10 +1,14 @@
 """What keeps the gateways from flooding the centre."""
 
 import asyncio
+import random
+from collections import Counter
 
+import pytest
 from core.test_state_machine import Scenario
 
 from lomara.aggregator.gateway_sums import SumAdmission
+from lomara.gateway.central import choose_workers
 from lomara.leadership.gateways import create_round_deadlines
 from lomara.protocol import link
 from lomara.protocol.box import Release
@@ -50,3 +54,19 @@ def test_overdue_round_asks_for_sums_only_once_they_can_reach_its_minimum():
         due_times.append(deadline.due_time)
 
     assert due_times == [120, 0]
+
+
+@pytest.mark.parametrize(("size", "expected_count"), [(10**5, 1), (10**7, 4), (10**8, 15)])
+def test_transfers_of_a_job_spread_evenly_over_as_many_workers_as_their_size_pays_for(
+    size, expected_count
+):
+    workers = [link.WorkerInfo(f"node{i}/0", f"node{i}", "", "", "", 0) for i in range(16)]
+    directory, generator = link.Directory(workers, [], 2, [], [], []), random.Random(0)
+    directory.draining_nodes = ["node0"] if expected_count > 4 else []
+
+    orders = [choose_workers(directory, "job", size, generator) for _ in range(3000)]
+
+    counts = Counter(order[0].name for order in orders)
+    assert len(counts) == expected_count
+    assert max(counts.values()) < 1.3 * len(orders) / expected_count
+    assert all(len(order) == len(workers) for order in orders)

@@ -14,12 +14,12 @@ from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import RoundDeadline, Update
 
 DEADLINE = RoundDeadline(due_time=300.0, round_seconds=300.0, min_base_version=3, is_final=False)
+LEASE_TERMS = {"train": True, "due_time": 100.0, "deadline": 200.0}
 
 
-def get_send_time(now, base_version=5, phase=0.5, deadline=DEADLINE):
-    return compute_send_time(
-        now, deadline, base_version, 150.0, delivery_seconds=10.0, spread_seconds=40.0, phase=phase
-    )
+def get_send_time(now, base_version=5, phase=0.5, deadline=DEADLINE, **options):
+    options |= {"delivery_seconds": 10.0, "spread_seconds": 40.0, "phase": phase}
+    return compute_send_time(now, deadline, base_version, 150.0, **options)
 
 
 def create_update(lease, norm=1.0, weight=10, loss=1.0):
@@ -35,6 +35,11 @@ def test_round_has_the_fewest_send_times_and_sites_differ():
     assert [get_send_time(200, phase=phase) for phase in (0.0, 0.99)] == [290.0, 250.4]
 
 
+def test_send_time_that_moved_later_is_not_used_twice():
+    assert get_send_time(112, previous_time=110.0) == 270.0
+    assert get_send_time(262, previous_time=260.0, base_version=3) == 290.0
+
+
 def test_late_update_waits_for_the_next_round_only_if_that_accepts_it():
     assert get_send_time(280) == 420.0
     assert get_send_time(280, base_version=3) == 290.0
@@ -44,7 +49,7 @@ def test_late_update_waits_for_the_next_round_only_if_that_accepts_it():
 
 @pytest.mark.parametrize(
     ("min_base_version", "base_version", "expected_seconds"),
-    [(3, 5, 99.0), (3, 4, 16.0), (5, 5, 89.0)],
+    [(3, 5, 85.0), (3, 4, 16.0), (5, 5, 75.0)],
 )
 def test_update_waits_less_if_it_is_superseded_or_its_last_round_needs_a_large_sum(
     min_base_version, base_version, expected_seconds
@@ -60,6 +65,9 @@ def test_update_waits_less_if_it_is_superseded_or_its_last_round_needs_a_large_s
         model=SimpleNamespace(size=10**6),
         uplink_mbps=1.0,
     )
+
+    for index in range(10_000):
+        rule.expect_update(SimpleNamespace(**vars(ticket), lease=index, **LEASE_TERMS))
 
     assert rule.get_hold_seconds(ticket, 0.0, 10_000) == pytest.approx(expected_seconds, abs=0.4)
     assert rule.is_closed(ticket) == (base_version < 5)

@@ -1,4 +1,4 @@
-"""When a lease of a site with a gateway goes to the cluster's own nodes."""
+"""Which of its site's gateways a lease goes to, and when to the cluster's own nodes."""
 
 from types import SimpleNamespace
 
@@ -28,3 +28,56 @@ def test_only_a_full_spool_sends_a_lease_to_the_centre(spool_bytes, expected_wor
     box = SimpleNamespace(site="site", worker=GATEWAY)
 
     assert pools.choose_worker(state.jobs["job"], box, 10.0) == expected_worker
+
+
+def create_site(upload_bytes, gateway_count=3):
+    fleet = Fleet(worker_count=1)
+    fleet.add_job("job", upload_bytes)
+    names = [f"site/gateway{index}/0" for index in range(gateway_count)]
+    for name in names:
+        info = WorkerInfo(name, name[:-2], "", "", "", 10**10, site="site")
+        fleet.state.workers[name] = Worker(info, "session")
+    return fleet.state, CreditLedger(fleet.state), names
+
+
+def route_leases(state, ledger, pools, homes):
+    chosen = []
+    for home in homes:
+        pools.plan(state.workers)
+        job = state.jobs["job"]
+        chosen.append(
+            name := pools.choose_worker(job, SimpleNamespace(site="site", worker=home), 5)
+        )
+        state.workers[name].reserved_bytes += job.upload_bytes
+        ledger.accounts[name].job_counts["job"] += 1
+    return chosen
+
+
+def test_small_update_stays_on_its_home_gateway():
+    state, ledger, names = create_site(10**4)
+
+    assert route_leases(state, ledger, WorkerPools(state, ledger), names * 5) == names * 5
+
+
+def test_backlog_of_downloads_does_not_spread_a_job():
+    state, ledger, names = create_site(10**8)
+    for name in names:
+        account = ledger.accounts[name]
+        account.credits, account.lease_rate = Credits(10.0, 1e9, 0), 5.0
+        account.leases, account.backlog_count = dict.fromkeys(range(100)), 100
+        assert not ledger.has_credit(name, 10**8)
+
+    assert len(set(route_leases(state, ledger, WorkerPools(state, ledger), names * 5))) == 1
+
+
+def test_job_leaves_spare_spool_and_returns_to_the_gateway_with_most_of_its_leases():
+    state, ledger, names = create_site(10**8)
+    pools = WorkerPools(state, ledger)
+    chosen = route_leases(state, ledger, pools, names[:1] * 100)
+    first, second = dict.fromkeys(chosen)
+    assert chosen.count(first) == 71
+
+    state.workers[first].reserved_bytes = 0
+    ledger.accounts[first].job_counts["job"] = 1
+
+    assert route_leases(state, ledger, pools, names) == [second] * 3

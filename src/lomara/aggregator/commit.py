@@ -113,6 +113,18 @@ class SumCommitter(Generic[Key]):
             del self._queues[key]
         return batches
 
+    def extend_batch(self, batch: Batch[Key]) -> None:
+        """Add the updates that have arrived since, and may share its sum. Nothing is stored yet."""
+        if (queue := self._queues.get(batch.key)) is None:
+            return
+        waiting = islice(queue.updates.values(), self._max_batch_size - len(batch.updates))
+        lease_ids = {update.lease for update in batch.updates}
+        for group in self._partition([*batch.updates, *waiting]):
+            if lease_ids <= {update.lease for update in group}:
+                batch.updates = group
+                for update in group:
+                    self.withdraw_update(batch.key, update.lease)
+
     def record_stored(self, batch: Batch[Key], report: SumStored) -> None:
         """The batch's sum is fsynced on report.blob.nodes, and the caller sends the report."""
         self._finish_storing(batch)

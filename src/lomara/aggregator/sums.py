@@ -4,6 +4,7 @@ import asyncio
 import logging
 import time
 from collections.abc import Sequence
+from contextlib import AbstractAsyncContextManager
 from typing import NamedTuple, Protocol
 
 from lomara.aggregation import (
@@ -12,7 +13,7 @@ from lomara.aggregation import (
     accumulate_terms_in_steps,
     get_sum_layout,
 )
-from lomara.aggregator.commit import Batch, SumCommitter
+from lomara.aggregator.commit import RETRY_SECONDS, Batch, SumCommitter
 from lomara.aggregator.context import IngestContext, WorkerContext
 from lomara.aggregator.flush import FlushRule
 from lomara.aggregator.tickets import SumKey, Ticket
@@ -160,9 +161,13 @@ class SumWriter:
         self._start_batches(key)
 
     async def _commit_batch(self, batch: Batch[SumKey]) -> None:
-        context = self._context
+        context, first = self._context, self._members[batch.updates[0].lease]
+        while not context.link.has_quorum:
+            await asyncio.sleep(RETRY_SECONDS)
         try:
-            report = await self._store_sum(batch)
+            async with self._reserve_memory(get_sum_layout(first.layout).size, first.ticket):
+                self._committer.extend_batch(batch)
+                report = await self._store_sum(batch)
         except Exception as error:  # Whatever the cause, the updates must return to the queue.
             is_expected = isinstance(error, LomaraError)
             logger.warning("cannot store a sum: %s", error, exc_info=not is_expected)
@@ -180,20 +185,20 @@ class SumWriter:
             context.link.send_report(report)
         self._start_batches(batch.key)
 
-    async def _store_sum(self, batch: Batch[SumKey]) -> SumStored:
-        context = self._context
-        context.link.check_quorum()
-        members = [(self._members[update.lease], update.weight) for update in batch.updates]
-        first = members[0][0]
-        size = get_sum_layout(first.layout).size
-        async with self._limiter.reserve(size, context.load.measure_commit_wait):
-            total = context.buffers.allocate(size)
-            await self._compute_sum(total, members)
-            tickets = [member.ticket for member, _ in members]
-            return await self._store.store_sum(total, tickets, batch.updates)
+    def _reserve_memory(self, size: int, ticket: Ticket) -> AbstractAsyncContextManager[None]:
+        return self._limiter.reserve(size, self._context.load.measure_commit_wait)
 
-    async def _compute_sum(self, total: memoryview, members: list[tuple[_Member, float]]) -> None:
+    async def _store_sum(self, batch: Batch[SumKey]) -> SumStored:
+        return await self._store_total(batch, await self._compute_sum(batch))
+
+    async def _store_total(self, batch: Batch[SumKey], total: memoryview) -> SumStored:
+        tickets = [self._members[update.lease].ticket for update in batch.updates]
+        return await self._store.store_sum(total, tickets, batch.updates)
+
+    async def _compute_sum(self, batch: Batch[SumKey]) -> memoryview:
         """Add the updates in memory in one pass, and files one at a time to bound the memory."""
+        members = [(self._members[update.lease], update.weight) for update in batch.updates]
+        total = self._context.buffers.allocate(get_sum_layout(members[0][0].layout).size)
         terms = [
             Term(item.slot.map_data(), weight) for item, weight in members if not item.slot.is_file
         ]
@@ -203,6 +208,7 @@ class SumWriter:
             if member.slot.is_file:
                 await self._add_file(total, member, weight, add)
                 add = True
+        return total
 
     async def _add_file(self, total: memoryview, member: _Member, weight: float, add: bool) -> None:
         """A disk can change a file after its validation, so the digest is checked again."""

@@ -1,6 +1,7 @@
 """A gateway's transfers with the cluster's own workers: models in, and sums out."""
 
 import math
+import random
 import ssl
 from collections.abc import Awaitable, Callable, Sequence
 from typing import TypeVar
@@ -9,7 +10,7 @@ from lomara.aggregator.tickets import Ticket
 from lomara.protocol.errors import RETRYABLE_CODES, LomaraError
 from lomara.protocol.gateways import get_worker_protocol_name
 from lomara.protocol.link import Directory, SumStored, WorkerInfo
-from lomara.protocol.placement import rank_workers
+from lomara.protocol.placement import HANDSHAKE_BYTES, rank_workers
 from lomara.protocol.tensors import create_hasher
 from lomara.transport.connection import Connection
 from lomara.transport.messages import (
@@ -27,23 +28,34 @@ _Result = TypeVar("_Result")
 
 TIMEOUT_SECONDS = 5.0  # Real seconds without progress.
 MAX_IDLE_COUNT = 8
-# A job's sums from all sites go to one worker for each part of this size in its model. Each of
-# those workers then keeps a subtotal in memory.
-MODEL_BYTES_PER_WORKER = 25e6
+
+
+def choose_workers(
+    directory: Directory, job: str, size: int, generator: random.Random
+) -> list[WorkerInfo]:
+    """Return the order in which to try the workers. See journal/gateway-delivery.md.
+
+    All gateways transfer a job's model, and its sums, at about the same time. So each draws one
+    of as many of the job's top-ranked workers as `size` pays handshakes for.
+    """
+    workers = {worker.name: worker for worker in directory.workers}
+    ranked = [workers[name] for name in rank_workers(job, workers)]
+    width = min(len(ranked), math.ceil(size / HANDSHAKE_BYTES))
+    ranked[:width] = generator.sample(ranked[:width], width)
+    return sorted(ranked, key=lambda worker: worker.node in directory.draining_nodes)
 
 
 class CentralClient:
     def __init__(
         self,
-        name: str,
         create_ssl_context: Callable[[], ssl.SSLContext],
         proxy: str | None,
         get_directory: Callable[[], Directory],
     ) -> None:
-        self._name = name
         self._create_ssl_context = create_ssl_context
         self._proxy = proxy
         self._get_directory = get_directory
+        self._random = random.Random()
         self._pools: dict[int, ConnectionPool] = {}  # By worker index, which ALPN carries.
 
     def close(self) -> None:
@@ -64,8 +76,7 @@ class CentralClient:
                 raise ConnectionError("the model's size differs from the ticket's")
             await connection.receive_into(destination[offset:], consume_part)
 
-        workers = self._rank_workers(f"{self._name} {ticket.model.id}")
-        workers.sort(key=lambda worker: worker.node not in ticket.model.nodes)
+        workers = choose_workers(self._get_directory(), ticket.job, ticket.model.size, self._random)
         try:
             await self._send_request(workers, lambda: Download(ticket.text, offset), receive_model)
         except LomaraError as error:
@@ -82,17 +93,8 @@ class CentralClient:
             await connection.send_body(total)
             return expect_reply(await receive_reply(connection), SumAccepted).report
 
-        workers = self._rank_workers(job)
-        width = math.ceil(request.size / MODEL_BYTES_PER_WORKER)
-        preferred = {worker.name: worker for worker in workers[:width]}
-        workers[:width] = [preferred[name] for name in rank_workers(self._name, preferred)]
+        workers = choose_workers(self._get_directory(), job, request.size, self._random)
         return await self._send_request(workers, lambda: request, send_sum)
-
-    def _rank_workers(self, key: str) -> list[WorkerInfo]:
-        directory = self._get_directory()
-        workers = {worker.name: worker for worker in directory.workers}
-        ranked = (workers[name] for name in rank_workers(key, workers))
-        return sorted(ranked, key=lambda worker: worker.node in directory.draining_nodes)
 
     async def _send_request(
         self,

@@ -47,7 +47,7 @@ class GatewayContext(IngestContext):
         self.policy = policy
         self.site = identity.scope
         self.central = CentralClient(
-            node, credentials.create_client_context, policy.proxy, lambda: self.directory
+            credentials.create_client_context, policy.proxy, lambda: self.directory
         )
         self.memory_cache = MemoryCache(self.get_memory_share(CACHE_MEMORY_SHARE), self.buffers)
         self.models = ModelCache(

@@ -5,29 +5,32 @@ import math
 import xxhash
 
 from lomara.aggregator.flush import ADD_BYTES_PER_SECOND, FlushRule
-from lomara.aggregator.tickets import Ticket
+from lomara.aggregator.tickets import SumKey, Ticket
 from lomara.protocol.clock import ClusterClock
 from lomara.protocol.gateways import MAX_HOLD_SECONDS, get_task_key
 from lomara.protocol.link import RoundDeadline
 from lomara.protocol.values import BYTES_PER_MEGABIT
 
-# Sites send a round's last sums at different times, within the time that one takes at this rate
+# Gateways send a round's last sums at different times, within the time that one takes at this rate
 # in cluster seconds, and within this fraction of the interval between two sums.
 SPREAD_BYTES_PER_SECOND = 2.5e6
 MAX_SPREAD_FRACTION = 0.5
+MIN_INTERVAL_FRACTION = 0.25
 # Real time. A sum is sent this many times its job's recent delivery time before it is needed.
 DELIVERY_MARGIN_FACTOR = 1.5
 MIN_DELIVERY_SECONDS = 1.0
 INITIAL_BYTES_PER_SECOND = 25e6
 _DELIVERY_DECAY = 0.75
+# The measured speed of addition covers about this many bytes.
+_ADDITION_HISTORY_BYTES = 4e9
 # Until its receipt, an update keeps its box from training a later version of the task. Once there
 # is one, it waits at most this many times its upload's duration. See journal/gateway-hold.md.
 SUPERSEDED_HOLD_FACTOR = 2.0
 
 
-def get_site_phase(site: str, job: str) -> float:
-    """Return a number in [0, 1) that is independent for each site and job."""
-    return xxhash.xxh3_64_intdigest(f"{site} {job}".encode()) / 2**64
+def get_send_phase(gateway: str, job: str) -> float:
+    """Return a number in [0, 1) that is independent for each gateway and job."""
+    return xxhash.xxh3_64_intdigest(f"{gateway} {job}".encode()) / 2**64
 
 
 def _is_last_round(deadline: RoundDeadline, base_version: int) -> bool:
@@ -43,18 +46,21 @@ def compute_send_time(
     delivery_seconds: float,
     spread_seconds: float,
     phase: float,
+    previous_time: float = -math.inf,
 ) -> float:
     """Return when to send an update that arrives at `now`. Times are cluster seconds.
 
     The send times divide each round evenly, and the last is early enough for the round. An update
-    that arrives after it waits for the next round, unless that one would refuse it.
+    that arrives after it waits for the next round, unless that one would refuse it. The send times
+    move with delivery_seconds, so one that is near previous_time counts as used.
     """
     if deadline.due_time <= now or not hold_seconds:
         return now
     period = deadline.round_seconds / math.ceil(deadline.round_seconds / hold_seconds)
     final_time = deadline.due_time - delivery_seconds
     last_time = final_time - phase * min(spread_seconds, MAX_SPREAD_FRACTION * period)
-    send_time = last_time + math.ceil((now - last_time) / period) * period
+    min_time = max(now, previous_time + MIN_INTERVAL_FRACTION * period)
+    send_time = last_time + math.ceil((min_time - last_time) / period) * period
     if _is_last_round(deadline, base_version):
         return max(now, min(send_time, final_time))
     return send_time
@@ -63,25 +69,41 @@ def compute_send_time(
 class GatewayFlushRule(FlushRule):
     """The leader keeps `deadlines` current, because a hold can outlast a round."""
 
-    def __init__(self, site: str, clock: ClusterClock, hold_seconds: float) -> None:
+    def __init__(self, gateway: str, clock: ClusterClock, hold_seconds: float) -> None:
         super().__init__(clock, hold_seconds)
         self.deadlines: dict[str, RoundDeadline] = {}
-        self._site = site
+        self._gateway = gateway
         self._delivery_seconds: dict[str, float] = {}  # Real seconds, by job.
+        self._add_seconds_per_byte = 1 / ADD_BYTES_PER_SECOND
+        self._send_times: dict[SumKey, float] = {}  # Of the latest sums.
+
+    def record_send(self, ticket: Ticket, now: float) -> None:
+        self._send_times[ticket.sum_key] = now
+
+    def record_addition(self, byte_count: int, real_seconds: float) -> None:
+        step = -math.expm1(-byte_count / _ADDITION_HISTORY_BYTES)
+        self._add_seconds_per_byte += step * (
+            real_seconds / byte_count - self._add_seconds_per_byte
+        )
+
+    def forget_expired(self, now: float) -> None:
+        super().forget_expired(now)
+        min_time = now - self._max_hold_seconds
+        self._send_times = {key: time for key, time in self._send_times.items() if time > min_time}
 
     def record_delivery(self, job: str, real_seconds: float) -> None:
-        """real_seconds is from a batch's start until its sum is stored."""
+        """real_seconds is from the end of a sum's addition until it is stored."""
         previous_seconds = self._delivery_seconds.get(job, 0.0)
         self._delivery_seconds[job] = max(real_seconds, _DELIVERY_DECAY * previous_seconds)
 
     def get_hold_seconds(self, ticket: Ticket, now: float, waiting_count: int) -> float:
         size, deadlines = ticket.model.size, self._list_deadlines(ticket)
         real_seconds = self._delivery_seconds.get(ticket.job, size / INITIAL_BYTES_PER_SECOND)
+        real_seconds += (waiting_count + 1) * size * self._add_seconds_per_byte
         real_seconds = max(MIN_DELIVERY_SECONDS, DELIVERY_MARGIN_FACTOR * real_seconds)
         if any(_is_last_round(deadline, ticket.base_version) for deadline in deadlines):
             # Such leases tend to end together, so the last sum can be far larger than recent ones.
-            update_count = waiting_count + self._expected_counts[ticket.sum_key]
-            real_seconds += update_count * size / ADD_BYTES_PER_SECOND
+            real_seconds += self._expected_counts[ticket.sum_key] * size / ADD_BYTES_PER_SECOND
         send_times = (
             compute_send_time(
                 now,
@@ -90,7 +112,8 @@ class GatewayFlushRule(FlushRule):
                 self._max_hold_seconds,
                 delivery_seconds=self._clock.to_cluster_seconds(real_seconds),
                 spread_seconds=size / SPREAD_BYTES_PER_SECOND,
-                phase=get_site_phase(self._site, ticket.job),
+                phase=get_send_phase(self._gateway, ticket.job),
+                previous_time=self._send_times.get(ticket.sum_key, -math.inf),
             )
             for deadline in deadlines
         )

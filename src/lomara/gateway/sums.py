@@ -28,6 +28,7 @@ from lomara.transport.messages import MAX_HEADER_BYTES, PutSum, SumMember, Uploa
 logger = logging.getLogger(__name__)
 
 _DISK_THREAD_COUNT = 4
+_SLOW_SUM_SECONDS = 10.0  # Real seconds. A slower sum is logged.
 _HEADER_FRACTION = 0.75  # Pooled values can take more digits than a member's own.
 
 
@@ -76,7 +77,7 @@ class GatewaySumWriter(SumWriter):
     def __init__(self, context: GatewayContext, held: HeldUpdates, egress_log: EgressLog) -> None:
         policy = context.policy
         self._gateway_rule = GatewayFlushRule(
-            context.site, context.cluster_clock, policy.hold_seconds
+            context.node, context.cluster_clock, policy.hold_seconds
         )
         super().__init__(
             context,
@@ -172,10 +173,38 @@ class GatewaySumWriter(SumWriter):
         max_size = max(1, int(_HEADER_FRACTION * MAX_HEADER_BYTES / member_bytes))
         return self.groups.partition(updates, min(max_size, MAX_SUM_SIZE))
 
+    def _reserve_memory(
+        self, size: int, ticket: Ticket
+    ) -> contextlib.AbstractAsyncContextManager[None]:
+        """The sum that becomes stale first goes first, and the others grow while they wait.
+
+        The wait is no load of this worker: moving its leases to others would only make more sums.
+        """
+        return self._limiter.reserve(size, rank=ticket.deadline)
+
     async def _store_sum(self, batch: Batch[SumKey]) -> link.SumStored:
+        await self._reserve_members([update.lease for update in batch.updates])
+        rule, ticket = self._gateway_rule, self._members[batch.updates[0].lease].ticket
+        rule.record_send(ticket, self._context.link.get_cluster_time())
+        start_time = time.monotonic()
+        total = await self._compute_sum(batch)
+        send_time = time.monotonic()
+        rule.record_addition(len(batch.updates) * ticket.model.size, send_time - start_time)
+        stored = await self._store_total(batch, total)
+        end_time = time.monotonic()
+        rule.record_delivery(ticket.job, end_time - send_time)
+        if end_time - start_time > _SLOW_SUM_SECONDS:
+            logger.info(
+                "job %s took %.1f s to add %d updates, and %.1f s to deliver their sum",
+                ticket.job,
+                send_time - start_time,
+                len(batch.updates),
+                end_time - send_time,
+            )
+        return stored
+
+    async def _reserve_members(self, lease_ids: list[str]) -> None:
         """No byte leaves before the leader has reserved every member."""
-        self._context.link.check_quorum()
-        lease_ids = [update.lease for update in batch.updates]
         sum_id, is_private = compute_sum_id(lease_ids), self._min_sum_size > 1
         is_new_group = is_private and lease_ids[0] not in self.groups.fixed
         if is_new_group:
@@ -191,11 +220,6 @@ class GatewaySumWriter(SumWriter):
                 for lease_id in lease_ids:
                     del self.groups.fixed[lease_id]
             raise UnusableUpdatesError(excluded, f"the leader excluded {len(excluded)} updates")
-        start_time = time.monotonic()
-        stored = await super()._store_sum(batch)
-        job = self._members[lease_ids[0]].ticket.job
-        self._gateway_rule.record_delivery(job, time.monotonic() - start_time)
-        return stored
 
     async def _release_group(self, lease_id: str, *, is_acknowledged: bool) -> None:
         """A sum whose bytes may have left cannot be sent without one of its members."""

@@ -50,6 +50,7 @@ class GatewayWorker(IngestWorker[GatewayContext, GatewaySumWriter]):
             context.get_memory_share(UPLOAD_MEMORY_SHARE),
             budget_mb and budget_mb * 1_000_000 // policy.worker_count,
             policy.worker_count,
+            context.cluster_clock.to_real_seconds(policy.hold_seconds / 2),
         )
         ports = policy.ports[2 * index : 2 * index + 2]
         control_address, bulk_address = (

@@ -6,6 +6,10 @@ from lomara.core.state import Box, ClusterState, Job, Worker
 from lomara.leadership.credits import CreditLedger
 from lomara.leadership.routing import UploadRouter
 
+# A site's sums cross the wide-area link, so fewer of them pay for a handshake with another of its
+# gateways, unless the update is smaller than this. min_sum_size needs them together in any case.
+MAX_HOME_UPLOAD_BYTES = 500_000
+
 
 class WorkerPools:
     """A box that is connected to a gateway uses its site's pool, and every other box the centre."""
@@ -13,7 +17,9 @@ class WorkerPools:
     def __init__(self, state: ClusterState, ledger: CreditLedger) -> None:
         self._state = state
         self._ledger = ledger
-        self._central_router = UploadRouter(state, ledger.has_credit, ledger.has_spare_time)
+        self._central_router = UploadRouter(
+            state, ledger.has_credit, ledger.has_spare_time, self._count_leases
+        )
         self._site_routers: dict[str, UploadRouter] = {}
 
     def plan(self, responsive_workers: dict[str, Worker]) -> dict[str, Worker]:
@@ -24,7 +30,9 @@ class WorkerPools:
         central_pool = pools.pop("", {})
         self._central_router.plan(central_pool)
         for site in pools.keys() - self._site_routers.keys():
-            self._site_routers[site] = UploadRouter(self._state, self._ledger.has_credit)
+            self._site_routers[site] = UploadRouter(
+                self._state, self._has_capacity, count_leases=self._count_leases
+            )
         for site, router in self._site_routers.items():
             router.plan(pools[site])
         return central_pool
@@ -36,9 +44,11 @@ class WorkerPools:
 
     def choose_worker(self, job: Job, box: Box, uplink_mbps: float) -> str | None:
         """Return None if no worker can take an upload of the job from this box."""
-        # Within a site, a larger sum always pays for a handshake: it crosses the wide-area link.
         router = self._find_site_router(box)
-        if router and (name := router.choose_worker(job, uplink_mbps)):
+        is_small = job.upload_bytes < MAX_HOME_UPLOAD_BYTES and not self._is_gateway_required(box)
+        if router and (
+            name := router.choose_worker(job, uplink_mbps, box.worker if is_small else None)
+        ):
             return name
         # The centre is sized for sums, so a busy site queues its own transfers while it has spool.
         names = [
@@ -65,6 +75,16 @@ class WorkerPools:
             names += self._central_router.pool
         names.sort(key=lambda name: name != box.worker)
         return next((name for name in names if self._ledger.has_spool(name, upload_bytes)), None)
+
+    def _has_capacity(self, gateway_worker: str, upload_bytes: int) -> bool:
+        """A backlog of downloads passes, but a job that it spread would keep its extra sums."""
+        ledger = self._ledger
+        return (
+            ledger.has_spool(gateway_worker, upload_bytes) and ledger.get_load(gateway_worker) < 1
+        )
+
+    def _count_leases(self, worker_name: str, job_name: str) -> int:
+        return self._ledger.accounts[worker_name].job_counts[job_name]
 
     def _find_site_router(self, box: Box) -> UploadRouter | None:
         if self._site_routers and box.worker is not None:

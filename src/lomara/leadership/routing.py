@@ -5,15 +5,15 @@ from collections.abc import Callable, Collection, Iterator
 
 from lomara.core.state import ClusterState, Job, Worker
 from lomara.protocol.link import HOLD_FRACTION
-from lomara.protocol.placement import rank_workers
+from lomara.protocol.placement import HANDSHAKE_BYTES, rank_workers
 from lomara.protocol.values import BYTES_PER_MEGABIT
 
-# What a TLS handshake costs, and what a sum costs besides its size, in equally costly bytes.
-HANDSHAKE_BYTES = 3e6
-SUM_OVERHEAD_BYTES = 1e6
-# A worker is loaded above this rate, if it also holds more than MAX_LOAD_RATIO times the mean of
-# the reserved bytes. LOAD_MARGIN_COUNT further uploads let a few leases share a sum.
+SUM_OVERHEAD_BYTES = 1e6  # What a sum costs besides its size, in equally costly bytes.
+# A worker is loaded above this rate or this part of its spool, if it also holds more than
+# MAX_LOAD_RATIO times the mean of the reserved bytes. LOAD_MARGIN_COUNT further uploads let a few
+# leases share a sum.
 MIN_LOAD_BYTES_PER_SECOND = 100e6
+MIN_LOAD_SPOOL_FRACTION = 0.7
 MAX_LOAD_RATIO = 1.1
 LOAD_MARGIN_COUNT = 3
 # A worker whose jobs' models total less than this, or than the mean, aggregates another job.
@@ -45,6 +45,7 @@ class UploadRouter:
 
     has_credit(worker_name, size) says whether the worker can take an upload of `size` bytes, and
     has_spare_time(worker_name) whether it can also afford a handshake that no larger sum pays for.
+    count_leases(worker_name, job_name) returns the job's running leases there.
     """
 
     def __init__(
@@ -52,10 +53,12 @@ class UploadRouter:
         state: ClusterState,
         has_credit: Callable[[str, int], bool],
         has_spare_time: Callable[[str], bool] = lambda name: True,
+        count_leases: Callable[[str, str], int] = lambda worker_name, job_name: 0,
     ) -> None:
         self._state = state
         self._has_credit = has_credit
         self._has_spare_time = has_spare_time
+        self._count_leases = count_leases
         self.pool: dict[str, Worker] = {}
         self._reserved_bytes = 0  # Of the pool.
         self._routes: dict[str, list[str]] = {}  # The workers that each job fills, in order.
@@ -81,10 +84,8 @@ class UploadRouter:
             return None
         size = job.upload_bytes if job.demand == "train" else 0
         cluster_seconds = job.spec.train_seconds + size / (uplink_mbps * BYTES_PER_MEGABIT)
-        max_bytes = max(
-            MIN_LOAD_BYTES_PER_SECOND * self._state.clock.to_real_seconds(cluster_seconds),
-            MAX_LOAD_RATIO * self._reserved_bytes / len(pool) + LOAD_MARGIN_COUNT * size,
-        )
+        light_bytes = MIN_LOAD_BYTES_PER_SECOND * self._state.clock.to_real_seconds(cluster_seconds)
+        even_bytes = MAX_LOAD_RATIO * self._reserved_bytes / len(pool) + LOAD_MARGIN_COUNT * size
         route = self._routes.setdefault(job.name, [])
         is_home_cheaper = home_worker in pool and self._is_home_cheaper(job, size)
         if not (home_worker in route or is_home_cheaper):
@@ -97,7 +98,10 @@ class UploadRouter:
 
         for name in self._generate_candidates(job.name, home_worker):
             worker = pool.get(name)
-            if worker and worker.reserved_bytes <= max_bytes and can_take(name):
+            if worker is None:
+                continue
+            max_bytes = min(light_bytes, MIN_LOAD_SPOOL_FRACTION * worker.info.spool_bytes)
+            if worker.reserved_bytes <= max(max_bytes, even_bytes) and can_take(name):
                 break
         else:
             candidates = filter(can_take, self._sort_by_load())
@@ -118,7 +122,10 @@ class UploadRouter:
     def _generate_candidates(self, job_name: str, home_worker: str | None) -> Iterator[str]:
         if home_worker is not None:
             yield home_worker
-        yield from self._routes[job_name] or rank_workers(job_name, self.pool)[:1]
+        route = self._routes[job_name]
+        # The workers with most of its leases come first, so jobs that share workers drift apart.
+        route.sort(key=lambda name: -self._count_leases(name, job_name))
+        yield from route or rank_workers(job_name, self.pool)[:1]
 
     def _sort_by_load(self) -> list[str]:
         return sorted(self.pool, key=lambda name: self.pool[name].reserved_bytes)

@@ -8,6 +8,7 @@ from lomara.protocol.link import RoundInputs, SumInput, WorkerInfo
 from lomara.protocol.values import Blob
 
 RELAY_FAN_OUT = 4
+HANDSHAKE_BYTES = 3e6  # What a TLS handshake costs, in equally costly bytes.
 # More nodes make sums faster than one reducer can receive them.
 _MAX_SOLE_ADDER_NODE_COUNT = 3
 

@@ -1,6 +1,7 @@
 """Small asyncio building blocks of long-running processes."""
 
 import asyncio
+import bisect
 import contextlib
 import logging
 import threading
@@ -8,6 +9,7 @@ import time
 from collections.abc import AsyncIterator, Callable, Coroutine, Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
+from operator import itemgetter
 from typing import Any, Generic, ParamSpec, TypeVar
 
 logger = logging.getLogger(__name__)
@@ -132,13 +134,20 @@ class SingleFlight(Generic[_Result]):
 
 
 class ByteLimiter:
-    """Bounds the bytes of concurrent operations, in arrival order. One may always run."""
+    """Bounds the bytes of concurrent operations. One may always run.
+
+    Operations start in the order of their ranks, and equal ranks in arrival order. A small one
+    does not wait for large ones: small operations may exceed the limit by OVERDRAFT_FRACTION.
+    """
+
+    SMALL_FRACTION = 1 / 16
+    OVERDRAFT_FRACTION = 1 / 4
 
     def __init__(self, limit_bytes: int) -> None:
         self._limit_bytes = limit_bytes
-        self._reserved_bytes = 0
-        self._queue_lock = asyncio.Lock()
-        self._released = asyncio.Event()
+        self._reserved_bytes = self._small_bytes = 0
+        # (rank, size, future), sorted by rank.
+        self._waiters: list[tuple[float, int, asyncio.Future[None]]] = []
 
     @contextlib.asynccontextmanager
     async def reserve(
@@ -147,18 +156,47 @@ class ByteLimiter:
         enclose_wait: Callable[
             [], contextlib.AbstractContextManager[None]
         ] = contextlib.nullcontext,
+        rank: float = 0.0,
     ) -> AsyncIterator[None]:
-        with enclose_wait():
-            async with self._queue_lock:
-                while self._reserved_bytes and self._reserved_bytes + size > self._limit_bytes:
-                    self._released.clear()
-                    await self._released.wait()
-                self._reserved_bytes += size
+        future: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+        bisect.insort(self._waiters, (rank, size, future), key=itemgetter(0))
+        self._start_waiters()
         try:
+            with enclose_wait():
+                await future
             yield
         finally:
-            self._reserved_bytes -= size
-            self._released.set()
+            if not future.cancelled():
+                self._count_bytes(size, -1)
+            self._start_waiters()
+
+    def _is_small(self, size: int) -> bool:
+        return size <= self.SMALL_FRACTION * self._limit_bytes
+
+    def _count_bytes(self, size: int, sign: int) -> None:
+        self._reserved_bytes += sign * size
+        self._small_bytes += sign * size * self._is_small(size)
+
+    def _start_waiters(self) -> None:
+        overdraft_bytes = self.OVERDRAFT_FRACTION * self._limit_bytes
+        waiters, self._waiters = self._waiters, []
+        for waiter in waiters:
+            _, size, future = waiter
+            if future.cancelled():
+                continue
+            if self._is_small(size) and self._small_bytes + size <= overdraft_bytes:
+                can_start = True
+            else:
+                # The overdraft is left out, or a stream of small operations would starve this one.
+                used_bytes = self._reserved_bytes - min(self._small_bytes, overdraft_bytes)
+                can_start = not self._waiters and (
+                    not used_bytes or used_bytes + size <= self._limit_bytes
+                )
+            if can_start:
+                self._count_bytes(size, 1)
+                future.set_result(None)
+            else:
+                self._waiters.append(waiter)
 
 
 async def call_in_thread(

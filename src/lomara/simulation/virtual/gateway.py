@@ -42,7 +42,7 @@ class VirtualGateway:
         self.is_running = True
         self._timeline = timeline
         self._centre = centre
-        self._rule = GatewayFlushRule(site, REAL_TIME_CLOCK, hold_seconds)
+        self._rule = GatewayFlushRule(node, REAL_TIME_CLOCK, hold_seconds)
         self._committer: SumCommitter[SumKey] = SumCommitter(MAX_SUM_SIZE)
         self._send_times: dict[SumKey, float] = {}
         self._reserving: dict[str, Batch[SumKey]] = {}  # By sum ID.
@@ -101,10 +101,10 @@ class VirtualGateway:
             self._send_now(batch.key)
             return
         ticket = self.held[batch.updates[0].lease].ticket
-        seconds = STORE_SECONDS + ticket.model.size * (
-            len(batch.updates) / ADD_BYTES_PER_SECOND + 1 / SEND_BYTES_PER_SECOND
-        )
-        self._timeline.schedule(now + seconds, self._finish_delivery, (batch, ticket, now))
+        self._rule.record_send(ticket, now)
+        send_time = now + len(batch.updates) * ticket.model.size / ADD_BYTES_PER_SECOND
+        end_time = send_time + STORE_SECONDS + ticket.model.size / SEND_BYTES_PER_SECOND
+        self._timeline.schedule(end_time, self._finish_delivery, (batch, ticket, send_time))
 
     def _handle_verdict(self, verdict: link.SumVerdict) -> None:
         key = self._committer.get_key(verdict.blob_id)
