@@ -138,7 +138,9 @@ class BlobPeers:
         nodes: list[str] = []
         errors: list[str] = []
         cost_bytes = blob.size + _COPY_OVERHEAD_BYTES
-        spare_count = 0
+        # One for each node that may fail. If this node's own link is slow, each spare slows the
+        # other copies, which would start further spares. See journal/faults.md.
+        spare_count, max_spare_count = 0, max(1, copy_count - 1)
         try:
             while len(nodes) < copy_count:
                 while len(nodes) + len(running) < copy_count + spare_count:
@@ -162,7 +164,7 @@ class BlobPeers:
                     timeout=MIN_HEDGE_SECONDS + HEDGE_FACTOR * cost_bytes * self._seconds_per_byte,
                     return_when=asyncio.FIRST_COMPLETED,
                 )
-                spare_count += not finished
+                spare_count = min(spare_count + (not finished), max_spare_count)
                 for task in finished:
                     worker = running.pop(task)
                     try:

@@ -1,0 +1,34 @@
+"""Spare copies replace slow nodes, and must not multiply the load on a slow link."""
+
+import asyncio
+
+import pytest
+
+from lomara.config import load_node_config
+from lomara.deployment.initialize import create_cluster, plan_nodes
+from lomara.protocol.link import WorkerInfo
+from lomara.storage.peers import BlobPeers, create_blob
+
+HEDGE_SECONDS = 0.01
+
+
+@pytest.mark.parametrize(("copy_count", "expected_count"), [(1, 2), (2, 3), (3, 5)])
+async def test_slow_link_starts_one_spare_for_each_node_that_may_fail(
+    tmp_path, monkeypatch, copy_count, expected_count
+):
+    monkeypatch.setattr("lomara.storage.peers.MIN_HEDGE_SECONDS", HEDGE_SECONDS)
+    cluster = create_cluster(tmp_path / "cluster", plan_nodes(1))
+    peers = BlobPeers(load_node_config(cluster.get_node_directory("node0")))
+    workers = [WorkerInfo(f"peer{i}/0", f"peer{i}", "", "", f"peer{i}:1", 0) for i in range(20)]
+    addresses = []
+
+    async def put_blob(address, *_):
+        addresses.append(address)
+        await asyncio.sleep(50 * HEDGE_SECONDS)
+
+    monkeypatch.setattr(peers.client, "put_blob", put_blob)
+
+    blob = await peers.store(create_blob(0.0, "", 1), memoryview(b"x"), workers, copy_count, "job")
+
+    assert len(blob.nodes) >= copy_count
+    assert len(addresses) == expected_count
