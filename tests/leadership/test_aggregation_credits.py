@@ -9,13 +9,24 @@ from support.leader import Leader
 
 from lomara.core.commands import GrantLease, SubmitTask
 from lomara.protocol import link
+from lomara.protocol.box import Release
 from lomara.protocol.values import Blob
 
 JOB_COUNT = 24
 AGGREGATION_COUNT = 2
 
 
-class BusyLeader(Leader):
+class PublishingLeader(Leader):
+    def create_blob(self):
+        return Blob(f"{self.controller.state.time:.0f}-{uuid4().hex}", "digest", 1000, ["a", "b"])
+
+    def finish_aggregation(self, node, order):
+        inputs, model, manifest = order.inputs, self.create_blob(), self.create_blob()
+        report = link.RoundAggregated(inputs.job, inputs.round_id, model, 1.0, [], manifest, None)
+        self.report(node, report)
+
+
+class BusyLeader(PublishingLeader):
     """Many jobs with an update each, whose rounds are due together."""
 
     def __init__(self):
@@ -28,20 +39,12 @@ class BusyLeader(Leader):
         for job_name in self.controller.state.jobs:
             self.add_sum(job_name)
 
-    def create_blob(self):
-        return Blob(f"{self.controller.state.time:.0f}-{uuid4().hex}", "digest", 1000, ["a", "b"])
-
     def add_sum(self, job_name):
         box, deadline = uuid4().hex, self.controller.state.time + 10
         self.join_box(box)
         self.controller.apply(GrantLease(box, job_name, 1, 1.0, 1.0, deadline, 1.0, "c/0"))
         update = link.Update(f"{box}:1", 1, 1.0, 1.0, {})
         self.report("c", link.SumStored(self.create_blob(), [update]), link.BoxLeft(box, 1, 0.0))
-
-    def finish_aggregation(self, node, order):
-        inputs, model, manifest = order.inputs, self.create_blob(), self.create_blob()
-        report = link.RoundAggregated(inputs.job, inputs.round_id, model, 1.0, [], manifest, None)
-        self.report(node, report)
 
 
 @pytest.fixture
@@ -82,3 +85,29 @@ def test_rounds_that_never_publish_do_not_stop_grants(leader):
     leader.join_box("new")
 
     assert leader.collect_orders(link.GrantLeases, 3)
+
+
+def test_late_publication_stops_the_grants_to_boxes_that_have_contributed():
+    """So the updates that wait behind a round are bounded by the fleet's size."""
+    leader = PublishingLeader()
+    leader.join_box("box")
+    aggregations, lease_ids = [], []
+
+    def serve_leases(seconds):
+        for _ in range(seconds):
+            for node, order in leader.collect_deliveries(link.GrantLeases | link.AggregateRound, 1):
+                if isinstance(order, link.AggregateRound):
+                    aggregations.append((node, order))
+                    continue
+                lease_ids.append(lease_id := order.leases[0].lease)
+                stored = link.SumStored(
+                    leader.create_blob(), [link.Update(lease_id, 1, 1.0, 1.0, {})]
+                )
+                leader.report("c", link.BoxSent(Release(lease_id, "uploaded")), stored)
+
+    serve_leases(300)
+    assert aggregations and lease_ids == ["box:1"]
+
+    leader.finish_aggregation(*aggregations[-1])
+    serve_leases(60)
+    assert lease_ids == ["box:1", "box:2"]
