@@ -23,6 +23,7 @@ from lomara.security.identity import Identity
 DEFAULT_BASE_PORT = 7400
 CLUSTER_FILE_NAME = "cluster.toml"
 NODE_FILE_NAME = "node.toml"
+NODES_DIRECTORY_NAME = "nodes"  # In a cluster directory.
 TICKET_SECRET_FILE_NAME = "ticket.secret"
 # In the data directory of a new cluster's coordinators: the only permission to bootstrap etcd.
 BOOTSTRAP_FILE_NAME = "bootstrap"
@@ -282,6 +283,12 @@ def load_cluster_config(directory: Path) -> ClusterConfig:
 
 def load_node_config(directory: Path) -> NodeConfig:
     directory = directory.resolve()
+    if (directory / NODES_DIRECTORY_NAME).is_dir() and not (directory / NODE_FILE_NAME).exists():
+        raise LomaraError(
+            "invalid",
+            f"{directory} is a cluster directory; expected one node's directory, which is "
+            f"{NODES_DIRECTORY_NAME}/NAME in it",
+        )
     settings = load_toml(directory / NODE_FILE_NAME, NodeSettings)
     cluster_file = ClusterFile(directory)
     cluster = cluster_file.get_config()

@@ -29,6 +29,7 @@ def test_policy_with_bom_and_crlf_declares_its_capacity(tmp_path):
         ({"scalars": ["all"]}, "no wildcard"),
         ({"datasets": {"xray": {"options": {"scalars": []}}}}, "above the first table"),
         ({"datasets": {"xray": {"options": {"require_gateway": True}}}}, "above the first table"),
+        ({"bundles": {"proxy": "http://proxy:3128"}}, "`proxy` is a top-level key"),
         ({"trainers": {}}, "trainers"),
         ({"trainers": {"cnn": {"entry": "a b"}}}, "`trainers.cnn.entry`: expected `module` or"),
         ({"proxy": "socks5://proxy:3128"}, "`proxy`: expected http://"),

@@ -162,6 +162,8 @@ def test_token_is_the_only_output(shell: Shell) -> None:
         ("task submit absent.toml model.safetensors", "absent.toml: No such file"),
         ("task submit valid.toml valid.toml", "valid.toml: not a valid safetensors file"),
         ("task submit valid.toml", "expected a model file"),
+        ("task submit model.safetensors valid.toml", "expected a task file before"),
+        ("certificate list --directory absent", "--directory or LOMARA_DIRECTORY"),
         ("task submit valid.toml model.npz", "model.npz: the model is a ZIP archive"),
         ("task submit buffer.toml model.safetensors", "'norm.*' matches no tensor"),
         ("revocation add box absent", "nothing was revoked"),

@@ -2,10 +2,12 @@ import shutil
 from pathlib import Path
 
 import pytest
+from support.commands import run_lomara
 
-from lomara.config import NodeSettings, load_node_config
-from lomara.deployment.initialize import create_cluster, plan_nodes
+from lomara.config import NodeSettings, NodeSpec, load_node_config
+from lomara.deployment.initialize import ClusterDirectory, create_cluster, plan_nodes
 from lomara.deployment.local import LocalCluster
+from lomara.deployment.membership import connect_operator
 from lomara.protocol.errors import LomaraError
 from lomara.security.profile import load_profile
 
@@ -71,6 +73,7 @@ def test_existing_cluster_is_never_overwritten(tmp_path: Path) -> None:
         ({"coordinator_count": 1, "hosts": ["node.example:7400"]}, {}, "or a port"),
         ({"coordinator_count": 1, "hosts": ["192.0.2.1:7400"]}, {}, "or a port"),
         ({"coordinator_count": 1, "hosts": ["https://node.example"]}, {}, "without a scheme"),
+        ({"hosts": ["a", "b", "c"], "separate_coordinators": True}, {}, "expected 5 hosts"),
         ({"coordinator_count": 1, "base_port": 65530}, {}, "65535"),
         ({"coordinator_count": 1}, {"time_scale": 0}, "time_scale"),
     ],
@@ -120,3 +123,31 @@ def test_cluster_for_several_machines_does_not_start_on_one(tmp_path: Path) -> N
         pass
 
     assert set(tmp_path.rglob("*")) == expected
+
+
+def test_cluster_directory_is_not_taken_for_a_node_directory(tmp_path: Path) -> None:
+    create_cluster(tmp_path, plan_nodes(1))
+
+    with pytest.raises(LomaraError, match="is a cluster directory"):
+        load_node_config(tmp_path)
+
+
+async def test_node_of_a_cluster_on_several_machines_needs_a_host(tmp_path: Path) -> None:
+    directory = create_cluster(tmp_path, plan_nodes(1, hosts=["node.example"]))
+
+    async with connect_operator(directory) as operator:
+        with pytest.raises(LomaraError, match="pass --host"):
+            await operator.add_node(NodeSpec(name="extra", roles=("aggregator",)))
+
+
+@pytest.mark.parametrize(("host_count", "aggregator_count"), [(0, 3), (5, 2)])
+def test_separate_coordinators_have_no_workers(
+    tmp_path: Path, host_count: int, aggregator_count: int
+) -> None:
+    hosts = [f"--host=127.0.0.{index + 2}" for index in range(host_count)]
+
+    result = run_lomara("init", "--directory", tmp_path, "--separate-coordinators", *hosts)
+
+    assert result.returncode == 0, result.stderr
+    roles = [node.roles for node in ClusterDirectory(tmp_path).load_config().nodes]
+    assert roles == [("coordinator",)] * 3 + [("aggregator",)] * aggregator_count

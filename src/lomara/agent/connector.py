@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import errno
+import os
 import random
 import ssl
 import time
@@ -38,7 +40,15 @@ _Response = TypeVar("_Response")
 def describe_error(error: BaseException) -> str:
     if isinstance(error, aiohttp.ClientHttpProxyError):
         return f"the proxy answered {error.status} {error.message}"
-    return describe_tls_error(error) or str(error) or type(error).__name__
+    if description := describe_tls_error(error):
+        return description
+    if isinstance(error, aiohttp.ClientConnectorError):
+        # Its own text has the repr of the SSL context. The host is the proxy's, if there is one.
+        cause = error.os_error
+        is_system_error = cause.errno in errno.errorcode and not isinstance(cause, ssl.SSLError)
+        reason = os.strerror(cause.errno or 0) if is_system_error else cause
+        return f"cannot connect to {error.host} port {error.port}: {reason}"
+    return str(error) or type(error).__name__
 
 
 class HandshakeLimiter:

@@ -62,7 +62,8 @@ def list_members(
         print_json(statuses)
     else:
         for name, status in statuses.items():
-            print(f"{name}: {status.state}. {status.advice}" if status else f"{name}: unreachable.")
+            text = f"{status.state}. {status.advice}" if status else "unreachable."
+            print(f"{name}: {text}".rstrip())
     if not all(status and status.state == "voter" for status in statuses.values()):
         raise typer.Exit(1)
 

@@ -17,6 +17,13 @@ def initialize_cluster(
         int | None,
         typer.Option(min=1, max=1000, help="Default: one per host, or one per coordinator."),
     ] = None,
+    separate_coordinators: Annotated[
+        bool,
+        typer.Option(
+            "--separate-coordinators",
+            help="Make the first hosts only coordinators, and the others only aggregators.",
+        ),
+    ] = False,
     workers: Annotated[int, typer.Option(help="Worker processes per aggregator.")] = 1,
     host: Annotated[
         list[str] | None,
@@ -38,7 +45,9 @@ def initialize_cluster(
     from lomara.config import NodeSettings
     from lomara.deployment.initialize import create_cluster, plan_nodes
 
-    nodes = plan_nodes(coordinators, aggregators, workers, base_port, host or ())
+    nodes = plan_nodes(
+        coordinators, aggregators, workers, base_port, host or (), separate_coordinators
+    )
     for node in nodes:
         if is_loopback(listen) and not is_loopback(node.host):
             raise LomaraError(

@@ -41,7 +41,7 @@ from lomara.cli.output import escape_controls
 from lomara.protocol.errors import LomaraError
 
 _SERVER_MODULES = frozenset(
-    {"google_crc32c", "highspy", "prometheus_client", "psutil", "rattler", "scipy"}
+    {"google_crc32c", "highspy", "opendp", "prometheus_client", "psutil", "rattler", "scipy"}
 )
 
 app = typer.Typer(no_args_is_help=True, pretty_exceptions_enable=False)
@@ -117,4 +117,6 @@ def main() -> None:
     except ModuleNotFoundError as error:
         if error.name not in _SERVER_MODULES:
             raise
-        sys.exit(f"error: this command needs {error.name}; install the extra `lomara[server]`")
+        sys.exit(
+            f"error: this command needs {error.name}; run `pip install '.[server]'` in a clone"
+        )

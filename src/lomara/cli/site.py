@@ -1,7 +1,6 @@
 """`lomara site`."""
 
-from pathlib import Path
-from typing import TYPE_CHECKING, Annotated
+from typing import Annotated
 
 import typer
 
@@ -17,14 +16,7 @@ from lomara.cli.output import (
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.site_api import SiteTask
 
-if TYPE_CHECKING:
-    from lomara.client.sites import Site
-
 app = typer.Typer(no_args_is_help=True, help="See and control what runs at one site.")
-
-
-def _open_site(profile: Path | None, name: str | None) -> "Site":
-    return create_client(profile).get_site(name)
 
 
 @app.command("status")
@@ -32,7 +24,7 @@ def show_status(
     site: SiteOption = None, profile: ProfileOption = None, as_json: JsonOption = False
 ) -> None:
     """Show whether the site trains now, and its hours, withdrawals and approvals."""
-    target = _open_site(profile, site)
+    target = create_client(profile).get_site(site)
     rules = target.get_rules()
     if as_json:
         print_json(rules)
@@ -64,7 +56,8 @@ def list_boxes(
     as_json: JsonOption = False,
 ) -> None:
     """List the site's boxes, with what each offers and runs."""
-    boxes = [x for x in _open_site(profile, site).list_boxes() if not (offline and x.is_online)]
+    boxes = create_client(profile).get_site(site).list_boxes()
+    boxes = [box for box in boxes if not (offline and box.is_online)]
     if as_json:
         print_json(boxes)
         return
@@ -91,7 +84,7 @@ def list_tasks(
     site: SiteOption = None, profile: ProfileOption = None, as_json: JsonOption = False
 ) -> None:
     """List every task that has run on the site's data, or asks to, with its config and code."""
-    tasks = _open_site(profile, site).list_tasks()
+    tasks = create_client(profile).get_site(site).list_tasks()
     if as_json:
         print_json(tasks)
         return
@@ -121,7 +114,7 @@ def pause_site(
     site: SiteOption = None, profile: ProfileOption = None, as_json: JsonOption = False
 ) -> None:
     """Stop all training at the site now. Its boxes stay connected."""
-    (target := _open_site(profile, site)).pause()
+    (target := create_client(profile).get_site(site)).pause()
     print_result(as_json, {"site": target.name, "is_paused": True}, f"Paused {target.name}.")
 
 
@@ -130,7 +123,7 @@ def resume_site(
     site: SiteOption = None, profile: ProfileOption = None, as_json: JsonOption = False
 ) -> None:
     """Let a paused site train again, within its hours."""
-    (target := _open_site(profile, site)).resume()
+    (target := create_client(profile).get_site(site)).resume()
     print_result(as_json, {"site": target.name, "is_paused": False}, f"Resumed {target.name}.")
 
 
@@ -155,7 +148,7 @@ def set_hours(
             f"the windows {windows} are ambiguous; put days and times in one pair of quotes, as "
             "in 'Mon-Fri 18:00-06:00', and write 'Mon-Sun' for every day",
         )
-    (target := _open_site(profile, site)).set_hours(windows or (), time_zone)
+    (target := create_client(profile).get_site(site)).set_hours(windows or (), time_zone)
     rules = target.get_rules()
     state = "outside" if rules.is_outside_hours else "within"
     print_result(as_json, rules, f"Set the hours of {target.name}. It is {state} them now.")
@@ -169,7 +162,7 @@ def withdraw_from_task(
     as_json: JsonOption = False,
 ) -> None:
     """Stop a task at the site, also if its tenant submits the name again."""
-    (target := _open_site(profile, site)).withdraw_from_task(task)
+    (target := create_client(profile).get_site(site)).withdraw_from_task(task)
     result = {"site": target.name, "task": task, "is_withdrawn": True}
     print_result(as_json, result, f"Withdrew {target.name} from {task}.")
 
@@ -182,6 +175,6 @@ def rejoin_task(
     as_json: JsonOption = False,
 ) -> None:
     """End a withdrawal."""
-    (target := _open_site(profile, site)).rejoin_task(task)
+    (target := create_client(profile).get_site(site)).rejoin_task(task)
     result = {"site": target.name, "task": task, "is_withdrawn": False}
     print_result(as_json, result, f"{target.name} takes part in {task} again.")

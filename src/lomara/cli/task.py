@@ -41,6 +41,9 @@ def submit_tasks(
     """Submit tasks. Repeating a submission changes nothing."""
     if len(files) % 2:
         raise LomaraError("invalid", f"expected a model file after the task file {files[-1]}")
+    for path in files[::2]:
+        if path.suffix == ".safetensors":
+            raise LomaraError("invalid", f"expected a task file before the model file {path}")
     responses = create_client(profile).submit_tasks(list(zip(files[::2], files[1::2], strict=True)))
     for response in responses:
         outlook = (

@@ -14,6 +14,7 @@ from lomara.config import (
     CLUSTER_FILE_NAME,
     DEFAULT_BASE_PORT,
     NODE_FILE_NAME,
+    NODES_DIRECTORY_NAME,
     TICKET_SECRET_FILE_NAME,
     ClusterConfig,
     NodeRole,
@@ -78,9 +79,15 @@ class ClusterDirectory:
         return self.authority_directory / "client-ca.crt"
 
     def get_node_directory(self, name: str) -> Path:
-        return self.path / "nodes" / name
+        return self.path / NODES_DIRECTORY_NAME / name
 
     def load_config(self) -> ClusterConfig:
+        if not (self.path / CLUSTER_FILE_NAME).exists():
+            raise LomaraError(
+                "not_found",
+                f"{self.path} has no {CLUSTER_FILE_NAME}; name the directory that `lomara init` or "
+                "`lomara up` created with --directory or LOMARA_DIRECTORY",
+            )
         return load_cluster_config(self.path)
 
     def load_authority(self, identity: Identity) -> Authority:
@@ -176,28 +183,35 @@ def plan_nodes(
     worker_count: int = 1,
     base_port: int = DEFAULT_BASE_PORT,
     hosts: Sequence[str] = (),
+    separate_coordinators: bool = False,
 ) -> list[NodeSpec]:
     """Name the nodes node0, node1, ... and give the first ones both roles.
 
     With `hosts`, node i is at hosts[i] and base_port. Without, the nodes take consecutive port
     ranges on loopback. aggregator_count defaults to one per host, or one per coordinator.
+    With separate_coordinators, the aggregators follow the coordinators, and no node has both roles.
     """
+    first_aggregator = coordinator_count if separate_coordinators else 0
     if aggregator_count is None:
-        aggregator_count = len(hosts) or coordinator_count
-    node_count = max(coordinator_count, aggregator_count)
+        aggregator_count = len(hosts) - first_aggregator if hosts else coordinator_count
+        aggregator_count = max(aggregator_count, get_copy_count(coordinator_count))
+    indexes: dict[NodeRole, range] = {
+        "coordinator": range(coordinator_count),
+        "aggregator": range(first_aggregator, first_aggregator + aggregator_count),
+    }
+    node_count = max(role_indexes.stop for role_indexes in indexes.values())
     if hosts and len(hosts) != node_count:
         raise LomaraError(
             "invalid",
             f"expected {node_count} hosts, for {coordinator_count} coordinators and "
             f"{aggregator_count} aggregators, got {list(hosts)}; pass --host once for each node",
         )
-    counts: dict[NodeRole, int] = {"coordinator": coordinator_count, "aggregator": aggregator_count}
     all_hosts = list(hosts) or [LOOPBACK_HOST] * node_count
     nodes = []
     for index, host in enumerate(all_hosts):
         table = {
             "name": f"node{index}",
-            "roles": [role for role, count in counts.items() if index < count],
+            "roles": [role for role in indexes if index in indexes[role]],
             "worker_count": worker_count,
             "host": host,
             "base_port": base_port + all_hosts[:index].count(host) * get_port_count(worker_count),

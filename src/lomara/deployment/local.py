@@ -63,20 +63,19 @@ class LocalCluster(ProcessGroups):
         aggregator role runs only on aggregator_cores, unless that is empty.
         """
         ports = PortAllocator()
-        separate_count = coordinator_count if separate_aggregators else 0
-        if separate_aggregators:
-            aggregator_count = separate_count + (aggregator_count or coordinator_count)
         nodes = [
             msgspec.structs.replace(
                 node,
-                roles=("coordinator",) if index < separate_count else node.roles,
                 base_port=ports.allocate_range(node.port_count),
                 peer_base_port=ports.allocate_range(node.port_count)
-                if separate_peer_ports and (index < separate_count or not separate_aggregators)
+                if separate_peer_ports and (node.is_coordinator or not separate_aggregators)
                 else None,
             )
-            for index, node in enumerate(
-                plan_nodes(coordinator_count, aggregator_count, worker_count)
+            for node in plan_nodes(
+                coordinator_count,
+                aggregator_count,
+                worker_count,
+                separate_coordinators=separate_aggregators,
             )
         ]
         return cls(create_cluster(path, nodes, **options), ports, aggregator_cores)

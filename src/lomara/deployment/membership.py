@@ -95,6 +95,11 @@ class ClusterOperator:
         listen_host: str | None = None,
     ) -> Path:
         """Admit node, and return its directory. A coordinator joins etcd when it starts."""
+        nodes = self._directory.load_config().nodes
+        if host is None and not all(is_loopback(other.host) for other in nodes):
+            raise LomaraError(
+                "invalid", f"pass --host with the DNS name or IP address of {node.name}'s machine"
+            )
         membership = await self._read_membership()
         cluster = membership.cluster
         if any(other.name == node.name for other in cluster.nodes):

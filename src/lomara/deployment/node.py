@@ -98,7 +98,13 @@ async def _follow_cluster(config: NodeConfig, servers: list[Service]) -> None:
                 logger.warning("restarting the servers after a forced recovery")
                 await stop_children([item.process for item in servers], STOP_TIMEOUT_SECONDS)
             previous = result
-    logger.warning("stopping: %s was removed or replaced", config.name)
+    logger.warning(
+        "stopping: %s was removed or replaced. If this machine is to stay %s, copy %s from the "
+        "cluster directory and start the node again",
+        config.name,
+        config.name,
+        CLUSTER_FILE_NAME,
+    )
 
 
 @contextlib.contextmanager

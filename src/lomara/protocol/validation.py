@@ -26,12 +26,12 @@ def convert_table(table: Mapping[str, Any], target_type: type[T], source: Path |
     try:
         return msgspec.convert(table, target_type)
     except msgspec.ValidationError as error:
-        message = _explain_error(table, target_type, error)
+        message = _explain_error(table, target_type, error, _list_keys(target_type))
         raise LomaraError("invalid", f"{source}: {message}") from error
 
 
 def _explain_error(
-    value: Any, annotation: Any, error: msgspec.ValidationError, key: str = ""
+    value: Any, annotation: Any, error: msgspec.ValidationError, top_keys: set[str], key: str = ""
 ) -> str:
     """Describe the innermost part of `value` that made msgspec.convert raise `error`."""
     base_type = _unwrap_type(annotation)
@@ -39,20 +39,29 @@ def _explain_error(
         try:
             msgspec.convert(child, child_annotation)
         except msgspec.ValidationError as child_error:
-            return _explain_error(child, child_annotation, child_error, child_key)
+            return _explain_error(child, child_annotation, child_error, top_keys, child_key)
     if _is_struct(base_type) and isinstance(value, dict):
-        return _explain_table_error(value, base_type, error, key)
+        return _explain_table_error(value, base_type, error, top_keys, key)
     expected = _describe_type(inspect.type_info(annotation))
     return f"key `{key}`: expected {expected}, got {reprlib.repr(value)}"
 
 
 def _explain_table_error(
-    table: dict[str, Any], struct_type: Any, error: msgspec.ValidationError, key: str
+    table: dict[str, Any],
+    struct_type: Any,
+    error: msgspec.ValidationError,
+    top_keys: set[str],
+    key: str,
 ) -> str:
     fields = {field.encode_name: field for field in msgspec.structs.fields(struct_type)}
     unknown_names = [name for name in table if name not in fields]
     if unknown_names and struct_type.__struct_config__.forbid_unknown_fields:
         name = unknown_names[0][:100]
+        if name in top_keys:
+            return (
+                f"unknown key `{_join_key(key, name)}`: `{name}` is a top-level key, "
+                "so a TOML file needs it above the first [table]"
+            )
         similar_names = difflib.get_close_matches(name, fields, n=1)
         expected = f"`{similar_names[0]}`" if similar_names else "one of " + ", ".join(fields)
         return f"unknown key `{_join_key(key, name)}`: expected {expected}"
@@ -62,6 +71,10 @@ def _explain_table_error(
             return f"missing key `{_join_key(key, name)}`: expected {expected}"
     # The struct's __post_init__ refused the combination of values.
     return f"key `{key}`: {error}" if key else str(error)
+
+
+def _list_keys(annotation: Any) -> set[str]:
+    return set(annotation.__struct_encode_fields__ if _is_struct(annotation) else ())
 
 
 def _list_children(value: Any, base_type: Any, key: str) -> Iterator[tuple[str, Any, Any]]:

@@ -40,6 +40,18 @@ def write_directory_atomically(directory: Path, files: Mapping[str, bytes]) -> N
         root.replace(directory)
 
 
+def create_state_directory(path: Path) -> None:
+    """Create the private directory that a policy's state_directory names, or check it."""
+    try:
+        path.mkdir(mode=0o700, parents=True, exist_ok=True)
+        tempfile.TemporaryFile(dir=path).close()
+    except OSError as error:
+        raise LomaraError(
+            "invalid",
+            f"the policy's state_directory {path} is not a writable directory: {error.strerror}",
+        ) from error
+
+
 @contextlib.contextmanager
 def lock_directory(directory: Path, program_name: str) -> Iterator[None]:
     """Exclude other processes, or raise "conflict"."""

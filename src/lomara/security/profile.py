@@ -47,8 +47,8 @@ def load_profile(directory: Path) -> Profile:
     if not path.exists():
         raise LomaraError(
             "not_found",
-            f"no client profile in {directory}: start a local cluster with `lomara up`, "
-            "or name a profile directory with --profile or LOMARA_PROFILE",
+            f"no client profile in {directory}: name a directory that has a {PROFILE_FILE_NAME} "
+            "with --profile or LOMARA_PROFILE, or start a local cluster with `lomara up`",
         )
     content = load_toml(path, _ProfileFile)
     return Profile(Credentials(directory.resolve()), content.coordinators, content.insecure)

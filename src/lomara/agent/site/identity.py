@@ -11,7 +11,7 @@ from typing import Literal
 from lomara.agent.connector import Connector
 from lomara.agent.site.egress import EgressLog
 from lomara.protocol import api, routes
-from lomara.protocol.enrolment import decode_site_token, select_coordinators
+from lomara.protocol.enrolment import SiteToken, decode_site_token, select_coordinators
 from lomara.protocol.errors import LomaraError
 from lomara.runtime.files import write_file_atomically
 from lomara.security.certificates import (
@@ -49,7 +49,8 @@ async def load_or_enrol(
     if token_text is None:
         raise LomaraError(
             "unauthenticated",
-            f"{directory} has no identity: pass a site token with --token or LOMARA_TOKEN",
+            f"{directory} has no identity: pass a site token with --token or LOMARA_TOKEN. If this "
+            f"{role} has enrolled before, set the policy's state_directory to its earlier one",
         )
     token = decode_site_token(token_text)
     validate_identity(Identity(role, name, token.site))
@@ -62,11 +63,28 @@ async def load_or_enrol(
     egress_log.record("enrolment", box=name, certificate_request=request.certificate_request)
     context = create_anonymous_context(credentials.authority_path)
     async with Connector(coordinators, context, proxy=proxy) as connector:
-        issued = await connector.send_request(routes.ENROL_BOX, request)
+        try:
+            issued = await connector.send_request(routes.ENROL_BOX, request)
+        except LomaraError as error:
+            if error.code != "unavailable":
+                raise
+            raise LomaraError(error.code, error.message + _get_advice(token, proxy)) from error
     credentials.save(token.authority, issued.certificate, key)
     Profile(credentials, coordinators).save()
     logger.info("enrolled", extra={role: name, "site": token.site, "serial": issued.serial})
     return load_profile(directory)
+
+
+def _get_advice(token: SiteToken, proxy: str | None) -> str:
+    """Name the settings that a site's firewall may call for."""
+    advice = ""
+    if proxy is None:
+        advice += ". Behind a proxy, set `proxy` in the policy file; HTTPS_PROXY is not read"
+    if not token.shared_addresses:
+        advice += (
+            ". If only port 443 is open, ask the operator for `shared_port = 443` and a new token"
+        )
+    return advice
 
 
 async def maintain_certificate(

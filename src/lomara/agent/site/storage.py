@@ -13,10 +13,9 @@ import msgspec
 
 from lomara.agent.training.messages import MODEL_FILE_NAME, RESIDUAL_FILE_NAME
 from lomara.protocol.box import Grant
-from lomara.protocol.errors import LomaraError
 from lomara.protocol.identifiers import FIRST_HISTORY_ID, get_submission_wall_time
 from lomara.protocol.tensors import compute_digest
-from lomara.runtime.files import lock_directory, write_file_atomically
+from lomara.runtime.files import create_state_directory, lock_directory, write_file_atomically
 
 _RECORD_FILE_NAME = "lease.json"
 _TASK_RECORD_FILE_NAME = ".lomara-task.json"
@@ -86,15 +85,8 @@ class StateDirectory:
         self.exchange_directory = path / "sandboxes"
         self._residual_root = path / "residuals"
         self._task_root = path / "tasks"
-        try:
-            for directory in (path, self.log_directory, self._lease_root, self._residual_root):
-                directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-        except OSError as error:
-            raise LomaraError(
-                "invalid",
-                f"the policy's state_directory {path} is not a writable directory: "
-                f"{error.strerror}",
-            ) from error
+        for directory in (path, self.log_directory, self._lease_root, self._residual_root):
+            create_state_directory(directory)
 
     @contextlib.contextmanager
     def lock(self) -> Iterator[None]:
