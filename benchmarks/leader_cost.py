@@ -24,14 +24,20 @@ os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
 import uvloop
 from api.cluster import MemoryWorker, wait_until
-from mock_fleet import MockFleet
+from mock_fleet import MockFleet, MockGateway, MockWorker
 from msgspec.structs import replace
 
+from lomara.agent.site.egress import EgressLog
+from lomara.agent.site.identity import load_or_enrol
+from lomara.aggregator.link import create_link_settings
+from lomara.aggregator.tickets import TicketSigner
 from lomara.config import NodeSpec, load_node_config
 from lomara.deployment.initialize import create_cluster
 from lomara.deployment.local import LocalCluster
 from lomara.deployment.ports import PortAllocator
 from lomara.protocol.errors import LomaraError
+from lomara.protocol.gateways import get_gateway_node_name
+from lomara.protocol.link import WorkerInfo
 from lomara.runtime.concurrency import call_in_thread, run_with_background
 from lomara.runtime.process import tune_process
 from lomara.simulation.faults.injector import FaultInjector
@@ -40,10 +46,12 @@ from lomara.simulation.workload import Scale, create_task_spec, load_workload
 from lomara.transport.server import BulkServer
 
 COORDINATORS = ("node0", "node1", "node2")
-AGGREGATOR_COUNT = 14
-WORKERS_PER_AGGREGATOR = 6
+# (aggregators, workers on each), without and with gateways.
+DIRECT_CENTRE = (14, 6)
+GATEWAY_CENTRE = (5, 3)
+GATEWAYS_PER_SITE = 2
+SPOOL_BYTES = 2**49
 SIZE_SCALE = 0.002
-TIME_SCALE = 1.25
 # Real seconds after the first submission.
 RECONNECTION_TIME = 60.0
 FAILOVER_TIME = 110.0
@@ -68,13 +76,13 @@ class Sample(NamedTuple):
 
 
 class Benchmark:
-    def __init__(self, cluster, workload, fault):
+    def __init__(self, cluster, workload, options):
         self._cluster = cluster
         self._injector = FaultInjector(cluster)
         self._workload = workload
-        self._fault = fault
+        self._options = options
         self._cores = sorted(os.sched_getaffinity(0))
-        self._fleet = MockFleet(workload, TIME_SCALE)
+        self._fleet = MockFleet(workload, options.time_scale)
         catalog = ModelCatalog(workload)
         self._submissions = [
             (create_task_spec(workload, task), catalog.create_initial_model(task.name))
@@ -90,7 +98,9 @@ class Benchmark:
     async def run(self):
         async with contextlib.AsyncExitStack() as stack:
             for node in self._cluster.config.aggregators:
-                await self._add_aggregator(stack, node)
+                config = await self._add_aggregator(stack, node)
+            if self._options.gateways:
+                await self._add_gateways(config)
             await run_with_background(self._run_phases(), self._fleet.run_links())
 
     async def _add_aggregator(self, stack, node):
@@ -105,7 +115,32 @@ class Benchmark:
         port = await server.listen("127.0.0.1", 0, config.credentials.create_server_context())
         stack.push_async_callback(server.close)
         for index in node.worker_indexes:
-            self._fleet.add_worker(config, index, f"127.0.0.1:{port}")
+            address = f"127.0.0.1:{port}"
+            info = WorkerInfo(f"{node.name}/{index}", node.name, "", "", address, SPOOL_BYTES)
+            self._fleet.add_worker(MockWorker(self._fleet, create_link_settings(config), info))
+        return config
+
+    async def _add_gateways(self, config):
+        """`config` is that of any node, which has the coordinators' addresses and the secret."""
+        fleet, signer = self._fleet, TicketSigner(config.ticket_secret)
+        central_workers = itertools.cycle(list(fleet.workers.values()))
+        for site, index in itertools.product(fleet.population.sites, range(GATEWAYS_PER_SITE)):
+            name = f"{site}-gateway-{index}"
+            directory = self._cluster.directory.path / name
+            directory.mkdir()
+            with self._cluster.create_client(120) as client:
+                token = client.admin.create_site_token(site).token
+            with contextlib.closing(EgressLog(directory / "egress.jsonl")) as log:
+                profile = await load_or_enrol(
+                    directory / "identity", token, "gateway", name, None, log
+                )
+            node = get_gateway_node_name(site, name)
+            settings = create_link_settings(config)._replace(
+                node=node, ssl_context=profile.credentials.create_client_context()
+            )
+            address = "127.0.0.1:1"  # No mock dials it.
+            info = WorkerInfo(f"{node}/0", node, address, address, "", SPOOL_BYTES, site=site)
+            fleet.add_worker(MockGateway(fleet, settings, info, signer, next(central_workers)))
 
     async def _run_phases(self):
         fleet, workload, submissions = self._fleet, self._workload, self._submissions
@@ -166,7 +201,7 @@ class Benchmark:
         await self._sleep_until(FAILOVER_TIME)
         leader = self._fleet.granting_node
         del self._coordinators[leader]
-        await self._injector.start_fault(self._fault, [leader])
+        await self._injector.start_fault(self._options.fault, [leader])
         await wait_until(lambda: self._fleet.granting_node != leader)
         self._pin_processes(self._fleet.granting_node)
 
@@ -254,20 +289,23 @@ def print_report(samples, is_verbose):
     print(f"whole run: {describe_load(samples)}")
 
 
-def create_local_cluster(path):
+def create_local_cluster(path, options):
     ports = PortAllocator()
+    aggregator_count, worker_count = GATEWAY_CENTRE if options.gateways else DIRECT_CENTRE
     nodes = [NodeSpec(name=name, roles=("coordinator",)) for name in COORDINATORS]
     nodes += [
-        NodeSpec(name=f"store{index}", roles=("aggregator",), worker_count=WORKERS_PER_AGGREGATOR)
-        for index in range(AGGREGATOR_COUNT)
+        NodeSpec(name=f"store{index}", roles=("aggregator",), worker_count=worker_count)
+        for index in range(aggregator_count)
     ]
     nodes = [replace(node, base_port=ports.allocate_range(node.port_count)) for node in nodes]
-    return LocalCluster(create_cluster(path, nodes, time_scale=TIME_SCALE), ports)
+    return LocalCluster(create_cluster(path, nodes, time_scale=options.time_scale), ports)
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--fleet-scale", type=float, default=1.0)
+    parser.add_argument("--time-scale", type=float, default=1.25)
+    parser.add_argument("--gateways", action="store_true", help="80 gateways serve the boxes.")
     parser.add_argument(
         "--fault",
         choices=("kill", "pause"),
@@ -281,15 +319,17 @@ def main():
         parser.error("expected at least 3 usable cores")
     tune_process()
     logging.getLogger("asyncio").disabled = True  # It reports each abandoned TLS handshake.
-    workload = load_workload("headroom", Scale(arguments.fleet_scale, SIZE_SCALE, TIME_SCALE))
-    events = [replace(item, at_seconds=RECONNECTION_TIME * TIME_SCALE) for item in workload.events]
+    scale = Scale(arguments.fleet_scale, SIZE_SCALE, arguments.time_scale)
+    workload = load_workload("headroom", scale)
+    reconnection_time = RECONNECTION_TIME * scale.time_scale
+    events = [replace(item, at_seconds=reconnection_time) for item in workload.events]
     workload = replace(workload, events=tuple(events))
     with tempfile.TemporaryDirectory(prefix="lomara-leader-") as directory:
-        cluster = create_local_cluster(arguments.directory or Path(directory))
+        cluster = create_local_cluster(arguments.directory or Path(directory), arguments)
         with contextlib.closing(cluster):
             for name in COORDINATORS:
                 cluster.start_node(name)
-            benchmark = Benchmark(cluster, workload, arguments.fault)
+            benchmark = Benchmark(cluster, workload, arguments)
             cluster.wait_until_ready()
             uvloop.run(benchmark.run())
     print_report(benchmark.samples, arguments.verbose)

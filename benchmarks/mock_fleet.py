@@ -7,7 +7,8 @@ from collections import defaultdict
 from types import SimpleNamespace
 
 from lomara.aggregator.clock import ResponsiveClock
-from lomara.aggregator.link import LeaderLink, create_link_settings
+from lomara.aggregator.link import LeaderLink
+from lomara.gateway.privacy import compute_sum_id
 from lomara.protocol import link
 from lomara.protocol.values import Blob, create_blob_id
 from lomara.simulation.population import Population
@@ -18,26 +19,25 @@ from lomara.verification import history
 # Workload seconds. Reports are spread as finely as a real worker's, and sums wait as long.
 timeline.TICK_SECONDS = 0.005
 worker.SUM_SECONDS = 0.5
+GATEWAY_SUM_SECONDS = 60.0
 
 
 class MockWorker(worker.VirtualWorker):
-    def __init__(self, fleet, config, index, peer_address):
+    def __init__(self, fleet, settings, info):
         super().__init__(fleet.workload, fleet.timeline)
         self._fleet = fleet
-        self.info = link.WorkerInfo(
-            f"{config.name}/{index}", config.name, "", "", peer_address, 2**50
-        )
-        self.link = LeaderLink(create_link_settings(config), fleet.clock, self)
+        self.info = info
+        self.link = LeaderLink(settings, fleet.clock, self)
         self.get_info = lambda: self.info
         self.reports = SimpleNamespace(append=self.link.send_report)
-        self._is_first_of_node = index == 0
-        self._other_nodes = [n.name for n in config.cluster.aggregators if n.name != config.name]
+        self._is_first_of_node = info.name.endswith("/0")
         self.session_count = 0
 
     def create_blob(self, size):
         self._blob_count += 1
         suffix = f"{hash((self.info.name, self._blob_count)) % 2**64:016x}"
-        nodes = [self.info.node, self._other_nodes[self._blob_count % len(self._other_nodes)]]
+        other_nodes = [node for node in self._fleet.blob_ids if node != self.info.node]
+        nodes = [self.info.node, other_nodes[self._blob_count % len(other_nodes)]]
         blob = Blob(create_blob_id(self.link.get_cluster_time(), suffix), suffix * 2, size, nodes)
         for node in nodes:
             self._fleet.blob_ids[node].add(blob.id)
@@ -55,7 +55,7 @@ class MockWorker(worker.VirtualWorker):
         return ()
 
     def on_order(self, order):
-        fleet, blob_ids = self._fleet, self._fleet.blob_ids[self.info.node]
+        fleet, blob_ids = self._fleet, self._fleet.blob_ids.get(self.info.node, set())
         match order:
             case link.GrantLeases():
                 fleet.start_leases(order)
@@ -84,6 +84,34 @@ class MockWorker(worker.VirtualWorker):
                 self.link.send_report(link.Inventory(order.requested_time, list(blob_ids)))
 
 
+class MockGateway(MockWorker):
+    """Holds each sum for a fixed time, reserves it, and has a central worker store it."""
+
+    def __init__(self, fleet, settings, info, signer, central_worker):
+        super().__init__(fleet, settings, info)
+        self._signer = signer
+        self.create_blob = central_worker.create_blob
+
+    def on_link_opened(self, is_new_session):
+        self.link.send_report(link.SpoolChanged(self.info.spool_bytes))
+        super().on_link_opened(is_new_session)
+
+    def add_update(self, job_name, model, update):
+        key = (job_name, model.id)
+        if key not in self._open_sums:
+            close_time = self._timeline.now + GATEWAY_SUM_SECONDS
+            self._timeline.schedule(close_time, self._close_sum, (key, model.size))
+        self._open_sums.setdefault(key, []).append(update)
+
+    def _store_sum(self, updates, size):
+        lease_ids = [update.lease for update in updates]
+        self.link.send_report(link.ReserveMembers(compute_sum_id(lease_ids), lease_ids, False))
+        report = link.SumStored(self.create_blob(size), updates)
+        report.signature = self._signer.sign_sum(report)
+        self._stored_sums[report.blob.id] = report
+        self.link.send_report(report)
+
+
 class MockFleet:
     """Divides the boxes among the workers, and counts the slots in use as the boxes see them."""
 
@@ -92,7 +120,7 @@ class MockFleet:
         self.timeline = timeline.Timeline()
         self.clock = ResponsiveClock()
         self.workers = {}
-        self.blob_ids = defaultdict(set)  # By node.
+        self.blob_ids = defaultdict(set)  # By central node.
         self.welcome_count = self.lease_count = self.acknowledged_count = 0
         self.online_slot_count = self.used_slot_count = 0
         self.last_grant_time = 0.0  # Monotonic.
@@ -100,7 +128,7 @@ class MockFleet:
         self._time_scale = time_scale
         self._start_time = math.inf  # Monotonic.
         self._start_cluster_time = 0.0
-        self._worker_list = []
+        self._pools = defaultdict(list)  # The workers by site, and the central ones under "".
         self._upload_workers = {}  # By lease ID.
         self._lease_starts = {}  # Of the running and suspended leases, by ID.
         self._running_lease_ids = set()
@@ -109,18 +137,21 @@ class MockFleet:
         self._changed_boxes = set()  # Since check_slots.
         self.egress_bytes = 0
         self.reports = SimpleNamespace(append=self._send_report)
-        self.boxes = VirtualFleet(Population(workload), self.timeline, self, self._record_event)
+        self._box_sites = {}
+        self.population = Population(workload)
+        self.boxes = VirtualFleet(self.population, self.timeline, self, self._record_event)
 
-    def add_worker(self, config, index, peer_address):
-        mock = MockWorker(self, config, index, peer_address)
+    def add_worker(self, mock):
         self.workers[mock.info.name] = mock
-        self._worker_list.append(mock)
+        self._pools[mock.info.site].append(mock)
+        if not mock.info.site:
+            self.blob_ids.setdefault(mock.info.node, set())
 
     async def run_links(self):
         """The links start one after another, because their TLS handshakes share one core."""
         async with asyncio.TaskGroup() as group:
             group.create_task(self.clock.run())
-            for mock in self._worker_list:
+            for mock in self.workers.values():
                 group.create_task(mock.link.run())
                 await asyncio.sleep(0.02)
 
@@ -129,7 +160,7 @@ class MockFleet:
 
     async def run_workload(self):
         self._start_time = time.monotonic()
-        self._start_cluster_time = self._worker_list[0].link.get_cluster_time()
+        self._start_cluster_time = self._pools[""][0].link.get_cluster_time()
         while True:
             now = (time.monotonic() - self._start_time) * self._time_scale
             while self.timeline.now < now:
@@ -160,8 +191,8 @@ class MockFleet:
             box = report.message.lease.rpartition(":")[0]
         else:
             box = report.hello.box if isinstance(report, link.BoxJoined) else report.box
-        box_index = int(box.rpartition("-")[2])
-        self._worker_list[box_index % len(self._worker_list)].link.send_report(report)
+        pool = self._pools.get(self._box_sites[box]) or self._pools[""]
+        pool[int(box.rpartition("-")[2]) % len(pool)].link.send_report(report)
 
     def _record_event(self, event):
         match event:
@@ -177,6 +208,7 @@ class MockFleet:
             case history.Ack():
                 self.acknowledged_count += 1
             case history.BoxUp():
+                self._box_sites[event.box] = event.site
                 self._slot_counts[event.box] = self._free_slot_counts[event.box] = event.slot_count
                 self.online_slot_count += event.slot_count
             case history.BoxDown():
