@@ -98,6 +98,7 @@ class MockGateway(MockWorker):
 
     def add_update(self, job_name, model, update):
         key = (job_name, model.id)
+        update.weight = float(update.weight)  # The leader checks the signature of what it decoded.
         if key not in self._open_sums:
             close_time = self._timeline.now + GATEWAY_SUM_SECONDS
             self._timeline.schedule(close_time, self._close_sum, (key, model.size))

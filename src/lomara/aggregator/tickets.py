@@ -2,8 +2,11 @@
 
 import base64
 import hmac
+from functools import lru_cache
 
 import msgspec
+from cryptography.hazmat.primitives.hashes import SHA256
+from cryptography.hazmat.primitives.hmac import HMAC
 from msgspec.structs import replace
 
 from lomara.protocol.errors import LomaraError
@@ -17,6 +20,7 @@ _SITE_DOMAIN = b"S"
 _SUM_DOMAIN = b"U"
 _SEPARATOR = "."
 _SIGNATURE_BYTES = 32
+_CACHE_SIZE = 4096  # Of keys, and of lists of scalars.
 
 # Updates with equal keys can share a sum: (model ID, tasks).
 SumKey = tuple[str, tuple[str, ...]]
@@ -50,18 +54,24 @@ class Ticket(Record):
 _decoder = msgspec.msgpack.Decoder(Ticket)
 
 
+@lru_cache(_CACHE_SIZE)
+def _add_standard_scalars(scalars: tuple[str, ...]) -> tuple[str, ...]:
+    return tuple(dict.fromkeys(STANDARD_SCALARS + scalars))
+
+
 def create_ticket(terms: LeaseTerms, lease: LeaseOrder, site: str) -> Ticket:
+    # With more keyword arguments, CPython would pass them all through a temporary dictionary.
     return Ticket(
-        lease=lease.lease,
-        site=site,
-        deadline=lease.deadline,
-        uplink_mbps=lease.uplink_mbps,
+        lease.lease,
+        site,
+        lease.deadline,
+        lease.uplink_mbps,
         train_seconds=terms.train_seconds * lease.work_fraction,
         train=lease.train,
         measure_affinity=lease.measure_affinity,
         job=terms.job,
-        tasks=tuple(member.task for member in terms.members),
-        scalars=tuple(dict.fromkeys(STANDARD_SCALARS + terms.scalars)),
+        tasks=tuple([member.task for member in terms.members]),
+        scalars=_add_standard_scalars(terms.scalars),
         encoding=terms.encoding,
         model=terms.model,
         max_update_norm=terms.max_update_norm,
@@ -72,8 +82,23 @@ def create_ticket(terms: LeaseTerms, lease: LeaseOrder, site: str) -> Ticket:
     )
 
 
+@lru_cache(_CACHE_SIZE)
+def _create_keyed_hasher(key: bytes, domain: bytes) -> HMAC:
+    hasher = HMAC(key, SHA256())
+    hasher.update(domain)
+    return hasher
+
+
 def _compute_signature(key: bytes, domain: bytes, payload: bytes) -> bytes:
-    return hmac.digest(key, domain + payload, "sha256")
+    """The leader signs every lease of a gateway twice, and a copy costs a third of a new HMAC."""
+    hasher = _create_keyed_hasher(key, domain).copy()
+    hasher.update(payload)
+    return hasher.finalize()
+
+
+@lru_cache(_CACHE_SIZE)
+def _derive_site_key(secret: bytes, site: str) -> bytes:
+    return _compute_signature(secret, _SITE_DOMAIN, site.encode())
 
 
 def _decode_base64(text: str) -> bytes:
@@ -105,7 +130,7 @@ class TicketSigner:
         self._secret = secret
 
     def derive_site_key(self, site: str) -> bytes:
-        return _compute_signature(self._secret, _SITE_DOMAIN, site.encode())
+        return _derive_site_key(self._secret, site)
 
     def encode_ticket(self, ticket: Ticket, *, for_gateway: bool = False) -> str:
         payload = msgspec.msgpack.encode(ticket)

@@ -4,7 +4,8 @@ import asyncio
 import contextlib
 import logging
 import time
-from collections.abc import Callable
+from collections import deque
+from collections.abc import Callable, Iterable
 from functools import cache
 from typing import TypeVar
 
@@ -22,8 +23,10 @@ from lomara.protocol.link_pacing import get_frame_interval
 
 # An idle leader appends this often, which is its heartbeat to followers and workers.
 BATCH_INTERVAL_SECONDS = 0.1
-# Advancing cluster time visits every job, so it happens at most this often.
+# Advancing cluster time visits every job, so it happens at most this often, and at most this many
+# times in the interval of paced batches.
 CLOCK_RESOLUTION_SECONDS = 0.004
+MAX_CLOCK_STEPS_PER_BATCH = 4
 # Reports and requests get this much CPU time per batch, so that a burst never delays the heartbeat.
 BATCH_CPU_SECONDS = 0.08
 # The real seconds of a planning step, and of the pause for I/O before the next.
@@ -57,23 +60,30 @@ class Term:
         self._wakeup = asyncio.Event()
         self._urgent_wakeup = asyncio.Event()  # A caller waits for the next batch.
         self._commit_waiters: list[asyncio.Future[bool]] = []
-        self._admission = asyncio.Lock()
-        self._batch_started = asyncio.Event()
+        self._capacity_waiters: deque[asyncio.Future[None]] = deque()
         self._batch_cpu_time = time.thread_time()
+        self._batch_interval = 0.0  # Real seconds between paced batches, or 0.
         self._failure: Exception | None = None
         self._next_wall_clock_time = 0.0
         self.links: dict[str, WorkerLink] = {}
         self.is_active = True
 
     async def wait_for_capacity(self) -> None:
-        """Return once the open batch has CPU time left. Callers that wait resume in order."""
-        # Taking the lock for every frame would allow one frame per iteration of the event loop.
-        if self._is_batch_full():
-            async with self._admission:
-                while self._is_batch_full():
-                    self._request_batch()
-                    self._batch_started.clear()
-                    await self._batch_started.wait()
+        """Return once the open batch has CPU time left, and every earlier caller has resumed.
+
+        A link waits again for each frame, so its backlog delays a request by only one frame.
+        """
+        if self.is_active and (self._capacity_waiters or self._is_batch_full()):
+            self._capacity_waiters.append(waiter := asyncio.get_running_loop().create_future())
+            self._request_batch()
+            await waiter
+
+    async def _admit_waiters(self) -> None:
+        """Resume callers one by one. No planning step runs between them, as it would starve them."""
+        while self._capacity_waiters and not self._is_batch_full():
+            if not (waiter := self._capacity_waiters.popleft()).done():
+                waiter.set_result(None)
+                await asyncio.sleep(0)
 
     async def wait_for_worker_capacity(self, worker_name: str) -> None:
         queued_workers = self._controller.sessions.queued_workers
@@ -127,7 +137,8 @@ class Term:
     def _advance_time(self) -> None:
         state = self._controller.state
         now = self._time_offset + state.clock.to_cluster_seconds(asyncio.get_running_loop().time())
-        if now >= state.get_time_after(CLOCK_RESOLUTION_SECONDS):
+        resolution = max(CLOCK_RESOLUTION_SECONDS, self._batch_interval / MAX_CLOCK_STEPS_PER_BATCH)
+        if now >= state.get_time_after(resolution):
             self._controller.advance(now)
 
     async def run(self, epoch: int, index: int) -> None:
@@ -146,21 +157,16 @@ class Term:
             raise self._failure
         finally:
             self.is_active = False
-            self._batch_started.set()
-            _resolve_waiters(self._commit_waiters, committed=False)
+            _resolve_waiters(self._capacity_waiters, None)
+            _resolve_waiters(self._commit_waiters, False)
             for link in self.links.values():
                 link.close()
 
     async def _collect_reports(self, start_time: float) -> None:
         """While the links are paced, so are the batches, unless a write or a backlog waits."""
-        controller = self._controller
-        interval = self._get_batch_interval()
-        if interval and not (controller.has_more_decisions or self._is_batch_full()):
-            await _wait_for_event(self._urgent_wakeup, start_time + interval)
-
-    def _get_batch_interval(self) -> float:
-        workers = self._controller.state.workers.values()
-        return get_frame_interval(len(workers), sum(len(worker.boxes) for worker in workers))
+        has_backlog = self._controller.has_more_decisions or self._is_batch_full()
+        if self._batch_interval and not has_backlog:
+            await _wait_for_event(self._urgent_wakeup, start_time + self._batch_interval)
 
     async def _plan_batch(self, deadline: float) -> None:
         """Plan at each wake-up, until something waits for the batch or the heartbeat is due.
@@ -196,11 +202,14 @@ class Term:
             self._next_wall_clock_time = now + WALL_CLOCK_INTERVAL_SECONDS
             for command in list_clock_commands(state, time.time()):
                 controller.apply(command)
+        self._run_step(controller.plan)
+
+    def _run_step(self, plan: Callable[[Callable[[], bool]], None]) -> None:
         start_cpu_time = time.thread_time()
         # The step starts at its first grant, so that the solver before it cannot starve leasing.
         get_end_time = cache(lambda: time.perf_counter() + PLAN_STEP_SECONDS)
         try:
-            controller.plan(should_stop=lambda: get_end_time() < time.perf_counter())
+            plan(lambda: get_end_time() < time.perf_counter())
         except LomaraError:
             logger.exception("planning stopped early")
         self._batch_cpu_time += time.thread_time() - start_cpu_time
@@ -212,13 +221,15 @@ class Term:
         """
         append = asyncio.create_task(self._log.append(epoch, index, batch))
         try:
+            await self._admit_waiters()
             for _ in range(MAX_STEPS_PER_APPEND):
                 if not self._controller.has_more_grants:
                     break
                 await asyncio.wait([append], timeout=PLAN_PAUSE_SECONDS)
                 if append.done() or not self.is_active:
                     break
-                self._plan()
+                self._advance_time()
+                self._run_step(self._controller.plan_leases)
                 self._wakeup.set()  # Its decisions wait for the next batch.
             await append
         finally:
@@ -240,16 +251,17 @@ class Term:
         snapshot = None if has_followers else self._snapshots.encode_if_due(controller)
         batch = encode_batch(commands)
         self._batch_cpu_time = time.thread_time()
-        self._batch_started.set()
+        workers = state.workers.values()
+        self._batch_interval = get_frame_interval(len(workers), sum(len(x.boxes) for x in workers))
         self._urgent_wakeup.clear()
         wall_time = time.time()
 
         await self._append_while_planning(epoch, index, batch)
 
-        interval = FRAME_INTERVAL_TOLERANCE * self._get_batch_interval()
+        interval = FRAME_INTERVAL_TOLERANCE * self._batch_interval
         for link, committed_sequence, link_orders in deliveries:
             link.send_orders(batch_time, committed_sequence, link_orders, interval, wall_time)
-        _resolve_waiters(self._commit_waiters[:waiter_count], committed=True)
+        _resolve_waiters(self._commit_waiters[:waiter_count], True)
         del self._commit_waiters[:waiter_count]
         if snapshot:
             self._snapshots.start_saving(index, snapshot)
@@ -261,7 +273,7 @@ async def _wait_for_event(event: asyncio.Event, deadline: float) -> None:
             await event.wait()
 
 
-def _resolve_waiters(waiters: list[asyncio.Future[bool]], *, committed: bool) -> None:
+def _resolve_waiters(waiters: Iterable[asyncio.Future[Result]], result: Result) -> None:
     for waiter in waiters:
         if not waiter.done():
-            waiter.set_result(committed)
+            waiter.set_result(result)

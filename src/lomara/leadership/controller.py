@@ -230,7 +230,7 @@ class Controller:
         for move in self._relocator.generate_moves():
             self.apply(move)
             self._granted.append(self.credits.accounts[move.upload_worker].leases[move.lease])
-        self._plan_leases(should_stop)
+        self.plan_leases(should_stop)
 
     def _choose_successor(self, job: Job, lease: Lease) -> str | None:
         return self._pools.choose_successor(self.state.boxes[lease.box], lease.upload_bytes)
@@ -255,7 +255,9 @@ class Controller:
             if groups:
                 self.apply(SplitJob(groups, reason))
 
-    def _plan_leases(self, should_stop: Callable[[], bool]) -> None:
+    def plan_leases(self, should_stop: Callable[[], bool]) -> None:
+        """Continue the leasing of the last plan(), whose other parts visit every job and worker."""
+        self.has_more_decisions = self.has_more_grants = False
         state, scheduler, granted_count = self.state, self.scheduler, len(self._granted)
         skip_count = 0
         for decision in islice(self.scheduler_guard.plan(), MAX_DECISIONS_PER_PLAN):
