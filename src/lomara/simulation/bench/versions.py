@@ -8,13 +8,14 @@ from lomara.client import Client
 from lomara.protocol.api import VersionInfo
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tensors import compute_digest
-from lomara.runtime.concurrency import call_in_thread
+from lomara.runtime.concurrency import call_in_thread, run_with_background
 from lomara.simulation.clock import WorkloadClock
 from lomara.simulation.models import ModelCatalog
 from lomara.simulation.models.checker import check_padding, compute_model_sketch
 from lomara.verification.history import Recorder, VersionPublished
 
 _OFFSET_SAMPLE_COUNT = 50
+_MAX_INSPECTION_COUNT = 4  # At once. Each holds a model in memory.
 # The cluster time in a reply can be this many real seconds older than the request.
 _CLUSTER_CLOCK_RESOLUTION_SECONDS = 0.02
 
@@ -32,13 +33,13 @@ class VersionObserver:
         self._catalog = catalog
         self._record = record
         self._offsets: list[tuple[float, float]] = []  # (cluster time, workload time minus it)
-        self._queue: asyncio.Queue[_Observation] = asyncio.Queue()
+        self._queues: dict[str, asyncio.Queue[_Observation]] = {}  # By task.
         self._models: dict[str, tuple[int, memoryview]] = {}  # The last pulled, with its number.
         self._latest_numbers: dict[str, int] = {}  # Of the tasks that are not closed.
         self.qualities: dict[str, float] = {}  # Of each task's last pulled model.
 
     def add_task(self, task: str, initial_model: memoryview) -> None:
-        self._latest_numbers[task] = 0
+        self._latest_numbers[task], self._queues[task] = 0, asyncio.Queue()
         self._models[task] = (0, initial_model)
         self.qualities[task] = self._evaluate(task, initial_model)
 
@@ -62,17 +63,27 @@ class VersionObserver:
             if info.number > self._latest_numbers.get(info.task, info.number):
                 self._latest_numbers[info.task] = info.number
                 due_time, commit_time = map(self._convert_time, (info.due_time, info.publish_time))
-                self._queue.put_nowait(_Observation(time, due_time, commit_time, info))
+                self._queues[info.task].put_nowait(_Observation(time, due_time, commit_time, info))
         return reply.cluster_time
 
     async def record_versions(self) -> None:
-        """Record the queued versions until cancelled."""
-        while True:
-            self._record(await call_in_thread(self._inspect_version, await self._queue.get()))
-            self._queue.task_done()
+        """Record the added tasks' versions until cancelled. Each costs two reads of the leader."""
+        slots = asyncio.Semaphore(_MAX_INSPECTION_COUNT)
+
+        async def record_task_versions(queue: asyncio.Queue[_Observation]) -> None:
+            while True:
+                observation = await queue.get()
+                async with slots:
+                    self._record(await call_in_thread(self._inspect_version, observation))
+                queue.task_done()
+
+        await run_with_background(
+            asyncio.Event().wait(), *map(record_task_versions, self._queues.values())
+        )
 
     async def wait_until_recorded(self) -> None:
-        await self._queue.join()
+        for queue in self._queues.values():
+            await queue.join()
 
     def _convert_time(self, cluster_time: float) -> float:
         """Return a lower bound of the workload time. Cluster time loses a little in a failover."""
