@@ -79,7 +79,7 @@ class Term:
             await waiter
 
     async def _admit_waiters(self) -> None:
-        """Resume callers one by one. No planning step runs between them, as it would starve them."""
+        """Resume callers one by one, with no planning step between them to starve them."""
         while self._capacity_waiters and not self._is_batch_full():
             if not (waiter := self._capacity_waiters.popleft()).done():
                 waiter.set_result(None)
