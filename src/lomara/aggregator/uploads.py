@@ -2,7 +2,6 @@
 
 import asyncio
 import time
-from collections import OrderedDict
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
@@ -10,9 +9,10 @@ from functools import partial
 from lomara.aggregation import UpdateScanner, get_max_update_size, validate_update
 from lomara.aggregation.integers import list_integer_tensors, measure_integer_changes
 from lomara.aggregator.context import IngestContext
+from lomara.aggregator.recent_answers import Answer, RecentAnswers
 from lomara.aggregator.sums import SumWriter
 from lomara.aggregator.tickets import Ticket
-from lomara.protocol.box import NoAnswer, Receipt, Rejection
+from lomara.protocol.box import NoAnswer, Rejection
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import Update, UpdateRejected
 from lomara.protocol.tensors import Layout
@@ -26,9 +26,6 @@ from lomara.transport.server import send_pending_frames
 TICKET_GRACE_SECONDS = 5.0
 # Real seconds between the Pending frames before an answer, which often takes seconds.
 _ANSWER_PENDING_SECONDS = 1.5
-_RECENT_ANSWER_COUNT = 50_000
-
-Answer = Receipt | Rejection
 
 
 @dataclass(eq=False)
@@ -111,7 +108,7 @@ class UploadReceiver:
         self._spool = spool
         self._sums = sums
         self._uploads: dict[str, _Upload] = {}  # By lease ID.
-        self._recent_answers: OrderedDict[str, Answer] = OrderedDict()
+        self._recent_answers = RecentAnswers()
 
     async def handle_upload(self, connection: Connection, ticket: Ticket, request: Upload) -> None:
         if await self._send_known_outcome(connection, ticket, request.answer_on_control):
@@ -138,7 +135,7 @@ class UploadReceiver:
             upload.connection.abort()  # The box gave it up, or it would not send again.
             with send_pending_frames(connection):
                 await upload.idle.wait()
-        if ticket.lease not in self._recent_answers and not (upload and upload.outcome):
+        if not (self._recent_answers.find_answer(ticket.lease) or (upload and upload.outcome)):
             upload = self._prepare_upload(ticket, request, layout)
             await self._receive_body(connection, upload)
             upload.outcome = self._context.tasks.start(self._commit(upload, request, layout))
@@ -238,7 +235,7 @@ class UploadReceiver:
             )
             if answer is None:
                 answer = await asyncio.shield(context.resolver.resolve_lease(ticket.lease))
-            self._record_answer(answer)
+            self._recent_answers.record_answer(answer)
             return answer
         except OSError as error:
             return Failure("unavailable", f"cannot read the spool: {error.strerror}")
@@ -254,18 +251,13 @@ class UploadReceiver:
         answer = await asyncio.shield(self._context.resolver.resolve_lease(ticket.lease))
         if isinstance(answer, Rejection) and answer.code == error.code:
             answer = Rejection(ticket.lease, error.code, error.message)
-        self._record_answer(answer)
+        self._recent_answers.record_answer(answer)
         return answer
-
-    def _record_answer(self, answer: Answer) -> None:
-        self._recent_answers[answer.lease] = answer
-        if len(self._recent_answers) > _RECENT_ANSWER_COUNT:
-            self._recent_answers.popitem(last=False)
 
     async def _send_known_outcome(
         self, connection: Connection, ticket: Ticket, answer_on_control: bool = False
     ) -> bool:
-        if answer := self._recent_answers.get(ticket.lease):
+        if answer := self._recent_answers.find_answer(ticket.lease):
             connection.send_header(answer)
             return True
         upload = self._uploads.get(ticket.lease)
@@ -279,7 +271,7 @@ class UploadReceiver:
         return True
 
     def _send_control_answer(self, lease_id: str, _: object) -> None:
-        self._send_answer(self._recent_answers.get(lease_id) or NoAnswer(lease_id))
+        self._send_answer(self._recent_answers.find_answer(lease_id) or NoAnswer(lease_id))
 
     async def _send_outcome(
         self, connection: Connection, outcome: asyncio.Task[Answer] | asyncio.Task[Answer | Failure]
