@@ -133,3 +133,15 @@ def test_relay_tree_bounds_every_sender_and_has_no_cycle() -> None:
         for _ in range(3):
             node = node and parents[node]
         assert node is None
+
+
+@pytest.mark.parametrize("size", [3 * 2**20, 5 * 2**20])
+def test_full_pool_keeps_the_pages_of_a_buffer_of_another_size(size: int) -> None:
+    pool = BufferPool(6 * 2**20)
+    pool.allocate(4 * 2**20)[:4] = b"kept"
+
+    buffer = pool.allocate(size)
+    buffer[-1] = 1
+
+    assert (len(buffer), bytes(buffer[:4]), pool.used_bytes) == (size, b"kept", size)
+    assert bytes(pool.allocate(4 * 2**20)[:4]) == bytes(4)

@@ -10,8 +10,8 @@ from collections import defaultdict, deque
 import numpy as np
 
 _SIZE_CLASSES_PER_DOUBLING = 16
-# Real seconds after which an unused buffer is returned to the operating system.
 _IDLE_SECONDS = 30.0
+_MAX_RESIZE_FACTOR = 4
 # Of the budget, for the spool and the cache together. The rest is for sums and received copies.
 _RETAINED_SHARE = 0.8
 
@@ -20,6 +20,13 @@ def round_to_size_class(size: int) -> int:
     """Round up to whole pages, and by at most 1/16, so that similar sizes share buffers."""
     step = max(mmap.PAGESIZE, (1 << size.bit_length()) // (2 * _SIZE_CLASSES_PER_DOUBLING))
     return max(1, -(-size // step)) * step
+
+
+def _map_memory(capacity: int) -> mmap.mmap:
+    memory = mmap.mmap(-1, capacity, flags=mmap.MAP_PRIVATE)
+    with contextlib.suppress(AttributeError, OSError):  # Linux only, and optional.
+        memory.madvise(mmap.MADV_HUGEPAGE)
+    return memory
 
 
 class BufferPool:
@@ -31,6 +38,8 @@ class BufferPool:
 
     def __init__(self, budget_bytes: int) -> None:
         self.budget_bytes = budget_bytes
+        # Real seconds after which an unused buffer is returned to the operating system.
+        self.idle_seconds = _IDLE_SECONDS
         self.retained_bytes = 0  # Counted by the spool and the cache, on the event loop.
         self._lock = threading.Lock()
         self._used_bytes = 0
@@ -64,10 +73,8 @@ class BufferPool:
                 _, memory = self._free[capacity].pop()
                 self._free_bytes -= capacity
             else:
+                memory = self._resize_free_buffer(capacity) or _map_memory(capacity)
                 self._trim(idle_before=0.0)
-                memory = mmap.mmap(-1, capacity, flags=mmap.MAP_PRIVATE)
-                with contextlib.suppress(AttributeError, OSError):  # Linux only, and optional.
-                    memory.madvise(mmap.MADV_HUGEPAGE)
         owner = np.frombuffer(memory, np.uint8, size)
         weakref.finalize(owner, self._finalized.append, memory)
         return owner.data
@@ -75,7 +82,7 @@ class BufferPool:
     def release_idle_buffers(self) -> None:
         with self._lock:
             self._collect_finalized()
-            self._trim(idle_before=time.monotonic() - _IDLE_SECONDS)
+            self._trim(idle_before=time.monotonic() - self.idle_seconds)
 
     def _collect_finalized(self) -> None:
         while self._finalized:
@@ -83,6 +90,22 @@ class BufferPool:
             self._used_bytes -= len(memory)
             self._free_bytes += len(memory)
             self._free[len(memory)].append((time.monotonic(), memory))
+
+    def _resize_free_buffer(self, capacity: int) -> mmap.mmap | None:
+        """Over the budget, keep the pages of the most similar buffer, instead of trimming it."""
+        if self._used_bytes + self._free_bytes <= self.budget_bytes:
+            return None
+        sizes = [x for x, free in self._free.items() if free and x <= _MAX_RESIZE_FACTOR * capacity]
+        if not sizes:
+            return None
+        size = min(sizes, key=lambda size: max(size / capacity, capacity / size))
+        _, memory = self._free[size].pop()
+        self._free_bytes -= size
+        try:
+            memory.resize(capacity)
+        except (BufferError, OSError, SystemError):  # Its owner is still finalized, or no mremap.
+            return None
+        return memory
 
     def _trim(self, idle_before: float) -> None:
         while self._free_bytes:
