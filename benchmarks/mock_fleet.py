@@ -180,9 +180,9 @@ class MockFleet:
 
     def check_slots(self):
         """Call after a whole order, whose suspensions and resumptions take effect together."""
-        while self._changed_boxes:
-            box = self._changed_boxes.pop()
+        for box in self._changed_boxes:
             assert self._free_slot_counts[box] >= 0, f"box {box} is leased beyond its slot_count"
+        self._changed_boxes.clear()
 
     def add_upload(self, terms, lease_id, sample_count):
         self._upload_workers[lease_id].add_upload(terms, lease_id, sample_count)
