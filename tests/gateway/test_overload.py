@@ -41,7 +41,7 @@ async def test_large_sums_of_a_job_are_admitted_two_at_a_time_and_one_for_each_s
     assert admitted == [0, 2, 4, 3, 1]
 
 
-def test_overdue_round_asks_for_sums_only_once_they_can_reach_its_minimum():
+def test_overdue_round_asks_for_sums_only_while_they_can_bring_it_to_its_minimum():
     scenario = Scenario()
     scenario.submit(min_updates=2)
     leases = [scenario.grant(box) for box in "ab"]
@@ -54,6 +54,10 @@ def test_overdue_round_asks_for_sums_only_once_they_can_reach_its_minimum():
         due_times.append(deadline.due_time)
 
     assert due_times == [120, 0]
+
+    scenario.report(link.ReserveMembers("sum", leases, is_exclusive=False))
+    (deadline,) = create_round_deadlines(scenario.state).deadlines.values()
+    assert deadline.due_time == 120
 
 
 @pytest.mark.parametrize(("size", "expected_count"), [(10**5, 1), (10**7, 4), (10**8, 15)])

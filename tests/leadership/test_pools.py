@@ -21,7 +21,7 @@ def test_only_a_full_spool_sends_a_lease_to_the_centre(spool_bytes, expected_wor
     info = WorkerInfo(GATEWAY, "site/gateway", "", "", "", spool_bytes, site="site")
     state.workers[GATEWAY] = Worker(info, "session")
     account = ledger.accounts[GATEWAY]
-    account.credits, account.lease_rate = Credits(1.0, 1e9, 0), 10.0
+    account.credits, account.lease_rate = Credits(1.0, 1e9, 0, queue_seconds=5.0), 10.0
     pools = WorkerPools(state, ledger)
     pools.plan(state.workers)
 
@@ -59,15 +59,19 @@ def test_small_update_stays_on_its_home_gateway():
     assert route_leases(state, ledger, WorkerPools(state, ledger), names * 5) == names * 5
 
 
-def test_backlog_of_downloads_does_not_spread_a_job():
+def test_only_a_standing_queue_spreads_a_job():
     state, ledger, names = create_site(10**8)
     for name in names:
         account = ledger.accounts[name]
-        account.credits, account.lease_rate = Credits(10.0, 1e9, 0), 5.0
+        account.credits, account.lease_rate = Credits(10.0, 1e9, 0), 12.0
         account.leases, account.backlog_count = dict.fromkeys(range(100)), 100
         assert not ledger.has_credit(name, 10**8)
+    pools = WorkerPools(state, ledger)
 
-    assert len(set(route_leases(state, ledger, WorkerPools(state, ledger), names * 5))) == 1
+    (name,) = set(route_leases(state, ledger, pools, names * 5))
+    ledger.accounts[name].credits.queue_seconds = 2.0
+
+    assert name not in route_leases(state, ledger, pools, names)
 
 
 def test_job_leaves_spare_spool_and_returns_to_the_gateway_with_most_of_its_leases():

@@ -45,6 +45,8 @@ class GatewayContext(IngestContext):
         access = AccessPolicy(insecure=False, site=identity.scope)
         super().__init__(link_settings, listener, access, policy.memory_budget_mb * 1_000_000)
         self.policy = policy
+        # Sums need their buffers only at the send times, and fresh pages are expensive.
+        self.buffers.idle_seconds += self.cluster_clock.to_real_seconds(2 * policy.hold_seconds)
         self.site = identity.scope
         self.central = CentralClient(
             credentials.create_client_context, policy.proxy, lambda: self.directory

@@ -107,17 +107,30 @@ def create_round_deadlines(state: ClusterState) -> link.RoundDeadlines:
     return link.RoundDeadlines(deadlines)
 
 
+def _is_minimum_sent(state: ClusterState, job: Job) -> bool:
+    """Whether the open round lacks updates, and live gateways are already sending enough."""
+    current = job.open_round
+    missing_count = max(job.spec.min_updates, current.min_box_count) - len(current.boxes)
+    leases = (state.boxes[box].leases[lease_id] for box, lease_id in job.leases.items())
+    sent = (lease for lease in leases if lease.sum_id and lease.upload_worker in state.workers)
+    return 0 < missing_count <= sum(1 for _ in sent)
+
+
 def _create_deadline(state: ClusterState, job: Job) -> link.RoundDeadline:
     spec, current, task = job.spec, job.open_round, state.tasks[job.tasks[0]]
     due_time = current.open_time + spec.round_seconds
     # Every lease that no longer runs may be an update that a gateway holds.
     possible_count = len(current.boxes) + len(job.leases) - task.running_count
     is_waiting = (
-        (state.time >= due_time and possible_count >= spec.min_updates)
+        (
+            state.time >= due_time
+            and possible_count >= spec.min_updates
+            and not _is_minimum_sent(state, job)
+        )
         or task.status == "cancelled"
         or possible_count >= (spec.target_updates or math.inf)
     )
-    if state.time >= due_time:  # Sums cannot complete the round yet, so they keep their schedule.
+    if state.time >= due_time:  # Further sums cannot help the round, so they keep their schedule.
         due_time += spec.round_seconds * (1 + (state.time - due_time) // spec.round_seconds)
     open_version = get_open_version(state, job)
     return link.RoundDeadline(

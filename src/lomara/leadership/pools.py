@@ -9,6 +9,7 @@ from lomara.leadership.routing import UploadRouter
 # A site's sums cross the wide-area link, so fewer of them pay for a handshake with another of its
 # gateways, unless the update is smaller than this. min_sum_size needs them together in any case.
 MAX_HOME_UPLOAD_BYTES = 500_000
+MAX_QUEUE_SECONDS = 1.0  # Real seconds.
 
 
 class WorkerPools:
@@ -45,20 +46,18 @@ class WorkerPools:
     def choose_worker(self, job: Job, box: Box, uplink_mbps: float) -> str | None:
         """Return None if no worker can take an upload of the job from this box."""
         router = self._find_site_router(box)
-        is_small = job.upload_bytes < MAX_HOME_UPLOAD_BYTES and not self._is_gateway_required(box)
-        if router and (
-            name := router.choose_worker(job, uplink_mbps, box.worker if is_small else None)
-        ):
-            return name
+        size, is_required = job.upload_bytes, self._is_gateway_required(box)
+        if router is not None:
+            is_small = size < MAX_HOME_UPLOAD_BYTES and not is_required
+            if is_small and box.worker in router.pool and self._has_capacity(box.worker, size):
+                return box.worker
+            if name := router.choose_worker(job, uplink_mbps):
+                return name
         # The centre is sized for sums, so a busy site queues its own transfers while it has spool.
-        names = [
-            x
-            for x in (router.pool if router else ())
-            if self._ledger.has_spool(x, job.upload_bytes)
-        ]
+        names = [x for x in (router.pool if router else ()) if self._ledger.has_spool(x, size)]
         if names:
             return min(names, key=self._ledger.get_load)
-        if self._is_gateway_required(box):
+        if is_required:
             return box.worker  # Its full gateway must not hold back the job at every other site.
         return self._central_router.choose_worker(job, uplink_mbps, box.worker)
 
@@ -77,10 +76,10 @@ class WorkerPools:
         return next((name for name in names if self._ledger.has_spool(name, upload_bytes)), None)
 
     def _has_capacity(self, gateway_worker: str, upload_bytes: int) -> bool:
-        """A backlog of downloads passes, but a job that it spread would keep its extra sums."""
-        ledger = self._ledger
-        return (
-            ledger.has_spool(gateway_worker, upload_bytes) and ledger.get_load(gateway_worker) < 1
+        """Only a standing queue counts: a job that a passing peak spread would keep its sums."""
+        queue_seconds = self._ledger.accounts[gateway_worker].credits.queue_seconds
+        return queue_seconds < MAX_QUEUE_SECONDS and self._ledger.has_spool(
+            gateway_worker, upload_bytes
         )
 
     def _count_leases(self, worker_name: str, job_name: str) -> int:

@@ -29,12 +29,14 @@ MAX_BLOB_BYTES = 32 * 2**30
 
 
 class BlobService:
-    """receive_bytes bounds the memory of the copies that are being received."""
+    """receive_bytes bounds the memory of the plain copies being received, and of the striped ones."""
 
     def __init__(self, blobs: NodeBlobs, buffers: BufferPool, receive_bytes: int) -> None:
         self._blobs = blobs
         self._buffers = buffers
         self._limiter = ByteLimiter(receive_bytes)
+        # A version waits for a striped copy, so that does not wait for the copies of sums.
+        self._striped_limiter = ByteLimiter(receive_bytes)
         self._striped_copies: dict[str, memoryview] = {}  # Those being received, by blob ID.
 
     async def handle_request(self, connection: Connection, request: BlobRequest) -> None:
@@ -57,9 +59,10 @@ class BlobService:
 
     async def _receive_copy(self, connection: Connection, request: PutBlob) -> None:
         blob = Blob(request.id, request.digest, request.size, [])
+        limiter = self._striped_limiter if isinstance(request, PutStripedBlob) else self._limiter
         async with AsyncExitStack() as stack:
             with send_pending_frames(connection):
-                await stack.enter_async_context(self._limiter.reserve(blob.size))
+                await stack.enter_async_context(limiter.reserve(blob.size))
             data = self._buffers.allocate(blob.size)
             connection.send_header(Continue(0))
             # A paused sender must not hold the memory that other copies wait for.
