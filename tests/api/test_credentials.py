@@ -3,7 +3,7 @@
 import pytest
 
 from api.cluster import OPERATOR, SITE_ADMIN
-from lomara.protocol import routes
+from lomara.protocol import link, routes
 from lomara.protocol.enrolment import SiteToken, decode_site_token, encode_site_token
 from lomara.protocol.errors import LomaraError
 from lomara.security.certificates import create_private_key, create_signing_request
@@ -67,6 +67,24 @@ async def test_box_name_stays_with_its_site(api_cluster):
     codes = [(await enrol_box(api_cluster, token)).code for token in (north, south, north)]
     assert codes == ["ok", "conflict", "ok"]
     assert (await enrol_box(api_cluster, south, "sim-1")).code == "invalid"
+
+
+async def test_name_of_an_online_box_or_gateway_cannot_enrol_again(api_cluster):
+    token = await create_token(api_cluster, "north")
+    gateway = {"secret": token.secret, "box": "edge", "role": "gateway", **SIGNING}
+
+    async def list_codes():
+        reply = await api_cluster.call(routes.ENROL_BOX, gateway, None)
+        return [(await enrol_box(api_cluster, token)).code, reply.code]
+
+    assert await list_codes() == await list_codes() == ["ok", "ok"]
+    api_cluster.join_boxes({"box-1": "north"})
+    address = "north@127.0.0.1:1"
+    info = link.WorkerInfo("north/edge/0", "north/edge", address, address, "", 0, site="north")
+    term = api_cluster.drivers[api_cluster.leader].get_term()
+    term.submit(lambda controller: controller.connect(link.LinkHello(info, None, 0.0)))
+
+    assert await list_codes() == ["conflict", "conflict"]
 
 
 async def test_expired_deleted_and_revoked_tokens_enrol_nothing(api_cluster):

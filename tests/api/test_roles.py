@@ -4,8 +4,10 @@ import msgspec
 import pytest
 
 from api.cluster import BOX, MEMBER, OPERATOR, OTHER_MEMBER, SITE_ADMIN, create_spec, wait_until
+from lomara.coordinator.access_recorder import AccessUpdate
 from lomara.coordinator.api.calls import Envelope
 from lomara.coordinator.api.routes import SERVED_ROUTES
+from lomara.core.access_record import AccessRecord, copy_access_rules
 from lomara.protocol import api, routes
 from lomara.protocol.bundles import compute_bundle_digest, pack_bundle
 from lomara.protocol.enrolment import decode_site_token
@@ -96,6 +98,7 @@ PERMITTED_CALLERS = {
     "probe": "coordinator",
     "copy_samples": "coordinator",
     "save_replica": "coordinator",
+    "save_access": "coordinator",
     "forward": "coordinator",
 }
 ARCHIVE = pack_bundle({"trainer.py": b""})
@@ -144,6 +147,10 @@ async def prepare_requests(cluster):
         if name == "forward":
             data = msgspec.msgpack.encode(Envelope("get_audit_log", OPERATOR, body=b"{}"))
             return await cluster.send("POST", route.path, identity, cluster.leader, data=data)
+        if name == "save_access":
+            record = AccessRecord(1, 0.0, copy_access_rules(cluster.state))
+            data = msgspec.msgpack.encode(AccessUpdate((0, 0.0, 0), 0.0, record))
+            return await cluster.send("POST", route.path, identity, node, data=data)
         if name == "save_replica":
             return await cluster.send("POST", route.path, identity, json={"cluster_time": 0})
         path = "/dashboard/" if name == "get_asset" else route.format_path(**parameters)

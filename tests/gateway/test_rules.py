@@ -128,6 +128,7 @@ def test_evaluation_leaves_only_as_a_mean_of_distinct_boxes():
         ("min_sum_sise = 3", "min_sum_size"),
         ("hold_seconds = 9000", "hold_seconds"),
         ("base_port = 65535", "65535"),
+        ('host = "0.0.0.0"', "set `listen_host`"),
         ('proxy = "socks5://host:1"', "proxy"),
     ],
 )

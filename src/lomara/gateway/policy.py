@@ -38,6 +38,11 @@ class GatewayPolicy(Struct, kw_only=True, forbid_unknown_fields=True):
     memory_budget_mb: PositiveInt = 2_000  # For each worker.
 
     def __post_init__(self) -> None:
+        if self.host in ("0.0.0.0", "::"):
+            raise ValueError(
+                f"Expected a `host` that boxes can connect to, got {self.host!r}; "
+                "to bind every interface, set `listen_host`"
+            )
         if self.ports[-1] > 65535:
             raise ValueError(f"Expected ports up to 65535, but the workers need {self.ports[-1]}")
 
@@ -101,5 +106,7 @@ def find_source_host(policy: GatewayPolicy, coordinator_address: str) -> str:
             return str(probe.getsockname()[0])
     except OSError as error:
         raise LomaraError(
-            "unavailable", f"no route to {host} ({error}); set `host` in the gateway's policy"
+            "unavailable",
+            f"no route to {host} ({error}); check the network and the policy's `proxy`, "
+            "or set `host` to start before the network does",
         ) from error

@@ -15,7 +15,7 @@ from lomara.gateway.policy import GatewayDirectory, GatewayPolicy, find_source_h
 from lomara.gateway.worker import fetch_settings
 from lomara.protocol.errors import LomaraError
 from lomara.runtime.children import stop_children
-from lomara.runtime.files import lock_directory
+from lomara.runtime.files import create_state_directory, lock_directory
 from lomara.runtime.services import Service
 from lomara.runtime.toml import save_toml
 from lomara.transport.listener import find_listen_error
@@ -28,7 +28,7 @@ STOP_TIMEOUT_SECONDS = 3.0
 async def run_gateway(policy: GatewayPolicy, token: str | None, name: str) -> None:
     """Serve until cancelled. A gateway without an identity first enrols as `name`."""
     directory = GatewayDirectory(Path(policy.state_directory))
-    directory.path.mkdir(mode=0o700, parents=True, exist_ok=True)
+    create_state_directory(directory.path)
     credentials = directory.credentials
     with (
         lock_directory(directory.path, "gateway"),

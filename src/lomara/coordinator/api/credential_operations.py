@@ -14,10 +14,11 @@ from lomara.coordinator.api.known_names import check_user_exists, describe_user
 from lomara.coordinator.api.site_operations import check_site_exists
 from lomara.core.commands import AddEnrolmentToken, Command, EnrolBox, SetRevoked, SetSiteRules
 from lomara.core.sites import get_site_rules
-from lomara.core.state import EnrolmentToken
+from lomara.core.state import ClusterState, EnrolmentToken
 from lomara.protocol import api
 from lomara.protocol.enrolment import SiteToken, encode_site_token
 from lomara.protocol.errors import LomaraError
+from lomara.protocol.gateways import get_gateway_node_name
 from lomara.security.certificates import BOX_LIFETIME, USER_LIFETIME, Authority, encode_certificate
 from lomara.security.identity import Identity, format_serial
 
@@ -97,6 +98,7 @@ def enrol_box(call: Call) -> Change:
             "unauthenticated", "the site token has expired or is unknown; ask for a new one"
         )
     identity = Identity(request.role, request.box, token.site)
+    _check_name_unused(call.state, identity)
     issued = _sign_request(call, request.certificate_request, identity, BOX_LIFETIME)
     return Change(
         [EnrolBox(request.box, token.site, is_gateway=request.role == "gateway")],
@@ -104,6 +106,22 @@ def enrol_box(call: Call) -> Change:
         f"role={request.role} site={token.site} serial={issued.serial} token={token_digest[:12]}",
         issued,
     )
+
+
+def _check_name_unused(state: ClusterState, identity: Identity) -> None:
+    """A name may enrol again, but two running machines with one name disconnect each other."""
+    if identity.role == "gateway":
+        node = get_gateway_node_name(identity.scope, identity.name)
+        is_online = any(worker.info.node == node for worker in state.workers.values())
+    else:
+        box = state.boxes.get(identity.name)
+        is_online = box is not None and box.site == identity.scope and box.worker is not None
+    if is_online:
+        raise LomaraError(
+            "conflict",
+            f"a {identity.role} named {identity.name!r} is online; give this one another name with "
+            "--name. To replace that one, stop it and try again after 30 s",
+        )
 
 
 def renew_certificate(call: Call) -> Change:

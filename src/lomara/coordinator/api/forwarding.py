@@ -11,7 +11,7 @@ import msgspec
 from msgspec.structs import replace
 
 from lomara.config import COORDINATOR_PORT, NodeConfig
-from lomara.coordinator.access_recorder import AccessRecorder
+from lomara.coordinator.access_recorder import AccessRecorder, restricts_access
 from lomara.coordinator.api.access import check_revocation, get_role
 from lomara.coordinator.api.calls import Action, Call, Envelope, Query
 from lomara.coordinator.api.repetitions import check_task_not_deleted, find_earlier_response
@@ -40,7 +40,7 @@ class LeaderForwarder:
     ) -> None:
         self._driver = driver
         self._node = node
-        self.access_recorder = AccessRecorder(driver, node.directory)
+        self.access_recorder = AccessRecorder(driver, node, self.post_to_coordinator)
         self._queries = {query.__name__: query for query in queries}
         self._actions = {action.__name__: action for action in actions}
         self._session = aiohttp.ClientSession(
@@ -48,6 +48,7 @@ class LeaderForwarder:
         )
 
     async def close(self) -> None:
+        await self.access_recorder.background_tasks.close()
         await self._session.close()
 
     def get_leader(self) -> str:
@@ -152,6 +153,8 @@ class LeaderForwarder:
             call = term.submit(lambda _: self._create_call(envelope))
             if (response := find_earlier_response(call)) is not None:
                 await term.wait_for_commit()
+                # The first attempt's leader may have failed right after its commit.
+                await self.access_recorder.replicate_record()
                 return response
             check_task_not_deleted(call)
             change = action(call)
@@ -172,7 +175,8 @@ class LeaderForwarder:
             entry.request_id, entry.response = envelope.request_id or "", response
         audit_commands = [RecordAudit(entry)] if change.is_audited else []
         await self._driver.execute(*change.commands, *audit_commands)
-        await self.access_recorder.save_record()
+        if any(map(restricts_access, change.commands)):
+            await self.access_recorder.replicate_record()
         fields = msgspec.structs.asdict(entry)
         del fields["response"]
         logger.info("audit", extra=fields)

@@ -10,6 +10,7 @@ import prometheus_client
 from aiohttp import hdrs, web
 
 from lomara.config import NodeConfig
+from lomara.coordinator.access_recorder import ACCESS_RECORD_PATH, AccessUpdate
 from lomara.coordinator.api import (
     blob_operations,
     bundle_operations,
@@ -72,6 +73,7 @@ _NODES = frozenset({"node"})
 _FORWARD = Route("forward", "POST", FORWARDING_PATH, _NODES, bytes, "Run an operation.")
 _PROBE = Route("probe", "POST", PROBE_PATH, _NODES, Probe, "Get this coordinator's role.")
 _SAVE_REPLICA = Route("save_replica", "POST", REPLICA_PATH, _NODES, bytes, "Encode the state.")
+_SAVE_ACCESS = Route("save_access", "POST", ACCESS_RECORD_PATH, _NODES, bytes, "Save the rules.")
 _COPY_SAMPLES = Route("copy_samples", "POST", SAMPLES_PATH, _NODES, bytes, "Get recent shares.")
 _GET_ROOT = Route("get_root", "GET", "/", routes.USERS, str, "Redirect to the dashboard.")
 _GET_ASSET = Route(
@@ -86,6 +88,7 @@ SERVED_ROUTES: tuple[Route[object], ...] = (
     _PROBE,
     _COPY_SAMPLES,
     _SAVE_REPLICA,
+    _SAVE_ACCESS,
     _GET_ROOT,
     _GET_ASSET,
 )
@@ -144,6 +147,7 @@ class _ApiServer:
             routes.GET_OPENAPI: self._get_openapi,
             _FORWARD: self._run_forwarded_operation,
             _SAVE_REPLICA: snapshots.save_replica,
+            _SAVE_ACCESS: self._save_access_record,
             _PROBE: local.probe_self,
             _COPY_SAMPLES: local.encode_samples,
             _GET_ROOT: self._redirect_to_dashboard,
@@ -212,6 +216,11 @@ class _ApiServer:
     ) -> Result:
         envelope = msgspec.msgpack.decode(await request.read(), type=Envelope)
         return await self._forwarder.run_operation(envelope)
+
+    async def _save_access_record(self, request: web.Request, identity: Identity | None) -> Result:
+        update = msgspec.msgpack.decode(await request.read(), type=AccessUpdate)
+        await self._forwarder.access_recorder.save_update(update)
+        return b""
 
     async def _get_metrics(self, request: web.Request, identity: Identity | None) -> Result:
         return web.Response(
