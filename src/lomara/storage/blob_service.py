@@ -29,7 +29,7 @@ MAX_BLOB_BYTES = 32 * 2**30
 
 
 class BlobService:
-    """receive_bytes bounds the memory of the plain copies being received, and of the striped ones."""
+    """receive_bytes bounds the plain copies being received, and again the striped ones."""
 
     def __init__(self, blobs: NodeBlobs, buffers: BufferPool, receive_bytes: int) -> None:
         self._blobs = blobs
