@@ -1,6 +1,8 @@
 """The SDK against scripted coordinators on real TLS sockets."""
 
+import socket
 import threading
+import time
 from collections.abc import Callable, Iterator
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
@@ -107,6 +109,36 @@ def test_silent_coordinator_is_skipped(
 ) -> None:
     monkeypatch.setattr(session, "READ_TIMEOUT_SECONDS", 1)
     client = coordinators.start(withhold_reply, create_reply(200, b'{"sites": []}'))
+
+    assert client.list_sites() == []
+
+
+def test_coordinator_without_a_handshake_is_skipped_before_the_full_timeout(
+    coordinators: Coordinators, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(session, "CONNECT_TIMEOUT_SECONDS", 1e6)
+    monkeypatch.setattr(session, "QUICK_CONNECT_SECONDS", 3.0)
+    coordinators.start(create_reply(200, b'{"sites": []}'))
+    with socket.create_server(("127.0.0.1", 0)) as silent:
+        ports = [silent.getsockname()[1], coordinators.servers[0].server_port]
+        addresses = [f"127.0.0.1:{port}" for port in ports]
+        client = Client(coordinators.cluster.operator_directory, coordinators=addresses)
+
+        assert client.list_sites() == []
+
+
+def test_slow_handshake_still_gets_the_full_timeout(
+    coordinators: Coordinators, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(session, "CONNECT_TIMEOUT_SECONDS", 60.0)
+    client = coordinators.start(create_reply(200, b'{"sites": []}'))
+    server = coordinators.servers[0]
+
+    def accept_late() -> tuple[socket.socket, object]:
+        time.sleep(2 * session.QUICK_CONNECT_SECONDS)
+        return server.socket.accept()
+
+    server.get_request = accept_late
 
     assert client.list_sites() == []
 

@@ -4,6 +4,7 @@ import contextlib
 import secrets
 import ssl
 import time
+from collections import deque
 from collections.abc import Callable, Sequence
 from typing import TypeVar
 from urllib.parse import urlencode
@@ -21,12 +22,16 @@ T = TypeVar("T")
 Response = urllib3.BaseHTTPResponse
 
 CONNECT_TIMEOUT_SECONDS = 2.0
+# A new session first gives each coordinator this long to accept a connection, so that a machine
+# that is down does not cost every command the full timeout. That follows if none is so quick.
+QUICK_CONNECT_SECONDS = 0.4
 READ_TIMEOUT_SECONDS = 5.0
 # A coordinator answers a submission only after it has validated and replicated the model.
 TRANSFER_TIMEOUT_SECONDS = 120.0
 _RETRY_INTERVAL_SECONDS = 0.2
 _MAX_IDLE_CONNECTIONS = 16
 _CHUNK_BYTES = 1 << 14
+_TIMEOUT_ERRORS = (TimeoutError, urllib3.exceptions.TimeoutError)  # The second is via a proxy.
 
 
 class Session:
@@ -40,6 +45,7 @@ class Session:
         context = credentials.create_client_context()
         self._pools = [_create_pool(address, context) for address in coordinators]
         self._preferred_index = 0
+        self._has_answer = False
 
     def close(self) -> None:
         for pool in self._pools:
@@ -79,16 +85,19 @@ class Session:
                 "Content-Length": str(sum(map(len, body))),
                 "Content-Type": "application/octet-stream" if is_transfer else "application/json",
             }
-        timeout = urllib3.Timeout(
-            connect=CONNECT_TIMEOUT_SECONDS,
-            read=TRANSFER_TIMEOUT_SECONDS if is_transfer else READ_TIMEOUT_SECONDS,
-        )
+        read_seconds = TRANSFER_TIMEOUT_SECONDS if is_transfer else READ_TIMEOUT_SECONDS
+        # The connect timeout also limits each write of a body, which may be slow in a transfer.
+        is_searching = not self._has_answer and not (is_transfer and body)
         deadline = time.monotonic() + self._retry_seconds
         while True:
             errors: dict[str, LomaraError] = {}
-            first_index = self._preferred_index
-            for step in range(len(self._pools)):
-                index = (first_index + step) % len(self._pools)
+            first_index, count = self._preferred_index, len(self._pools)
+            attempts = deque(((first_index + step) % count, is_searching) for step in range(count))
+            is_searching = False
+            while attempts:
+                index, is_quick = attempts.popleft()
+                connect_seconds = QUICK_CONNECT_SECONDS if is_quick else CONNECT_TIMEOUT_SECONDS
+                timeout = urllib3.Timeout(connect=connect_seconds, read=read_seconds)
                 try:
                     result = self._send_once(index, method, path, headers, body, timeout, read)
                 except LomaraError as error:
@@ -97,8 +106,10 @@ class Session:
                     errors[self._addresses[index]] = error
                 except urllib3.exceptions.HTTPError as error:
                     errors[self._addresses[index]] = _convert_connection_error(error)
+                    if is_quick and isinstance(error.__cause__, _TIMEOUT_ERRORS):
+                        attempts.append((index, False))
                 else:
-                    self._preferred_index = index
+                    self._preferred_index, self._has_answer = index, True
                     return result
             is_permanent = all(error.code == "unauthenticated" for error in errors.values())
             if is_permanent or time.monotonic() >= deadline:
