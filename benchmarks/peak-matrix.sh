@@ -1,12 +1,12 @@
 #!/bin/bash
 # Runs three copies of each scenario of peak.py at once, on a machine with 32 cores.
 #
-#     benchmarks/peak-matrix.sh leases|bytes|faults OUTPUT_DIRECTORY [BASELINE_SOURCE_DIRECTORY]
+#     benchmarks/peak-matrix.sh leases|bytes|faults [OUTPUT_DIRECTORY [BASELINE_SOURCE_DIRECTORY]]
 #
 # The three workers of a run share one core of their own. The clusters' files are in /dev/shm, because
 # one stall of a shared disk would stop all runs. With a baseline, two scenarios also run once on it.
 set -eu
-output_directory=$2
+output_directory=${2:-build/peak-matrix}
 declare -A scenarios
 case $1 in
 leases)

@@ -33,17 +33,17 @@ def train(model, context):
 """
 # Records what it can reach of the files and the listener that the test has set up.
 PROBE = """
-def succeeds(function, *arguments):
+def is_permitted(function, *arguments):
     try:
         return bool(function(*arguments))
     except OSError:
         return False
 paths = json.loads(context.config["paths"])
-reached = {name: succeeds(Path(path).read_bytes) for name, path in paths.items()}
-reached["dataset"] = succeeds((context.data_path / "samples.txt").read_bytes)
-reached["dataset_write"] = succeeds((context.data_path / "new.txt").write_text, "x")
-reached["code_write"] = succeeds(Path(__file__).write_text, "x")
-reached["listener"] = succeeds(socket.create_connection, ("127.0.0.1", context.config["port"]))
+reached = {name: is_permitted(Path(path).read_bytes) for name, path in paths.items()}
+reached["dataset"] = is_permitted((context.data_path / "samples.txt").read_bytes)
+reached["dataset_write"] = is_permitted((context.data_path / "new.txt").write_text, "x")
+reached["code_write"] = is_permitted(Path(__file__).write_text, "x")
+reached["listener"] = is_permitted(socket.create_connection, ("127.0.0.1", context.config["port"]))
 reached["environment"] = "SITE_SECRET" in os.environ
 names = sorted(name for name, is_reached in reached.items() if is_reached)
 (context.state_directory / "reached").write_text(" ".join(names))
