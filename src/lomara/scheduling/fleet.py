@@ -86,6 +86,7 @@ class Fleet:
         self._groups: dict[Capacity, BoxGroup] = {}
         self._capacities: list[Capacity] = []  # By group index.
         self._free_indices: list[int] = []  # Of groups.
+        self._snapshots: dict[bool, FleetSnapshot] = {}  # The last ones, by include_offline.
         self._rows = array("d")  # For each box: is_online, its group's index, uplink and downlink.
 
     def set_jobs(self, jobs: Sequence[JobState]) -> None:
@@ -119,15 +120,24 @@ class Fleet:
         self.indexed_boxes[state.index], last.index = last, state.index
         self._rows[4 * state.index : 4 * state.index + 4] = self._rows[-4:]
         del self.indexed_boxes[-1], self._rows[-4:]
+        self._snapshots.clear()
         return state
 
-    def take_snapshot(self, *, include_offline: bool = False) -> FleetSnapshot:
+    def take_snapshot(
+        self, *, include_offline: bool = False, tolerance: float = 0.0
+    ) -> FleetSnapshot:
+        """Reuse the last one while fewer than the fraction `tolerance` of the boxes have changed."""
+        last = self._snapshots.get(include_offline)
+        if last and self.change_count - last.change_count + 1 < tolerance * len(self.boxes):
+            return last
         rows = np.array(self._rows).reshape(-1, 4)
         _, row_groups, uplinks, downlinks = rows[(rows[:, 0] > 0) | include_offline].T.copy()
         groups, indices = list(self._capacities), row_groups.astype(np.intp)
         sizes = np.array([(g.slot_count, g.compute_units) for g in groups], dtype=float)
         slots, compute = sizes.reshape(-1, 2)[indices].T.copy()
-        return FleetSnapshot(self.change_count, groups, indices, slots, compute, uplinks, downlinks)
+        last = FleetSnapshot(self.change_count, groups, indices, slots, compute, uplinks, downlinks)
+        self._snapshots[include_offline] = last
+        return last
 
     def _join_group(self, capacity: Capacity) -> BoxGroup:
         group = self._groups.get(key := replace(capacity, uplink_mbps=0.0, downlink_mbps=0.0))
