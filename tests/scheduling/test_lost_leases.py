@@ -7,11 +7,10 @@ from collections import Counter
 
 import pytest
 from msgspec.structs import replace
-from support.scheduling import create_boxes, create_task, create_workload
 
 from lomara.simulation.virtual.generator import generate_workload
 from lomara.simulation.virtual.simulator import Simulator
-from lomara.simulation.workload import Scale, WorkloadEvent, load_workload
+from lomara.simulation.workload import Scale, load_workload
 from lomara.verification.history import LeaseEnd, LeaseStart
 
 loses_too_many_leases = pytest.mark.xfail(strict=True, raises=AssertionError)
@@ -26,26 +25,10 @@ def list_lost_leases(workload, since: float = 0.0) -> list[LeaseEnd]:
 
 
 @loses_too_many_leases
-def test_box_with_a_slow_real_uplink_loses_at_most_two_leases():
-    throttle = WorkloadEvent(0, "throttle", "boxes", fraction=0.5, factor=0.1)
-    task = create_task("a", update_mb=50, train_seconds=20, round_seconds=100, max_staleness=0)
-    workload = create_workload([create_boxes(20, 1)], [task], 500, events=[throttle])
-    assert len(list_lost_leases(workload)) <= 20
-
-
-@loses_too_many_leases
 def test_slow_hospitals_without_dropouts_lose_no_lease():
     workload = load_workload("hard-slow-hospitals", Scale(0.2))
     fleet = replace(workload.fleet, dropout_probability=0.0, speed_sigma=0.0)
     assert not list_lost_leases(replace(workload, fleet=fleet, duration_seconds=1500))
-
-
-@loses_too_many_leases
-def test_late_task_costs_only_leases_that_predate_it():
-    keys = {"train_seconds": 500, "round_seconds": 500}
-    tasks = [create_task("early", **keys), create_task("late", start_seconds=30, **keys)]
-    workload = create_workload([create_boxes(60, slot_count=1)], tasks, 1200)
-    assert not list_lost_leases(workload, since=30)
 
 
 def test_box_is_revoked_at_most_once_in_a_window():

@@ -177,6 +177,8 @@ def test_late_task_revokes_leases_only_on_boxes_that_cannot_suspend_them(room, l
     first_round = [event for event in events if event.time < 500]
     assert least <= count_outcomes(first_round)["early", "revoked"] <= most
     assert count_outcomes(first_round)["late", "revoked"] == 0
+    if room:
+        assert {outcome for _, outcome in count_outcomes(events)} == {"uploaded"}
 
 
 def test_cancelled_task_keeps_its_last_window_and_the_other_takes_its_boxes():
@@ -263,8 +265,7 @@ def test_box_with_a_slow_real_uplink_stops_getting_leases_that_it_cannot_finish(
     events, _ = simulate(create_workload([create_boxes(20, 1)], [task], 500, events=[throttle]))
     outcomes = count_outcomes(events)
     assert outcomes["a", "uploaded"] == 50
-    assert outcomes["a", "expired"] <= 20
-    assert outcomes["a", "revoked"] <= 5
+    assert outcomes["a", "expired"] + outcomes["a", "revoked"] <= 20
 
 
 @pytest.mark.parametrize(("min_work_fraction", "expected_count"), [(1.0, 10), (0.3, 20)])

@@ -9,13 +9,14 @@ import numpy as np
 from lomara.core.commands import ChangeSlices, GrantLease, PreemptLease
 from lomara.core.state import CAPACITY_TOLERANCE
 from lomara.scheduling import policy
-from lomara.scheduling.displacement import Displacement, get_value
+from lomara.scheduling.displacement import Displacement, get_value, is_excess
 from lomara.scheduling.estimates import expire_estimates
 from lomara.scheduling.fleet import BoxState
 from lomara.scheduling.jobs import JobState
 from lomara.scheduling.lag import update_priority
 from lomara.scheduling.packing import Packing, divide_uplink, keep_slices
 from lomara.scheduling.preferences import Preferences
+from lomara.scheduling.reservation import reserve_slot
 from lomara.scheduling.work import Work, create_offer, create_remainder
 
 Decision = GrantLease | ChangeSlices | PreemptLease
@@ -34,6 +35,7 @@ class Dispatcher:
         self._priorities = np.zeros(len(jobs))  # 0 for a job that takes no lease now.
         self._slow_priorities = np.zeros(len(jobs))  # The same, for a slow box.
         self._compute_units = np.array([job.compute_units for job in jobs])
+        self.upcoming_jobs: list[JobState] = []  # A box may keep a slot for their next versions.
         for index, job in enumerate(jobs):
             job.index, job.is_open = index, False
 
@@ -59,13 +61,19 @@ class Dispatcher:
         if box.limit_expiry_time < now or box.speed_expiry_time < now:
             expire_estimates(box, now)
         packing, held, challengers = _pack_held_leases(box, empty, now)
+        if excess := [work for work in held if is_excess(work)]:
+            return _revoke_leases(box, excess)
         offers = self._add_offers(box, packing, challengers, now) if box.group.lease_count else []
         if challengers:
             displacement = Displacement(box, empty, packing, held, now)
             packing, revoked = displacement.choose(challengers, offers)
             if revoked:
-                box.is_revoking = True
-                return [PreemptLease(work.held.lease.id) for work in revoked if work.held]
+                return _revoke_leases(box, revoked)
+        for job in self.upcoming_jobs if offers else ():
+            is_lagging = job.projected_lag > policy.LAG_SCALE_SECONDS
+            is_needed = is_lagging or not box.capacity.max_suspended_leases
+            if is_needed and all(work in packing.works for work in held):
+                packing = reserve_slot(box, job, empty, packing, now)
         works, uplink_mbps = packing.works, empty.uplink_mbps / _SLACK
         slices = divide_uplink(works, uplink_mbps)
         if not box.capacity.max_suspended_leases and offers:
@@ -89,8 +97,6 @@ class Dispatcher:
                 return offers
             job, values[index] = self._jobs[index], 0.0
             is_used = name in job.job.contributors or name in job.job.leases
-            if is_used and packing.slot_count and _is_worth_waiting(box, packing, job, now):
-                return offers
             if is_used or not (offer := create_offer(box, job, now)):
                 continue
             offer.value = value
@@ -115,12 +121,9 @@ class Dispatcher:
                 slices[index] = min(slices[index], max(limit, work.least_uplink * tolerance))
 
 
-def _is_worth_waiting(box: BoxState, packing: Packing, job: JobState, now: float) -> bool:
-    """A box that cannot suspend waits for the imminent version of a job that lags."""
-    if box.capacity.max_suspended_leases or any(work.job is job for work in packing.works):
-        return False
-    is_imminent = 0 < job.open_time + job.job.spec.round_seconds - now < job.lease_seconds / 2
-    return is_imminent and job.projected_lag > policy.LAG_SCALE_SECONDS and packing.slot_count == 1
+def _revoke_leases(box: BoxState, works: list[Work]) -> list[Decision]:
+    box.is_revoking = True
+    return [PreemptLease(work.held.lease.id) for work in works if work.held]
 
 
 def _get_capacity(box: BoxState) -> Packing | None:

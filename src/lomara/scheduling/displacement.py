@@ -7,6 +7,7 @@ from msgspec import Struct
 
 from lomara.scheduling import policy
 from lomara.scheduling.fleet import BoxState
+from lomara.scheduling.lag import count_slots
 from lomara.scheduling.ledger import WINDOW_SECONDS
 from lomara.scheduling.packing import Packing, can_wait
 from lomara.scheduling.work import Work
@@ -19,6 +20,23 @@ def is_above_floor(work: Work) -> bool:
     job, is_running = work.job, work.held is not None and work.held.uplink_mbps > 0
     lag = is_running * work.slot_count * policy.HORIZON_SECONDS / job.unit_slot_count
     return not job.is_pending or job.projected_lag + lag <= policy.FLOOR_LAG_SECONDS
+
+
+def is_excess(work: Work) -> bool:
+    """Return whether a new job's lease was suspended young, and the job has too many to resume.
+
+    The first of several submissions takes a large part of the fleet. At its later target, those
+    leases would all end at their deadlines.
+    """
+    job, held = work.job, work.held
+    if not held or held.uplink_mbps or job.lease_count <= policy.INITIAL_LEASE_COUNT:
+        return False
+    load = min(policy.SAFE_MARGIN * job.lease_seconds / job.requirements.time_limit, 1.0)
+    is_young = held.run_seconds < policy.RESERVE_FRACTION * held.planned_seconds
+    is_initial = held.lease.start_time < job.pending_since + policy.MAX_LAG_SECONDS
+    return (
+        is_young and is_initial and load * job.lease_count * work.slot_count > job.target_slot_count
+    )
 
 
 class Displacement(Struct):
@@ -47,7 +65,8 @@ class Displacement(Struct):
             if packing.value > default.value or (is_starving and all(map(is_above_floor, losers))):
                 is_urgent = challenger.held or lag > policy.FLOOR_LAG_SECONDS
                 margin = policy.ESTIMATE_TOLERANCE if is_urgent else policy.SAFE_MARGIN
-                if self._can_run(packing, margin):
+                has_reserve = challenger.job.lag_seconds < policy.FLOOR_LAG_SECONDS
+                if self._can_run(packing, margin, (), has_reserve * policy.RESERVE_FRACTION):
                     return packing, []
                 if is_starving and challenger.held is None:
                     options.append((challenger, packing))
@@ -56,16 +75,23 @@ class Displacement(Struct):
             if self._can_run(packing, policy.ESTIMATE_TOLERANCE):
                 return packing, []
         for challenger, packing in options:
-            if revoked := self._select_revocations(challenger, packing):
-                return packing, revoked
+            is_short = count_slots(challenger.job) < challenger.job.target_slot_count
+            if is_short and (revoked := self._select_revocations(challenger, packing)):
+                return packing, [] if self._can_run(packing, policy.ESTIMATE_TOLERANCE) else revoked
         for work in default.works if options else ():
             options[0][0].job.conflicts.update(work.job.job.tasks)
         return self._backfill(next((w for w in challengers if w.held), challengers[0])), []
 
-    def _can_run(self, packing: Packing, margin: float, revoked: tuple[Work, ...] = ()) -> bool:
+    def _can_run(
+        self, packing: Packing, margin: float, revoked: tuple[Work, ...] = (), reserve: float = 0.0
+    ) -> bool:
+        """`reserve` is the fraction of their time limit that suspended leases must keep."""
         works = packing.works
         waiting = [work for work in self.held if work not in works and work not in revoked]
-        return not waiting or can_wait(self.box, self.empty, works, waiting, margin, self.now)
+        if not waiting:
+            return True
+        now = self.now + reserve * max(work.job.requirements.time_limit for work in waiting)
+        return can_wait(self.box, self.empty, works, waiting, margin, now)
 
     def _select_revocations(self, challenger: Work, packing: Packing) -> list[Work]:
         """Return the youngest leases without which the others can wait, if they are worth less."""

@@ -126,7 +126,7 @@ class Fleet:
     def take_snapshot(
         self, *, include_offline: bool = False, tolerance: float = 0.0
     ) -> FleetSnapshot:
-        """Reuse the last one while fewer than the fraction `tolerance` of the boxes have changed."""
+        """Reuse the last one while under the fraction `tolerance` of the boxes have changed."""
         last = self._snapshots.get(include_offline)
         if last and self.change_count - last.change_count + 1 < tolerance * len(self.boxes):
             return last

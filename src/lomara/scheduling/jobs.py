@@ -19,6 +19,7 @@ class JobState:
         self.pending_since = now
         self.ledger = Ledger(now)
         self.lease_count = 0  # Running or suspended.
+        self.uploaded_boxes: set[str] = set()  # Their updates await a receipt.
         self.uplink_mbps = 0.0  # The sum of its slices.
         self.charges = ((self, 1.0),)  # Shared by its leases.
 
@@ -34,6 +35,7 @@ class JobState:
 
         # From the rounds.
         self.open_time = job.open_round.open_time
+        self.version_time = now  # When its next version is, or was, due.
         self.finish_time = now  # When a lease granted now must have ended.
         self.started_seconds = 0.0  # The device time of the leases granted since open_time.
 
@@ -70,6 +72,7 @@ class JobState:
         self.slow_box_weight = 1.0  # An update from a slow box counts this many times.
         self.is_open = self.is_deferred = False  # It takes another lease now; it was just refused.
         self.search_count = 0  # The idle boxes that it has yet to examine. -1: all.
+        self.waiting_boxes: set[str] = set()  # They keep a slot for its next version.
         self.conflicts: Counter[str] = Counter()  # How often each task's lease kept it off a box.
 
     def set_entitlement(self, slot_count: float, now: float) -> None:
@@ -84,6 +87,7 @@ class JobState:
             self.open_time, self.started_seconds = job.open_round.open_time, 0.0
             self.lag_seconds += min(self.lag_error, policy.MAX_LAG_SECONDS)
             self.lag_error = 0.0
+        self.version_time = self.open_time + spec.round_seconds * (job.sealed_round is None)
         due_time = max(now, self.open_time + spec.round_seconds)
         later_round_count = spec.max_staleness - (job.sealed_round is not None)
         margin = min(policy.COMMIT_SECONDS, policy.COMMIT_FRACTION * spec.round_seconds)
@@ -92,10 +96,12 @@ class JobState:
 
     def is_round_late(self, now: float) -> bool:
         """Return whether the open round will wait for a lease that is granted now."""
-        spec = self.job.spec
-        missing_count = spec.min_updates - len(self.job.open_round.boxes)
-        is_due = now + self.lease_seconds >= self.open_time + spec.round_seconds
-        return is_due and int(missing_count * policy.OVER_SELECTION) > self.lease_count
+        if now + self.lease_seconds < self.open_time + self.job.spec.round_seconds:
+            return False
+        return int(self.count_missing_updates() * policy.OVER_SELECTION) > self.lease_count
+
+    def count_missing_updates(self) -> int:
+        return self.job.spec.min_updates - len(self.job.open_round.boxes) - len(self.uploaded_boxes)
 
     def count_lease_slots(self, capacity: Capacity) -> int:
         """A lease holds every slot of a box whose compute or uplink its declared slice fills."""

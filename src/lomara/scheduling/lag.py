@@ -86,7 +86,7 @@ def _update_quota(job: JobState, now: float) -> None:
     # A round lasts until the job's entitlement has paid for min_updates leases.
     needed = spec.min_updates * seconds * job.supply.slots_per_lease / job.unit_slot_count
     quota = job.period_seconds = max(spec.round_seconds, min(needed, WINDOW_SECONDS))
-    if age > quota or len(job.job.open_round.boxes) + job.lease_count < spec.min_updates:
+    if age > quota or job.count_missing_updates() > job.lease_count:
         quota = max(quota, age + seconds)
     left_seconds = max(policy.START_WINDOW_FRACTION * (quota - seconds) - age, 0.0)
     job.quota_seconds = quota
@@ -130,7 +130,10 @@ def update_limits(job: JobState, now: float) -> None:
     max_leases = math.inf if is_stalled else spec.max_leases or math.inf
     job.least_slot_count = int(job.ledger.entitled_slot_count / max_leases + 0.25)
     spread_seconds = compute_spread_seconds(spec.round_seconds)
-    job.paced_lease_count = math.inf
+    least_count, job.paced_lease_count = 0, math.inf
+    is_new = now < job.pending_since + min(policy.MAX_LAG_SECONDS, spec.round_seconds / 2)
+    if is_new and seconds >= spread_seconds:
+        least_count, spread_seconds = policy.INITIAL_LEASE_COUNT, spec.round_seconds
     if 0 < seconds < spread_seconds and spec.target_updates is None and job.is_pending:
         # It still reaches the boxes that are left before its last leases of the round must start.
         left_count = job.supply.box_count - len(job.job.contributors)
@@ -140,6 +143,7 @@ def update_limits(job: JobState, now: float) -> None:
             job.supply.box_count * seconds / spread_seconds,
             left_count / (1 + max(0.0, left_seconds) / seconds),
             needed / job.supply.slots_per_lease,
+            least_count,
         )
 
 

@@ -133,7 +133,9 @@ class SchedulingObserver(StateObserver):
         if lease.start_time >= job.open_time:
             planned = held.planned_seconds * job.duration_factor * lease.slot_count
             job.started_seconds += (seconds if reason == "uploaded" else 0.0) - planned
-        if reason == "vanished":
+        if reason == "uploaded" and lease.decision == "open" and lease.job == job.job.name:
+            job.uploaded_boxes.add(lease.box)
+        elif reason == "vanished":
             self._vanished_slot_count += lease.slot_count
         for job, fraction in held.charges:
             job.lease_count -= 1
@@ -143,11 +145,13 @@ class SchedulingObserver(StateObserver):
             self._dispatcher.update_job(job, self.state.time)
 
     def on_lease_decided(self, lease: Lease) -> None:
-        box = self.fleet.boxes[lease.box]
+        box, job = self.fleet.boxes[lease.box], self.jobs.get(lease.job)
+        if job:
+            job.uploaded_boxes.discard(lease.box)
         if lease.decision == "acknowledged":
             if box.failures:
                 box.failures.pop(lease.job, None)
-            if job := self.jobs.get(lease.job):
+            if job:
                 job.failure_count = 0
         elif box.box.rejections.get(parse_lease_id(lease.id)[1]) not in ("lease_ended", "stale"):
             self._record_failure(box, lease)
@@ -175,6 +179,8 @@ class SchedulingObserver(StateObserver):
             self._are_jobs_changed = True
         state.update_times(self.state)
         state.search_count = -1
+        if job.sealed_round is None:
+            state.waiting_boxes.clear()
         if state.index >= 0:
             update_lag(state, 0.0, now)
             update_limits(state, now)

@@ -27,12 +27,14 @@ START_WINDOW_FRACTION = 0.8
 CATCH_UP_FACTOR = 1.5
 # Pacing keeps the worst window of a job that runs in bursts at this fraction of the mean.
 PACED_SHARE = 0.98
+# More tasks often follow a submission, so a new job is paced unless it has fewer leases than this.
+INITIAL_LEASE_COUNT = 100
 # A late round leases this many times the boxes that it lacks, since some will drop out.
 OVER_SELECTION = 1.1
 # The fraction of a job's updates that it wants from slow boxes, over their part of its boxes.
-SLOW_BOX_PARTICIPATION = 0.8
-# A job that has no lease on a slow box prefers one by this factor.
-MAX_SLOW_BOX_WEIGHT = 20.0
+SLOW_BOX_PARTICIPATION = 0.7
+# Lacking this fraction of them multiplies its preference for slow boxes by e, up to RUNNING_FACTOR.
+SLOW_BOX_SCALE = 0.1
 
 # An upload ends this long before its round is sealed, or this fraction of round_seconds if less.
 COMMIT_SECONDS = 4.0
@@ -45,6 +47,9 @@ ESTIMATE_TOLERANCE = 1.15
 UNMEASURED_MARGIN = 1.5
 # The margin for a link that slows down. It applies wherever no job's floor is at stake.
 SAFE_MARGIN = 3.0
+# A suspension leaves this fraction of a lease's time limit to spare. A lease that has run for less
+# than this fraction of its time is cheap to revoke.
+RESERVE_FRACTION = 0.1
 # Slices are not changed to shorten a lease by less than this fraction.
 SLICE_TOLERANCE = 0.03
 

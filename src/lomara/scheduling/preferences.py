@@ -20,13 +20,15 @@ def record_participation(held: HeldLease, sign: int) -> None:
     """Count a lease that starts (`sign` 1) or stops (-1), and update its job's slow_box_weight.
 
     A lease on a slow box is longer, so the weight follows rates of updates, not counts of leases.
+    A long lease is also lost more often, and its update is late, so its rate is discounted.
     """
-    job, rate = held.job, sign * held.lease.train * WINDOW_SECONDS / (held.planned_seconds + 1e-3)
+    job, seconds = held.job, held.planned_seconds + 1e-3
+    rate = sign * held.lease.train * WINDOW_SECONDS / seconds / (1 + seconds / WINDOW_SECONDS)
     job.update_rate += rate
     job.slow_update_rate += rate * held.is_slow
     target = policy.SLOW_BOX_PARTICIPATION * job.supply.slow_fraction * job.update_rate
-    deficit = (target - job.slow_update_rate) / (abs(target) + 1)
-    job.slow_box_weight = policy.MAX_SLOW_BOX_WEIGHT**deficit if deficit > 0 else 1.0
+    deficit = (target - job.slow_update_rate) / (abs(target) + 1) / policy.SLOW_BOX_SCALE
+    job.slow_box_weight = min(math.exp(deficit), policy.RUNNING_FACTOR) if deficit > 0 else 1.0
 
 
 class Preferences:

@@ -14,6 +14,7 @@ from lomara.scheduling.ledger import SAMPLE_SECONDS, WINDOW_SECONDS, SavedLedger
 from lomara.scheduling.observer import SchedulingObserver
 from lomara.scheduling.planner import list_claims
 from lomara.scheduling.preferences import Preferences
+from lomara.scheduling.reservation import list_upcoming_jobs
 
 FORMAT_VERSION = 1
 # Lags are updated this often, and DRF and the preferences every SAMPLE_SECONDS.
@@ -161,6 +162,7 @@ class Scheduler(SchedulingObserver):
             self._dispatcher.update_job(job, now)
         if is_plan_due:
             self._dispatcher.preferences = Preferences(jobs)
+        self._dispatcher.upcoming_jobs = list_upcoming_jobs(jobs, now)
         planner.has_news = False
 
     def _record_samples(self, now: float) -> None:

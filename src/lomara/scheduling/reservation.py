@@ -1,0 +1,63 @@
+"""Keeps a slot free for a job whose next version is due soon, if no suspension could free it."""
+
+import math
+from collections.abc import Sequence
+
+from lomara.scheduling import policy
+from lomara.scheduling.estimates import estimate_fixed_seconds
+from lomara.scheduling.fleet import BoxState
+from lomara.scheduling.jobs import JobState
+from lomara.scheduling.packing import Packing, can_wait
+from lomara.scheduling.work import Work
+
+# Bounds the time of a decision.
+_MAX_UPCOMING_COUNT = 4
+
+
+def list_upcoming_jobs(jobs: Sequence[JobState], now: float) -> list[JobState]:
+    """Return the jobs whose next version is due within half a lease, by falling lag."""
+    jobs = [j for j in jobs if j.is_pending and j.can_publish and not j.job.spec.target_updates]
+    jobs = [job for job in jobs if abs(job.version_time - now) < job.lease_seconds / 2]
+    return sorted(jobs, key=lambda job: -_compute_lag(job, now))[:_MAX_UPCOMING_COUNT]
+
+
+def _compute_lag(job: JobState, now: float) -> float:
+    """Return the job's projected lag at its next version, less the cost of the idle time.
+
+    An overdue version is taken to need as long again.
+    """
+    slot_count = (len(job.waiting_boxes) + 0.5) * job.supply.slots_per_lease
+    slot_count += 0.0 if job.is_synchronous else job.ledger.slot_count
+    deficit = (job.target_slot_count - slot_count) / job.unit_slot_count
+    deficit -= abs(job.version_time - now) / (job.lease_seconds / 2)
+    return min(job.lag_seconds + policy.HORIZON_SECONDS * deficit, policy.MAX_LAG_SECONDS)
+
+
+def reserve_slot(
+    box: BoxState, job: JobState, empty: Packing, packing: Packing, now: float
+) -> Packing:
+    """Return `packing` without the offers that would block a more valuable lease of `job`."""
+    name, core, works = box.box.name, job.job, packing.works
+    job.waiting_boxes.discard(name)
+    value = math.exp(_compute_lag(job, now) / policy.LAG_SCALE_SECONDS)
+    if all(work.held or work.value > value for work in works):
+        return packing
+    size = (job.count_lease_slots(box.capacity), estimate_fixed_seconds(box, job, 1.0))
+    uplink, part = job.declared_uplink or 1e-9, float(not job.declared_uplink)
+    lease = Work(job, None, *size, job.upload_megabits, math.inf, uplink, part)
+    seconds = lease.estimate_seconds(min(empty.uplink_mbps, box.uplink_limit))
+    is_ready = box.is_available(job) and job.is_open and now + seconds < job.finish_time
+    is_able = box.group.offered[job.index] and seconds <= job.requirements.time_limit
+    if is_ready or not is_able or core.name in box.failures or any(w.job is job for w in works):
+        return packing
+    wait_seconds, uplink = abs(job.version_time - now), empty.uplink_mbps / len(works)
+    lasting = [work for work in works if work.estimate_seconds(uplink) > wait_seconds + seconds / 2]
+    kept = [work for work in lasting if work.held or work.value > value]
+    running = empty.fill([*kept, lease, *lasting]).works
+    blockers = [work for work in lasting if work not in running]
+    if lease not in running or not blockers:
+        return packing
+    if can_wait(box, empty, running, blockers, policy.ESTIMATE_TOLERANCE, now + wait_seconds):
+        return packing
+    job.waiting_boxes.add(name)
+    return empty.fill(work for work in works if work not in blockers)
