@@ -9,13 +9,22 @@ from lomara.protocol.tasks import TaskSpec
 from lomara.scheduling.requirements import FleetSnapshot, Requirements
 from lomara.scheduling.scheduler import Scheduler
 
+# A snapshot of a large fleet costs as much as 100 leases, so submissions share one until this
+# fraction of the boxes has changed.
+SNAPSHOT_TOLERANCE = 0.01
+
 
 def check_feasibility(
     scheduler: Scheduler, spec: TaskSpec, download_bytes: int, upload_bytes: int
 ) -> list[str]:
     """Return why no known box, online or not, can run the task or reach its minimum."""
     job = Requirements(spec, (spec.tenant,), (spec.name,), download_bytes, upload_bytes)
-    return find_obstacles(job, scheduler.fleet.take_snapshot(include_offline=True))
+    fleet = scheduler.fleet
+    recent = fleet.take_snapshot(include_offline=True, tolerance=SNAPSHOT_TOLERANCE)
+    if not find_obstacles(job, recent):
+        return []
+    # A single new box can remove an obstacle, so only a current snapshot may report one.
+    return find_obstacles(job, fleet.take_snapshot(include_offline=True))
 
 
 def find_obstacles(job: Requirements, fleet: FleetSnapshot) -> list[str]:

@@ -4,6 +4,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from lomara.leadership.obstacles import SNAPSHOT_TOLERANCE
 from lomara.protocol.api import Outlook, ShareStatus
 from lomara.protocol.tasks import TaskSpec
 from lomara.scheduling import policy
@@ -28,7 +29,7 @@ def forecast_outlook(
 ) -> Outlook | None:
     """Return what a task can expect once it is submitted, or None if no box is online."""
     requirements = Requirements(spec, (spec.tenant,), (spec.name,), download_bytes, upload_bytes)
-    supply_table = SupplyTable(scheduler.fleet.take_snapshot())
+    supply_table = SupplyTable(scheduler.fleet.take_snapshot(tolerance=SNAPSHOT_TOLERANCE))
     if not (slot_count := float(supply_table.fleet.slot_counts.sum())):
         return None
     supply_table.add_job(requirements)
