@@ -10,6 +10,7 @@ from lomara.aggregator.clock import ResponsiveClock
 from lomara.aggregator.link import LeaderLink
 from lomara.gateway.privacy import compute_sum_id
 from lomara.protocol import link
+from lomara.protocol.gateways import MAX_SUM_SIZE
 from lomara.protocol.values import Blob, create_blob_id
 from lomara.simulation.population import Population
 from lomara.simulation.virtual import timeline, worker
@@ -105,6 +106,9 @@ class MockGateway(MockWorker):
         self._open_sums.setdefault(key, []).append(update)
 
     def _store_sum(self, updates, size):
+        if len(updates) > MAX_SUM_SIZE:
+            self._store_sum(updates[MAX_SUM_SIZE:], size)
+            updates = updates[:MAX_SUM_SIZE]
         lease_ids = [update.lease for update in updates]
         self.link.send_report(link.ReserveMembers(compute_sum_id(lease_ids), lease_ids, False))
         report = link.SumStored(self.create_blob(size), updates)
