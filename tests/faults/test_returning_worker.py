@@ -18,6 +18,18 @@ UPLOAD_SECONDS = 16
 LARGE_UPDATE = serialize_tensors({"weight": np.ones(200_000, np.float32)})
 
 
+def record_control_connections(box):
+    addresses, open_connection = [], box._connector.open_control_connection
+
+    async def record_connection(address, timeout_seconds):
+        connection = await open_connection(address, timeout_seconds)
+        addresses.append(address)
+        return connection
+
+    box._connector.open_control_connection = record_connection
+    return addresses
+
+
 async def test_upload_continues_on_a_worker_that_is_cut_off(start_cluster):
     injector, host = start_cluster(partitionable=True, aggregator_count=4), HeldHost()
     uplink_mbps = len(UPDATE) / BYTES_PER_MEGABIT / UPLOAD_SECONDS
@@ -60,7 +72,11 @@ async def test_box_stops_resending_an_update_with_which_its_gateway_returns(star
         await wait_until(lambda: not client.list_gateways()[0].worker_count)
         await wait_until(lambda: box.uplink.pacers)
         assert not host.answers
+        opened_addresses = record_control_connections(box)
         injector.end_fault("kill", [gateway])
 
         await wait_until(lambda: host.answers)
         assert host.answers[0] == Receipt(host.grants[0].lease) and not box.uplink.pacers
+        # The connection that finds the gateway also carries the box's return.
+        await wait_until(lambda: client.list_gateways()[0].box_count == 2)
+        assert len(opened_addresses) == 1

@@ -141,17 +141,21 @@ class Box:
         return self._connection.address if self._connection else None
 
     async def _maintain_connection(self) -> None:
-        address = ""
+        selector, address = self._selector, ""
         failure_count = 0
         while True:
             backoff = 2 ** min(failure_count, 10)
             start_time = time.monotonic()
             try:
-                address = await self._selector.select_address(address, failure_count)
-                await self._serve_connection(
-                    address,
-                    min(MIN_CONNECT_TIMEOUT_SECONDS * backoff**0.5, _MAX_CONNECT_TIMEOUT_SECONDS),
-                )
+                connection, selector.gateway_connection = selector.gateway_connection, None
+                if connection is None:
+                    address = await selector.select_address(address, failure_count)
+                    timeout_seconds = MIN_CONNECT_TIMEOUT_SECONDS * backoff**0.5
+                    connection = await self._connector.open_control_connection(
+                        address, min(timeout_seconds, _MAX_CONNECT_TIMEOUT_SECONDS)
+                    )
+                address = connection.address
+                await self._serve_connection(connection)
             except CONNECTION_ERRORS as error:
                 if (reason := describe_error(error)) != self.disconnect_reason:
                     logger.warning("disconnected: %s", reason, extra={"worker": address})
@@ -162,17 +166,17 @@ class Box:
                 self.transfers.set_home_worker(None, None)
                 self.reconnect()
                 self._connection = None
-                self._selector.stop_gateway_search()
+                selector.stop_gateway_search()
                 self._deferred_messages.clear()
             failure_count += 1
             if was_welcomed and time.monotonic() - start_time > _STABLE_CONNECTION_SECONDS:
                 failure_count, backoff = 0, 1
-            max_delay = min(_MIN_RETRY_SECONDS * backoff, _MAX_RETRY_SECONDS)
-            await asyncio.sleep(random.uniform(0, max_delay))
+            if selector.gateway_connection is None:
+                max_delay = min(_MIN_RETRY_SECONDS * backoff, _MAX_RETRY_SECONDS)
+                await asyncio.sleep(random.uniform(0, max_delay))
 
-    async def _serve_connection(self, address: str, timeout_seconds: float) -> None:
-        connection = await self._connector.open_control_connection(address, timeout_seconds)
-        self._connection = connection
+    async def _serve_connection(self, connection: ControlConnection) -> None:
+        self._connection, address = connection, connection.address
         uploaded = self._unanswered.list_lease_ids()[:MAX_UNANSWERED_COUNT]
         hello = Hello(
             PROTOCOL_VERSION, self.name, self.site, self.capacity, list(self._leases), uploaded

@@ -9,6 +9,7 @@ from collections.abc import Callable
 import aiohttp
 
 from lomara.agent.connector import Connector, describe_error
+from lomara.agent.control import ControlConnection
 from lomara.agent.lease import LeaseContext
 from lomara.protocol.box import SiteGateways
 from lomara.protocol.errors import LomaraError
@@ -47,13 +48,12 @@ class WorkerSelector:
         self._is_gateway_required = False  # By the box's own policy.
         self._gateway_search: asyncio.Task[None] | None = None
         self._gateway_delay = Backoff(_MIN_GATEWAY_RETRY_SECONDS, _MAX_GATEWAY_RETRY_SECONDS)
-        self._next_address = ""  # A gateway that has just answered.
+        # Open before the box leaves the cluster's node, so that it is offline only for its Hello.
+        self.gateway_connection: ControlConnection | None = None
 
     async def select_address(self, failed_address: str, failure_count: int) -> str:
         """Return the next worker to try. With a failure_count of 0, a new pass begins."""
-        if self._next_address:
-            self._candidates, self._next_address = [self._next_address], ""
-        elif not failure_count:
+        if not failure_count:
             self._candidates = []
         self._candidates = list(filter(self._is_address_allowed, self._candidates))
         if not self._candidates:
@@ -125,7 +125,7 @@ class WorkerSelector:
             try:
                 if not connector.gateway_authority:
                     await connector.refresh_control_addresses()
-                probe = await connector.open_control_connection(
+                self.gateway_connection = await connector.open_control_connection(
                     address, MIN_CONNECT_TIMEOUT_SECONDS
                 )
             except CONNECTION_ERRORS as error:
@@ -133,7 +133,6 @@ class WorkerSelector:
                     "cannot use a gateway: %s", describe_error(error), extra={"worker": address}
                 )
             else:
-                probe.socket.abort()
-                self._next_address = address
+                self._candidates = []
                 self._reconnect()
                 return
