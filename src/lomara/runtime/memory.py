@@ -23,6 +23,10 @@ def tune_collector() -> None:
 def reclaim_memory() -> None:
     """Free every reference cycle, and then the heap's unused pages. This pauses the process."""
     gc.collect()
+    _trim_heap()
+
+
+def _trim_heap() -> None:
     if _malloc_trim is not None:
         _malloc_trim(ctypes.c_size_t(0))
 
@@ -36,4 +40,5 @@ async def reclaim_memory_periodically() -> None:
     while True:
         await asyncio.sleep(RECLAIM_INTERVAL_SECONDS)
         if sys.getallocatedblocks() <= max_block_count:
-            reclaim_memory()
+            gc.collect()
+        _trim_heap()
