@@ -17,9 +17,10 @@ class RecordingSocket:
         self.frames.put_nowait(msgspec.msgpack.decode(data, type=OrderFrame))
 
 
-def test_only_a_large_cluster_is_paced_and_never_beyond_the_heartbeat():
+def test_only_a_large_cluster_is_paced_and_only_many_links_beyond_the_heartbeat():
     assert get_frame_interval(3, 200) == 0
-    assert 0 < get_frame_interval(24, 0) < get_frame_interval(1000, 0) == LINK_HEARTBEAT_SECONDS
+    assert 0 < get_frame_interval(24, 0) < get_frame_interval(60, 0) < LINK_HEARTBEAT_SECONDS
+    assert get_frame_interval(1000, 10**6) == 2 * LINK_HEARTBEAT_SECONDS
     assert 0 < get_frame_interval(3, 1000) < get_frame_interval(3, 12_000) == LINK_HEARTBEAT_SECONDS
 
 

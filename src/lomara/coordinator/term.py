@@ -252,13 +252,14 @@ class Term:
         batch = encode_batch(commands)
         self._batch_cpu_time = time.thread_time()
         workers = state.workers.values()
-        self._batch_interval = get_frame_interval(len(workers), sum(len(x.boxes) for x in workers))
+        frame_interval = get_frame_interval(len(workers), sum(len(x.boxes) for x in workers))
+        self._batch_interval = min(frame_interval, BATCH_INTERVAL_SECONDS)
         self._urgent_wakeup.clear()
         wall_time = time.time()
 
         await self._append_while_planning(epoch, index, batch)
 
-        interval = FRAME_INTERVAL_TOLERANCE * self._batch_interval
+        interval = FRAME_INTERVAL_TOLERANCE * frame_interval
         for link, committed_sequence, link_orders in deliveries:
             link.send_orders(batch_time, committed_sequence, link_orders, interval, wall_time)
         _resolve_waiters(self._commit_waiters[:waiter_count], True)

@@ -5,6 +5,7 @@ from lomara.protocol.link import LINK_HEARTBEAT_SECONDS
 # A frame costs the leader as much as a lease does, so many workers get longer intervals.
 _MAX_UNPACED_WORKER_COUNT = 16
 _SECONDS_PER_WORKER = 0.002
+_MAX_FRAME_INTERVAL_SECONDS = 2 * LINK_HEARTBEAT_SECONDS
 # An append costs the cluster as much as ten small updates do. The larger a fleet, the longer its
 # leases must be for the cluster to serve it, so the less a delay of its grants matters.
 _MAX_UNPACED_BOX_COUNT = 256
@@ -13,8 +14,10 @@ _SECONDS_PER_BOX = 20e-6
 
 def get_frame_interval(worker_count: int, box_count: int) -> float:
     """Return the real seconds for which each side of a link collects messages after a frame."""
-    seconds = max(
-        (worker_count - _MAX_UNPACED_WORKER_COUNT) * _SECONDS_PER_WORKER,
-        (box_count - _MAX_UNPACED_BOX_COUNT) * _SECONDS_PER_BOX,
+    worker_seconds = (worker_count - _MAX_UNPACED_WORKER_COUNT) * _SECONDS_PER_WORKER
+    box_seconds = (box_count - _MAX_UNPACED_BOX_COUNT) * _SECONDS_PER_BOX
+    return max(
+        0.0,
+        min(worker_seconds, _MAX_FRAME_INTERVAL_SECONDS),
+        min(box_seconds, LINK_HEARTBEAT_SECONDS),
     )
-    return min(max(0.0, seconds), LINK_HEARTBEAT_SECONDS)
