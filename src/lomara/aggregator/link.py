@@ -179,7 +179,7 @@ class LeaderLink:
         return SUSPICION_SECONDS * self._get_probe_factor() - self._get_silent_seconds()
 
     def _get_probe_factor(self) -> float:
-        """Return 1 to 2. Paced frames are further apart, and many probes slow a coordinator."""
+        """Return 1 to 3. Paced frames are further apart, and many probes slow a coordinator."""
         return 1 + self._frame_interval / LINK_HEARTBEAT_SECONDS
 
     def _record_failover(self) -> None:
