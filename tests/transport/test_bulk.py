@@ -284,3 +284,16 @@ async def test_every_mutated_header_gets_a_reply(service: Service, caplog) -> No
 
         assert b'"code":"invalid"' in reply or b'"receipt"' in reply
     assert not [record for record in caplog.records if record.levelname == "ERROR"]
+
+
+async def test_connections_beyond_max_idle_count_are_kept_only_while_recent(service, monkeypatch):
+    client = service.create_client(max_idle_count=1)
+    download = partial(client.download, service.get_addresses, "ticket", len)
+
+    for _ in range(2):
+        await asyncio.gather(download(), download(), download())
+    assert len(service.connections) == 3
+
+    monkeypatch.setattr("lomara.transport.pool._RECENT_USE_SECONDS", 0.0)
+    await download()
+    assert len(client.list_transports()) == 1

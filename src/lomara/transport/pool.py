@@ -2,6 +2,7 @@
 
 import asyncio
 import ssl
+import time
 from collections.abc import Callable, Iterator
 from contextlib import AbstractAsyncContextManager, contextmanager, nullcontext
 from typing import TypeVar
@@ -17,6 +18,9 @@ from lomara.transport.proxies import parse_proxy
 
 _reply_decoder: msgspec.json.Decoder[AnyReply] = msgspec.json.Decoder(AnyReply)
 _Expected = TypeVar("_Expected")
+# A connection that was used within these real seconds is kept beyond max_idle_count. A box with
+# short leases would otherwise pay a handshake whenever it alternates between workers.
+_RECENT_USE_SECONDS = 5.0
 ConnectLimiter = Callable[[], AbstractAsyncContextManager[object]]
 
 
@@ -36,7 +40,7 @@ def expect_reply(reply: AnyReply, expected_type: type[_Expected]) -> _Expected:
 
 
 class ConnectionPool:
-    """Keeps up to max_idle_count finished connections for later requests.
+    """Keeps up to max_idle_count finished connections for later requests, and all recent ones.
 
     `proxy` is the http:// URL of a CONNECT proxy, optionally with a user and a password.
     `local_host` is the source address of its connections. Each connection attempt runs inside
@@ -61,7 +65,8 @@ class ConnectionPool:
         self._local_host = local_host
         self._connect_limiter = connect_limiter
         self._stream_weight = stream_weight
-        self._idle: dict[Connection, str] = {}  # Addresses, least recently used first.
+        # The address and the time of the last use, least recently used first.
+        self._idle: dict[Connection, tuple[str, float]] = {}
         self._active: dict[Connection, str] = {}
 
     async def send_request(
@@ -75,7 +80,7 @@ class ConnectionPool:
             connection = Connection(channel)
             return connection, await self._exchange(connection, address, request)
         for connection in reversed(self._idle):
-            if self._idle[connection] == address:
+            if self._idle[connection][0] == address:
                 del self._idle[connection]
                 try:
                     return connection, await self._exchange(connection, address, request)
@@ -118,9 +123,11 @@ class ConnectionPool:
             connection.stream.finish()
         if address is None or not connection.is_open:
             return
-        self._idle[connection] = address
-        if len(self._idle) > self._max_idle_count:
-            oldest = next(iter(self._idle))
+        self._idle[connection] = (address, now := time.monotonic())
+        while len(self._idle) > self._max_idle_count:
+            oldest, (_, use_time) = next(iter(self._idle.items()))
+            if now < use_time + _RECENT_USE_SECONDS:
+                break
             del self._idle[oldest]
             oldest.abort()
 
