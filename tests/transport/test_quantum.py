@@ -10,7 +10,7 @@ import termios
 import pytest
 
 from lomara.transport.connection import Connection
-from lomara.transport.quantum import count_transfer
+from lomara.transport.quantum import count_transfer, get_quantum_bytes
 from lomara.transport.stream import NODE_STREAM_WEIGHT, READ_BYTES, SocketStream
 
 PIECE_BYTES = 256 * 1024
@@ -66,6 +66,14 @@ async def test_few_transfers_take_larger_quanta(
 
         assert stream.piece_count == 4 * expected_mebibytes
         await sending
+
+
+def test_few_short_transfers_take_several_quanta() -> None:
+    with count_transfer(2 * 10**6):
+        assert get_quantum_bytes() == 2**19
+        with count_transfer(10**8):
+            assert get_quantum_bytes() == 4 * 2**20
+        assert get_quantum_bytes() == 2**19
 
 
 async def test_large_read_yields_once_for_each_ordinary_read_that_it_replaces(
