@@ -1,11 +1,18 @@
 """The order in which a worker runs the orders on a job's rounds."""
 
 import asyncio
+from types import SimpleNamespace
 from unittest import mock
 
+import pytest
+
 from lomara.aggregator.rounds import RoundAggregator
-from lomara.protocol.link import ComposeJob
+from lomara.protocol.clock import REAL_TIME_CLOCK
+from lomara.protocol.errors import LomaraError
+from lomara.protocol.link import AggregateRound, ComposeJob
+from lomara.protocol.values import Blob
 from lomara.runtime.concurrency import BackgroundTasks
+from lomara.transport.messages import PrefetchModel
 
 
 async def test_replaced_order_that_fails_in_its_cleanup_leaves_its_successor_listed():
@@ -28,3 +35,27 @@ async def test_replaced_order_that_fails_in_its_cleanup_leaves_its_successor_lis
 
     assert aggregator.get_aggregating_round_ids() == (2,)
     await context.tasks.close()
+
+
+@pytest.mark.parametrize(("round_seconds", "expected_names"), [(2, ["a/1", "b/0"]), (60, [])])
+async def test_only_a_short_rounds_model_is_announced(round_seconds, expected_names, caplog):
+    context = mock.MagicMock(tasks=BackgroundTasks(), cluster_clock=REAL_TIME_CLOCK)
+    context.link.get_cluster_time.return_value = 100 + round_seconds
+    context.directory.workers = [SimpleNamespace(name=name) for name in ("a/0", "a/1", "b/0")]
+    peers = context.blobs.peers
+    peers.get_address = lambda worker: worker.name
+    peers.client.send_request = mock.AsyncMock(side_effect=LomaraError("invalid", "unknown type"))
+    inputs = SimpleNamespace(job="job", round_id=1, model=Blob("100-old", "", 1, []))
+    report = SimpleNamespace(model=Blob("102-new", "", 1, []))
+    aggregator = RoundAggregator(context, mock.Mock(worker_name="a/0"))
+
+    with mock.patch.object(aggregator, "_aggregate_round", return_value=report):
+        aggregator.start_order(mock.Mock(AggregateRound, inputs=inputs))
+        for _ in range(5):
+            await asyncio.sleep(0)
+
+    request = PrefetchModel("job", report.model, "100-old")
+    expected_calls = [mock.call(name, request) for name in expected_names]
+    assert peers.client.send_request.call_args_list == expected_calls
+    context.link.send_report.assert_called_once_with(report)
+    assert not caplog.records

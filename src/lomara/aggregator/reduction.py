@@ -110,7 +110,7 @@ class RoundReducer:
                     # A worker whose threads wait for a stalled disk still sends Pending.
                     size = sum(item.blob.size for item in request.inputs.sums)
                     async with asyncio.timeout(get_read_timeout(size)):
-                        await peers.client.add_sums(addresses[name], request)
+                        await peers.client.send_request(addresses[name], request)
                 keys[name] = key
             except (OSError, LomaraError) as error:
                 errors[name] = error

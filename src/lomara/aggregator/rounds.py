@@ -27,12 +27,16 @@ from lomara.protocol.link import (
 )
 from lomara.protocol.tasks import Member
 from lomara.protocol.tensors import Buffer
-from lomara.protocol.values import Blob
+from lomara.protocol.values import Blob, get_blob_creation_time
+from lomara.transport.messages import PrefetchModel
 
 logger = logging.getLogger(__name__)
 
 # An aggregation that takes more real seconds is logged.
 SLOW_AGGREGATION_SECONDS = 1.0
+# After a round of fewer real seconds, the workers load its model while the leader publishes it.
+# A longer round gains too little for a request to every worker. See journal/short-rounds.md.
+SHORT_ROUND_SECONDS = 10.0
 
 RoundOrder = AccumulateSums | CompactSums | AggregateRound | ComposeJob
 
@@ -53,6 +57,7 @@ class RoundAggregator:
 
     def __init__(self, context: WorkerContext, subtotals: SubtotalStore) -> None:
         self._context = context
+        self._worker_name = subtotals.worker_name
         self._reducer = RoundReducer(context, subtotals)
         self._running: dict[str, _RunningOrder] = {}  # By job name.
 
@@ -96,7 +101,9 @@ class RoundAggregator:
         context = self._context
         match order:
             case AccumulateSums(inputs):
-                self._prefetch_model(inputs)
+                # A new reducer then need not fetch the model after the seal.
+                if context.config.name not in inputs.model.nodes:
+                    self.prefetch_model(inputs.model, inputs.job)
                 await self._reducer.preaggregate_sums(inputs)
             case CompactSums(inputs):
                 total = await self._reducer.compute_total(inputs)
@@ -104,23 +111,39 @@ class RoundAggregator:
                 report = SumsCompacted(inputs.round_id, inputs.sums[-1].end_index, blob)
                 context.link.send_report(report)
             case AggregateRound():
-                context.link.send_report(await self._aggregate_round(order))
+                context.link.send_report(aggregated := await self._aggregate_round(order))
+                self._announce_model(aggregated.model, order.inputs)
             case ComposeJob():
                 models = [await self._load_model(blob, order.job) for blob in order.models]
                 model = await context.compute_threads.run(compose_model, models, order.members)
                 blob = await self._store(model, order.job)
                 context.link.send_report(JobComposed(order.job, order.round_id, blob))
 
-    def _prefetch_model(self, inputs: RoundInputs) -> None:
-        """Keep the model in the cache, so that a new reducer need not fetch it after the seal."""
-        context, model = self._context, inputs.model
+    def prefetch_model(self, model: Blob, job_name: str) -> None:
+        """Start loading the model into the cache, if memory is spare."""
 
         async def load_model() -> None:
             with contextlib.suppress(LomaraError):
-                await self._load_model(model, inputs.job)
+                await self._load_model(model, job_name)
 
-        if context.config.name not in model.nodes and context.buffers.has_space(model.size):
-            context.tasks.start(load_model())
+        if self._context.buffers.has_space(model.size):
+            self._context.tasks.start(load_model())
+
+    def _announce_model(self, model: Blob, inputs: RoundInputs) -> None:
+        """Once the grants are out, a fetch would queue behind the boxes' downloads."""
+        context, peers = self._context, self._context.blobs.peers
+        cluster_seconds = context.link.get_cluster_time() - get_blob_creation_time(inputs.model.id)
+        if context.cluster_clock.to_real_seconds(cluster_seconds) > SHORT_ROUND_SECONDS:
+            return
+        request = PrefetchModel(inputs.job, model, inputs.model.id)
+
+        async def send_request(address: str) -> None:
+            with contextlib.suppress(OSError, LomaraError):  # An earlier release refuses it.
+                await peers.client.send_request(address, request)
+
+        for worker in context.directory.workers:
+            if worker.name != self._worker_name:
+                context.tasks.start(send_request(peers.get_address(worker)))
 
     async def _aggregate_round(self, order: AggregateRound) -> RoundAggregated:
         context, inputs, state = self._context, order.inputs, order.optimizer_state

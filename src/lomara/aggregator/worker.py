@@ -31,7 +31,7 @@ from lomara.security.expiry import read_expiry_time
 from lomara.storage.blob_service import BlobService
 from lomara.storage.spool import Spool
 from lomara.transport.connection import Connection
-from lomara.transport.messages import BlobRequest, PutSum, ServerRequest
+from lomara.transport.messages import BlobRequest, PrefetchModel, PutSum, ServerRequest, Stored
 from lomara.transport.stream import NODE_STREAM_WEIGHT
 
 
@@ -100,6 +100,10 @@ class Worker(IngestWorker[WorkerContext, SumWriter]):
         connection.stream.weight = NODE_STREAM_WEIGHT
         if isinstance(request, BlobRequest):
             await self._blob_service.handle_request(connection, request)
+        elif isinstance(request, PrefetchModel):
+            if request.previous_id in self._context.layouts:
+                self._rounds.prefetch_model(request.model, request.job)
+            connection.send_header(Stored())
         else:
             await self._subtotals.handle_request(connection, request)
 

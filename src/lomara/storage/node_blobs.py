@@ -30,7 +30,7 @@ _MIN_SCRUB_PAUSE_SECONDS = 0.02
 _ABANDONED_FILE_SECONDS = 3600.0
 _MIN_RELAY_TIMEOUT_SECONDS = 2.0
 _MIN_RELAY_BYTES_PER_SECOND = 20e6
-_MAX_INLINE_DIGEST_BYTES = 1 << 20
+_MAX_INLINE_DIGEST_BYTES = 4 << 20  # Hashed in less time than the handover to a thread takes.
 
 
 class NodeBlobs:

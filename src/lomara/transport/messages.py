@@ -14,6 +14,7 @@ from lomara.protocol.gateways import MAX_SUM_SIZE
 from lomara.protocol.link import RoundInputs, SumStored
 from lomara.protocol.values import (
     Affinity,
+    Blob,
     Digest,
     IntegerChanges,
     NonNegativeFloat,
@@ -128,6 +129,14 @@ class GetRange(Request, tag="get_range"):
     keys: dict[str, str]  # Which subtotal, by worker name. The server is one of the workers.
 
 
+class PrefetchModel(Request, tag="prefetch_model"):
+    """Nodes only: load a job's new model, if the server has had updates of its predecessor."""
+
+    job: str
+    model: Blob
+    previous_id: str
+
+
 class Reply(Struct, tag_field="type", gc=False):
     """A server's header."""
 
@@ -153,7 +162,7 @@ class Received(Reply, tag="received"):
 
 
 class Stored(Reply, tag="stored"):
-    """The copy is fsynced, or the stripe or the subtotal is in memory."""
+    """The copy is fsynced, the stripe or the subtotal is in memory, or the prefetch is noted."""
 
 
 class SumAccepted(Reply, tag="sum_accepted"):
@@ -178,7 +187,7 @@ class Failure(Reply, tag="error"):
 
 BlobRequest = PutBlob | PutStripedBlob | PutStripe | GetBlob
 LeaseRequest = Download | Upload | Query
-ServerRequest = PutSum | BlobRequest | AddSums | GetRange
+ServerRequest = PutSum | BlobRequest | AddSums | GetRange | PrefetchModel
 AnyRequest = LeaseRequest | ServerRequest
 AnyReply = (
     Pending

@@ -17,6 +17,7 @@ from lomara.transport.messages import (
     Continue,
     GetBlob,
     GetRange,
+    PrefetchModel,
     PutBlob,
     PutStripe,
     PutStripedBlob,
@@ -89,7 +90,7 @@ class NodeTransferClient:
                 reply = await receive_reply(connection)
             expect_reply(reply, Stored)
 
-    async def add_sums(self, address: str, request: AddSums) -> None:
+    async def send_request(self, address: str, request: AddSums | PrefetchModel) -> None:
         connection, reply = await self._pool.send_request(address, request)
         with self._pool.use(connection):
             expect_reply(reply, Stored)
