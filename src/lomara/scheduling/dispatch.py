@@ -13,7 +13,7 @@ from lomara.scheduling.displacement import Displacement, get_value, is_excess
 from lomara.scheduling.estimates import expire_estimates
 from lomara.scheduling.fleet import BoxState
 from lomara.scheduling.jobs import JobState
-from lomara.scheduling.lag import update_priority
+from lomara.scheduling.lag import FLOOR_PRIORITY, update_priority
 from lomara.scheduling.packing import Packing, divide_uplink, keep_slices
 from lomara.scheduling.preferences import Preferences
 from lomara.scheduling.reservation import reserve_slot
@@ -23,7 +23,7 @@ Decision = GrantLease | ChangeSlices | PreemptLease
 
 _SLACK = 1 + CAPACITY_TOLERANCE / 4
 # An offer of a job that is under its floor is worth at least this.
-_FLOOR_VALUE = math.exp(policy.FLOOR_LAG_SECONDS / policy.LAG_SCALE_SECONDS - 1)
+_FLOOR_VALUE = FLOOR_PRIORITY / math.e
 
 
 class Dispatcher:

@@ -8,7 +8,6 @@ from msgspec import Struct
 from lomara.scheduling import policy
 from lomara.scheduling.fleet import BoxState
 from lomara.scheduling.lag import count_slots
-from lomara.scheduling.ledger import WINDOW_SECONDS
 from lomara.scheduling.packing import Packing, can_wait
 from lomara.scheduling.work import Work
 
@@ -104,9 +103,7 @@ class Displacement(Struct):
             left_seconds = work.estimate_seconds(uplink_mbps)
             if left_seconds < policy.HORIZON_SECONDS or not is_above_floor(work):
                 return []  # A lease that ends soon is worth the wait.
-            received, owed = ledger.get_window_totals(now)
-            window = max(owed, WINDOW_SECONDS * ledger.entitled_slot_count)
-            if owed - received + lost > (1 - policy.TARGET_SHARE) * window:
+            if ledger.get_worst_share(lost, now - lost_seconds, now) < policy.TARGET_SHARE:
                 return []
             gained_seconds = min(challenger.estimate_seconds(uplink_mbps), left_seconds)
             cost += work.value * work.slot_count * (1 + lost_seconds / (gained_seconds + 1e-9))

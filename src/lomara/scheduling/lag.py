@@ -11,6 +11,8 @@ from lomara.scheduling.drf import Claim, FloatArray, compute_drf_allocation
 from lomara.scheduling.jobs import JobState
 from lomara.scheduling.ledger import WINDOW_SECONDS
 
+FLOOR_PRIORITY = math.exp(policy.FLOOR_LAG_SECONDS / policy.LAG_SCALE_SECONDS)
+
 
 def get_slot_demand(job: JobState) -> tuple[float, float, float]:
     """Return the slots, compute and uplink that the job holds for each of its slots."""

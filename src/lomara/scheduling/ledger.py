@@ -5,7 +5,7 @@ from msgspec import Struct
 
 WINDOW_SECONDS = 600.0
 SAMPLE_SECONDS = 10.0
-SAMPLE_COUNT = int(WINDOW_SECONDS / SAMPLE_SECONDS) + 2
+SAMPLE_COUNT = 2 * int(WINDOW_SECONDS / SAMPLE_SECONDS) + 2  # Erasing also changes past windows.
 
 
 class SavedLedger(Struct, array_like=True):
@@ -57,6 +57,19 @@ class Ledger:
         owed = total_entitled - float(np.interp(start_time, times, entitled))
         held = total_received - float(np.interp(start_time, times, received))
         return max(0.0, held), max(0.0, owed)
+
+    def get_worst_share(self, slot_seconds: float, start_time: float, now: float) -> float:
+        """Return the least share of the windows that end after start_time, if `erase` were called.
+
+        A window that began before the job did counts the entitlement as received until it is full.
+        """
+        times, received, entitled = np.column_stack([self._samples, (now, *self.get_totals(now))])
+        deficits = entitled - received + np.interp(times, (start_time, now), (0.0, slot_seconds))
+        deficits -= np.interp(times - WINDOW_SECONDS, times, deficits)
+        owed = entitled - np.interp(times - WINDOW_SECONDS, times, entitled)
+        owed += np.maximum(times[0] + WINDOW_SECONDS - times, 0.0) * self.entitled_slot_count
+        is_affected = times >= max(start_time, now - WINDOW_SECONDS)
+        return 1 - float((deficits / (owed + 1e-9))[is_affected].max())
 
     def save(self, now: float, fraction: float = 1.0) -> SavedLedger:
         """Return `fraction` of the history and of the entitlement."""

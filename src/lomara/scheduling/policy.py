@@ -18,6 +18,8 @@ STARVATION_SECONDS = 4.0
 RUNNING_FACTOR = 8.0
 # A box tries this many of the leases that do not fit beside its others.
 MAX_CHALLENGER_COUNT = 2
+# A long wait for a job's next version takes this much from its projected lag.
+MAX_WAIT_COST_SECONDS = 25.0
 # The jobs that lag look at every box this often.
 SWEEP_SECONDS = 6.0
 

@@ -10,11 +10,14 @@ import numpy as np
 from lomara.scheduling import policy
 from lomara.scheduling.fleet import BoxState, Fleet
 from lomara.scheduling.jobs import JobState
+from lomara.scheduling.lag import FLOOR_PRIORITY
 
 # One step of a search examines this many boxes.
 _STEP_BOX_COUNT = 200
 # Short rounds make the sweep faster, up to this many boxes a second.
 _MAX_SWEEP_RATE = 15_000
+# It tests this many boxes a second for jobs that do not starve.
+_MAX_ROUTINE_RATE = 2_000
 # A decision costs far more than the sweep's test, so this many that change nothing delay it by 1 s.
 _MAX_FUTILE_RATE = 300
 # The sweep looks for further jobs that lag this often.
@@ -108,9 +111,14 @@ class BoxQueue:
                 now + _CONTENDER_SECONDS,
                 self._fleet.jobs,
             )
-            self._contenders = [job for job in self._fleet.jobs if _is_contending(job, now)]
+            self._contenders = _list_contenders(self._fleet.jobs, now)
         jobs = [job for job in self._contenders if job.projected_lag > policy.LAG_SCALE_SECONDS]
         jobs.sort(key=attrgetter("priority"), reverse=True)
+        # A large fleet frees slots so often that only a starving job needs every box examined.
+        is_urgent = any(now >= job.starvation_time for job in jobs)
+        fraction = 1.0 if is_urgent else _MAX_ROUTINE_RATE * self._sweep_seconds / len(boxes)
+        if fraction < 1 and self._generator.random() > fraction:
+            jobs.clear()
         for box in sweep[-count:]:
             if box.wake_time <= now or (jobs and _may_displace(box, jobs, now)):
                 self._ready.append(box)
@@ -118,12 +126,21 @@ class BoxQueue:
         return True
 
 
+def _list_contenders(jobs: Sequence[JobState], now: float) -> list[JobState]:
+    """If every job is under its floor, as behind a saturated leader, few can displace another."""
+    least = min((job.priority for job in jobs if job.lease_count), default=math.inf)
+    least *= 1.0 if least <= FLOOR_PRIORITY else policy.RUNNING_FACTOR / 2
+    return [job for job in jobs if job.priority > least and _is_contending(job, now)]
+
+
 def _is_contending(job: JobState, now: float) -> bool:
     """Free slots serve a job that lags little. Few boxes are twice as fast as the median."""
+    if job.projected_lag <= policy.LAG_SCALE_SECONDS:
+        return False
     seconds = job.train_seconds * job.job.spec.min_work_fraction / 2
     can_start = job.is_open and (now + seconds < job.finish_time or job.is_round_late(now))
     can_resume = job.lease_count * job.supply.slots_per_lease > job.ledger.slot_count + 0.5
-    return job.projected_lag > policy.LAG_SCALE_SECONDS and (can_start or can_resume)
+    return can_start or can_resume
 
 
 def _may_displace(box: BoxState, jobs: Sequence[JobState], now: float) -> bool:
@@ -133,10 +150,11 @@ def _may_displace(box: BoxState, jobs: Sequence[JobState], now: float) -> bool:
         if held.uplink_mbps and held.job.priority < least:
             least = held.job.priority
     factor = policy.RUNNING_FACTOR / (box.box.free_slot_count + 1)
-    factor = math.inf if now < box.retry_time else factor
+    starving_limit = least if least <= FLOOR_PRIORITY else least * factor
+    limit = math.inf if now < box.retry_time else least * factor
     for job in jobs:
-        if job.priority <= least * (1 if now >= job.starvation_time else factor):
-            if job.projected_lag <= policy.FLOOR_LAG_SECONDS or job.priority <= least:
+        if job.priority <= (starving_limit if now >= job.starvation_time else limit):
+            if job.projected_lag <= policy.FLOOR_LAG_SECONDS or job.priority <= starving_limit:
                 return False
         elif job.is_open and box.is_available(job):
             seconds = job.train_seconds * box.slowdown * job.job.spec.min_work_fraction

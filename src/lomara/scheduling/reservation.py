@@ -15,10 +15,17 @@ _MAX_UPCOMING_COUNT = 4
 
 
 def list_upcoming_jobs(jobs: Sequence[JobState], now: float) -> list[JobState]:
-    """Return the jobs whose next version is due within half a lease, by falling lag."""
-    jobs = [j for j in jobs if j.is_pending and j.can_publish and not j.job.spec.target_updates]
-    jobs = [job for job in jobs if abs(job.version_time - now) < job.lease_seconds / 2]
+    """Return the jobs for whose next version a box may wait, by falling lag."""
+    jobs = [job for job in jobs if _is_upcoming(job, now)]
     return sorted(jobs, key=lambda job: -_compute_lag(job, now))[:_MAX_UPCOMING_COUNT]
+
+
+def _is_upcoming(job: JobState, now: float) -> bool:
+    spec, is_behind = job.job.spec, job.lag_seconds > policy.FLOOR_LAG_SECONDS
+    is_near = abs(job.version_time - now) < max(
+        job.lease_seconds / 2, is_behind * spec.round_seconds
+    )
+    return is_near and job.is_pending and job.can_publish and not spec.target_updates
 
 
 def _compute_lag(job: JobState, now: float) -> float:
@@ -29,8 +36,10 @@ def _compute_lag(job: JobState, now: float) -> float:
     slot_count = (len(job.waiting_boxes) + 0.5) * job.supply.slots_per_lease
     slot_count += 0.0 if job.is_synchronous else job.ledger.slot_count
     deficit = (job.target_slot_count - slot_count) / job.unit_slot_count
-    deficit -= abs(job.version_time - now) / (job.lease_seconds / 2)
-    return min(job.lag_seconds + policy.HORIZON_SECONDS * deficit, policy.MAX_LAG_SECONDS)
+    horizon, wait_seconds = policy.HORIZON_SECONDS, abs(job.version_time - now)
+    max_cost = policy.MAX_WAIT_COST_SECONDS + job.is_synchronous * horizon
+    cost = min(horizon * wait_seconds / (job.lease_seconds / 2 + 1e-9), max_cost)
+    return min(job.lag_seconds + horizon * deficit - cost, policy.MAX_LAG_SECONDS)
 
 
 def reserve_slot(
