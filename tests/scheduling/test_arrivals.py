@@ -42,3 +42,14 @@ def test_long_leases_come_from_slow_boxes_in_a_short_run():
     workload = replace(load_workload("consortium", Scale(0.05)), duration_seconds=1200)
     report = create_report(Simulator(workload).run(), include_bound=False)
     assert report.slow_box_participation >= 0.55
+
+
+def test_boxes_without_room_keep_slots_for_synchronous_rounds():
+    workload = load_workload("hard-synchronous", Scale(0.5))
+    classes = tuple(replace(item, max_suspended_leases=0) for item in workload.fleet.classes)
+    workload = replace(workload, fleet=replace(workload.fleet, classes=classes))
+    events = Simulator(replace(workload, duration_seconds=900)).run()
+    report = create_report(events, include_bound=False)
+    outcomes = Counter(event.outcome for event in events if isinstance(event, LeaseEnd))
+    assert report.worst_share >= 0.85  # These boxes do not always reach 0.90.
+    assert outcomes["revoked"] <= 0.03 * report.lease_count

@@ -36,3 +36,14 @@ def test_rounds_that_divide_the_window_are_not_paced(round_seconds):
 @pytest.mark.parametrize("round_seconds", [240, 450, 900])
 def test_other_rounds_are_spread_over_most_of_their_time(round_seconds):
     assert 0.85 * round_seconds < compute_spread_seconds(round_seconds) <= round_seconds
+
+
+def test_worst_share_covers_the_windows_that_have_closed():
+    ledger = Ledger(0.0)
+    ledger.set_entitlement(10, 0.0)
+    ledger.add_slots(10, 0.0)
+    for time in range(10, 901, 10):
+        ledger.add_slots(10 * (time == 700), time)  # A surplus hides a loss in the last window.
+        ledger.record_sample(time)
+    assert ledger.get_worst_share(0, 300, 900) == pytest.approx(1)
+    assert ledger.get_worst_share(600, 300, 900) == pytest.approx(1 - 400 / 6000)

@@ -7,10 +7,11 @@ from msgspec.structs import replace
 from support.replicas import BOX_COUNT, WORKER_INFO, Replicas
 from support.scheduling import create_boxes, create_task, create_workload, start_simulation
 
-from lomara.core.commands import RemoveBoxes
+from lomara.core.commands import MoveLease, RemoveBoxes
 from lomara.protocol.box import Hello, Release
 from lomara.protocol.link import BoxJoined, BoxLeft, BoxSent, ReportFrame
 from lomara.scheduling.fleet import BoxGroup
+from lomara.scheduling.work import create_remainder
 
 
 def send_reports(replicas, reports):
@@ -79,3 +80,22 @@ def test_box_that_stalled_in_training_is_leased_again():
 
     simulator.run_until(300)
     assert min(box.next_sequence for box in boxes) >= 12
+
+
+@pytest.mark.parametrize("reconnects", [False, True])
+def test_moved_lease_has_its_whole_upload_left(reconnects):
+    task = create_task("a", update_mb=100, train_seconds=2, round_seconds=300)
+    simulator = start_simulation(create_workload([create_boxes(1, 1)], [task]), 60)
+    controller, fleet = simulator.controller, simulator._fleet
+    (box,) = controller.scheduler.fleet.boxes.values()
+    (lease,) = box.box.leases.values()
+    controller.apply(MoveLease(lease.id, lease.upload_worker))
+    if reconnects:
+        (virtual_box,) = fleet._boxes.values()
+        simulator._worker.reports.append(BoxLeft(box.box.name, virtual_box.connection, 0.0))
+        fleet.set_home(box.box.site, simulator._worker)
+    simulator.run_until(70)
+
+    work = create_remainder(box, box.leases[lease.id], controller.state.time)
+    assert work.megabits == pytest.approx(800 - 10 * 10, abs=10)
+    assert not box.interrupted_leases

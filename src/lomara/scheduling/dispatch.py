@@ -12,11 +12,11 @@ from lomara.scheduling import policy
 from lomara.scheduling.displacement import Displacement, get_value, is_excess
 from lomara.scheduling.estimates import expire_estimates
 from lomara.scheduling.fleet import BoxState
+from lomara.scheduling.idle_slots import keep_slot_idle
 from lomara.scheduling.jobs import JobState
 from lomara.scheduling.lag import FLOOR_PRIORITY, update_priority
 from lomara.scheduling.packing import Packing, divide_uplink, keep_slices
 from lomara.scheduling.preferences import Preferences
-from lomara.scheduling.reservation import reserve_slot
 from lomara.scheduling.work import Work, create_offer, create_remainder
 
 Decision = GrantLease | ChangeSlices | PreemptLease
@@ -73,7 +73,7 @@ class Dispatcher:
             is_lagging = job.projected_lag > policy.LAG_SCALE_SECONDS
             is_needed = is_lagging or not box.capacity.max_suspended_leases
             if is_needed and all(work in packing.works for work in held):
-                packing = reserve_slot(box, job, empty, packing, now)
+                packing = keep_slot_idle(box, job, empty, packing, now)
         works, uplink_mbps = packing.works, empty.uplink_mbps / _SLACK
         slices = divide_uplink(works, uplink_mbps)
         if not box.capacity.max_suspended_leases and offers:

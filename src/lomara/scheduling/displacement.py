@@ -31,8 +31,8 @@ def is_excess(work: Work) -> bool:
     if not held or held.uplink_mbps or job.lease_count <= policy.INITIAL_LEASE_COUNT:
         return False
     load = min(policy.SAFE_MARGIN * job.lease_seconds / job.requirements.time_limit, 1.0)
-    is_young = held.run_seconds < policy.RESERVE_FRACTION * held.planned_seconds
-    is_initial = held.lease.start_time < job.pending_since + policy.MAX_LAG_SECONDS
+    is_young = held.run_seconds < policy.YOUNG_FRACTION * held.planned_seconds
+    is_initial = held.lease.start_time < job.pending_since + policy.INITIAL_SECONDS
     return (
         is_young and is_initial and load * job.lease_count * work.slot_count > job.target_slot_count
     )

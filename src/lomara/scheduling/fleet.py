@@ -59,6 +59,8 @@ class BoxState(Struct, eq=False):
     capacity: Capacity
     is_online: bool = False
     leases: dict[str, HeldLease] = {}  # By lease ID.
+    # Those that stopped when its connection was lost, and may continue after it reconnects.
+    interrupted_leases: dict[str, HeldLease] = {}
     failures: dict[str, tuple[int, float]] = {}  # By job name: the streak, and when to retry.
     slowdown: float = 1.0  # Its training time over that of the median box.
     is_speed_measured: bool = False
@@ -67,7 +69,7 @@ class BoxState(Struct, eq=False):
     slow_upload_count: int = 0  # In a row.
     limit_expiry_time: float = math.inf
     wake_time: float = math.inf  # When it needs a decision even if nothing happens.
-    retry_time: float = 0.0  # After a futile decision, only a starving job asks before this.
+    retry_time: float = 0.0  # After an empty decision, only a starving job asks before this.
     is_revoking: bool = False  # It must confirm revocations before its next decision.
     is_idle: bool = False  # It is in the queue's list of boxes with a free slot.
 

@@ -133,7 +133,7 @@ def update_limits(job: JobState, now: float) -> None:
     job.least_slot_count = int(job.ledger.entitled_slot_count / max_leases + 0.25)
     spread_seconds = compute_spread_seconds(spec.round_seconds)
     least_count, job.paced_lease_count = 0, math.inf
-    is_new = now < job.pending_since + min(policy.MAX_LAG_SECONDS, spec.round_seconds / 2)
+    is_new = now < job.pending_since + min(policy.INITIAL_SECONDS, spec.round_seconds / 2)
     if is_new and seconds >= spread_seconds:
         least_count, spread_seconds = policy.INITIAL_LEASE_COUNT, spec.round_seconds
     if 0 < seconds < spread_seconds and spec.target_updates is None and job.is_pending:

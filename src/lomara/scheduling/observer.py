@@ -87,7 +87,10 @@ class SchedulingObserver(StateObserver):
         if lease.start_time < now:  # Its box has reconnected, or this replica has just started.
             end_time = (lease.change_time or now) if lease.suspended else now
             held.run_seconds = end_time - lease.start_time - lease.suspended_seconds
-            held.earlier_slices = ((held.run_seconds, lease.uplink_mbps),)
+            if old := box.interrupted_leases.pop(lease.id, None):
+                held.earlier_slices, held.restart_seconds = old.earlier_slices, old.restart_seconds
+                self._vanished_slot_count = max(self._vanished_slot_count - lease.slot_count, 0.0)
+            held.earlier_slices += ((held.run_seconds, lease.uplink_mbps),)
         if lease.suspended:
             box.wake_time = now
         else:
@@ -112,8 +115,9 @@ class SchedulingObserver(StateObserver):
     def on_lease_moved(self, lease: Lease, previous_worker: str) -> None:
         """Its upload starts again from the first byte, so it may need a larger slice."""
         box = self.fleet.boxes[lease.box]
-        if held := box.leases.get(lease.id):
-            held.restart_seconds, box.wake_time = held.get_run_seconds(self.state.time), -math.inf
+        if held := box.leases.get(lease.id) or box.interrupted_leases.get(lease.id):
+            held.restart_seconds = self.state.time - lease.start_time - lease.suspended_seconds
+            box.wake_time = -math.inf
 
     def on_lease_stopped(
         self, lease: Lease, reason: StopReason, time: float, release: Release | None
@@ -137,6 +141,8 @@ class SchedulingObserver(StateObserver):
             job.uploaded_boxes.add(lease.box)
         elif reason == "vanished":
             self._vanished_slot_count += lease.slot_count
+            if lease.decision == "open":
+                box.interrupted_leases[lease.id] = held
         for job, fraction in held.charges:
             job.lease_count -= 1
             if is_void and job.is_pending:
@@ -146,6 +152,7 @@ class SchedulingObserver(StateObserver):
 
     def on_lease_decided(self, lease: Lease) -> None:
         box, job = self.fleet.boxes[lease.box], self.jobs.get(lease.job)
+        box.interrupted_leases.pop(lease.id, None)
         if job:
             job.uploaded_boxes.discard(lease.box)
         if lease.decision == "acknowledged":

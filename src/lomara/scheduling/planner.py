@@ -49,7 +49,7 @@ class Planner:
         self.capacity: FloatArray = np.zeros(3)  # Online slots, compute and uplink.
         self.slot_counts: dict[str, float] = {}  # By task, for the supply table's fleet.
         self.has_entitlements = False  # For the present jobs.
-        self.has_news = False  # The entitlements have changed since the caller reset this.
+        self.has_changes = False  # The entitlements have changed since the caller reset this.
         self._corrections: dict[str, float] = {}  # The last solution over its estimate, by task.
         self._solver: Generator[float, None, None] | None = None
         self._solution_time = self._resume_time = self._program_time = -np.inf
@@ -140,4 +140,4 @@ class Planner:
     def _adopt(self, names: list[str], slot_counts: FloatArray) -> None:
         self.slot_counts = dict(zip(names, slot_counts.tolist(), strict=True))
         self._solved_box_counts, self._solution_time = self._box_counts, self._state.time
-        self.has_entitlements = self.has_news = True
+        self.has_entitlements = self.has_changes = True

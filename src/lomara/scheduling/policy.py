@@ -29,7 +29,8 @@ START_WINDOW_FRACTION = 0.8
 CATCH_UP_FACTOR = 1.5
 # Pacing keeps the worst window of a job that runs in bursts at this fraction of the mean.
 PACED_SHARE = 0.98
-# More tasks often follow a submission, so a new job is paced unless it has fewer leases than this.
+# More tasks often follow a submission, so a job is paced for this long, beyond this many leases.
+INITIAL_SECONDS = 60.0
 INITIAL_LEASE_COUNT = 100
 # A late round leases this many times the boxes that it lacks, since some will drop out.
 OVER_SELECTION = 1.1
@@ -49,9 +50,10 @@ ESTIMATE_TOLERANCE = 1.15
 UNMEASURED_MARGIN = 1.5
 # The margin for a link that slows down. It applies wherever no job's floor is at stake.
 SAFE_MARGIN = 3.0
-# A suspension leaves this fraction of a lease's time limit to spare. A lease that has run for less
-# than this fraction of its time is cheap to revoke.
+# A suspension leaves this fraction of a lease's time limit to spare.
 RESERVE_FRACTION = 0.1
+# A lease that has run for less than this fraction of its time is cheap to revoke.
+YOUNG_FRACTION = 0.1
 # Slices are not changed to shorten a lease by less than this fraction.
 SLICE_TOLERANCE = 0.03
 

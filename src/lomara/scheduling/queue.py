@@ -19,7 +19,7 @@ _MAX_SWEEP_RATE = 15_000
 # It tests this many boxes a second for jobs that do not starve.
 _MAX_ROUTINE_RATE = 2_000
 # A decision costs far more than the sweep's test, so this many that change nothing delay it by 1 s.
-_MAX_FUTILE_RATE = 300
+_MAX_EMPTY_VISIT_RATE = 300
 # The sweep looks for further jobs that lag this often.
 _CONTENDER_SECONDS = 0.25
 
@@ -30,7 +30,7 @@ class BoxQueue:
     def __init__(self, fleet: Fleet, now: float) -> None:
         self._fleet = fleet
         self.changed: dict[BoxState, None] = {}
-        self._is_futile = False  # The caller decided nothing for the last box.
+        self._had_no_decision = False  # The caller decided nothing for the last box.
         self._batch_size = 1  # The most idle boxes that one step of a search makes ready.
         self._ready: list[BoxState] = []
         self._idle: deque[BoxState] = deque()
@@ -41,12 +41,15 @@ class BoxQueue:
         self._contender_source, self._contender_time = fleet.jobs, now
         self._generator = np.random.default_rng(0)
 
-    def record_visit(self, box: BoxState, is_futile: bool, now: float) -> None:
-        self._is_futile, box.retry_time = is_futile, now + policy.HORIZON_SECONDS * is_futile
+    def record_visit(self, box: BoxState, has_no_decision: bool, now: float) -> None:
+        self._had_no_decision, box.retry_time = (
+            has_no_decision,
+            now + policy.HORIZON_SECONDS * has_no_decision,
+        )
         if box.box.free_slot_count and not box.is_idle:
             box.is_idle = True
             self._idle.append(box)
-        if box.box.free_slot_count and not is_futile and box.wake_time < math.inf:
+        if box.box.free_slot_count and not has_no_decision and box.wake_time < math.inf:
             box.wake_time = -math.inf  # A suspension left a slot free.
 
     def iterate(self, now: float) -> Iterator[BoxState | None]:
@@ -59,7 +62,7 @@ class BoxQueue:
             while ready:
                 yield ready[-1]
                 ready.pop()
-                self._sweep_time += (is_sweeping and self._is_futile) / _MAX_FUTILE_RATE
+                self._sweep_time += (is_sweeping and self._had_no_decision) / _MAX_EMPTY_VISIT_RATE
             is_sweeping = False
             if self.changed:
                 ready += self.changed
@@ -75,7 +78,7 @@ class BoxQueue:
         jobs = [job for job in self._fleet.jobs if job.search_count and job.is_open]
         idle, count, idle_count = self._idle, 0, len(self._idle)
         # Batches grow while the jobs use the boxes, which spreads the cost of listing the jobs.
-        self._batch_size = 1 + (not self._is_futile) * min(self._batch_size, _STEP_BOX_COUNT)
+        self._batch_size = 1 + (not self._had_no_decision) * min(self._batch_size, _STEP_BOX_COUNT)
         limit = min(idle_count, _STEP_BOX_COUNT) if jobs else 0
         while count < limit and len(self._ready) < self._batch_size:
             box, count = idle.popleft(), count + 1

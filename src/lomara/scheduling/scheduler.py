@@ -9,12 +9,12 @@ import msgspec
 from lomara.core.state import ClusterState, Job
 from lomara.scheduling import lag, policy
 from lomara.scheduling.dispatch import Decision, Dispatcher
+from lomara.scheduling.idle_slots import list_upcoming_jobs
 from lomara.scheduling.jobs import JobState
 from lomara.scheduling.ledger import SAMPLE_SECONDS, WINDOW_SECONDS, SavedLedger
 from lomara.scheduling.observer import SchedulingObserver
 from lomara.scheduling.planner import list_claims
 from lomara.scheduling.preferences import Preferences
-from lomara.scheduling.reservation import list_upcoming_jobs
 
 FORMAT_VERSION = 1
 # Lags are updated this often, and DRF and the preferences every SAMPLE_SECONDS.
@@ -123,7 +123,7 @@ class Scheduler(SchedulingObserver):
         if is_due and planner.has_entitlements:
             planner.check_drift()
         planner.advance_solver()
-        if planner.has_entitlements and (is_due or planner.has_news):
+        if planner.has_entitlements and (is_due or planner.has_changes):
             self._refresh(now)
 
     def defer_job(self, job: Job) -> None:
@@ -151,7 +151,7 @@ class Scheduler(SchedulingObserver):
             self._exposure_seconds += elapsed * job.ledger.slot_count
         if is_sample_due := now >= self._next_sample_time:
             self._record_samples(now)
-        is_plan_due = (is_sample_due or planner.has_news) and jobs and planner.capacity.all()
+        is_plan_due = (is_sample_due or planner.has_changes) and jobs and planner.capacity.all()
         if is_plan_due:
             claims = list_claims(self.state, [job.job.tasks for job in jobs])
             lag.apply_drf(jobs, claims, planner.capacity)
@@ -163,7 +163,7 @@ class Scheduler(SchedulingObserver):
         if is_plan_due:
             self._dispatcher.preferences = Preferences(jobs)
         self._dispatcher.upcoming_jobs = list_upcoming_jobs(jobs, now)
-        planner.has_news = False
+        planner.has_changes = False
 
     def _record_samples(self, now: float) -> None:
         self._next_sample_time = now + SAMPLE_SECONDS

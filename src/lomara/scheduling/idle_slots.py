@@ -42,7 +42,7 @@ def _compute_lag(job: JobState, now: float) -> float:
     return min(job.lag_seconds + horizon * deficit - cost, policy.MAX_LAG_SECONDS)
 
 
-def reserve_slot(
+def keep_slot_idle(
     box: BoxState, job: JobState, empty: Packing, packing: Packing, now: float
 ) -> Packing:
     """Return `packing` without the offers that would block a more valuable lease of `job`."""
@@ -56,14 +56,16 @@ def reserve_slot(
     lease = Work(job, None, *size, job.upload_megabits, math.inf, uplink, part)
     seconds = lease.estimate_seconds(min(empty.uplink_mbps, box.uplink_limit))
     is_ready = box.is_available(job) and job.is_open and now + seconds < job.finish_time
-    is_able = box.group.offered[job.index] and seconds <= job.requirements.time_limit
-    if is_ready or not is_able or core.name in box.failures or any(w.job is job for w in works):
+    is_eligible = box.group.offered[job.index] and seconds <= job.requirements.time_limit
+    if is_ready or not is_eligible or core.name in box.failures or any(w.job is job for w in works):
         return packing
     wait_seconds, uplink = abs(job.version_time - now), empty.uplink_mbps / len(works)
-    lasting = [work for work in works if work.estimate_seconds(uplink) > wait_seconds + seconds / 2]
-    kept = [work for work in lasting if work.held or work.value > value]
-    running = empty.fill([*kept, lease, *lasting]).works
-    blockers = [work for work in lasting if work not in running]
+    long_works = [
+        work for work in works if work.estimate_seconds(uplink) > wait_seconds + seconds / 2
+    ]
+    kept = [work for work in long_works if work.held or work.value > value]
+    running = empty.fill([*kept, lease, *long_works]).works
+    blockers = [work for work in long_works if work not in running]
     if lease not in running or not blockers:
         return packing
     if can_wait(box, empty, running, blockers, policy.ESTIMATE_TOLERANCE, now + wait_seconds):
