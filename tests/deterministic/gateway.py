@@ -47,8 +47,24 @@ class Disk:
 
 
 class SumWriter(GatewaySumWriter):
-    async def _compute_sum(self, total, members):
+    async def _compute_sum(self, batch):
         """A sum's contents are its members' weights."""
+        return bytes(SLOT.size)
+
+
+class Link:
+    """The part of LeaderLink that a SumWriter uses."""
+
+    def __init__(self, gateway):
+        self._gateway = gateway
+        self.send_report = gateway._report
+
+    @property
+    def has_quorum(self):
+        return self._gateway._link is not None
+
+    def get_cluster_time(self):
+        return self._gateway._time
 
 
 class Gateway(Worker):
@@ -69,18 +85,13 @@ class Gateway(Worker):
         threads = SimpleNamespace(run=self._call_later)
         self._context = SimpleNamespace(
             policy=policy,
+            node=node,
             site=site,
             cluster_clock=REAL_TIME_CLOCK,
             get_memory_share=lambda share: 10**9,
-            link=SimpleNamespace(
-                send_report=self._report,
-                get_cluster_time=lambda: self._time,
-                check_quorum=self._check_link,
-            ),
+            link=Link(self),
             tasks=SimpleNamespace(start=self._start_task),
             statistics=WorkerStatistics(),
-            load=SimpleNamespace(measure_commit_wait=contextlib.nullcontext),
-            buffers=SimpleNamespace(allocate=bytes),
             compute_threads=threads,
             central=SimpleNamespace(put_sum=self._put_sum),
         )

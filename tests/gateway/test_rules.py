@@ -43,6 +43,8 @@ def test_send_time_that_moved_later_is_not_used_twice():
 def test_late_update_waits_for_the_next_round_only_if_that_accepts_it():
     assert get_send_time(280) == 420.0
     assert get_send_time(280, base_version=3) == 290.0
+    assert get_send_time(291, base_version=3) == pytest.approx(300 - 10 / 1.5)
+    assert get_send_time(295, base_version=3, previous_time=294.0) == 296
     assert get_send_time(295, base_version=3) == 295
     assert get_send_time(280, deadline=RoundDeadline(300.0, 300.0, 3, is_final=True)) == 290.0
 

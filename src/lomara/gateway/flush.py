@@ -8,13 +8,12 @@ from lomara.aggregator.flush import ADD_BYTES_PER_SECOND, FlushRule
 from lomara.aggregator.tickets import SumKey, Ticket
 from lomara.protocol.clock import ClusterClock
 from lomara.protocol.gateways import MAX_HOLD_SECONDS, get_task_key
-from lomara.protocol.link import RoundDeadline
+from lomara.protocol.link import Directory, RoundDeadline
 from lomara.protocol.values import BYTES_PER_MEGABIT
 
-# Gateways send a round's last sums at different times, within the time that one takes at this rate
-# in cluster seconds, and within this fraction of the interval between two sums.
-SPREAD_BYTES_PER_SECOND = 2.5e6
-MAX_SPREAD_FRACTION = 0.5
+# Gateways' send times differ by as long as a sum from each takes at this rate, in cluster seconds,
+# and at most by the interval between two send times.
+SPREAD_BYTES_PER_SECOND = 100e6
 MIN_INTERVAL_FRACTION = 0.25
 # Real time. A sum is sent this many times its job's recent delivery time before it is needed.
 DELIVERY_MARGIN_FACTOR = 1.5
@@ -58,12 +57,16 @@ def compute_send_time(
         return now
     period = deadline.round_seconds / math.ceil(deadline.round_seconds / hold_seconds)
     final_time = deadline.due_time - delivery_seconds
-    last_time = final_time - phase * min(spread_seconds, MAX_SPREAD_FRACTION * period)
+    last_time = final_time - phase * min(spread_seconds, period)
     min_time = max(now, previous_time + MIN_INTERVAL_FRACTION * period)
     send_time = last_time + math.ceil((min_time - last_time) / period) * period
-    if _is_last_round(deadline, base_version):
-        return max(now, min(send_time, final_time))
-    return send_time
+    if not _is_last_round(deadline, base_version):
+        return send_time
+    if now <= final_time:
+        return min(send_time, final_time)
+    # Late updates share a few sums, at shrinking intervals that use up the margin.
+    start_time = max(final_time, previous_time)
+    return max(now, deadline.due_time - (deadline.due_time - start_time) / DELIVERY_MARGIN_FACTOR)
 
 
 class GatewayFlushRule(FlushRule):
@@ -75,7 +78,11 @@ class GatewayFlushRule(FlushRule):
         self._gateway = gateway
         self._delivery_seconds: dict[str, float] = {}  # Real seconds, by job.
         self._add_seconds_per_byte = 1 / ADD_BYTES_PER_SECOND
+        self._gateway_count = 1
         self._send_times: dict[SumKey, float] = {}  # Of the latest sums.
+
+    def set_directory(self, directory: Directory) -> None:
+        self._gateway_count = len(directory.gateways) + directory.other_gateway_count
 
     def record_send(self, ticket: Ticket, now: float) -> None:
         self._send_times[ticket.sum_key] = now
@@ -111,7 +118,7 @@ class GatewayFlushRule(FlushRule):
                 ticket.base_version,
                 self._max_hold_seconds,
                 delivery_seconds=self._clock.to_cluster_seconds(real_seconds),
-                spread_seconds=size / SPREAD_BYTES_PER_SECOND,
+                spread_seconds=self._gateway_count * size / SPREAD_BYTES_PER_SECOND,
                 phase=get_send_phase(self._gateway, ticket.job),
                 previous_time=self._send_times.get(ticket.sum_key, -math.inf),
             )

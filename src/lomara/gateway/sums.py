@@ -130,6 +130,9 @@ class GatewaySumWriter(SumWriter):
             await self._release_group(lease_id, is_acknowledged=isinstance(answer, Receipt))
         return answer
 
+    def set_directory(self, directory: link.Directory) -> None:
+        self._gateway_rule.set_directory(directory)
+
     def set_deadlines(self, order: link.RoundDeadlines) -> None:
         self._gateway_rule.deadlines = order.deadlines
         self._has_deadlines.set()

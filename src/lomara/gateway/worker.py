@@ -89,6 +89,9 @@ class GatewayWorker(IngestWorker[GatewayContext, GatewaySumWriter]):
                 self._sums.record_reservation(order)
             case link.RoundDeadlines():
                 self._sums.set_deadlines(order)
+            case link.Directory():
+                self._sums.set_directory(order)
+                super().on_order(order)
             case link.CheckHeldUpdate(lease_id):
                 if not self._context.is_update_held(lease_id):
                     self._context.resolver.resolve_lease(lease_id)

@@ -84,10 +84,12 @@ def _filter_report(
 
 def restrict_directory(state: ClusterState, directory: link.Directory, site: str) -> link.Directory:
     """Leave out other sites, and the addresses between the cluster's own nodes."""
+    gateways = tuple(info for info in directory.gateways if info.site == site)
     return replace(
         directory,
         workers=[replace(info, peer_address="") for info in directory.workers],
-        gateways=tuple(info for info in directory.gateways if info.site == site),
+        gateways=gateways,
+        other_gateway_count=len(directory.gateways) - len(gateways),
         gateway_sites={site: directory.gateway_sites.get(site, 1)},
         revoked_boxes=[
             name for name in directory.revoked_boxes if is_box_of_site(state, name, site)

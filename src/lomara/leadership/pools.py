@@ -49,7 +49,8 @@ class WorkerPools:
         size, is_required = job.upload_bytes, self._is_gateway_required(box)
         if router is not None:
             is_small = size < MAX_HOME_UPLOAD_BYTES and not is_required
-            if is_small and box.worker in router.pool and self._has_capacity(box.worker, size):
+            # Even at a busy home, a small transfer costs less than a handshake elsewhere.
+            if is_small and box.worker in router.pool and self._ledger.has_spool(box.worker, size):
                 return box.worker
             if name := router.choose_worker(job, uplink_mbps):
                 return name

@@ -210,6 +210,7 @@ class Directory(Tagged):
     revoked_users: tuple[str, ...] = ()  # Of all users, only a fleet may connect to a worker.
     gateways: tuple[WorkerInfo, ...] = ()  # The live workers of gateways.
     gateway_sites: dict[str, int] = field(default_factory=dict)  # As in the replicated state.
+    other_gateway_count: int = 0  # The workers that are left out of a gateway's copy.
 
 
 class LeaseTerms(Record):

@@ -74,6 +74,8 @@ class VirtualGateway:
     def handle_order(self, order: link.Order) -> None:
         if type(order) is link.RoundDeadlines:
             self._set_deadlines(order)
+        elif type(order) is link.Directory:
+            self._rule.set_directory(order)
         elif type(order) is link.MembersReserved:
             self._handle_reservation(order)
         elif type(order) is link.SumVerdict:
