@@ -1,7 +1,6 @@
 """A gateway around the production GatewaySumWriter, whose disk and transfers are models."""
 
 import asyncio
-import contextlib
 import math
 from dataclasses import dataclass, field
 from types import SimpleNamespace
@@ -114,10 +113,6 @@ class Gateway(Worker):
 
     def _create_rights(self, driver):
         return GatewayRights(driver.controller.state, self._identity, math.inf, SIGNER)
-
-    def _check_link(self):
-        if self._link is None:
-            raise LomaraError("no_quorum", "the gateway has no link")
 
     async def _call_later(self, function, *arguments):
         await asyncio.sleep(draw_delay(self.cluster.generator))
