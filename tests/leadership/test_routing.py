@@ -7,6 +7,7 @@ from lomara.core.state import ClusterState, Worker
 from lomara.leadership.credits import CreditLedger
 from lomara.leadership.routing import UploadRouter, assign_reducers
 from lomara.protocol.link import WorkerInfo
+from lomara.protocol.placement import rank_workers
 
 
 def create_state(worker_count: int, spool_bytes: int = 10**15) -> ClusterState:
@@ -80,6 +81,25 @@ def test_heavy_job_is_spread_evenly_although_its_boxes_have_one_home(upload_byte
 
     assert len(counts) >= 9
     assert max(counts.values()) <= 1.2 * counts.total() / 10
+
+
+def test_round_of_fast_large_leases_is_divided_evenly_among_few_workers() -> None:
+    fleet = Fleet(6)
+    fleet.add_job("job", 200 * 10**6, last_update_count=8)
+
+    counts = Counter(fleet.route_leases("job", fleet.names + fleet.names[:2], mbps=1e6))
+
+    assert list(counts.values()) == [2, 2, 2, 2]
+
+
+def test_reducer_of_a_job_that_stays_home_gets_fewer_fast_leases() -> None:
+    fleet = Fleet(6)
+    fleet.add_job("job", 2 * 10**6, last_update_count=32)
+
+    counts = Counter(fleet.route_leases("job", fleet.names[:4] * 8, mbps=1e6))
+
+    assert counts.pop(rank_workers("job", fleet.names)[0]) <= 3
+    assert max(counts.values()) == 6
 
 
 def test_heavy_jobs_rarely_share_a_worker_and_a_failover_overloads_none() -> None:

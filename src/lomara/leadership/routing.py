@@ -10,12 +10,15 @@ from lomara.protocol.values import BYTES_PER_MEGABIT
 
 SUM_OVERHEAD_BYTES = 1e6  # What a sum costs besides its size, in equally costly bytes.
 # A worker is loaded above this rate or this part of its spool, if it also holds more than
-# MAX_LOAD_RATIO times the mean of the reserved bytes. LOAD_MARGIN_COUNT further uploads let a few
-# leases share a sum.
+# MAX_LOAD_RATIO times the mean of the reserved bytes. The mean anticipates the rest of the job's
+# round, up to LOAD_MARGIN_COUNT uploads for each worker, so that a few leases share a sum.
 MIN_LOAD_BYTES_PER_SECOND = 100e6
 MIN_LOAD_SPOOL_FRACTION = 0.7
 MAX_LOAD_RATIO = 1.1
 LOAD_MARGIN_COUNT = 3
+# If every worker makes sums of a job, receiving and aggregating them costs as much as this many
+# of its leases. See journal/short-rounds.md.
+REDUCER_LOAD_COUNT = 3
 # A worker whose jobs' models total less than this, or than the mean, aggregates another job.
 LIGHT_REDUCER_BYTES = 50 * 10**6
 
@@ -62,10 +65,11 @@ class UploadRouter:
         self.pool: dict[str, Worker] = {}
         self._reserved_bytes = 0  # Of the pool.
         self._routes: dict[str, list[str]] = {}  # The workers that each job fills, in order.
+        self._top_workers: dict[str, str] = {}  # The first in each job's rank.
 
     def plan(self, pool: dict[str, Worker]) -> None:
         """Call before each pass of choose_worker, with the workers that it may choose."""
-        state = self._state
+        state, previous_pool = self._state, self.pool
         self.pool = {
             name: worker
             for name, worker in pool.items()
@@ -74,6 +78,9 @@ class UploadRouter:
         self._reserved_bytes = sum(worker.reserved_bytes for worker in self.pool.values())
         for job_name in self._routes.keys() - state.jobs.keys():
             del self._routes[job_name]
+            self._top_workers.pop(job_name, None)
+        if self.pool.keys() != previous_pool.keys():
+            self._top_workers.clear()
 
     def choose_worker(
         self, job: Job, uplink_mbps: float, home_worker: str | None = None
@@ -85,9 +92,14 @@ class UploadRouter:
         size = job.upload_bytes if job.demand == "train" else 0
         cluster_seconds = job.spec.train_seconds + size / (uplink_mbps * BYTES_PER_MEGABIT)
         light_bytes = MIN_LOAD_BYTES_PER_SECOND * self._state.clock.to_real_seconds(cluster_seconds)
-        even_bytes = MAX_LOAD_RATIO * self._reserved_bytes / len(pool) + LOAD_MARGIN_COUNT * size
+        # A round's first grants find no lease, so the last round measures the job too.
+        last_count = self._state.tasks[job.tasks[0]].versions[-1].update_count
+        round_count = max(len(job.leases), last_count)
+        margin_count = MAX_LOAD_RATIO * (round_count - len(job.leases)) / len(pool)
+        even_bytes = MAX_LOAD_RATIO * self._reserved_bytes / len(pool)
+        even_bytes += min(margin_count, LOAD_MARGIN_COUNT) * size
         route = self._routes.setdefault(job.name, [])
-        is_home_cheaper = home_worker in pool and self._is_home_cheaper(job, size)
+        is_home_cheaper = home_worker in pool and self._is_home_cheaper(round_count, size)
         if not (home_worker in route or is_home_cheaper):
             home_worker = None
 
@@ -96,15 +108,20 @@ class UploadRouter:
                 name == home_worker or not is_home_cheaper or self._has_spare_time(name)
             )
 
+        def get_load(name: str) -> int:
+            is_reducer = is_home_cheaper and name == self._get_top_worker(job.name)
+            return pool[name].reserved_bytes + is_reducer * REDUCER_LOAD_COUNT * size
+
         for name in self._generate_candidates(job.name, home_worker):
             worker = pool.get(name)
             if worker is None:
                 continue
             max_bytes = min(light_bytes, MIN_LOAD_SPOOL_FRACTION * worker.info.spool_bytes)
-            if worker.reserved_bytes <= max(max_bytes, even_bytes) and can_take(name):
+            has_room = worker.reserved_bytes <= max_bytes or get_load(name) <= even_bytes
+            if has_room and can_take(name):
                 break
         else:
-            candidates = filter(can_take, self._sort_by_load())
+            candidates = filter(can_take, sorted(pool, key=get_load))
             if not (name := next(candidates, "")):
                 return None
         if name != home_worker and name not in route:
@@ -112,11 +129,9 @@ class UploadRouter:
         self._reserved_bytes += size
         return name
 
-    def _is_home_cheaper(self, job: Job, size: int) -> bool:
+    def _is_home_cheaper(self, round_count: int, size: int) -> bool:
         """Compare a handshake with one update's part of a sum, were all leases to stay home."""
-        # A round's first grants find no lease, so the last round measures the job too.
-        last_count = self._state.tasks[job.tasks[0]].versions[-1].update_count
-        sum_size = 1 + HOLD_FRACTION * max(len(job.leases), last_count) / len(self.pool)
+        sum_size = 1 + HOLD_FRACTION * round_count / len(self.pool)
         return (size + SUM_OVERHEAD_BYTES) / sum_size < HANDSHAKE_BYTES
 
     def _generate_candidates(self, job_name: str, home_worker: str | None) -> Iterator[str]:
@@ -125,7 +140,9 @@ class UploadRouter:
         route = self._routes[job_name]
         # The workers with most of its leases come first, so jobs that share workers drift apart.
         route.sort(key=lambda name: -self._count_leases(name, job_name))
-        yield from route or rank_workers(job_name, self.pool)[:1]
+        yield from route or [self._get_top_worker(job_name)]
 
-    def _sort_by_load(self) -> list[str]:
-        return sorted(self.pool, key=lambda name: self.pool[name].reserved_bytes)
+    def _get_top_worker(self, job_name: str) -> str:
+        if job_name not in self._top_workers:
+            self._top_workers[job_name] = rank_workers(job_name, self.pool)[0]
+        return self._top_workers[job_name]
