@@ -14,7 +14,7 @@ from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import RoundDeadline, Update
 
 DEADLINE = RoundDeadline(due_time=300.0, round_seconds=300.0, min_base_version=3, is_final=False)
-LEASE_TERMS = {"train": True, "due_time": 100.0, "deadline": 200.0}
+LEASE_TERMS = {"train": True, "due_time": 100.0}
 
 
 def get_send_time(now, base_version=5, phase=0.5, deadline=DEADLINE, **options):
@@ -43,6 +43,7 @@ def test_send_time_that_moved_later_is_not_used_twice():
 def test_late_update_waits_for_the_next_round_only_if_that_accepts_it():
     assert get_send_time(280) == 420.0
     assert get_send_time(280, base_version=3) == 290.0
+    assert get_send_time(275, base_version=3, lease_deadline=280.0) == 280.0
     assert get_send_time(291, base_version=3) == pytest.approx(300 - 10 / 1.5)
     assert get_send_time(295, base_version=3, previous_time=294.0) == 296
     assert get_send_time(295, base_version=3) == 295
@@ -66,6 +67,7 @@ def test_update_waits_less_if_it_is_superseded_or_its_last_round_needs_a_large_s
         sum_key=("model", ()),
         model=SimpleNamespace(size=10**6),
         uplink_mbps=1.0,
+        deadline=200.0,
     )
 
     for index in range(10_000):

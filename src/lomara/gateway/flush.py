@@ -46,6 +46,7 @@ def compute_send_time(
     spread_seconds: float,
     phase: float,
     previous_time: float = -math.inf,
+    lease_deadline: float = math.inf,
 ) -> float:
     """Return when to send an update that arrives at `now`. Times are cluster seconds.
 
@@ -62,6 +63,8 @@ def compute_send_time(
     send_time = last_time + math.ceil((min_time - last_time) / period) * period
     if not _is_last_round(deadline, base_version):
         return send_time
+    # After the leases' deadline no further update comes, and the time left is a safety margin.
+    final_time = min(final_time, max(lease_deadline, deadline.due_time - period))
     if now <= final_time:
         return min(send_time, final_time)
     # Late updates share a few sums, at shrinking intervals that use up the margin.
@@ -121,6 +124,7 @@ class GatewayFlushRule(FlushRule):
                 spread_seconds=self._gateway_count * size / SPREAD_BYTES_PER_SECOND,
                 phase=get_send_phase(self._gateway, ticket.job),
                 previous_time=self._send_times.get(ticket.sum_key, -math.inf),
+                lease_deadline=ticket.deadline,
             )
             for deadline in deadlines
         )
