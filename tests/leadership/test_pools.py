@@ -79,7 +79,7 @@ def test_job_leaves_spare_spool_and_returns_to_the_gateway_with_most_of_its_leas
     pools = WorkerPools(state, ledger)
     chosen = route_leases(state, ledger, pools, names[:1] * 100)
     first, second = dict.fromkeys(chosen)
-    assert chosen.count(first) == 71
+    assert chosen.count(first) == 81
 
     state.workers[first].reserved_bytes = 0
     ledger.accounts[first].job_counts["job"] = 1

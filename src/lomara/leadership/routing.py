@@ -13,7 +13,7 @@ SUM_OVERHEAD_BYTES = 1e6  # What a sum costs besides its size, in equally costly
 # MAX_LOAD_RATIO times the mean of the reserved bytes. The mean anticipates the rest of the job's
 # round, up to LOAD_MARGIN_COUNT uploads for each worker, so that a few leases share a sum.
 MIN_LOAD_BYTES_PER_SECOND = 100e6
-MIN_LOAD_SPOOL_FRACTION = 0.7
+MIN_LOAD_SPOOL_FRACTION = 0.8
 MAX_LOAD_RATIO = 1.1
 LOAD_MARGIN_COUNT = 3
 # If every worker makes sums of a job, receiving and aggregating them costs as much as this many
