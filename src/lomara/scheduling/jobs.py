@@ -91,7 +91,11 @@ class JobState:
         due_time = max(now, self.open_time + spec.round_seconds)
         later_round_count = spec.max_staleness - (job.sealed_round is not None)
         margin = min(policy.COMMIT_SECONDS, policy.COMMIT_FRACTION * spec.round_seconds)
-        margin *= policy.SAFE_MARGIN if state.gateway_sites else 1  # A gateway adds, then sends.
+        if state.gateway_sites:  # All gateways then send a last sum at once.
+            seconds = job.download_bytes / policy.SUM_BYTES_PER_SECOND
+            max_seconds = policy.MAX_SUM_FRACTION * self.requirements.time_limit
+            sum_seconds = min(state.clock.to_cluster_seconds(seconds), max_seconds)
+            margin = max(policy.SAFE_MARGIN * margin, sum_seconds)
         self.finish_time = due_time + later_round_count * spec.round_seconds - margin
 
     def is_round_late(self, now: float) -> bool:

@@ -42,6 +42,9 @@ SLOW_BOX_SCALE = 0.1
 # An upload ends this long before its round is sealed, or this fraction of round_seconds if less.
 COMMIT_SECONDS = 4.0
 COMMIT_FRACTION = 0.02
+# With gateways it leaves time for a sum at this rate, up to this fraction of a lease's time limit.
+SUM_BYTES_PER_SECOND = 5e6
+MAX_SUM_FRACTION = 0.06
 # A lease must meet its deadline even if it takes this many times as long as estimated.
 TIME_MARGIN = 1.03
 # A measurement within this factor confirms an estimate, so a suspension leaves this margin.
