@@ -253,3 +253,13 @@ def test_merged_lease_is_divided_by_entitlement():
     assert second.running_slot_count / first.running_slot_count == pytest.approx(
         second.entitled_slot_count / first.entitled_slot_count
     )
+
+
+def test_large_compute_slices_go_to_the_boxes_with_more_compute_per_slot():
+    narrow = replace(create_boxes(40, slot_count=4), name="narrow", compute_units=4)
+    wide = replace(create_boxes(40), name="wide", compute_units=8)
+    tasks = [create_task(f"small-{index}", compute_units=1) for index in range(5)]
+    tasks.append(create_task("large", compute_units=3))
+    state = start_simulation(create_workload([narrow, wide], tasks), 5).controller.state
+    counts = [state.boxes[name].capacity.slot_count for name in state.jobs["large"].leases]
+    assert counts.count(2) >= 4 * counts.count(4)

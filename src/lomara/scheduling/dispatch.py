@@ -89,7 +89,7 @@ class Dispatcher:
         least = min(map(get_value, packing.works), default=math.inf)
         least = least if packing.slot_count or least < _FLOOR_VALUE else _FLOOR_VALUE
         is_slow = box.capacity.uplink_mbps < self._jobs[0].supply.slow_uplink_mbps
-        values = (self._slow_priorities if is_slow else self._priorities) * box.group.offered
+        values = (self._slow_priorities if is_slow else self._priorities) * box.group.preferences
         values *= self.preferences.get_factors(box, packing.works)[0]
         while True:
             value = values.item(index := int(values.argmax()))

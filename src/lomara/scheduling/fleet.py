@@ -49,6 +49,10 @@ class BoxGroup:
             for job in jobs
         ]
         self.offered: FloatArray = np.array(offered, dtype=float)  # 1 or 0, by job index.
+        # A lease with over 1.5 slots' compute strands a slot, unless it counts as all of them.
+        fractions = np.array([job.compute_units for job in jobs]) / capacity.compute_units
+        slot_counts = np.where(fractions < 1, fractions * capacity.slot_count, 1.0)
+        self.preferences: FloatArray = self.offered / np.maximum(2 * slot_counts - 2, 1.0)
         self.lease_count = min(capacity.slot_count, sum(offered))  # The most on one box.
 
 
