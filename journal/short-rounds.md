@@ -1,0 +1,73 @@
+# Short rounds of fast boxes
+
+## Problem
+
+At `97f0fb9`, `lomara bench ingest` with 2 MB from 32 boxes made 1.6 to 1.8 times Flower's updates a second,
+against a target of 2. All figures here are from an otherwise idle Zen 3 virtual machine, with servers and boxes on
+12 cores and TLS. Its speed differs by up to 25% between sessions, so only figures of one series compare.
+
+## What bounds it
+
+A round is a closed loop, and no process is busy throughout. Giving it 32 cores changed nothing. Timestamps of every
+step, as means over about 40 rounds, in ms from the end of the previous aggregation:
+
+| | First grant at a box | Every worker has the model | Last download | Last upload | Last sum stored | Aggregation starts | Ends |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Before | 9 | 39 | 56 | 74 | 87 | 93 | 105 |
+| After | 10 | 12 | 39 | 54 | 68 | 75 | 86 |
+
+A lease costs its worker 6 ms, three quarters of it TLS and TCP, and a worker is one event loop. So the round waited
+for the worst worker, which had three handicaps:
+
+- **Too many boxes.** Homes are random, so the busiest worker had 8 or 9 of 32. The router's margin of 3 uploads allowed that.
+- **No model.** The node without a copy asked for it after the grants. Its request queued behind 14 ms of downloads, and its
+  second worker then waited for the shared file.
+- **The reducer's work.** It receives four of the six sums and aggregates, which costs it as much as 3 to 4 leases.
+
+The remaining 41 ms are serial: two replicated writes, two or three appends, and the leader's 32 grants.
+
+## Each change's gain
+
+Updates a second, in runs of 3 to 4 s. Each series alternated its variants.
+
+| Series | Variant | Result | Outcome |
+| --- | --- | --- | --- |
+| A, on a slow host | None | 240, 248 | |
+| | The reducer announces the model | 263, 255 | Kept |
+| | The margin shrinks toward a round's end | 244, 243 | No gain alone |
+| B | None | 308, 298 | |
+| | Both, and recent connections stay open | 320, 308 | Kept |
+| | And the reducer takes 3 leases fewer | 353, 329 | Kept |
+| | And the holder of the second copies 1 fewer | 358, 325 | Not kept |
+| | That, without the announcement | 364, 315 | |
+| | That, with quanta of 512 KiB | 380, 363 | |
+| C, six runs each | All that B kept, and digests up to 4 MiB on the event loop | 373 (345-393) | |
+| | And a copy's body is sent before `continue` | 377 (372-391) | Not kept |
+| | And quanta of 512 KiB | 392 (349-417) | Kept, while a process has few transfers and all are short |
+
+- **Balancing first gained nothing.** The leases that left their home went to another worker in every round. A box kept two
+  connections, so each round paid 2 to 4 handshakes of 4 ms on the critical path. And the reducer was still the slowest.
+- **A shrinking low-water mark between nodes,** to overlap a copy's decryption with its encryption, was within the noise.
+- **Loading the model at the grant** was not built. Its request would race the boxes' by under 1 ms.
+- The announcement goes to every worker, so it is limited to rounds of under 10 s. A worker ignores it unless it had an
+  update of the previous version. Having that version in its cache is the wrong test, because the prefetch itself keeps it true.
+
+## 200 MB from 8 boxes
+
+The margin put five uploads on one worker and three on another, while four workers were idle. With two each on four
+workers, one series gave 4.33 updates a second against 3.23, and 3.53 CPU-s/GB against 3.18: four sums cost more than
+two. Unloading the reducer as well gave 3.36 against 3.88, because it makes a fifth sum, so only jobs that stay on their
+home workers do that. Preferring workers whose node has the model showed no gain.
+
+## TLS libraries
+
+One thread on Zen 5, in memory, CPU-s/GB, best of four:
+
+| | Encrypt | Decrypt |
+| --- | --- | --- |
+| `ssl` with OpenSSL 3.0 | 0.39 | 0.42 |
+| pyOpenSSL, with its own OpenSSL 4.0 | 0.31 | 0.32 |
+| Records of our own, on `cryptography`'s AES-GCM | 0.22 | 0.21 |
+
+A transfer costs a worker about 1.1 with the kernel's part, so these would save 8% and 17% of it. Neither is worth a
+second certificate stack or our own nonces.
