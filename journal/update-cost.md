@@ -154,3 +154,11 @@ That commit has the earlier scheduler, and the stale due time described above.
 
 After the disconnection, 48,000 handshakes at about 17 ms for both sides saturated the machine, and the slots took
 over 120 workload seconds to fill again. At other times it had about 6 idle cores, and the leader used 0.5 to 1.
+
+## A later profile
+
+At `533deca` a worker's profile was as flat: Python 53%, the kernel 20%, libc 10% and OpenSSL 10%, with no function of ours
+above 3%. The other processes take 1.35 ms, so the target would leave the workers a fifth of what they use.
+
+Huge pages for the heap, as in the coordinators, were switched on in two of three workers in the middle of one run. Against
+the third, they saved 3% and 4.5%, after 1 to 2 CPU-s for the collapse. They were not kept.
