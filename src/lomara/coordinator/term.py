@@ -62,6 +62,7 @@ class Term:
         self._commit_waiters: list[asyncio.Future[bool]] = []
         self._capacity_waiters: deque[asyncio.Future[None]] = deque()
         self._batch_cpu_time = time.thread_time()
+        self._batch_plan_seconds = 0.0  # The CPU time of the open batch's planning steps.
         self._batch_interval = 0.0  # Real seconds between paced batches, or 0.
         self._failure: Exception | None = None
         self._next_wall_clock_time = 0.0
@@ -183,6 +184,7 @@ class Term:
                 return
             is_due = not self._wakeup.is_set() or self._is_batch_full()
             self._plan()
+            self._balance_planning()
             if (
                 is_due
                 or self._commit_waiters
@@ -204,6 +206,12 @@ class Term:
                 controller.apply(command)
         self._run_step(controller.plan)
 
+    def _balance_planning(self) -> None:
+        """Grant for as long as this batch's reports took. A burst of sums would idle the fleet."""
+        report_seconds = min(time.thread_time() - self._batch_cpu_time, BATCH_CPU_SECONDS)
+        while self._controller.has_more_grants and self._batch_plan_seconds < report_seconds:
+            self._run_step(self._controller.plan_leases)
+
     def _run_step(self, plan: Callable[[Callable[[], bool]], None]) -> None:
         start_cpu_time = time.thread_time()
         # The step starts at its first grant, so that the solver before it cannot starve leasing.
@@ -212,7 +220,9 @@ class Term:
             plan(lambda: get_end_time() < time.perf_counter())
         except LomaraError:
             logger.exception("planning stopped early")
-        self._batch_cpu_time += time.thread_time() - start_cpu_time
+        seconds = time.thread_time() - start_cpu_time
+        self._batch_cpu_time += seconds
+        self._batch_plan_seconds += seconds
 
     async def _append_while_planning(self, epoch: int, index: int, batch: bytes) -> None:
         """Grant for the next batch while etcd commits this one.
@@ -250,7 +260,7 @@ class Term:
         has_followers = len(self._config.cluster.coordinators) > 1
         snapshot = None if has_followers else self._snapshots.encode_if_due(controller)
         batch = encode_batch(commands)
-        self._batch_cpu_time = time.thread_time()
+        self._batch_cpu_time, self._batch_plan_seconds = time.thread_time(), 0.0
         workers = state.workers.values()
         frame_interval = get_frame_interval(len(workers), sum(len(x.boxes) for x in workers))
         self._batch_interval = min(frame_interval, BATCH_INTERVAL_SECONDS)
