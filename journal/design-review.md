@@ -140,3 +140,44 @@ caught only the first of those three faults.
 The manual's 267 `lomara` command lines were checked against the CLI's commands and options. Those
 in shell blocks that need one local cluster were run, from `up` to `restore`. The benchmarks, the
 simulators, `cluster recover`, systemd and Prometheus were not run for this review.
+
+## Third review
+
+It checked the second review's items against the source again, and ran the manual
+([first use](first-use.md#the-manual-on-separate-hosts)). Method: vulture on the source and on the tests, the
+duplicate finder, a list of every word in the source's identifiers, and a reading of what was added
+to the servers and the scheduler since `97f0fb9`. The rest of the source was not read again.
+
+| Item | Finding |
+| --- | --- |
+| Dead paths | Vulture names no function or class of the source. Its variables are API fields, library attributes and two fields of the scheduler's stored format 1. |
+| "Merge" | It means only the grouping of tasks, except in two message tags and `open_round.merging`, which released programs read, and in the name of RFC 7396. |
+| Names | `Census`, `SymptomWindow`, turns and hints are gone, except the wire name `is_hint`. `census` remains as a hospital dataset. One test helper was renamed. |
+| One clock | `MASS_SILENCE_*` and all of the servers' arithmetic on `time_scale` are in `protocol/clock.py`. The dashboard divided by it in two places, and now does in one. The number itself is still carried by the configuration, the state and three messages. |
+| Written twice | The finder's 45 largest pairs are imports, option lists, tables and the three deadline loops of the second review. It missed three real copies, below. |
+| Diary text | None was found in the comments or the manual, by a search for its usual phrases. |
+| Files with several jobs | None was split. The longest are the message definitions, and then one class each. |
+
+| Logic | Copies | Now in |
+| --- | --- | --- |
+| Giving coordinators nodes of their own | `LocalCluster.create` rewrote the roles that `plan_nodes` had chosen | `plan_nodes`, which `lomara init` also needed |
+| Creating a state directory | The agent's explained a failure, and the gateway's did not | `runtime.files` |
+| Opening a site in the CLI | A one-line wrapper in one of its two callers' modules | Deleted; both call the SDK |
+
+### Two changed tests
+
+`97f0fb9` is as strict as before. It demanded "not found" from some voter, and now demands it from etcd's
+leader. It still demands that every voter refuses, and the same final membership.
+
+`5fa447d` only adds a wait, and keeps every assertion. But that test restores with the leader's `access.json`
+among the others, so it passed although followers wrote theirs up to 0.5 s after a revocation had returned. A restore
+accepts any majority, so it could miss that revocation.
+
+| Option | Cost |
+| --- | --- |
+| A restore needs every coordinator's file | It fails after the loss of one machine, which is when it is needed. |
+| The leader waits until followers have replayed the change and saved it | Followers poll every 0.2 s, which every revocation would wait for. Not built. |
+| The leader sends its record, and waits for a majority (chosen) | One request and one fsync. A follower's lagging replica must not replace the record, so records are ordered by epoch and cluster time. |
+
+If no majority saves it within 2 s, the command still succeeds, and the leader logs a warning: the change is
+already in force. Only then can a restore still miss it. `tests/api/test_access_record.py` pauses the followers' replicas.

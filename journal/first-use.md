@@ -48,3 +48,46 @@ One box could move an integer tensor across its whole range. No option was measu
 - A mistyped user name is revoked without complaint: the cluster keeps no list of users.
 - Users' profiles do not follow coordinator replacements.
 - The agent accepts more `compute_units` than its machine has cores.
+
+## The manual on separate hosts
+
+A model installed the package as the manual says, without `constraints.txt`, and gave each node, the
+operator, a proxy, two gateways and a box a network namespace. The hospital's hosts reached the centre
+only through tinyproxy, which allowed only port 443. The machine has no running systemd, so the units passed
+`systemd-analyze verify`, and their `ExecStart` lines ran as the user `lomara` with a read-only root and
+no new privileges.
+
+Bundles, a rolling restart, every `lomara cluster` command, a forced recovery from one of three coordinators and a
+restore worked with the box training throughout, after the fixes below. Prometheus scraped all three
+coordinators and evaluated all 15 rules.
+
+| Finding | Change |
+| --- | --- |
+| Every `lomara cluster` command but `drain` ended in a traceback. The installation had cryptography 51, which refuses a certificate with an empty list of names. CI has 50, because of Flower. | Such a certificate has no list. The whole suite then ran with the newest libraries on Python 3.15, and no test failed because of them. |
+| Two gateways or boxes with one name disconnected each other without end, and no log named the cause. | A name that is online cannot enrol. Two that enrol at the same moment, or a copied state directory, are still not detected. |
+| `init --host a.example.org:7400` took the host for an IPv6 address. | Refused. |
+| `lomara up`, with `LOMARA_DIRECTORY` set as the manual says, started a cluster that was meant for four machines, and wrote into its node directories. | Refused if two nodes share a port. |
+| `cluster add` without `--host` admitted a node at 127.0.0.1 to such a cluster. | Refused. |
+| `cluster add` and `replace` dropped a `shared_port` that was set only on the machines. | The manual says to change the cluster directory's copy too. |
+| Behind a proxy, enrolment failed with the repr of an SSL context, and no word about `proxy` or the shared port. A gateway without `proxy` advised setting `host`. | Each names the setting. |
+| A gateway accepted `host = "0.0.0.0"`, which it advertises to boxes, and printed a traceback for an unwritable `state_directory`. | Refused, and explained. |
+| `proxy` at the end of a policy, swapped arguments of `task submit`, and a cluster directory given to `lomara node` had misleading errors. | Each names the mistake. |
+| `benchmarks/peak-matrix.sh leases` lacked an argument. | It has a default. |
+
+### Time of a command
+
+These are from the shared, busy machine, not from an idle one.
+
+| Case | Seconds |
+| --- | --- |
+| `lomara task list` on a healthy cluster | 0.28 to 0.56 |
+| The same while the first coordinator's machine is off | 2.46 to 2.51 before, and 0.86 to 0.91 after the change below |
+| `lomara status` in that case | 3.1 before, and 1.6 after; the server's probe of that node takes 0.7 |
+| A read of the API with 12,000 boxes (`benchmarks/api_latency.py`) | About 0.1; a write takes 0.01 to 0.03 |
+
+A new session now gives each coordinator 0.4 s to accept a connection before any gets the full 2 s. Probing all of
+them at once would have added a round trip to every command on a healthy cluster.
+
+Two gaps were left. Start-up is mostly the import of typer, urllib3 and cryptography; Lomara's own
+command modules take about 40 ms, so loading them on demand was not worth a second command table. A read waits for the
+leader's next paced batch. An early batch for each would let dashboards and health checks undo the pacing.
