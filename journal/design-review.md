@@ -156,7 +156,7 @@ to the servers and the scheduler since `97f0fb9`. The rest of the source was not
 | One clock | `MASS_SILENCE_*` and all of the servers' arithmetic on `time_scale` are in `protocol/clock.py`. The dashboard divided by it in two places, and now does in one. The number itself is still carried by the configuration, the state and three messages. |
 | Written twice | The finder's 45 largest pairs are imports, option lists, tables and the three deadline loops of the second review. It missed three real copies, below. |
 | Diary text | None was found in the comments or the manual, by a search for its usual phrases. |
-| Files with several jobs | None was split. The longest are the message definitions, and then one class each. |
+| Files with several jobs | None was split. Only the two files of message definitions exceed 400 lines. |
 
 | Logic | Copies | Now in |
 | --- | --- | --- |

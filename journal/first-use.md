@@ -58,7 +58,7 @@ only through tinyproxy, which allowed only port 443. The machine has no running 
 no new privileges.
 
 Bundles, a rolling restart, every `lomara cluster` command, a forced recovery from one of three coordinators and a
-restore worked with the box training throughout, after the fixes below. Prometheus scraped all three
+restore worked, with the fixes below, and the box went on training. Prometheus scraped all three
 coordinators and evaluated all 15 rules.
 
 | Finding | Change |
