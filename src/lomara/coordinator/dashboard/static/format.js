@@ -65,6 +65,10 @@ export function formatTime(wallTime) {
   return (date.toDateString() === new Date().toDateString() ? timeFormat : dateTimeFormat).format(date);
 }
 
+export function toRealSeconds(status, clusterSeconds) {
+  return clusterSeconds / status.time_scale;
+}
+
 export function formatClusterTime(status, clusterTime) {
-  return formatTime(status.wall_time && status.wall_time - (status.cluster_time - clusterTime) / status.time_scale);
+  return formatTime(status.wall_time && status.wall_time - toRealSeconds(status, status.cluster_time - clusterTime));
 }

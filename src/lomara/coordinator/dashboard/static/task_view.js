@@ -31,6 +31,7 @@ import {
   formatSentence,
   formatTime,
   MISSING,
+  toRealSeconds,
 } from "./format.js";
 import { formatShare, isUnderShare } from "./shares.js";
 import { createShareChart, createTaskBadge, createVersionCharts, getMetric, listMetricNames } from "./task_charts.js";
@@ -145,7 +146,7 @@ function createVersionTable(status, task, versions) {
   const formatPublication = (version) =>
     version.publish_wall_time ? formatTime(version.publish_wall_time) : formatClusterTime(status, version.publish_time);
   const formatLag = (version) =>
-    version.number ? formatDuration((version.publish_time - version.due_time) / status.time_scale) : MISSING;
+    version.number ? formatDuration(toRealSeconds(status, version.publish_time - version.due_time)) : MISSING;
   const columns = [
     ["Version", createLabel],
     ["Published", formatPublication],
