@@ -45,6 +45,14 @@ def test_surplus_repays_the_lag_but_earns_no_credit():
     assert job.lag_seconds == pytest.approx(0, abs=0.5)
 
 
+def test_new_job_is_repaid_its_shortfall_from_a_larger_entitlement():
+    job = create_job(1000)
+    advance_job(job, 0, 0, 2)
+    job.set_entitlement(100, 2.0)
+    advance_job(job, 96, 2, 3)
+    assert job.lag_seconds == pytest.approx(0.96 * 20 - policy.LAG_SCALE_SECONDS, abs=0.1)
+
+
 def test_lag_is_bounded():
     job = create_job()
     advance_job(job, 0, 0, 500)

@@ -79,6 +79,11 @@ def update_lag(job: JobState, elapsed: float, now: float) -> None:
     # Leases are indivisible, so a job may be ahead by half of one.
     credit = lease_slot_count * max(job.lease_seconds, policy.HORIZON_SECONDS) / unit / 2
     lag = max(job.lag_seconds + shortfall / unit, -credit)
+    is_new = job.is_pending and now < job.pending_since + policy.INITIAL_SECONDS
+    if is_new and not job.is_synchronous:
+        # Later submissions shrink its entitlement, in which an early shortfall is then far longer.
+        received, owed = ledger.get_window_totals(now)
+        lag = max(lag, (policy.TARGET_SHARE * owed - received) / unit - policy.LAG_SCALE_SECONDS)
     job.lag_seconds = min(lag, max(policy.MAX_LAG_SECONDS, credit))
     job.target_slot_count = get_target_share(job) * ledger.entitled_slot_count
 
