@@ -270,6 +270,7 @@ class Lease:
         )
 
         def resume_upload(offset: int) -> None:
+            self._is_body_sent |= pacer.moved_bytes >= size  # That attempt's worker may have it.
             pacer.set_offset(offset)
             if not offset and self.uplink_mbps and not grant.is_uplink_fixed:
                 pacer.start_recovery()
@@ -285,7 +286,7 @@ class Lease:
                     grant.lease,
                 )
         finally:
-            self._is_body_sent = pacer.moved_bytes >= size
+            self._is_body_sent |= pacer.moved_bytes >= size
         if self._is_body_sent:
             self._upload = (request, update, upload)
             return
