@@ -13,10 +13,11 @@ most 15 s. The first full-size run had 0.34 and 34 s, the first power loss with 
 | Full size: a 10 MB model took 33 s to store. | Spare copies. | Below |
 | Full size: full disks. | A spool took its disk's free space plus its allocated slots as available, so it counted what uploads had yet to write twice. Its limit thus did not fall when the model cache grew. | It counts written bytes. |
 | Full size: "lacks this subtotal", "blob is not stored". | All within 13 s of the leader's kill. A compaction and a repair named sums that had just been deleted, probably by the previous leader's compaction. No round was late. | None |
-| Power loss: 71 long leases "uploaded" after the centre's outage. | They were not uploaded. They had started again from the first byte, and expired. The box counted the bytes of both attempts, and so reported them as complete. | Below |
-| A partition's cost without gateways. | The same restarts. | Below |
+| Power loss: 71 long leases "uploaded" after the centre's outage. | Most likely not uploaded: the box counted the bytes of both attempts, and so reported a restarted upload that expired as complete. With that corrected, the same leases end as expired. | The count. The loss remains; see "Power loss". |
+| A partition's cost without gateways. | Uploads started again from the first byte on another worker. | Below |
 
-Our first guess for the 71 leases, that they were held until they were stale, was wrong.
+Correcting the count brought a fault of its own, in 9 of 1.5 million leases. If the first attempt was complete but got no reply, and the box
+vanished during the second, it reported no upload although the first worker committed one. Any complete attempt now counts.
 
 ## Uploads on a worker without a leader
 
@@ -67,6 +68,35 @@ not the faults'. In those runs some tasks were submitted up to a second before t
 until just before their deadlines, so about 100 of one task ended within a minute, and a gateway's kill in that minute took them all. In the
 other run 165 expired with no fault. The simulator shows it without any fault: 0.89 to 0.90 if two tasks start 1 s early, and 0.925 with the
 full-size run's submission times. See `scheduling-by-lag.md`.
+
+## Power loss
+
+1,200 boxes at 4 sites for 900 s in real time, with `--size-scale 0.02`, dropouts, TLS and a round trip of 30 ms to the centre. Three central
+machines of 2 cores, four gateways and four machines of boxes. The leader was cut off from the other nodes and the gateways for 60 s at about 155 s. One central
+machine lost power at 340 s, all gateways at 490 s and the whole centre at 705 s, each for 15 s. Each run was made once.
+
+| | `4c305d9` | `939618c` |
+| --- | --- | --- |
+| Promises | **The share broke.** The others were kept. | All kept, over 22,589 leases |
+| `worst_share` | 0.833 | 0.961 |
+| `worst_useful_share` | 0.588 | 0.693 |
+| Longest publish lag; longest lease gap, s | 0.9; 24 | 0.6; 25 |
+| Suspensions | 3,722 | 1,336 |
+
+The first run's worst task was one that had been submitted early, whose suspended leases expired. A second task had 0.897: half of its
+leases that lost an upload had been suspended, which voids their time. The scheduler changed between the runs, for staggered submissions and restarted uploads. Boxes now also
+return to a gateway over the connection that found it. Before, they waited out their backoff and made a second handshake, and a third of the fleet was
+offline in one sample after each outage. No change's own gain is known. The second run's drain was stopped about 290 s after the end, with 80 leases
+running, which lowers its useful share.
+
+Two losses remain in the second run, mostly of the 200 MB tasks:
+
+- **106 leases expired after the centre's outage.** All were older than the gateways' outage. Their uploads had presumably started again on the cluster's
+  nodes then, and had no time for a third attempt. Only partial uploads that survive a power loss would save them.
+- **46 updates that reached a gateway in its last minute got no receipt.** Gateways do not fsync what they hold, and dropped 249 damaged updates. So boxes
+  repeated most in time. An fsync was not tried: it would come before an update joins its round's last sum.
+
+The link that a coordinator shares with models and sums is not protected. `lomara init --separate-coordinators` avoids it.
 
 ## Grants while publications lag
 
