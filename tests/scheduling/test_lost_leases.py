@@ -1,6 +1,6 @@
-"""Limits on lost leases. journal/scheduling-by-lag.md says why the scheduler misses some.
+"""Limits on lost leases. journal/scheduling-by-lag.md says why the scheduler misses one.
 
-The failures are strict, so a scheduler that meets a limit must remove its marker.
+That failure is strict, so a scheduler that meets the limit must remove its marker.
 """
 
 from collections import Counter

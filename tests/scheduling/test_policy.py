@@ -250,7 +250,9 @@ def test_large_updates_finish_on_slow_links_beside_a_task_that_keeps_its_rounds(
     workload = load_workload("hard-slow-hospitals", Scale(0.2))
     fleet = replace(workload.fleet, dropout_probability=0.0, speed_sigma=0.0)
     events, report = simulate(replace(workload, fleet=fleet, duration_seconds=1500))
-    assert {outcome for _, outcome in count_outcomes(events)} <= {"uploaded", "revoked"}
+    outcomes = Counter(event.outcome for event in events if isinstance(event, LeaseEnd))
+    assert outcomes.keys() <= {"uploaded", "revoked"}
+    assert outcomes["revoked"] <= 0.025 * outcomes.total()
     assert report.worst_share >= 0.9
     assert min(report.tasks[name].version_count for name in ("imaging-a", "imaging-b")) >= 2
     times = list_version_times(events, "sensor")[:12]
