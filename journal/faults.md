@@ -80,7 +80,7 @@ machine lost power at 340 s, all gateways at 490 s and the whole centre at 705 s
 | Promises | **The share broke.** The others were kept. | All kept, over 22,589 leases |
 | `worst_share` | 0.833 | 0.961 |
 | `worst_useful_share` | 0.588 | 0.693 |
-| Longest publish lag; longest lease gap, s | 0.9; 24 | 0.6; 25 |
+| Longest publish lag, which leaves out the outage of the centre; longest lease gap, s | 0.9; 24 | 0.6; 25 |
 | Suspensions | 3,722 | 1,336 |
 
 The first run's worst task was one that had been submitted early, whose suspended leases expired. A second task had 0.897: half of its
