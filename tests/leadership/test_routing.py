@@ -85,9 +85,12 @@ def test_heavy_job_is_spread_evenly_although_its_boxes_have_one_home(upload_byte
 
 def test_round_of_fast_large_leases_is_divided_evenly_among_few_workers() -> None:
     fleet = Fleet(6)
-    fleet.add_job("job", 200 * 10**6, last_update_count=8)
 
-    counts = Counter(fleet.route_leases("job", fleet.names + fleet.names[:2], mbps=1e6))
+    for last_update_count in (0, 8, 8):
+        fleet.add_job("job", 200 * 10**6, last_update_count)
+        for worker in fleet.state.workers.values():
+            worker.reserved_bytes = 0
+        counts = Counter(fleet.route_leases("job", fleet.names + fleet.names[:2], mbps=1e6))
 
     assert list(counts.values()) == [2, 2, 2, 2]
 

@@ -1,5 +1,6 @@
 """Choosing the workers that serve a job's leases and aggregate its rounds."""
 
+import math
 from collections import Counter
 from collections.abc import Callable, Collection, Iterator
 
@@ -97,7 +98,8 @@ class UploadRouter:
         round_count = max(len(job.leases), last_count)
         margin_count = MAX_LOAD_RATIO * (round_count - len(job.leases)) / len(pool)
         even_bytes = MAX_LOAD_RATIO * self._reserved_bytes / len(pool)
-        even_bytes += min(margin_count, LOAD_MARGIN_COUNT) * size
+        # The first round's size is unknown, and the route that it spreads over would remain.
+        even_bytes += min(margin_count if last_count else math.inf, LOAD_MARGIN_COUNT) * size
         route = self._routes.setdefault(job.name, [])
         is_home_cheaper = home_worker in pool and self._is_home_cheaper(round_count, size)
         if not (home_worker in route or is_home_cheaper):
