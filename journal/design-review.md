@@ -152,7 +152,7 @@ to the servers and the scheduler since `97f0fb9`. The rest of the source was not
 | --- | --- |
 | Dead paths | Vulture names no function or class of the source. Its variables are API fields, library attributes and two fields of the scheduler's stored format 1. |
 | "Merge" | It means only the grouping of tasks, except in two message tags and `open_round.merging`, which released programs read, and in the name of RFC 7396. |
-| Names | `Census`, `SymptomWindow`, turns and hints are gone, except the wire name `is_hint`. `census` remains as a hospital dataset. One test helper was renamed. |
+| Names | `Census`, `SymptomWindow`, turns and hints are gone, except the wire name `is_hint`. `census` remains as a hospital dataset. One test helper was renamed. A new scheduler module was named `reservation`, which already meant a sum's members, and became `idle_slots`. |
 | One clock | `MASS_SILENCE_*` and all of the servers' arithmetic on `time_scale` are in `protocol/clock.py`. The dashboard divided by it in two places, and now does in one. The number itself is still carried by the configuration, the state and three messages. |
 | Written twice | The finder's 45 largest pairs are imports, option lists, tables and the three deadline loops of the second review. It missed three real copies, below. |
 | Diary text | None was found in the comments or the manual, by a search for its usual phrases. |
