@@ -173,6 +173,7 @@ async def test_box_of_another_site_and_a_revoked_gateway_are_refused(sites):
     sites.client.admin.set_revocation("box", sites.gateway.name)
 
     await asyncio.to_thread(wait_until, lambda: sites.gateway.get_status() is None)
+    await asyncio.to_thread(wait_until, lambda: "is revoked" in sites.gateway.read_log())
     with pytest.raises(aiohttp.WSServerHandshakeError, match="403"):
         await sites.send_reports([])
     with pytest.raises(LomaraError, match="is revoked"):

@@ -116,6 +116,7 @@ class LeaderLink:
         self._probes: dict[str, asyncio.Task[None]] = {}  # By coordinator address.
         self._link_task: asyncio.Task[None] | None = None
         self._leader_address = ""
+        self._refusal: bytes | None = None  # The last one that was logged since a link opened.
         self._session: str | None = None
         self._frame_cluster_time = 0.0
         self.frame_wall_time: float | None = None  # Of the frame whose orders are being processed.
@@ -212,7 +213,14 @@ class LeaderLink:
                 asyncio.timeout(timeout_seconds),
                 http.get(url, proxy=self._proxy_url, proxy_headers=self._proxy_headers) as response,
             ):
-                await response.read()
+                content = await response.read()
+            if response.status in (401, 403):
+                if content != self._refusal:
+                    logger.error(
+                        "%s refuses the link: %s", address, content.decode(errors="replace")
+                    )
+                self._refusal = content
+                return
             if response.status == 503:
                 if FAILOVER_HEADER in response.headers:
                     self._record_failover()
@@ -258,7 +266,7 @@ class LeaderLink:
             if task is not None and task is not current:
                 task.cancel()
         self._probes.clear()
-        self._link_task, self._leader_address = current, address
+        self._link_task, self._leader_address, self._refusal = current, address, None
         is_new_session = frame.session != self._session
         logger.info("linked to the leader", extra={"leader": address, "session": frame.session})
         if is_new_session:
