@@ -59,6 +59,12 @@ workers, one series gave 4.33 updates a second against 3.23, and 3.53 CPU-s/GB a
 two. Unloading the reducer as well gave 3.36 against 3.88, because it makes a fifth sum, so only jobs that stay on their
 home workers do that. Preferring workers whose node has the model showed no gain.
 
+A job's first round keeps the whole margin. Without, it spread over all six workers, the route stayed that wide, and later
+rounds made five sums.
+
+The same rule gives 200 MB from 64 boxes six workers instead of five. In three alternating pairs on 32 cores, that gained
+9% to 20% in updates a second and cost 1% to 12% more CPU time per GB. 20 MB from 256 boxes gained 8% to 13% at no cost.
+
 ## TLS libraries
 
 One thread on Zen 5, in memory, CPU-s/GB, best of four:
