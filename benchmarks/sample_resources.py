@@ -86,7 +86,8 @@ def print_summary(samples: list[Sample], period_seconds: int) -> None:
     series: defaultdict[tuple[str, str], list[Sample]] = defaultdict(list)
     for sample in samples:
         series[sample.quantity, sample.name].append(sample)
-    end_times = range(period_seconds, samples[-1].seconds + 1, period_seconds)
+    # The last sample can precede the end of the last period by one interval.
+    end_times = range(period_seconds, samples[-1].seconds + period_seconds // 10, period_seconds)
     for quantity in QUANTITIES:
         print(f"\n| {quantity} | restarts |", *(f"{time / 60:g} min |" for time in end_times))
         print("|", *itertools.repeat("--- |", 2 + len(end_times)))
