@@ -113,16 +113,53 @@ of 5 s for 8, with its horizon and floor, and a catch-up of 1.5 for 3.
 
 ## Lost leases
 
-The price scheduler met three limits that this one misses. `tests/scheduling/test_lost_leases.py` keeps them as
-strict expected failures.
+The price scheduler met three limits that this one at first missed.
 
-| Workload | Limit | Lost now | Observed |
-| --- | --- | --- | --- |
-| Ten boxes with a tenth of their declared uplink | 20 | 21 | One box's estimate expired in mid-round, and its next lease was revoked at the seal. |
-| `hard-slow-hospitals` without dropouts | 0 | 10 of 589 | Leases granted from 806 to 880 s were revoked. Not traced. |
-| Two equal tasks of 500 s, 30 s apart, on one-slot boxes | 0 after the arrival | 21 of 141; 59 of 205 without room | The task that publishes first takes the slots that the other is about to need, and the other then revokes them. |
+| Workload | Limit | At first | Now | Cause |
+| --- | --- | --- | --- | --- |
+| Ten boxes with a tenth of their declared uplink | 20 | 21 | 20 | Updates that awaited their receipts did not count toward `min_updates`, so the round looked late and took a lease that its seal revoked. |
+| Two equal tasks of 500 s, 30 s apart, on one-slot boxes | 0 after the arrival | 21 of 141 | 0; without room 25, for 59 | The task that published first took the slots that the other was about to need. A box now waits for a version that is due soon. |
+| `hard-slow-hospitals` without dropouts | 0 | 10 of 589 | 11 of 588 | A 200 MB lease that starts late in its round has no slack, so the 2 MB task can only revoke it. |
 
-The last case suggests that a box should wait for a version that is due soon, whatever the job's lag.
+`tests/scheduling/test_lost_leases.py` keeps the last as a strict expected failure. Without revocation that workload loses no lease,
+but its share falls from 0.93 to 0.77, so we kept the revocations.
+
+## Boxes without room
+
+These are results at `ceee723`, which also has the changes for [slow boxes](slow-box-participation.md) and [arrivals](scheduling-arrivals.md).
+We tuned on seeds under 200, and ran those of the first table once.
+
+| | At `596640f` | At `ceee723` |
+| --- | --- | --- |
+| 100 generated, on boxes without room; prices kept 90 | 68 | 76 |
+| 200 generated | 193 | 193; all 7 misses are conflicts, of 0.85 to 0.90 |
+| Their mean worst useful share; prices had 0.83 | 0.78 | 0.79, and 0.83 without the tasks that are cancelled |
+| 100 extreme; their median share | 29; 0.844 | 29; 0.858 |
+| `all-synchronous`: worst share | 0.72 to 0.73 | 0.69 to 0.75 |
+| Lines; policy constants; the limits are 2,400 and 30 | Within both | 2,649; 36 |
+
+In 8 of 20 workloads that we read, the worst useful share is that of a cancelled task, whose running leases are discarded. We did not measure prices without those tasks.
+
+"Mean" below is the mean worst share, each limited to 0.75 to 0.94, on 16 or 21 workloads without room that had missed.
+
+| Change | Mean without, and with | Evidence |
+| --- | --- | --- |
+| Idle slots for a version that is due soon | 0.861, 0.892 | `hard-synchronous` rose from 0.72 to 0.84 and then 0.90, and its revocations fell from 1,127 to under 100. |
+| A revocation must keep every window that the lease ran in | 0.854, 0.867 | Long tasks lost a quarter of their time from windows that had closed, while the last one looked full. |
+| A job that is far behind may have a box wait a round | 0.867, 0.871 | This is within the noise. |
+
+These gained nothing: filling the wait with short leases (0.857), a larger target for a synchronous job with one wave of leases,
+and an age limit on revocations in place of the check of past windows.
+
+Most of the remaining misses are jobs that need whole boxes, or 3 of 4 compute units, with short leases. A box that such a job has used goes to two
+leases that end at different times, and draining it again idles a slot. Prices foresaw that with their lookahead, and a priority alone does not.
+
+A preference for boxes whose compute per slot matches the lease took 16 marginal workloads with room from 0.896 to 0.902, but cost the consortium 0.4% of its updates.
+We kept the part that penalizes a lease with over 1.5 slots' compute, which gains as much and changes nothing there.
+
+These changes cost CPU time. In single concurrent runs on a busy machine, `scheduler_speed.py headroom` made 22,838 decisions a second in the fill and 16,788
+afterward, against 26,196 and 17,612 at `97f0fb9`. With `--synchronous --submission-seconds 60` it made 18,320 and 8,182, against 20,046 and 9,837,
+and the arrivals took 40% more decisions, which we attribute to the revocation of excess leases.
 
 ## Why the rest fail
 
