@@ -19,7 +19,7 @@ class JobState:
         self.pending_since = now
         self.ledger = Ledger(now)
         self.lease_count = 0  # Running or suspended.
-        self.uploaded_boxes: set[str] = set()  # Their updates await a receipt.
+        self.uploaded_boxes: dict[str, float] = {}  # The deadlines of updates without a receipt.
         self.uplink_mbps = 0.0  # The sum of its slices.
         self.charges = ((self, 1.0),)  # Shared by its leases.
 
@@ -87,6 +87,9 @@ class JobState:
             self.open_time, self.started_seconds = job.open_round.open_time, 0.0
             self.lag_seconds += min(self.lag_error, policy.MAX_LAG_SECONDS)
             self.lag_error = 0.0
+        if now > self.open_time + spec.round_seconds:  # A gateway may hold one for min_sum_size.
+            boxes, uploads = job.open_round.boxes, self.uploaded_boxes.items()
+            self.uploaded_boxes = {x: time for x, time in uploads if time > now and x not in boxes}
         self.version_time = self.open_time + spec.round_seconds * (job.sealed_round is None)
         due_time = max(now, self.open_time + spec.round_seconds)
         later_round_count = spec.max_staleness - (job.sealed_round is not None)

@@ -138,7 +138,7 @@ class SchedulingObserver(StateObserver):
             planned = held.planned_seconds * job.duration_factor * lease.slot_count
             job.started_seconds += (seconds if reason == "uploaded" else 0.0) - planned
         if reason == "uploaded" and lease.decision == "open" and lease.job == job.job.name:
-            job.uploaded_boxes.add(lease.box)
+            job.uploaded_boxes[lease.box] = lease.deadline
         elif reason == "vanished":
             self._vanished_slot_count += lease.slot_count
             if lease.decision == "open":
@@ -154,7 +154,7 @@ class SchedulingObserver(StateObserver):
         box, job = self.fleet.boxes[lease.box], self.jobs.get(lease.job)
         box.interrupted_leases.pop(lease.id, None)
         if job:
-            job.uploaded_boxes.discard(lease.box)
+            job.uploaded_boxes.pop(lease.box, None)
         if lease.decision == "acknowledged":
             if box.failures:
                 box.failures.pop(lease.job, None)
