@@ -53,3 +53,17 @@ def test_update_waits_a_limited_time_for_its_gateway_to_return(reserved):
     scenario.report(link.BoxSent(Resolve(lease)))
 
     assert isinstance(get_answer(scenario.state, lease), Rejection)
+
+
+def test_short_lease_waits_for_its_gateway_only_as_long_as_a_new_lease_takes(reserved):
+    scenario, lease = reserved
+    scenario.state.boxes["a"].leases[lease].deadline = scenario.state.time + 4
+    scenario.apply(commands.EndSession(GATEWAY))
+
+    scenario.advance(8)
+    assert scenario.report(link.BoxSent(Resolve(lease))) == []
+    scenario.advance(1)
+    scenario.report(link.BoxSent(Resolve(lease)))
+
+    assert isinstance(get_answer(scenario.state, lease), Rejection)
+    assert scenario.grant("a") != lease

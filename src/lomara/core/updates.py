@@ -34,7 +34,7 @@ from lomara.protocol.tasks import Member
 
 # The discount is not normalized away, so a round of stale updates takes a shorter step.
 STALENESS_EXPONENT = 0.5
-# Cluster seconds past its deadline for which an update waits for its gateway to return.
+# Cluster seconds past its deadline for which an update waits for its gateway to return, at most.
 GATEWAY_RESTART_SECONDS = 120.0
 
 
@@ -178,9 +178,11 @@ def resolve_update(context: Context, worker_name: str, lease_id: str) -> None:
         may_be_held = (
             not lease.is_interruptible and holder != worker_name and is_gateway_worker(holder)
         )
+        # Its box cannot train the task meanwhile, so the wait must not cost more than a new lease.
+        wait_seconds = min(GATEWAY_RESTART_SECONDS, lease.deadline - lease.start_time)
         if may_be_held and holder in state.workers:
             context.orders[holder].append(CheckHeldUpdate(lease_id))
-        elif not may_be_held or state.time > lease.deadline + GATEWAY_RESTART_SECONDS:
+        elif not may_be_held or state.time > lease.deadline + wait_seconds:
             revoke_lease(context, lease)
     if answer := get_answer(state, lease_id):
         context.orders[worker_name].append(AnswerBox(answer))
