@@ -28,3 +28,9 @@ def test_seed_with_gateways_replays_the_same_log():
     first, second = (run_seed(1, cluster_class=GatewayCluster) for _ in range(2))
 
     assert first.store.batches == second.store.batches
+
+
+@pytest.mark.parametrize("seed", [50, 54])
+def test_update_that_a_gateway_cannot_send_does_not_stall_its_task(seed):
+    """run_seed fails if a task stops publishing."""
+    assert run_seed(seed, False, GatewayCluster).sent_sums
