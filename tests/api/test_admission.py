@@ -18,10 +18,18 @@ FRAMES_PER_LINK = 20
 FRAMES_PER_BATCH = 4
 
 
-class SaturatedLeader:
-    """Its CPU clock advances only when it serves a frame."""
+class EndlessController(Controller):
+    """Always has leases to grant. A step of them costs as much as a frame."""
 
-    def __init__(self, monkeypatch):
+    def plan_leases(self, should_stop):
+        self.has_more_decisions = self.has_more_grants = True
+        self.served.append("step")
+
+
+class SaturatedLeader:
+    """Its CPU clock advances only with `served`."""
+
+    def __init__(self, monkeypatch, controller_class=Controller):
         self.served = []
         self.batch_sizes = []
         self.is_deposed = False
@@ -29,7 +37,9 @@ class SaturatedLeader:
         monkeypatch.setattr(term_module, "time", clock)
         cluster = SimpleNamespace(copy_count=1, coordinators=["node0", "node1", "node2"])
         config = SimpleNamespace(name="node0", cluster=cluster)
-        self.term = Term(config, self, Controller(ClusterState(1)), None, time.monotonic())
+        controller = controller_class(ClusterState(1))
+        controller.served = self.served
+        self.term = Term(config, self, controller, None, time.monotonic())
 
     def _get_cpu_seconds(self):
         return len(self.served) * BATCH_CPU_SECONDS / (FRAMES_PER_BATCH - 0.5)
@@ -60,6 +70,14 @@ async def test_request_waits_for_one_frame_of_each_link(monkeypatch):
     runner.cancel()
     assert len(leader.served) == LINK_COUNT * FRAMES_PER_LINK + 1
     assert max(leader.batch_sizes) == FRAMES_PER_BATCH
+
+
+async def test_backlog_of_frames_leaves_grants_about_half_of_the_time(monkeypatch):
+    leader = SaturatedLeader(monkeypatch, EndlessController)
+    runner = asyncio.create_task(leader.term.run(1, 0))
+    await asyncio.gather(*leader.start_links())
+    runner.cancel()
+    assert 0.45 < leader.served.count("step") / len(leader.served) < 0.65
 
 
 async def test_end_of_term_releases_waiting_links(monkeypatch):
