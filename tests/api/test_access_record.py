@@ -16,6 +16,11 @@ def shorten_interval(monkeypatch):
     monkeypatch.setattr(access_recorder, "INTERVAL_SECONDS", 0.01)
 
 
+@pytest.fixture
+def disable_periodic_saving(monkeypatch):
+    monkeypatch.setattr(access_recorder.AccessRecorder, "run", lambda _: asyncio.Event().wait())
+
+
 def count_records(cluster, condition):
     directories = map(cluster.directory.get_node_directory, COORDINATORS)
     paths = [directory / ACCESS_RECORD_FILE_NAME for directory in directories]
@@ -52,3 +57,15 @@ async def test_restriction_is_saved_on_a_majority_before_the_reply(
     await wait_until(lambda: count_records(api_cluster, condition) == 3)
     await asyncio.sleep(20 * access_recorder.INTERVAL_SECONDS)
     assert count_records(api_cluster, condition) == 3, "an older replica replaced the record"
+
+
+@pytest.mark.parametrize("role", ["leader", "follower"])
+async def test_record_is_saved_on_a_majority_before_a_snapshot_is_returned(
+    disable_periodic_saving, api_cluster, role
+):
+    assert count_records(api_cluster, lambda _: True) == 0
+
+    reply = await api_cluster.call(routes.CREATE_SNAPSHOT, node=getattr(api_cluster, role))
+
+    assert reply.code == "ok"
+    assert count_records(api_cluster, lambda _: True) >= 2

@@ -86,7 +86,8 @@ def download_blob(call: Call) -> BlobLocation:
 
 def create_snapshot(call: Call) -> Change:
     call.controller.hold_deletions(BACKUP_HOLD_SECONDS)
-    return Change([], "cluster", response=BackupStart(call.state.time))
+    # A restore needs a majority's access records, which a new cluster may not have saved yet.
+    return Change([], "cluster", response=BackupStart(call.state.time), needs_access_record=True)
 
 
 def list_storage_targets(call: Call) -> StorageTargets:

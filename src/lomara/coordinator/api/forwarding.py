@@ -175,7 +175,7 @@ class LeaderForwarder:
             entry.request_id, entry.response = envelope.request_id or "", response
         audit_commands = [RecordAudit(entry)] if change.is_audited else []
         await self._driver.execute(*change.commands, *audit_commands)
-        if any(map(restricts_access, change.commands)):
+        if change.needs_access_record or any(map(restricts_access, change.commands)):
             await self.access_recorder.replicate_record()
         fields = msgspec.structs.asdict(entry)
         del fields["response"]
