@@ -44,6 +44,15 @@ We simulated `headroom` for 700 s with faults at `--fleet-scale 0.05`, with at m
 A profile of a real leader also showed that it swept full boxes for displacements while others were idle, and listed all jobs
 again for each idle box. It now fills idle boxes first and in batches, and the sweep skips jobs that can displace nothing.
 
+## A paused job's leases
+
+The guard of past windows fills an incomplete window with the present entitlement, which is 0 for a paused job. Its first 10 s were
+then judged as a whole window. If its first grants were 0.25 s late, the share was 0.959, so a new task could revoke none of its
+leases. A paused job now has only the windows that were complete.
+
+That fix alone still failed on a real cluster. The sweep compared each lagging job with the least priority of the jobs that hold leases, but
+its list omitted paused jobs. A new task was then compared with itself, and swept only at instants when it held no lease.
+
 ## Short leases at max_leases
 
 `benchmarks/soak.toml` misses the share, and the policy is not the cause. Three tasks are owed all of their `max_leases`, and

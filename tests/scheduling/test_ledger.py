@@ -47,3 +47,12 @@ def test_worst_share_covers_the_windows_that_have_closed():
         ledger.record_sample(time)
     assert ledger.get_worst_share(0, 300, 900) == pytest.approx(1)
     assert ledger.get_worst_share(600, 300, 900) == pytest.approx(1 - 400 / 6000)
+
+
+@pytest.mark.parametrize(("pause_time", "expected"), [(150, 1.0), (600, 0.9 - 500 / 6000)])
+def test_paused_job_has_only_the_windows_that_were_complete(pause_time, expected):
+    ledger = create_ledger(9, pause_time)
+    ledger.set_entitlement(0, pause_time)
+    now = pause_time + 20
+    share = ledger.get_worst_share(now - 100, 100, now, is_pending=False)
+    assert share == pytest.approx(expected)

@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 from support.scheduling import create_boxes, create_task, create_workload, start_simulation
 
+from lomara.core.commands import ChangeTask
 from lomara.leadership.obstacles import check_feasibility
 from lomara.protocol.box import Release
 from lomara.protocol.link import BoxSent
@@ -187,6 +188,15 @@ def test_cancelled_task_keeps_its_last_window_and_the_other_takes_its_boxes():
     boxes = [create_boxes(200, slot_count=1)]
     _, report = simulate(create_workload(boxes, tasks, 2000, speed_sigma=0.3))
     assert report.worst_share >= 0.9
+
+
+def test_late_task_that_holds_some_boxes_revokes_the_leases_of_a_paused_task():
+    paused = create_task("paused", train_seconds=500, round_seconds=600, max_leases=40)
+    tasks = [paused, create_task("late", start_seconds=30)]
+    boxes = replace(create_boxes(60, slot_count=1), max_suspended_leases=0)
+    simulator = start_simulation(create_workload([boxes], tasks, 60), 20)
+    simulator.controller.apply(ChangeTask("paused", "pause"))
+    assert count_outcomes(simulator.run())["paused", "revoked"] > 30
 
 
 def test_lease_that_took_the_whole_uplink_restarts_beside_a_new_task():

@@ -177,6 +177,13 @@ def test_box_without_room_revokes_only_a_young_lease_for_a_starving_job(age, is_
     assert box.decide(25, is_starving=is_starving) == expected
 
 
+def test_lease_of_a_job_that_was_paused_in_its_first_window_is_revoked():
+    box = OneBox(150, {"max_suspended_leases": 0}, train_seconds=400)
+    box.held.job.is_pending = False
+    box.held.job.ledger.set_entitlement(0.0, box.now)
+    assert box.decide(25, held_lag=-600, is_starving=True) == [PreemptLease]
+
+
 def test_lease_that_ends_soon_is_not_revoked():
     box = OneBox(5, {"max_suspended_leases": 0}, train_seconds=30)
     assert box.decide(25, is_starving=True) == []

@@ -103,7 +103,9 @@ class Displacement(Struct):
             left_seconds = work.estimate_seconds(uplink_mbps)
             if left_seconds < policy.HORIZON_SECONDS or not is_above_floor(work):
                 return []  # A lease that ends soon is worth the wait.
-            if ledger.get_worst_share(lost, now - lost_seconds, now) < policy.TARGET_SHARE:
+            start_time, is_pending = now - lost_seconds, work.job.is_pending
+            share = ledger.get_worst_share(lost, start_time, now, is_pending=is_pending)
+            if share < policy.TARGET_SHARE:
                 return []
             gained_seconds = min(challenger.estimate_seconds(uplink_mbps), left_seconds)
             cost += work.value * work.slot_count * (1 + lost_seconds / (gained_seconds + 1e-9))

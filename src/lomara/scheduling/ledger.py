@@ -58,10 +58,13 @@ class Ledger:
         held = total_received - float(np.interp(start_time, times, received))
         return max(0.0, held), max(0.0, owed)
 
-    def get_worst_share(self, slot_seconds: float, start_time: float, now: float) -> float:
+    def get_worst_share(
+        self, slot_seconds: float, start_time: float, now: float, *, is_pending: bool = True
+    ) -> float:
         """Return the least share of the windows that end after start_time, if `erase` were called.
 
         A window that began before the job did counts the entitlement as received until it is full.
+        Unless `is_pending`, only the windows that were complete at the last sample count.
         """
         times, received, entitled = np.column_stack([self._samples, (now, *self.get_totals(now))])
         deficits = entitled - received + np.interp(times, (start_time, now), (0.0, slot_seconds))
@@ -69,7 +72,10 @@ class Ledger:
         owed = entitled - np.interp(times - WINDOW_SECONDS, times, entitled)
         owed += np.maximum(times[0] + WINDOW_SECONDS - times, 0.0) * self.entitled_slot_count
         is_affected = times >= max(start_time, now - WINDOW_SECONDS)
-        return 1 - float((deficits / (owed + 1e-9))[is_affected].max())
+        if not is_pending:
+            is_affected &= times >= times[0] + WINDOW_SECONDS
+            is_affected[-1] = False
+        return 1 - float(max((deficits / (owed + 1e-9))[is_affected], default=0.0))
 
     def save(self, now: float, fraction: float = 1.0) -> SavedLedger:
         """Return `fraction` of the history and of the entitlement."""

@@ -2,7 +2,7 @@
 
 import math
 from collections import deque
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from operator import attrgetter
 
 import numpy as np
@@ -52,10 +52,11 @@ class BoxQueue:
         if box.box.free_slot_count and not has_no_decision and box.wake_time < math.inf:
             box.wake_time = -math.inf  # A suspension left a slot free.
 
-    def iterate(self, now: float) -> Iterator[BoxState | None]:
+    def iterate(self, all_jobs: Collection[JobState], now: float) -> Iterator[BoxState | None]:
         """Yield None for each step of a search, so that the caller can bound its time.
 
         A box leaves the queue only when the caller resumes, so the caller may stop early.
+        `all_jobs` includes the paused jobs, which the fleet omits though they may hold leases.
         """
         ready, is_sweeping = self._ready, False
         while True:
@@ -68,7 +69,9 @@ class BoxQueue:
                 ready += self.changed
                 self.changed.clear()
                 self._generator.shuffle(ready)
-            elif not (self._search_idle_boxes() or (is_sweeping := self._advance_sweep(now))):
+            elif not (
+                self._search_idle_boxes() or (is_sweeping := self._advance_sweep(all_jobs, now))
+            ):
                 return
             elif not ready:
                 yield None
@@ -93,7 +96,7 @@ class BoxQueue:
             job.search_count = max(0, left_count - count)
         return bool(jobs)
 
-    def _advance_sweep(self, now: float) -> bool:
+    def _advance_sweep(self, all_jobs: Collection[JobState], now: float) -> bool:
         """Find the boxes that are overdue, or where a lagging job may displace a lease."""
         boxes, sweep, seconds = self._fleet.indexed_boxes, self._sweep, self._sweep_seconds
         self._sweep_time = max(self._sweep_time, now - seconds)
@@ -114,7 +117,7 @@ class BoxQueue:
                 now + _CONTENDER_SECONDS,
                 self._fleet.jobs,
             )
-            self._contenders = _list_contenders(self._fleet.jobs, now)
+            self._contenders = _list_contenders(all_jobs, now)
         jobs = [job for job in self._contenders if job.projected_lag > policy.LAG_SCALE_SECONDS]
         jobs.sort(key=attrgetter("priority"), reverse=True)
         # A large fleet frees slots so often that only a starving job needs every box examined.
@@ -129,7 +132,7 @@ class BoxQueue:
         return True
 
 
-def _list_contenders(jobs: Sequence[JobState], now: float) -> list[JobState]:
+def _list_contenders(jobs: Collection[JobState], now: float) -> list[JobState]:
     """If every job is under its floor, as behind a saturated leader, few can displace another."""
     least = min((job.priority for job in jobs if job.lease_count), default=math.inf)
     least *= 1.0 if least <= FLOOR_PRIORITY else policy.RUNNING_FACTOR / 2
@@ -138,7 +141,7 @@ def _list_contenders(jobs: Sequence[JobState], now: float) -> list[JobState]:
 
 def _is_contending(job: JobState, now: float) -> bool:
     """Free slots serve a job that lags little. Few boxes are twice as fast as the median."""
-    if job.projected_lag <= policy.LAG_SCALE_SECONDS:
+    if job.index < 0 or job.projected_lag <= policy.LAG_SCALE_SECONDS:
         return False
     seconds = job.train_seconds * job.job.spec.min_work_fraction / 2
     can_start = job.is_open and (now + seconds < job.finish_time or job.is_round_late(now))

@@ -93,7 +93,7 @@ class Scheduler(SchedulingObserver):
             return
         self.has_pending_work = True
         decide, idle_visit_count = self._dispatcher.decide, 0
-        for box in queue.iterate(now):
+        for box in queue.iterate(self.jobs.values(), now):
             decisions = decide(box, now) if box and box.is_online else ()
             yield from decisions
             if box:
