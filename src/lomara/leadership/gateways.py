@@ -5,6 +5,7 @@ A gateway is a worker with one site's rights. Its reports are filtered before th
 
 import math
 from collections.abc import Callable
+from itertools import islice
 
 from msgspec.structs import replace
 
@@ -17,6 +18,7 @@ from lomara.protocol.gateways import get_task_key
 MAX_REJECTION_LENGTH = 500
 _MAX_NUMBER = 10**15
 _MIN_CREDIT = 1e-3
+_BOXES_PER_SAMPLE_STEP = 12_500
 
 
 def is_box_of_site(state: ClusterState, box_name: str, site: str) -> bool:
@@ -113,9 +115,14 @@ def _is_minimum_sent(state: ClusterState, job: Job) -> bool:
     """Whether the open round lacks updates, and live gateways are already sending enough."""
     current = job.open_round
     missing_count = max(job.spec.min_updates, current.min_box_count) - len(current.boxes)
-    leases = (state.boxes[box].leases[lease_id] for box, lease_id in job.leases.items())
+    if missing_count <= 0:
+        return False
+    # Every batch asks this of every overdue round, so a large fleet's leases are sampled.
+    step = 1 + len(state.boxes) // _BOXES_PER_SAMPLE_STEP
+    sample = islice(job.leases.items(), 0, None, step)
+    leases = (state.boxes[box].leases[lease_id] for box, lease_id in sample)
     sent = (lease for lease in leases if lease.sum_id and lease.upload_worker in state.workers)
-    return 0 < missing_count <= sum(1 for _ in sent)
+    return missing_count <= step * sum(1 for _ in sent)
 
 
 def _create_deadline(state: ClusterState, job: Job) -> link.RoundDeadline:
