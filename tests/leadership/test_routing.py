@@ -83,11 +83,12 @@ def test_heavy_job_is_spread_evenly_although_its_boxes_have_one_home(upload_byte
     assert max(counts.values()) <= 1.2 * counts.total() / 10
 
 
-def test_round_of_fast_large_leases_is_divided_evenly_among_few_workers() -> None:
+@pytest.mark.parametrize("upload_bytes", [2 * 10**6, 200 * 10**6])
+def test_small_round_of_fast_leases_is_divided_evenly_among_few_workers(upload_bytes: int) -> None:
     fleet = Fleet(6)
 
     for last_update_count in (0, 8, 8):
-        fleet.add_job("job", 200 * 10**6, last_update_count)
+        fleet.add_job("job", upload_bytes, last_update_count)
         for worker in fleet.state.workers.values():
             worker.reserved_bytes = 0
         counts = Counter(fleet.route_leases("job", fleet.names + fleet.names[:2], mbps=1e6))

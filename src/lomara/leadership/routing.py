@@ -101,7 +101,12 @@ class UploadRouter:
         # The first round's size is unknown, and the route that it spreads over would remain.
         even_bytes += min(margin_count if last_count else math.inf, LOAD_MARGIN_COUNT) * size
         route = self._routes.setdefault(job.name, [])
-        is_home_cheaper = home_worker in pool and self._is_home_cheaper(round_count, size)
+        # Fast leases follow each other, so their boxes keep the connections, and a small round
+        # of them saves no handshake by making a sum on every worker.
+        is_small_burst = light_bytes < size and round_count < LOAD_MARGIN_COUNT * len(pool)
+        is_home_cheaper = (
+            home_worker in pool and not is_small_burst and self._is_home_cheaper(round_count, size)
+        )
         if not (home_worker in route or is_home_cheaper):
             home_worker = None
 
