@@ -54,3 +54,19 @@ Sixteen such machines were saturated for the 100 s before each large round's due
 | The leader admits each sum to a node | It knows every sum, but a gateway needs seconds to add one after the admission, and the queue would have to survive a failover. |
 | The centre serves the earliest deadline across jobs | A limit that is low enough to order them lets two slow sites block a worker. |
 | `hold_seconds = 300` | A fifth less traffic in simulation, but the spools overflowed to the centre. |
+
+## At full size
+
+At `310a925`, with 22 aggregators and 162 gateways, 18 sums had a member excluded, against 1,710 before, and no lease went to the centre in
+any sample. `scale.md` has the run's figures. The useful share was met, and the traffic was not: **the feedback is weaker, but still there.**
+
+| From 20 s samples of the gateways' logs | 360 to 560 s | 680 to 1,200 s |
+| --- | --- | --- |
+| Sums that were started, MB/s; the simulation has about 640 | 710 to 860 | 1,020 to 1,450 |
+| Median delivery of 100 MB or more, s | 9 to 14 | 13 to 28 |
+
+`pneumonia` used 147 of the 162 gateways at some time, and its median sum had 4 members. The likely loop is that slow receipts fill the spools, which
+were 80% full at the simulated peak already, so that jobs spill onto further gateways. The sites' machines were also short of CPU, and a standing
+queue moves a job too. We did not record which of the two moved each lease. The rehearsals ended at 700 s, before this began.
+
+The next step would be the first option under "Not built", which makes a site's traffic independent of its routing.

@@ -524,7 +524,7 @@ Sums were delivered too slowly. The median receipt of a 2 MB update took 22 s at
 200 MB update 145 and 206 s. Held updates filled 123 of the 170 spools, so leases went to the centre, which took further
 bandwidth from the sums. We first blamed the sites' CPU, but their machines used 1.3 of 2 cores, and leases took no longer
 at the end. Of the updates that were uploaded from 500 to 1,100 s, 10% to 49% of each task's were never acknowledged, even those of 2 MB.
-This fault is open, and its cause is not isolated. These are the candidates:
+`gateway-delivery.md` has the causes that we found later. These were the candidates:
 
 - The centre's network. Half of its machines received 135 to 173 MB/s on average in the second half, and one 4 MB/s.
 - The admission limit, which was new: two 200 MB sums of a job at once on each worker.
@@ -545,6 +545,33 @@ quorum twice without a fault, at 124 and 150 s. The coordinators shared their tu
 | A site of 180 boxes, 3 gateways | 0.8 | 7 | 56 |
 
 For each GB that was published, the centre used 2.5 s of CPU and the gateways 9.6 s.
+
+## Full size again
+
+At `310a925`, with the changes of `gateway-delivery.md` and `faults.md`. Three coordinators of 2 cores had machines of their own, beside 22 aggregators of
+4 cores. The sites had 162 machines of 2 cores. `spool_budget_mb = 22500` was the only policy key, and every sum was logged. The leader was cut off at
+398 s and killed at 540 s, an aggregator was killed at 696 s and a gateway at 864 s. The drain of 620 s cut off 4 leases. It ran once.
+
+| | First run | This run | Simulated | Target |
+| --- | --- | --- | --- | --- |
+| Promises | Kept | Kept, over 286,288 leases | | |
+| `worst_share` | 0.935 | 0.938 | 0.963 | 0.90 |
+| `worst_useful_share` | 0.341 | 0.932 | 0.945 | 0.93 |
+| `slow_box_participation` | 0.24 | 0.66 | 0.63 | 0.5 |
+| `updates_per_hour` | 36,075 | **44,159** | 48,107 | Within 3% |
+| Publish lag, median and maximum, s | 2.6, 34 | 2.2, **17.3** | | 15 |
+| Lease gap, s | 16 | 1.4 | | |
+| Receipt latency, median and p99, s | 36, 352 | 26, 197 | 25, 149 | |
+| Into and out of the centre, MB/s | 1,051, 924 | **874, 364**, of the boxes' 6,622 | 766, 184 | A twelfth, a fortieth |
+| CPU for each GB, the centre and the gateways, s | 2.5, 9.6 | 1.8, 5.5 | | |
+
+- **Updates an hour** are 8% short. From 600 to 1,200 s, 13 of the 14 tasks uploaded 4 to 10% fewer updates than in a simulation with the same submission
+  times, and their leases took 3 to 9% longer: 36 s instead of 34 at 2 MB, and 326 instead of 306 at 200 MB. The simulator has no server delay in a
+  transfer, and a busy site machine had 6% idle time in a rehearsal. The rest is presumably updates that were still held at 1,200 s.
+- **Three versions were over 15 s late,** at 16.1 to 17.3 s. All were large, and due from 921 to 944 s, while the centre's links were saturated.
+- **The centre is not five machines,** because one of these receives 150 to 200 MB/s, and sums, copies and subtotals came to 2,051 MB/s. Its servers used
+  10.5 cores on average, and the machines' peaks add up to 28. By those figures five machines of 8 cores with 10 Gbit/s each would suffice, which no run shows.
+  Twenty-two is not proven to be the fewest: it was saturated too.
 
 ## Power loss with gateways
 
