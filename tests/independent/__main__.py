@@ -10,6 +10,7 @@ import tempfile
 from collections import Counter
 from pathlib import Path
 
+from independent import agents
 from independent.box_client import BEHAVIOUR_WEIGHTS
 from independent.checker import compute_worst_shares, find_violations
 from independent.faults import AGGREGATION_BREAKPOINTS
@@ -18,6 +19,7 @@ from independent.record import Json, Record
 from independent.scenario import (
     FULL_CAPACITY,
     Scenario,
+    create_agent_specs,
     create_family_specs,
     create_learning_specs,
     create_spec,
@@ -57,6 +59,8 @@ GATEWAY_FAULTS = [
     ("change", "momentum"),
     ("kill", "all"),
 ]
+SITE_FAULTS = [fault for fault in GATEWAY_FAULTS if fault[0] not in ("resubmit", "change")]
+CONGESTED_GATEWAY = {"memory_budget_mb": 5, "link_bytes_per_second": 1e6}
 # A restore ends the private task, so it comes last.
 RESTORES = [("restore", ""), ("kill", "leader"), ("restore", "")]
 
@@ -89,6 +93,36 @@ def create_scenarios(seed: int) -> dict[str, Scenario]:
             box_count=6,
             gateways={"east": SitePlan(8), "west": SitePlan(12, min_sum_size=3)},
             **learning,
+        ),
+        # One sum fills a gateway's memory for sums, and updates are spooled to files. The other
+        # sums wait for the slow link, in the order of their deadlines, and grow meanwhile.
+        "congestion": Scenario(
+            shuffle_faults(SITE_FAULTS),
+            box_count=6,
+            gateways={
+                "east": SitePlan(8, **CONGESTED_GATEWAY),
+                "west": SitePlan(16, min_sum_size=3, **CONGESTED_GATEWAY),
+            },
+            min_element_count=250_000,
+            specs=[
+                create_spec("native", "radiology", 2.0, min_updates=6, round_seconds=4),
+                create_spec("int8", "radiology", 1.0, encoding="int8", round_seconds=3),
+                create_spec("synchronous", "pathology", 1.0, max_staleness=0, round_seconds=6),
+                create_spec(
+                    "unbounded", "pathology", 2.0, max_update_norm=None, max_sample_count=None
+                ),
+            ],
+            capacity=FULL_CAPACITY,
+            behaviour_weights=learning["behaviour_weights"],
+            seed=seed,
+        ),
+        "agents": Scenario(
+            shuffle_faults(SITE_FAULTS),
+            box_count=0,
+            gateways={"east": SitePlan(0), "west": SitePlan(0, min_sum_size=2)},
+            agents={"north": 3, "east": 3, "west": 3},
+            specs=create_agent_specs(),
+            seed=seed,
         ),
         # Each resubmission is an arrival among leases that outlast its first rounds.
         "suspension": Scenario(
@@ -146,6 +180,7 @@ def summarize_record(record: Record) -> Json:
         "lease_outcomes": Counter(lease.outcome for lease in leases),
         "receipt_count": sum(lease.receipt_time is not None for lease in leases),
         "answers": Counter(answer for lease in leases for _, answer in lease.answers),
+        "agent_answers": Counter(answer for _, answer in record.agent_answers),
         "suspension_count": sum(not mbps for lease in leases for _, mbps in lease.slices),
         "slice_change_count": sum(len(lease.slices) for lease in leases),
         "outlier_count": sum(lease.is_faulty and bool(lease.receipt_time) for lease in leases),
@@ -174,7 +209,7 @@ def main() -> int:
         directory = Path(tempfile.mkdtemp(prefix="lomara-independent-"))
         logging.info("scenario %s in %s, which is kept if the check fails", name, directory)
         record = run_scenario(scenarios[name], directory)
-        violations = find_violations(record)
+        violations = find_violations(record, agents.CHECKS if scenarios[name].agents else ())
         print(json.dumps({"scenario": name, **summarize_record(record), "violations": violations}))
         has_failed |= bool(violations)
         if not violations:

@@ -3,7 +3,7 @@
 import bisect
 import math
 from collections import Counter, defaultdict
-from collections.abc import Callable, Hashable, Iterator
+from collections.abc import Callable, Hashable, Iterator, Sequence
 from itertools import accumulate, pairwise
 
 import numpy as np
@@ -17,9 +17,11 @@ SHARE_WINDOW_SECONDS = 600.0
 MIN_SHARE = 0.9
 
 
-def find_violations(record: Record) -> dict[str, list[str]]:
-    """Return the violations by the name of their check."""
-    results = {check.__name__: list(check(record)) for check in CHECKS}
+def find_violations(
+    record: Record, checks: Sequence[Callable[[Record], Iterator[str]]] = ()
+) -> dict[str, list[str]]:
+    """Return the violations by the name of their check. `checks` defaults to CHECKS."""
+    results = {check.__name__: list(check(record)) for check in checks or CHECKS}
     return {name: violations for name, violations in results.items() if violations}
 
 

@@ -20,6 +20,25 @@ class SitePlan:
     box_count: int
     gateway_count: int = 2
     min_sum_size: int = 1
+    memory_budget_mb: int = 2000
+    link_bytes_per_second: float | None = None  # Of each gateway's link to the cluster, each way.
+
+
+def _write_policy(directory: Path, plan: SitePlan, cluster: LocalCluster, proxy_port: int) -> None:
+    if plan.link_bytes_per_second:
+        relay = {
+            "listen_port": cluster.ports.allocate_range(1),
+            "proxy_port": proxy_port,
+            "bytes_per_second": plan.link_bytes_per_second,
+        }
+        (directory / "slow-link.json").write_text(json.dumps(relay))  # host_faults/ reads it.
+        proxy_port = relay["listen_port"]
+    (directory / "policy.toml").write_text(
+        f'state_directory = "."\nhost = "127.0.0.1"\n'
+        f"base_port = {cluster.ports.allocate_range(2)}\n"
+        f'proxy = "127.0.0.1:{proxy_port}"\nmin_sum_size = {plan.min_sum_size}\n'
+        f"memory_budget_mb = {plan.memory_budget_mb}\n"
+    )
 
 
 class Gateways(ProcessGroups):
@@ -35,11 +54,7 @@ class Gateways(ProcessGroups):
                     name = f"{site}/{site}-gateway-{index}"
                     self._tokens[name] = client.admin.create_site_token(site).token
                     self.get_node_directory(name).mkdir(parents=True)
-                    (self.get_node_directory(name) / "policy.toml").write_text(
-                        f'state_directory = "."\nhost = "127.0.0.1"\n'
-                        f"base_port = {cluster.ports.allocate_range(2)}\n"
-                        f'proxy = "127.0.0.1:{proxy_port}"\nmin_sum_size = {plan.min_sum_size}\n'
-                    )
+                    _write_policy(self.get_node_directory(name), plan, cluster, proxy_port)
 
     @property
     def node_names(self) -> list[str]:

@@ -165,6 +165,7 @@ class Record:
     restores: list[Restore] = field(default_factory=list)
     min_sum_sizes: dict[str, int] = field(default_factory=dict)  # By site with gateways.
     sums: list[frozenset[str]] = field(default_factory=list)  # The leases of each gateway's sum.
+    agent_answers: list[tuple[str, str]] = field(default_factory=list)  # (lease ID, log message).
 
     def get_spec(self, task: str, version_number: int) -> Json:
         """Return the spec of the round that publishes version_number."""

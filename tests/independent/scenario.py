@@ -14,6 +14,7 @@ import aiohttp
 import numpy as np
 from safetensors.numpy import save
 
+from independent.agents import BUNDLE_PLACEHOLDER, create_agent_model, run_agents
 from independent.api_client import ApiClient, RetryableError
 from independent.box_client import BEHAVIOUR_WEIGHTS
 from independent.faults import (
@@ -37,6 +38,7 @@ from lomara.simulation.faults.injector import FaultInjector
 
 # docs/architecture.md: a node's inventory is compared when it connects, not before.
 INVENTORY_DELAY_SECONDS = 4.0
+LAST_ANSWER_SECONDS = 5.0  # For agents to log the answers that the cluster has decided.
 FAMILY = "heart"
 SPLIT_GROUPS = [["right", "left"], ["middle"]]
 CAPACITY = {
@@ -47,6 +49,7 @@ CAPACITY = {
     "datasets": ["xray"],
     "trainers": ["random"],
 }
+PRIVACY = {"clip_norm": 1.0, "max_epsilon": 1e4, "delta": 1e-6, "noise_multiplier": 0.2}
 FULL_CAPACITY = CAPACITY | {"max_suspended_leases": 2, "features": ["clipping"]}
 
 logger = logging.getLogger(__name__)
@@ -98,14 +101,26 @@ def create_safety_specs() -> list[Json]:
 def create_learning_specs() -> list[Json]:
     """Return tasks with the other optimizers and encodings, the default bounds, and privacy."""
     no_bounds = {"max_update_norm": None, "max_sample_count": None}
-    privacy = {"clip_norm": 1.0, "max_epsilon": 1e4, "delta": 1e-6, "noise_multiplier": 0.2}
     momentum = {"name": "fedavgm", "momentum": 0.5}
     return [
         create_spec("momentum", "radiology", 1.0, optimizer=momentum, encoding="bfloat16"),
         create_spec("adam", "radiology", 1.0, optimizer={"name": "fedadam"}, encoding="int8"),
         create_spec("unbounded", "pathology", 1.0, **no_bounds),
-        create_spec("private", "pathology", 1.0, round_seconds=2, privacy=privacy, **no_bounds),
+        create_spec("private", "pathology", 1.0, round_seconds=2, privacy=PRIVACY, **no_bounds),
     ]
+
+
+def create_agent_specs() -> list[Json]:
+    """Return synchronous tasks whose deltas must pass through the agent's own encoding."""
+    common = {"round_seconds": 4, "max_staleness": 0, "min_updates": 2}
+    common |= {"max_update_norm": None, "max_sample_count": None}
+    options = {
+        "evaluated": {"encoding": "native", "evaluation_box_count": 4},
+        "rounded": {"encoding": "bfloat16"},
+        "bundled": {"encoding": "int8", "bundle": BUNDLE_PLACEHOLDER, "trainer": None},
+        "private": {"encoding": "int8", "privacy": PRIVACY},
+    }
+    return [create_spec(name, "radiology", 0.2, **common, **options[name]) for name in options]
 
 
 @dataclass
@@ -120,6 +135,7 @@ class Scenario:
     aggregator_count: int | None = None  # None: only the coordinators.
     box_count: int = 12  # At the site without a gateway.
     gateways: dict[str, SitePlan] = field(default_factory=dict)  # By site.
+    agents: dict[str, int] = field(default_factory=dict)  # Real ones, in place of boxes, by site.
     capacity: Json = field(default_factory=CAPACITY.copy)
     min_element_count: int = 0  # Of each model.
     specs: list[Json] = field(default_factory=create_safety_specs)
@@ -138,8 +154,14 @@ def run_scenario(scenario: Scenario, directory: Path) -> Record:
             aggregator_count=scenario.aggregator_count,
         ) as injector,
     ):
-        record = asyncio.run(_run_clients(scenario, injector))
-        record.sums = load_received_sums(injector, record)
+        record = _create_record(scenario)
+        if scenario.agents:
+            with run_agents(injector.cluster, scenario.agents, record):
+                asyncio.run(_run_clients(scenario, injector, record))
+                time.sleep(LAST_ANSWER_SECONDS)
+        else:
+            asyncio.run(_run_clients(scenario, injector, record))
+            record.sums = load_received_sums(injector, record)
         # A coordinator survives a scheduler's exception, so no client would notice one.
         for name in list_coordinators(injector):
             log = injector.cluster.get_log_path(name).read_text(errors="replace")
@@ -147,7 +169,7 @@ def run_scenario(scenario: Scenario, directory: Path) -> Record:
         return record
 
 
-async def _run_clients(scenario: Scenario, injector: FaultInjector) -> Record:
+def _create_record(scenario: Scenario) -> Record:
     specs = {spec["name"]: spec for spec in scenario.specs}
     models = {
         name: create_model(
@@ -155,15 +177,21 @@ async def _run_clients(scenario: Scenario, injector: FaultInjector) -> Record:
         )
         for index, (name, spec) in enumerate(specs.items(), 1)
     }
+    if scenario.agents:
+        models = dict.fromkeys(specs, create_agent_model(scenario.agents))
     record = Record(dict(scenario.capacity), 0, specs, models)
     record.min_sum_sizes = {site: plan.min_sum_size for site, plan in scenario.gateways.items()}
+    return record
+
+
+async def _run_clients(scenario: Scenario, injector: FaultInjector, record: Record) -> None:
     connector = aiohttp.TCPConnector(limit=0)
     async with aiohttp.ClientSession(connector=connector) as http, asyncio.TaskGroup() as group:
         session = Session(injector, http, group, record, scenario.behaviour_weights, scenario.seed)
         api = session.api
         await session.wait_for_repair()
-        for name, spec in specs.items():
-            await api.submit_task(spec, models[name])
+        for name, spec in record.specs.items():
+            await api.submit_task(spec, record.initial_models[name])
         record.start_time = time.monotonic()
         session.start_boxes(scenario.box_count)
         for site, plan in scenario.gateways.items():
@@ -177,7 +205,6 @@ async def _run_clients(scenario: Scenario, injector: FaultInjector) -> Record:
         await session.end_tasks(session.task_names)
         session.cancel_tasks()
         await asyncio.gather(*map(session.collect_results, session.task_names))
-    return record
 
 
 async def _read_versions(api: ApiClient, node: str, address: str, record: Record) -> None:

@@ -1,5 +1,6 @@
 """Slows fsync and moves the wall clock in a node or an agent, as marker files say."""
 
+import json
 import os
 import sys
 import time
@@ -40,3 +41,8 @@ for argument in sys.orig_argv:
             record_sums(Path(argument).parent / "received-sums.jsonl")
     elif argument.endswith("policy.toml"):
         install_faults(Path(argument).parent)
+        link_path = Path(argument).with_name("slow-link.json")
+        if "gateway" in sys.orig_argv and link_path.exists():
+            from slow_link import start_relay
+
+            start_relay(**json.loads(link_path.read_text()))
