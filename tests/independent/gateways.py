@@ -21,7 +21,7 @@ class SitePlan:
     gateway_count: int = 2
     min_sum_size: int = 1
     memory_budget_mb: int = 2000
-    link_bytes_per_second: float | None = None  # Of each gateway's link to the cluster, each way.
+    link_bytes_per_second: float | None = None  # From each gateway to the cluster.
 
 
 def _write_policy(directory: Path, plan: SitePlan, cluster: LocalCluster, proxy_port: int) -> None:

@@ -9,6 +9,7 @@ import threading
 import time
 
 CHUNK_BYTES = 16_384
+DOWNLINK_FACTOR = 10  # Otherwise the models would arrive too late for any sum to wait.
 
 
 class RateLimiter:
@@ -39,7 +40,8 @@ def _copy_bytes(source: socket.socket, target: socket.socket, limiter: RateLimit
 
 def start_relay(listen_port: int, proxy_port: int, bytes_per_second: float) -> None:
     listener = socket.create_server(("127.0.0.1", listen_port))
-    uplink, downlink = RateLimiter(bytes_per_second), RateLimiter(bytes_per_second)
+    uplink = RateLimiter(bytes_per_second)
+    downlink = RateLimiter(DOWNLINK_FACTOR * bytes_per_second)
 
     def forward_connection(client: socket.socket) -> None:
         with client, socket.create_connection(("127.0.0.1", proxy_port)) as proxy:
