@@ -449,3 +449,82 @@ for a lagging task's next version. Then every scenario ran once at `92e40ff` wit
 | `test_cluster_split.py`, `test_arbitrary_input.py`, `test_worker_link.py`, `test_sessions.py`, the dispatch tests | As strict. A scheduler's exception still fails a test, through `forbid_scheduler_failures`. |
 | The tampered ticket in `test_box_protocol.py` | It now alters the signature and not the payload. One HMAC comparison refuses both. |
 | `test_credits.py` | New. Its rate limits would miss an excess of under 25%, and it accepts a share of 0.7 or 0.8 of the others' in a shortage. |
+
+## The check of congested gateways and real agents
+
+An eighth model, which wrote none of the product, reviewed the servers' and the agent's changes in `97f0fb9..b9fc3fe`, and added two
+scenarios. It read only the parts of the scheduler's changes that a failure led to. The machine's load was 25 to 120 on 32 cores.
+
+| Promise | Source | Checked by |
+| --- | --- | --- |
+| Sums that wait for a slow link grow, and still count once and keep `min_sum_size` | gateways.md | `congestion`: two gateways at each of two sites, with 1 MB/s up and 5 MB of memory |
+| A real agent's receipt is in one version, and its rejection in none, also after it sends an update again | Promise 1 | `agents`: `check_receipts` |
+| A box adds what rounding dropped to its next update | aggregation.md | `check_error_feedback`: every prefix of a box's updates is within one spacing of the exact total |
+| The agent clips a private update | privacy.md | `check_clipping` |
+| Only approving sites run a bundle, and the manifest names it | bundles.md | `check_bundles` |
+| An evaluation is of its own version, also when a gateway pools it | researcher.md, gateways.md | `check_evaluations` |
+
+Each of the five new checks failed on a damaged record, in a scratch script. In an instrumented run of `congestion`, 130 batches grew while they waited.
+With a link that was as slow in both directions, only 15 did, because the models arrived late.
+
+Not covered: the rate of a borrowed uplink (the agents borrow, and nothing measures it), an agent's restart, a revoked approval, `check_sums`
+with real agents, a restore into a new cluster, a gateway that loses its identity, and power loss.
+
+### What it found
+
+No run lost, repeated or miscomputed an update. Two defects stalled a task.
+
+| Defect | Found by | Resolution |
+| --- | --- | --- |
+| A cut-off gateway kept its boxes from a task until 120 s past their leases' deadline, even with rounds of 4 s and a second gateway. | `agents`, seed 100, timed out | The wait is at most the lease's duration. |
+| The scheduler had begun to count uploads without a receipt toward a round's minimum. If they were too few for `min_sum_size`, an overdue synchronous round got no further lease until the gateway dropped them, 600 s later. | The first fix moved a deterministic seed onto it, and `agents` timed out again. Without any fix, 3 of 80 seeds stalled, against 0 of 160 at `97f0fb9`. | An overdue round stops counting an upload at its deadline. |
+
+`make test` runs only 20 seeds with gateways, and the first that stalled was 24. After the fixes, seeds 1000-1399 and 2000-2299 passed.
+
+The first run of `congestion` also timed out, through its own design: a task needed six boxes, and only two had no gateway. The independent
+boxes never send an update again, so paused gateways held the others. It now has six such boxes, like `gateways`.
+
+### Runs after the fixes
+
+None reported a violation, and none was retried.
+
+| Commit | Scenario, seed | Seconds | Receipts | Versions | Longest lag, s | Note |
+| --- | --- | --- | --- | --- | --- | --- |
+| `91eb249` | `three`, 61 | 211 | 2,370 | 723 | 4.1 | |
+| `91eb249` | `five`, 61 | 170 | 2,264 | 663 | 2.5 | |
+| `91eb249` | `aggregation`, 61 | 301 | 2,290 | 502 | 10.4 | |
+| `91eb249` | `share`, 61 | 649 | 2,475 | 199 | 0.2 | Worst shares 0.922, 0.924, 1.014, 1.053 |
+| `91eb249` | `suspension`, 61 | 129 | 167 | 42 | 0.2 | |
+| `91eb249` | `gateways`, 61 | 317 | 5,363 | 1,263 | 2.3 | 1,217 sums |
+| `91eb249` | `congestion`, 61 | 284 | 3,446 | 328 | 1.7 | 327 sums |
+| `2422ac1` | `operations`, 61 | 127 | 1,585 | 479 | 2.6 | |
+| `2422ac1` | `rejoin`, 61 | 107 | 1,978 | 604 | 4.4 | |
+| `2422ac1` | `agents`, 61 | 231 | 1,503 | 220 | 2.2 | |
+| `8f44a70` | `three`, 62 | 176 | 2,191 | 663 | 4.1 | |
+| `8f44a70` | `five`, 62 | 197 | 2,652 | 784 | 5.8 | |
+| `8f44a70` | `aggregation`, 62 | 278 | 1,918 | 423 | 11.6 | |
+| `8f44a70` | `share`, 62 | 651 | 2,495 | 199 | 2.1 | Worst shares 0.927, 0.934, 1.020, 1.055 |
+| `8f44a70` | `suspension`, 62 | 115 | 154 | 39 | 0.1 | |
+| `8f44a70` | `gateways`, 62 | 416 | 5,766 | 1,433 | 2.1 | 1,627 sums |
+| `8f44a70` | `congestion`, 62 | 272 | 3,037 | 320 | 2.3 | 325 sums |
+| `8f44a70` | `operations`, 62 | 151 | 1,828 | 543 | 3.6 | |
+| `8f44a70` | `rejoin`, 62 | 109 | 1,860 | 588 | 3.6 | |
+| `8f44a70` | `agents`, 62 | 249 | 1,665 | 234 | 1.9 | |
+| `b9fc3fe` | `three`, 63 | 203 | 2,598 | 745 | 2.4 | |
+| `b9fc3fe` | `congestion`, 63 | 241 | 3,699 | 294 | 1.5 | 373 sums |
+| `b9fc3fe` | `agents`, 63 | 232 | 1,541 | 222 | 1.9 | |
+
+A rolling upgrade from `d384105` to `8f44a70`, under the release's agents and SDK, ran with the leader first and with it last. Each had a revocation after
+every node and a restore at the end. None of the 230 and 269 receipts was missing, and the recomputed versions were right.
+
+### The changed tests
+
+| Test | Verdict |
+| --- | --- |
+| `deterministic/gateway.py` | As strict: only its stubs follow the sum writer. Its sums have no size, so they never wait for memory; `congestion` covers that. |
+| `gateway/test_rules.py` | As strict. Two expected holds are 14 s shorter, because the addition now counts in every round and has the margin. The tolerance is the same. |
+| `leadership/test_pools.py` | As strict. The busy gateway now has a queue, without which the test would not reach the fallback. |
+| `api/test_link_pacing.py` | **A limit doubled,** with the design: frames of many links may be 200 ms apart, not 100 ms. The test requires exactly that value. |
+| `test_lost_leases.py`, `scheduling/test_policy.py` | Stricter. Two expected failures now pass and moved. The slow uplink may lose 20 leases in all, not 25, but its limit of 5 revocations is gone. Slow hospitals have a new limit of 2.5% revoked. |
+| `storage/test_replication.py`, `gateway/test_rights.py`, `gateway/test_overload.py` | Stricter: an unaligned size, direct I/O, and more assertions. |
+| `faults/test_failed_worker.py`, `test_aggregation_credits.py`, `test_bundles.py`, `scheduling/test_rules.py`, `test_roles.py` | As strict: helpers moved or were renamed, and a fixture and a route were added. |
