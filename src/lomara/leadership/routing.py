@@ -103,7 +103,8 @@ class UploadRouter:
         route = self._routes.setdefault(job.name, [])
         # Fast leases follow each other, so their boxes keep the connections, and a small round
         # of them saves no handshake by making a sum on every worker.
-        is_small_burst = light_bytes < size and round_count < LOAD_MARGIN_COUNT * len(pool)
+        is_small_round = last_count > 0 and round_count < LOAD_MARGIN_COUNT * len(pool)
+        is_small_burst = is_small_round and light_bytes < size
         is_home_cheaper = (
             home_worker in pool and not is_small_burst and self._is_home_cheaper(round_count, size)
         )
