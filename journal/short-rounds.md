@@ -65,6 +65,26 @@ rounds made five sums.
 The same rule gives 200 MB from 64 boxes six workers instead of five. In three alternating pairs on 32 cores, that gained
 9% to 20% in updates a second and cost 1% to 12% more CPU time per GB. 20 MB from 256 boxes gained 8% to 13% at no cost.
 
+## 2 MB from 8 boxes on 4 cores
+
+This case was not used in tuning, and the new rules first made it worse: 100 (90-105) updates a second against 116
+(111-117). They spread 8 leases over five or six workers, and each made a sum. A small round of fast leases now fills few
+workers, as large updates do: 110 (109-116) against 107 (97-113). Flower makes 158 (138-170). A round's replication and appends
+cost the same for 8 updates as for 32, and here they share 4 cores.
+
+## Result
+
+Three alternating runs of `benchmarks/peers/compare.py --cores 0-11 --seconds 5`, in updates a second:
+
+| | 2 MB x 32 | 20 MB x 32 | 200 MB x 8 |
+| --- | --- | --- | --- |
+| `97f0fb9` | 310 (277-317) | 58 (47-60) | 3.0 (2.9-3.1) |
+| With these changes | 343 (338-358) | 63 (61-64) | 3.8 (3.5-3.8) |
+| Flower | 172 (168-173) | 14.3 (14.2-16.3) | 1.3 (1.2-1.4) |
+
+At 2 MB that is 1.99 times Flower. A series half an hour earlier gave 377 against 180, so the target of 2 has no margin.
+The servers' CPU-s/GB rose from 2.8 to 3.4 at 20 MB and from 3.4 to 4.2 at 200 MB, where more workers now make sums.
+
 ## TLS libraries
 
 One thread on Zen 5, in memory, CPU-s/GB, best of four:
