@@ -7,6 +7,7 @@ from pathlib import Path
 
 from lomara.protocol.errors import LomaraError
 from lomara.runtime.files import write_file_atomically
+from lomara.runtime.tls_reads import ExactReadSslObject
 from lomara.security.certificates import (
     PrivateKey,
     get_certificate_identity,
@@ -135,6 +136,7 @@ def describe_tls_error(error: BaseException) -> str | None:
 def _create_context(protocol: int, authority_path: Path) -> ssl.SSLContext:
     context = ssl.SSLContext(protocol)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
+    context.sslobject_class = ExactReadSslObject
     _trust_authority(context, authority_path)
     return context
 

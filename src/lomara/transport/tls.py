@@ -117,11 +117,12 @@ class TlsStream(SocketStream):
 
     def _decrypt_into(self, destination: memoryview, offset: int) -> int:
         """Decrypt the buffered records to destination[offset:], and return the new offset."""
-        read_record, end = self._tls.read, len(destination)
+        # The base class saves a call for each record.
+        read_record, tls, end = ssl.SSLObject.read, self._tls, len(destination)
         incoming, count_decrypted = self._incoming, self._tls.pending
         try:
             while offset < end and (incoming.pending or count_decrypted()):
-                byte_count: Any = read_record(end - offset, destination[offset:])
+                byte_count: Any = read_record(tls, end - offset, destination[offset:])
                 if byte_count == 0:  # close_notify
                     self._fail(ConnectionResetError("the peer closed the connection"))
                     break
