@@ -573,6 +573,17 @@ At `310a925`, with the changes of `gateway-delivery.md` and `faults.md`. Three c
   10.5 cores on average, and the machines' peaks add up to 28. By those figures five machines of 8 cores with 10 Gbit/s each would suffice, which no run shows.
   Twenty-two is not proven to be the fewest: it was saturated too.
 
+## 1,000 machines
+
+At `8f44a70`: five central machines of 4 cores, a driver, 48 gateways and 946 machines of 1 core with 24,000 boxes. It had `--size-scale 0.002`, a round trip
+of 30 ms and 1% loss each way between sites and centre. The leader was cut off at 142 s and killed at 245 s, an aggregator was killed at 312 s, and a gateway at 375 s.
+
+Starting the machines took longer than planned, so the run was cut from 620 to **450 s, which has no whole window: the share was not judged.** The other
+promises were kept over 236,779 leases and 46 recomputed versions. The publish lag was at most 1.7 s and the lease gap 1.9 s. The centre used 1.5 cores, and took 1/46 of
+the boxes' bytes. The drain was 30 s, so the useful share and the participation mean nothing. A rehearsal of 620 s on 50 machines, at `a478e88`, had a share of 0.962.
+
+`headroom.md` has the run with 120,000 boxes, and `faults.md` the later power losses.
+
 ## Power loss with gateways
 
 At `28e5936`, 600 boxes at 4 sites ran for 900 s with `--size-scale 0.005 --time-scale 4`, on three central machines and one for
