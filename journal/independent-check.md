@@ -514,6 +514,9 @@ None reported a violation, and none was retried.
 | `b9fc3fe` | `congestion`, 63 | 241 | 3,699 | 294 | 1.5 | 373 sums |
 | `b9fc3fe` | `agents`, 63 | 232 | 1,541 | 222 | 1.9 | |
 
+Two small changes followed: to the routing of a job's first leases, and to the size of TLS reads. At `f23b139`, all ten scenarios then ran once with seed 64,
+with 21,608 receipts, no violation and a worst share of 0.916.
+
 A rolling upgrade from `d384105` to `8f44a70`, under the release's agents and SDK, ran with the leader first and with it last. Each had a revocation after
 every node and a restore at the end. None of the 230 and 269 receipts was missing, and the recomputed versions were right.
 
