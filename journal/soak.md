@@ -93,5 +93,5 @@ Descriptors, the nodes' disks, the nodes' workers and, from minute 30, etcd are 
   118, 112 and 110 MB at minute 25, and 120, 111 and 111 MB at minute 50.
 - The gateways' disks grew by 2 to 7 MB. That is the egress log, which rotates at 1 GiB.
 
-With the exact reads, a run that was stopped after 30 minutes had each gateway's worker that was never restarted within 1 MB from minute 10 to 25.
+With the exact reads, a run that was stopped after 30 minutes had each gateway's worker that was never restarted within 1.1 MB from minute 10 to 25.
 The coordinators still grew by 6 to 11 MB in that time.
