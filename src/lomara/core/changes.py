@@ -86,7 +86,8 @@ def _validate_changes(state: ClusterState, task: Task, added: TaskChange) -> Tas
                 f"task {spec.name!r} ends at version {last_version}, before "
                 f"from_version={change.from_version}; raise max_versions first",
             )
-        previous, spec = spec, apply_patch(spec, change.changes)
+        previous = spec
+        spec = apply_patch(spec, change.changes) if change is added else apply_change(spec, change)
         if spec.max_versions is not None and spec.max_versions < previous_version:
             raise LomaraError(
                 "conflict",
@@ -104,6 +105,11 @@ def _validate_changes(state: ClusterState, task: Task, added: TaskChange) -> Tas
             check_bundle(state, spec)
             result = spec
     return result
+
+
+def apply_change(spec: TaskSpec, change: TaskChange) -> TaskSpec:
+    """Apply an accepted change. It may repeat a `weight` that SetWeight has replaced since."""
+    return apply_patch(spec, change.changes | {"weight": spec.weight})
 
 
 def _insert_change(changes: list[TaskChange], added: TaskChange) -> list[TaskChange]:
@@ -135,7 +141,7 @@ def apply_due_changes(context: Context, job: Job) -> None:
     for task in tasks:
         while task.pending_changes and task.pending_changes[0].from_version <= latest_version + 1:
             change = task.pending_changes.pop(0)
-            task.spec = apply_patch(task.spec, change.changes)
+            task.spec = apply_change(task.spec, change)
             task.changes = [*task.changes, change][-MAX_APPLIED_CHANGE_COUNT:]
     if all(task.spec is spec for task, spec in zip(tasks, previous_specs, strict=True)):
         return
