@@ -11,18 +11,22 @@ from lomara.consensus.log import LogTail
 from lomara.coordinator import driver
 from lomara.coordinator.snapshots import SNAPSHOT_INTERVAL_SECONDS
 from lomara.core.commands import AdvanceTime
-from lomara.leadership.formats import FORMAT_VERSION, encode_batch
+from lomara.core.state import FORMAT_VERSION
+from lomara.leadership.formats import encode_batch
 from lomara.protocol.spec_encoding import convert_to_table
 from lomara.protocol.tasks import TaskSpec
 
 
-@pytest.mark.parametrize("format_version", [1, FORMAT_VERSION])
+@pytest.mark.parametrize("format_version", [1, 2, FORMAT_VERSION])
 async def test_follower_leaves_takeovers_and_snapshots_to_an_earlier_release(
     format_version, monkeypatch
 ):
     monkeypatch.setattr(driver, "UPGRADE_TAKEOVER_DELAY_SECONDS", 3600)
     monkeypatch.setattr(driver.TakeoverTimeout, "get_seconds", lambda *_: 0.0)
-    batch = bytes([format_version]) + encode_batch([AdvanceTime(SNAPSHOT_INTERVAL_SECONDS)])[1:]
+    is_current = format_version == FORMAT_VERSION
+    commands = [AdvanceTime(SNAPSHOT_INTERVAL_SECONDS)]
+    earlier_batch = bytes([format_version]) + msgspec.msgpack.encode(commands)
+    batch = encode_batch(commands) if is_current else earlier_batch
     log = mock.AsyncMock()
     log.load.return_value, log.acquire.return_value = (None, 0), False
     log.read.side_effect = lambda index: LogTail(1, "other", 1, [batch][index:])
@@ -34,7 +38,6 @@ async def test_follower_leaves_takeovers_and_snapshots_to_an_earlier_release(
         await asyncio.sleep(0.05)
     assert task.cancel()
 
-    is_current = format_version == FORMAT_VERSION
     assert (log.acquire.called, log.save_snapshot.called) == (is_current, is_current)
 
 

@@ -20,7 +20,7 @@ from support.etcd import read_batches, run_etcd_cluster
 from lomara.consensus.endpoints import create_etcd_client
 from lomara.consensus.messages import put_key
 from lomara.leadership.controller import Controller
-from lomara.leadership.formats import decode_batch
+from lomara.leadership.formats import decode_batch, get_format_version
 
 RELEASE_DIRECTORY = Path(__file__).with_name("release-0.1.0")
 EXPECTED = json.loads((RELEASE_DIRECTORY / "expected.json").read_bytes())
@@ -79,7 +79,7 @@ def test_batches_after_the_snapshot_replay_to_the_same_state(stored_log):
     snapshot, index, batches = stored_log
     controller = Controller.load(snapshot)
     for batch in batches[index:]:
-        controller.replay(decode_batch(batch))
+        controller.replay(decode_batch(batch), get_format_version(batch))
 
     assert_contains(controller.state, EXPECTED["replayed"])
     validate_state(controller.state)

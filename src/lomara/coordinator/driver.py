@@ -14,9 +14,9 @@ from lomara.coordinator.snapshots import SnapshotWriter
 from lomara.coordinator.takeover import TakeoverTimeout
 from lomara.coordinator.term import Term
 from lomara.core.commands import Command
-from lomara.core.state import ClusterState
+from lomara.core.state import FORMAT_VERSION, ClusterState
 from lomara.leadership.controller import Controller
-from lomara.leadership.formats import decode_batch, is_from_earlier_release
+from lomara.leadership.formats import decode_batch, get_format_version
 from lomara.protocol.errors import LomaraError
 
 # Real seconds.
@@ -54,7 +54,6 @@ class Driver:
         self._index = 0  # Of the last applied batch.
         self._term: Term | None = None
         self._failover_end_time = -math.inf
-        self._is_log_outdated = False  # An earlier release wrote the last applied batch.
         self._start_time = time.monotonic()
         self.controller = self._create_controller()
         self.leader: str | None = None  # None while there is no quorum.
@@ -70,6 +69,11 @@ class Driver:
     @property
     def is_failover_in_progress(self) -> bool:
         return asyncio.get_running_loop().time() < self._failover_end_time
+
+    @property
+    def _is_log_outdated(self) -> bool:
+        """Whether an earlier release wrote the last applied batch."""
+        return self.controller.state.format_version < FORMAT_VERSION
 
     def get_term(self) -> Term:
         if self._term is None or not self._term.is_active:
@@ -171,13 +175,12 @@ class Driver:
         for batch in tail.batches:
             previous_time = state.time
             try:
-                self.controller.replay(decode_batch(batch))
+                self.controller.replay(decode_batch(batch), get_format_version(batch))
             except LomaraError as error:
                 raise RuntimeError(f"cannot replay batch {self._index + 1}: {error}") from error
             interval_seconds = state.clock.to_real_seconds(state.time - previous_time)
             self._takeover.record_interval(interval_seconds, time.monotonic())
             self._index += 1
-            self._is_log_outdated = is_from_earlier_release(batch)
             await asyncio.sleep(0)
         is_snapshot_delayed = (
             self._is_log_outdated

@@ -15,6 +15,9 @@ from lomara.protocol.site_api import SiteRules
 from lomara.protocol.tasks import Member, ModelInfo, TaskSpec, TaskStatus
 from lomara.protocol.values import IntegerChanges, Record
 
+# A replica must not apply a later release's commands by its own rules, so this rises with any new
+# command or rule. A rule that changes keeps its earlier form for the batches of earlier versions.
+FORMAT_VERSION = 3
 # Slices are floats, so their sum may exceed a capacity by this relative rounding error.
 CAPACITY_TOLERANCE = 1e-9
 
@@ -311,6 +314,7 @@ class ClusterState(Struct):
     enrolled_gateways: dict[str, str] = {}  # The site of each. No box has the name of one.
     # The sites that have had a gateway, with the greatest min_sum_size among the last live ones.
     gateway_sites: dict[str, int] = {}
+    format_version: int = FORMAT_VERSION  # Of the batch being applied, which selects the rules.
 
     def __post_init__(self) -> None:
         for box in self.boxes.values():

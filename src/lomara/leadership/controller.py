@@ -21,8 +21,9 @@ from lomara.core.commands import (
 )
 from lomara.core.context import Context
 from lomara.core.machine import apply_command
+from lomara.core.migration import upgrade_state
 from lomara.core.observer import ObserverPair
-from lomara.core.state import ClusterState, Job, Lease
+from lomara.core.state import FORMAT_VERSION, ClusterState, Job, Lease
 from lomara.grouping.decision import decide_split, explain_split
 from lomara.leadership.aggregation import AggregationDispatcher
 from lomara.leadership.credits import CreditLedger
@@ -140,8 +141,9 @@ class Controller:
         except LomaraError as error:
             return ShareStatus(0.0, 0.0, None, 0, error.message)
 
-    def replay(self, commands: Iterable[Command]) -> None:
-        """Apply a committed batch, without its orders."""
+    def replay(self, commands: Iterable[Command], format_version: int = FORMAT_VERSION) -> None:
+        """Apply a committed batch by the rules of its format_version, without its orders."""
+        upgrade_state(self._context, format_version)
         for command in commands:
             apply_command(self._context, command)
         self._context.orders.clear()
@@ -158,6 +160,7 @@ class Controller:
 
     def apply(self, command: Command) -> None:
         """Raise LomaraError, and log nothing, if the state machine refuses the command."""
+        upgrade_state(self._context, FORMAT_VERSION)
         apply_command(self._context, command)
         self._commands.append(command)
         if type(command) is ChangeTask and command.action == "cancel":

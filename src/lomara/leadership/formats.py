@@ -1,14 +1,21 @@
-"""The stored formats of log batches and snapshots: one version byte, then MessagePack."""
+"""The stored formats of log batches and snapshots: a version byte, a checksum, then MessagePack.
+
+Every earlier version is readable, because fields are only ever appended.
+"""
+
+from typing import TypeVar
 
 import msgspec
+import xxhash
 
 from lomara.core.commands import Command
-from lomara.core.state import ClusterState
+from lomara.core.state import FORMAT_VERSION, ClusterState
 from lomara.protocol.errors import LomaraError
 
-# A replica must not apply a later release's commands by its own rules, so this rises with any new
-# command or rule. Every earlier version is readable, because fields are only ever appended.
-FORMAT_VERSION = 2
+_FIRST_CHECKSUM_VERSION = 3
+_HEADER_BYTES = 9
+
+Value = TypeVar("Value")
 
 _encoder = msgspec.msgpack.Encoder()
 _batch_decoder = msgspec.msgpack.Decoder(list[Command])
@@ -16,21 +23,29 @@ _snapshot_decoder = msgspec.msgpack.Decoder(tuple[ClusterState, bytes])
 
 
 def _encode_versioned(value: object) -> bytes:
-    return bytes([FORMAT_VERSION]) + _encoder.encode(value)
+    payload = _encoder.encode(value)
+    return bytes([FORMAT_VERSION]) + xxhash.xxh3_64_digest(payload) + payload
 
 
-def _get_payload(data: bytes) -> memoryview:
+def get_format_version(data: bytes) -> int:
     if not 1 <= data[0] <= FORMAT_VERSION:
         raise LomaraError(
             "invalid",
             f"the stored state has format version {data[0]}; "
             f"this release reads 1 to {FORMAT_VERSION}",
         )
-    return memoryview(data)[1:]
+    return data[0]
 
 
-def is_from_earlier_release(data: bytes) -> bool:
-    return data[0] < FORMAT_VERSION
+def _decode_versioned(decoder: msgspec.msgpack.Decoder[Value], data: bytes) -> Value:
+    has_checksum = get_format_version(data) >= _FIRST_CHECKSUM_VERSION
+    payload = memoryview(data)[_HEADER_BYTES if has_checksum else 1 :]
+    if has_checksum and xxhash.xxh3_64_digest(payload) != data[1:_HEADER_BYTES]:
+        raise LomaraError("corrupt", "the stored state does not match its checksum")
+    try:
+        return decoder.decode(payload)
+    except msgspec.DecodeError as error:
+        raise LomaraError("corrupt", f"the stored state cannot be decoded: {error}") from error
 
 
 def encode_batch(commands: list[Command]) -> bytes:
@@ -38,7 +53,7 @@ def encode_batch(commands: list[Command]) -> bytes:
 
 
 def decode_batch(data: bytes) -> list[Command]:
-    return _batch_decoder.decode(_get_payload(data))
+    return _decode_versioned(_batch_decoder, data)
 
 
 def encode_snapshot(state: ClusterState, saved_scheduler: bytes) -> bytes:
@@ -46,4 +61,6 @@ def encode_snapshot(state: ClusterState, saved_scheduler: bytes) -> bytes:
 
 
 def decode_snapshot(data: bytes) -> tuple[ClusterState, bytes]:
-    return _snapshot_decoder.decode(_get_payload(data))
+    state, saved_scheduler = _decode_versioned(_snapshot_decoder, data)
+    state.format_version = min(state.format_version, get_format_version(data))
+    return state, saved_scheduler
