@@ -16,6 +16,7 @@ import msgspec
 import pytest
 from deterministic.invariants import validate_state
 from support.etcd import read_batches, run_etcd_cluster
+from support.stored_state import assert_contains
 
 from lomara.consensus.endpoints import create_etcd_client
 from lomara.consensus.messages import put_key
@@ -24,8 +25,6 @@ from lomara.leadership.formats import decode_batch, get_format_version
 
 RELEASE_DIRECTORY = Path(__file__).with_name("release-0.1.0")
 EXPECTED = json.loads((RELEASE_DIRECTORY / "expected.json").read_bytes())
-# Default bounds, which were derived from the updates of the last round.
-REMOVED_FIELDS = {("Job", "max_update_norm"), ("Job", "max_sample_count"), ("Round", "norms")}
 
 
 async def restore_and_read_log(etcd):
@@ -43,26 +42,6 @@ def stored_log(tmp_path_factory):
     """The snapshot, the number of batches that it covers, and all batches."""
     with run_etcd_cluster(tmp_path_factory.mktemp("etcd"), 1) as etcd:
         return asyncio.run(restore_and_read_log(etcd))
-
-
-def assert_contains(actual, expected):
-    """A struct may have gained fields, and a positional record trailing ones."""
-    if isinstance(actual, msgspec.Struct):
-        if isinstance(expected, list):
-            names = actual.__struct_fields__[: len(expected)]
-            expected = dict(zip(names, expected, strict=True))
-        for name, value in expected.items():
-            if (type(actual).__name__, name) not in REMOVED_FIELDS:
-                assert_contains(getattr(actual, name), value)
-    elif isinstance(actual, dict):
-        assert {str(key) for key in actual} == expected.keys()
-        for key, value in actual.items():
-            assert_contains(value, expected[str(key)])
-    elif isinstance(actual, list | tuple):
-        for item, expected_item in zip(actual, expected, strict=True):
-            assert_contains(item, expected_item)
-    else:
-        assert actual == (set(expected) if isinstance(actual, set) else expected)
 
 
 def test_snapshot_keeps_the_state_and_the_share_windows(stored_log):

@@ -1,0 +1,27 @@
+"""Compares a state with the one that a release stored."""
+
+import msgspec
+
+# Default bounds, which were derived from the updates of the last round.
+REMOVED_FIELDS = {("Job", "max_update_norm"), ("Job", "max_sample_count"), ("Round", "norms")}
+
+
+def assert_contains(actual, expected):
+    """A struct may have gained fields, and a positional record trailing ones."""
+    if isinstance(actual, msgspec.Struct):
+        if isinstance(expected, list):
+            names = actual.__struct_fields__[: len(expected)]
+            expected = dict(zip(names, expected, strict=True))
+        for name, value in expected.items():
+            if (type(actual).__name__, name) not in REMOVED_FIELDS:
+                assert_contains(getattr(actual, name), value)
+    elif isinstance(actual, dict):
+        expected = {str(key): value for key, value in expected.items()}
+        assert {str(key) for key in actual} == expected.keys()
+        for key, value in actual.items():
+            assert_contains(value, expected[str(key)])
+    elif isinstance(actual, list | tuple):
+        for item, expected_item in zip(actual, expected, strict=True):
+            assert_contains(item, expected_item)
+    else:
+        assert actual == (set(expected) if isinstance(actual, set) else expected)
