@@ -7,7 +7,7 @@ from lomara.leadership.formats import decode_batch, encode_batch
 from lomara.protocol import link
 from lomara.protocol.box import Capacity, Hello
 from lomara.protocol.tasks import ModelInfo, TaskSpec
-from lomara.protocol.values import Blob
+from lomara.protocol.values import Blob, create_blob_id
 
 WORKER_INFO = link.WorkerInfo("node0/0", "node0", "", "", "", 10**12)
 BOX_COUNT = 4
@@ -26,7 +26,7 @@ class Replicas:
     def submit_task(self, name):
         keys = {"dataset": "data", "trainer": "trainer", "min_updates": 1}
         spec = TaskSpec(name=name, tenant=name, train_seconds=100, round_seconds=200, **keys)
-        model = Blob(f"0-{name}", name, 1000, ["node0"])
+        model = Blob(create_blob_id(self.leader.state.time, name), name, 1000, ["node0"])
         self.leader.apply(SubmitTask(spec, ModelInfo(1000, 250, 1.0), model))
 
     def run_for(self, seconds):

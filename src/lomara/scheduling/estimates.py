@@ -75,7 +75,11 @@ def expire_estimates(box: BoxState, now: float) -> None:
     if box.limit_expiry_time < now:
         box.uplink_limit = box.limit_expiry_time = math.inf
     if box.speed_expiry_time < now and box.slowdown > 1 and not box.leases:
-        box.slowdown, box.is_speed_measured = 1.0, False
+        forget_speed(box)
+
+
+def forget_speed(box: BoxState) -> None:
+    box.slowdown, box.is_speed_measured = 1.0, False
 
 
 def record_failure(box: BoxState, job_name: str, now: float) -> None:

@@ -164,8 +164,9 @@ class SchedulingObserver(StateObserver):
             self._record_failure(box, lease)
 
     def _record_failure(self, box: BoxState, lease: Lease) -> None:
-        estimates.record_failure(box, lease.job, self.state.time)
-        if job := self.jobs.get(lease.job):
+        job = self.jobs.get(lease.job)
+        if job and job.job.leases.get(lease.box) == lease.id:  # Not a later job of the same name.
+            estimates.record_failure(box, lease.job, self.state.time)
             job.failure_count += 1
 
     def on_job_changed(self, job: Job) -> None:
@@ -197,6 +198,9 @@ class SchedulingObserver(StateObserver):
         if removed := self.jobs.pop(job.name, None):
             removed.index = -1
             self._removed_job = removed
+        # Its backoffs describe neither a changed spec nor the next job of this name.
+        for box in self.fleet.indexed_boxes:
+            box.failures.pop(job.name, None)
         self._are_jobs_changed = True
 
     def on_weights_changed(self) -> None:
@@ -223,3 +227,13 @@ class SchedulingObserver(StateObserver):
             job.is_pending, job.pending_since = True, parent.pending_since
             job.train_seconds, job.lag_seconds = parent.train_seconds, parent.lag_seconds
             job.totals = job.ledger.get_totals(now)
+        if parent and parent.job is job.job:
+            self._reset_estimates(parent, job)
+
+    def _reset_estimates(self, previous: JobState, job: JobState) -> None:
+        """A new train_seconds replaces the job's estimate, and the slowdowns relative to it."""
+        if job.job.spec.train_seconds != previous.requirements.spec.train_seconds:
+            job.train_seconds = job.job.spec.train_seconds
+            for box in self.fleet.indexed_boxes:
+                if box.is_speed_measured and job.requirements.is_offered_by(box.capacity):
+                    estimates.forget_speed(box)

@@ -99,8 +99,9 @@ class BoxQueue:
     def _advance_sweep(self, all_jobs: Collection[JobState], now: float) -> bool:
         """Find the boxes that are overdue, or where a lagging job may displace a lease."""
         boxes, sweep, seconds = self._fleet.indexed_boxes, self._sweep, self._sweep_seconds
+        # The fraction of a pass must reach exactly 1, or a fleet of one box is never swept.
+        count = min(int(min((now - self._sweep_time) / seconds, 1.0) * len(boxes)), _STEP_BOX_COUNT)
         self._sweep_time = max(self._sweep_time, now - seconds)
-        count = min(int((now - self._sweep_time) / seconds * len(boxes)), _STEP_BOX_COUNT)
         if count <= 0:
             return False
         self._sweep_time += count * seconds / len(boxes)

@@ -37,6 +37,7 @@ class SavedScheduler(msgspec.Struct):
     last_refresh_time: float
     lags: dict[str, tuple[float, float]] = {}  # Each job's lag_seconds and started_seconds.
     slowdowns: list[float] = []  # In the order of the state's boxes. 0: not measured.
+    speed_expiry_times: list[float] = []  # In the same order.
 
 
 class Scheduler(SchedulingObserver):
@@ -67,13 +68,17 @@ class Scheduler(SchedulingObserver):
             saved.jobs[name] = SavedJob(ledger, job.train_seconds)
             saved.lags[name] = (job.lag_seconds, job.started_seconds)
         saved.slowdowns = [b.slowdown * b.is_speed_measured for b in self.fleet.boxes.values()]
+        saved.speed_expiry_times = [box.speed_expiry_time for box in self.fleet.boxes.values()]
         return msgspec.msgpack.encode(saved)
 
     def _load(self, saved: SavedScheduler) -> None:
         if saved.format_version != FORMAT_VERSION:
             return  # Only the recent shares are lost, and they accumulate again.
-        for box, slowdown in zip(self.fleet.boxes.values(), saved.slowdowns, strict=False):
+        boxes = self.fleet.boxes.values()
+        times = saved.speed_expiry_times or [self.state.time] * len(boxes)
+        for box, slowdown, expiry_time in zip(boxes, saved.slowdowns, times, strict=False):
             box.slowdown, box.is_speed_measured = slowdown or 1.0, slowdown > 0
+            box.speed_expiry_time = expiry_time
         for name, item in saved.jobs.items():
             job = self.jobs[name]
             job.ledger.load(item.ledger)
