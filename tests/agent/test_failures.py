@@ -12,7 +12,7 @@ from support.policies import write_policy
 from support.scripted_worker import wait_until
 from support.sites import get_delta, has_exited, run_lease, run_site
 
-from lomara.protocol.box import Release, Revoke
+from lomara.protocol.box import Evaluation, Release, Revoke
 from lomara.protocol.tensors import serialize_tensors
 
 TRAINER = """
@@ -45,6 +45,7 @@ def install_trainer(directory: Path, source: str = "", **keys: object) -> Path:
         ("os._exit(1)", "trainer_exited"),
         ("return {'loss': 1}", "TypeError"),
         ("return EvaluationResult(-1, {})", "invalid_result"),
+        ("return EvaluationResult(0, {})", "no_samples"),
     ],
 )
 async def test_failure_in_evaluate_keeps_the_training(worker, tmp_path, statement, expected_type):
@@ -54,6 +55,43 @@ async def test_failure_in_evaluate_keeps_the_training(worker, tmp_path, statemen
 
     assert (release.outcome, release.error_type) == ("uploaded", f"evaluate.{expected_type}")
     assert get_delta(worker, "box:1")["weight"][0] == 1
+
+
+async def test_hung_evaluation_keeps_the_training(worker, tmp_path):
+    path = install_trainer(tmp_path, "def evaluate(model, context): time.sleep(600)")
+    async with run_site(worker, path):
+        times = {"timeout_seconds": 30.0, "train_seconds": 25.0}
+        release = await run_lease(worker, "box:1", evaluate=True, **times)
+
+    assert (release.outcome, release.error_type) == ("uploaded", "evaluate.timeout")
+    assert get_delta(worker, "box:1")["weight"][0] == 1
+
+
+async def test_evaluation_lease_without_samples_fails(worker, tmp_path):
+    path = install_trainer(tmp_path, "def evaluate(model, context): return EvaluationResult(0, {})")
+    async with run_site(worker, path):
+        release = await run_lease(worker, "box:1", train=False, evaluate=True)
+
+    assert (release.outcome, release.error_type) == ("failed", "evaluate.no_samples")
+
+
+@pytest.mark.parametrize("value", ["inf", "-inf", "nan", "1e31"])
+async def test_non_finite_scalar_is_sent_as_its_marker(worker, tmp_path, value):
+    source = f"""
+        SCALARS = {{"loss": float("{value}"), "accuracy": 0.5, "undeclared": float("nan")}}
+        def train(model, context): return TrainResult(model, 1, SCALARS)
+        def evaluate(model, context): return EvaluationResult(1, SCALARS)
+    """
+    expected = {"task": {"not_finite.loss": 1.0, "accuracy": 0.5}}
+    async with run_site(worker, install_trainer(tmp_path, source)):
+        await worker.send_grant("box:1", evaluate=True)
+        assert (await worker.receive_message(Evaluation)).scalars == expected
+        await worker.receive_message(Release)
+        await run_lease(worker, "box:2", scalars=("loss", "accuracy", "not_finite.loss"))
+
+    # A worker rejects an update with a scalar that its grant omits.
+    assert worker.uploads["box:1"][0].scalars == {"task": {"accuracy": 0.5}}
+    assert worker.uploads["box:2"][0].scalars == expected
 
 
 async def test_lease_after_a_hung_evaluation_trains(worker, tmp_path):

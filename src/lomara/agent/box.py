@@ -194,7 +194,7 @@ class Box:
         if welcome.is_multiplexed:
             self.transfers.set_home_worker(welcome.bulk_address, connection.multiplexer)
         self._connector.control_addresses = welcome.control_addresses or [address]
-        self._context.clock = clock
+        self._context.clock = self._host.clock = clock
         self._context.home_bulk_address = welcome.bulk_address
         self.connected.set()
         self.disconnect_reason = ""

@@ -16,7 +16,7 @@ from lomara.protocol.errors import LomaraError
 from lomara.protocol.gateways import split_gateway_address
 from lomara.protocol.tensors import create_hasher
 from lomara.protocol.uplink import MIN_UPDATE_FRACTIONS
-from lomara.protocol.values import BYTES_PER_MEGABIT, MAX_SCALAR_MAGNITUDE
+from lomara.protocol.values import BYTES_PER_MEGABIT, MAX_SCALAR_MAGNITUDE, get_non_finite_marker
 from lomara.transport.box_client import BoxTransferClient, CompletedUpload
 from lomara.transport.messages import Upload
 
@@ -38,6 +38,10 @@ class LeaseContext:
     requires_gateway: bool = False  # No transfer goes to the cluster's own nodes.
     # An update goes to one gateway once, because two sums with it could reveal it.
     has_min_sum_size: bool = False
+
+
+def add_non_finite_markers(names: Collection[str]) -> list[str]:
+    return [*names, *map(get_non_finite_marker, names)]
 
 
 def select_scalars(scalars: ScalarsByTask, names: Collection[str]) -> ScalarsByTask:
@@ -199,7 +203,7 @@ class Lease:
         self._timer.cancel()
         self._timer = self._schedule_expiry(self._deadline)
         if result.metrics is not None and result.metrics.sample_count > 0:
-            scalars = select_scalars(result.metrics.scalars, grant.scalars)
+            scalars = select_scalars(result.metrics.scalars, add_non_finite_markers(grant.scalars))
             evaluation = Evaluation(grant.lease, result.metrics.sample_count, scalars)
             await self._context.send_evaluation(evaluation)
         if result.update is None:

@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 from typing import Literal, Protocol
 
 from lomara.protocol.box import Grant, LeaseOutcome, Receipt, Rejection, Slices
+from lomara.protocol.clock import REAL_TIME_CLOCK
 
 ScalarsByTask = dict[str, dict[str, float]]
 # "vanished": the box stopped with the lease running, so no Release is sent.
@@ -65,6 +66,7 @@ class BoxHost:
     """Supplies a box's local work and observes its leases."""
 
     reports_timings = True  # Whether a Release carries the durations of the lease's phases.
+    clock = REAL_TIME_CLOCK  # Of the durations in a grant. The box sets it at each Welcome.
 
     def find_refusal(self, grant: Grant) -> str | None:
         """Return the reason for which local policy refuses the grant, or None."""

@@ -47,6 +47,11 @@ class IntegerChanges(Struct, gc=False):
     table: int  # In larger tensors, which are usually constant.
 
 
+def get_non_finite_marker(name: str) -> str:
+    """Return the scalar name that a box reports instead of `name` if its value is not finite."""
+    return f"not_finite.{name}"[:64]
+
+
 def create_blob_id(cluster_time: float, random_suffix: str) -> str:
     """Embed the creation time, so that one committed horizon tombstones every older orphan."""
     return f"{int(cluster_time)}-{random_suffix}"

@@ -13,6 +13,7 @@ from lomara.agent.site.policy import TIMINGS_SCALAR, Policy
 from lomara.agent.site.pool import TrainerPool
 from lomara.agent.site.programs import Programs
 from lomara.agent.site.storage import StateDirectory
+from lomara.agent.site.timing import TaskHistory
 from lomara.agent.site.work import TrainerWork
 from lomara.agent.work import BoxHost, Outcome, Update, Work
 from lomara.protocol.box import Capacity, Grant, Receipt, Rejection, Slices
@@ -33,7 +34,7 @@ class SiteHost(BoxHost):
         self._pool = TrainerPool(state.log_directory)
         self._programs = Programs(state)
         self.availability = Availability(self._pool, self._programs)
-        self._unfinished_evaluations: set[str] = set()
+        self._task_histories: dict[tuple[str, ...], TaskHistory] = {}
         self.apply_policy(policy)
 
     def apply_policy(self, policy: Policy) -> None:
@@ -80,8 +81,10 @@ class SiteHost(BoxHost):
         return "disk" if free_bytes < _DISK_BYTES_PER_MODEL_BYTE * grant.model_size else None
 
     def create_work(self, grant: Grant) -> Work:
+        key = (grant.trainer, *grant.task_ids, *(member.task for member in grant.members))
+        history = self._task_histories.setdefault(key, TaskHistory())
         return TrainerWork(
-            grant, self.policy, self.state, self._pool, self._programs, self._unfinished_evaluations
+            grant, self.policy, self.state, self._pool, self._programs, history, self.clock
         )
 
     def record_refusal(self, grant: Grant, reason: str) -> None:

@@ -44,6 +44,7 @@ class TrainerProcess:
         self.start_time = time.monotonic()
         self.tenants: frozenset[str] | None = None  # Set by its first lease.
         self.request_count = 0
+        self.load_seconds = 0.0  # Set when the trainer is loaded.
         self._sources = SourceFiles(Path(policy.directory), Path(policy.python))
         self._tree_id = secrets.token_hex(16)
         self._channel, child_channel = socket.socketpair()
@@ -170,6 +171,7 @@ class TrainerProcess:
             error_type = "import_timeout"
         if error_type is not None:
             self.kill()
+        self.load_seconds = time.monotonic() - self.start_time
         return error_type
 
     async def _send_request(self, request: WorkRequest) -> WorkReply:

@@ -2,14 +2,16 @@
 
 import asyncio
 import logging
+import time
 from collections.abc import Awaitable
 from typing import TypeVar
 
-from lomara.agent.lease import select_scalars
+from lomara.agent.lease import add_non_finite_markers, select_scalars
 from lomara.agent.site.policy import AFFINITY_SCALAR, Policy
 from lomara.agent.site.pool import TrainerPool
 from lomara.agent.site.programs import Programs
 from lomara.agent.site.storage import StateDirectory
+from lomara.agent.site.timing import LeaseTimer, TaskHistory, compute_evaluation_timeout
 from lomara.agent.training.messages import (
     MODEL_FILE_NAME,
     UPDATE_FILE_NAME,
@@ -19,9 +21,11 @@ from lomara.agent.training.messages import (
 )
 from lomara.agent.work import HeldOutMetrics, ScalarsByTask, Update, WorkError, WorkResult
 from lomara.protocol.box import Grant
+from lomara.protocol.clock import ClusterClock
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tensors import compute_digest, get_update_layout, parse_layout
 from lomara.protocol.tensors.clipping import clip_update
+from lomara.protocol.values import BYTES_PER_MEGABIT
 from lomara.runtime.files import map_file
 
 logger = logging.getLogger(__name__)
@@ -37,10 +41,13 @@ class TrainerWork:
         state: StateDirectory,
         pool: TrainerPool,
         programs: Programs,
-        unfinished_evaluations: set[str],
+        history: TaskHistory,
+        clock: ClusterClock,
     ) -> None:
-        """unfinished_evaluations holds the tasks whose last lease ended inside `evaluate`."""
-        self._unfinished_evaluations = unfinished_evaluations
+        self._history = history
+        self._clock = clock
+        self._timer = LeaseTimer()
+        self._deadline = time.monotonic() + clock.to_real_seconds(grant.timeout_seconds)
         self._grant = grant
         self._policy = policy
         self._programs = programs
@@ -81,7 +88,10 @@ class TrainerWork:
                 return result
             if self._grant.evaluate:
                 await self._evaluate_before_training(result)
+            start_time = self._timer.get_time()
             summary = (await self._run_trainer(train=True)).update
+            train_seconds = self._timer.get_time() - start_time
+            self._history.train_seconds = train_seconds / self._grant.work_fraction
         finally:
             self._release_process()
         if summary is None:
@@ -95,6 +105,7 @@ class TrainerWork:
 
     def set_suspended(self, is_suspended: bool) -> None:
         self._is_suspended = is_suspended
+        self._timer.set_suspended(is_suspended)
         if not self._has_process:
             return
         if self._cpus is not None:
@@ -131,23 +142,41 @@ class TrainerWork:
 
     async def _evaluate_before_training(self, result: WorkResult) -> None:
         """Neither an exception, a crash nor a hang in `evaluate` may stop the task's training."""
-        task = self._grant.members[0].task
-        if task in self._unfinished_evaluations:
-            self._unfinished_evaluations.remove(task)
+        if self._history.is_evaluation_unfinished:
+            self._history.is_evaluation_unfinished = False
             return
-        self._unfinished_evaluations.add(task)
+        self._history.is_evaluation_unfinished = True
+        timeout_seconds = self._compute_evaluation_timeout()
         try:
-            result.metrics = await self._evaluate_model()
+            async with self._timer.apply_timeout(timeout_seconds):
+                result.metrics = await self._evaluate_model()
+        except TimeoutError:
+            extra = {"lease": self._grant.lease}
+            logger.warning("`evaluate` timed out after %.1f s", timeout_seconds, extra=extra)
+            result.error_type = "evaluate.timeout"
         except WorkError as error:
-            result.error_type = f"evaluate.{error.error_type}"[:64]
-            if not self.process.is_alive:
-                await self._acquire_process()
-                await self._run_step(self.process.wait_until_loaded())
-        self._unfinished_evaluations.discard(task)
+            result.error_type = f"evaluate.{error.error_type.removeprefix('evaluate.')}"[:64]
+        self._history.is_evaluation_unfinished = False
+        if not self.process.is_alive:
+            await self._acquire_process()
+            await self._run_step(self.process.wait_until_loaded())
+
+    def _compute_evaluation_timeout(self) -> float:
+        """Leave time to restart the trainer, to train and to upload."""
+        grant, clock = self._grant, self._clock
+        train_seconds = clock.to_real_seconds(grant.train_seconds)
+        if self._history.train_seconds is not None:
+            train_seconds = self._history.train_seconds * grant.work_fraction
+        layout = get_update_layout(parse_layout(map_file(self._model_path)), grant.encoding)
+        upload_seconds = layout.size / clock.to_real_rate(grant.uplink_mbps * BYTES_PER_MEGABIT)
+        required_seconds = self.process.load_seconds + train_seconds + upload_seconds
+        return compute_evaluation_timeout(self._deadline - time.monotonic(), required_seconds)
 
     async def _evaluate_model(self) -> HeldOutMetrics | None:
         if (summary := (await self._run_trainer(train=False)).evaluation) is None:
             return None
+        if summary.sample_count == 0:
+            raise WorkError("evaluate.no_samples")
         return HeldOutMetrics(summary.sample_count, self._select_scalars(summary.scalars))
 
     async def _run_trainer(self, train: bool) -> WorkReply:
@@ -218,4 +247,4 @@ class TrainerWork:
 
     def _select_scalars(self, scalars: ScalarsByTask) -> ScalarsByTask:
         by_task = {member.task: scalars.get(member.task, {}) for member in self._grant.members}
-        return select_scalars(by_task, self._scalar_names)
+        return select_scalars(by_task, add_non_finite_markers(self._scalar_names))

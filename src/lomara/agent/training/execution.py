@@ -37,7 +37,7 @@ from lomara.protocol.tensors import (
 from lomara.protocol.tensors.arrays import convert_tensors
 from lomara.protocol.tensors.naming import drop_tied_tensors, expand_tensors, read_member_naming
 from lomara.protocol.tensors.normalization import is_statistic
-from lomara.protocol.values import MAX_SCALAR_MAGNITUDE
+from lomara.protocol.values import MAX_SCALAR_MAGNITUDE, get_non_finite_marker
 from lomara.runtime.files import map_file, write_file_atomically
 from lomara.trainer import (
     EvaluationResult,
@@ -119,9 +119,10 @@ class Execution:
             if (result := self._trainer.evaluate(self._load_models()[task], context)) is None:
                 return None
             results[task] = _require_type(result, EvaluationResult)
+        scalars = {task: result.scalars for task, result in results.items() if result.sample_count}
         return EvaluationSummary(
             max(operator.index(result.sample_count) for result in results.values()),
-            self._select_scalars({task: result.scalars for task, result in results.items()}),
+            self._select_scalars(scalars),
         )
 
     def _train_models(self) -> MergedResult:
@@ -193,6 +194,9 @@ class Execution:
                     logger.warning("withheld scalar %r: the task or the policy omits it", name)
                 elif abs(float(value)) <= MAX_SCALAR_MAGNITUDE:
                     values[name] = float(value)
+                else:
+                    logger.warning("scalar %r is %r; reported as not finite", name, float(value))
+                    values[get_non_finite_marker(name)] = 1.0
         return selected
 
 
