@@ -25,7 +25,7 @@ from lomara.coordinator import term
 from lomara.coordinator.driver import Driver
 from lomara.core.commands import ChangeSlices, ChangeTask, SetWeight, SplitJob, SubmitTask
 from lomara.leadership import aggregation, scheduler_guard
-from lomara.leadership.repair import find_under_replicated
+from lomara.leadership.repair import estimate_redundancy
 from lomara.protocol.box import Capacity
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tasks import ModelInfo, TaskSpec
@@ -169,6 +169,22 @@ class Cluster:
             for name, (number, digest) in latest.items():
                 self.auditor.record_read(name, floors[name], number, digest)
 
+    async def _check_redundancy(self):
+        """Once each restarted worker has its session, a count of 0 implies f+1 files."""
+        while True:
+            await asyncio.sleep(0.1)
+            driver = self.drivers.get(self.store.leader)
+            if not (driver and driver.is_leader and self.machines[self.store.leader].is_up):
+                continue
+            state = driver.controller.state
+            sessions = {worker.session for worker in state.workers.values()}
+            if (
+                all(x.machine.is_up and x.session in sessions for x in self.workers.values())
+                and not driver.controller.measure_redundancy().under_replicated_count
+            ):
+                for blob_id in state.blobs:
+                    assert len(self.auditor.find_copies(blob_id)) >= self.copy_count, blob_id
+
     async def _inject_node_fault(self):
         generator = self.generator
         targets = [self.machines.get(self.store.leader), *self.machines.values()]
@@ -222,6 +238,7 @@ class Cluster:
             for _ in range(2):
                 self.start_task(self._read_versions())
             self.start_task(self._administer())
+            self.start_task(self._check_redundancy())
             if self._has_room:
                 self.start_task(self._change_slices())
             disturbance = self.start_task(self._disturb_boxes())
@@ -252,7 +269,8 @@ class Cluster:
             under_replicated = [
                 x for x in state.blobs if len(auditor.find_copies(x)) < self.copy_count
             ]
-            if state.tasks and not (stalled or under_replicated or find_under_replicated(state)):
+            recorded_count = estimate_redundancy(state).under_replicated_count
+            if state.tasks and not (stalled or under_replicated or recorded_count):
                 return
         raise AssertionError(f"no recovery: {stalled=}, {under_replicated=}")
 

@@ -30,6 +30,10 @@ class Worker:
         self._uploaders = {}  # The box of each unanswered lease.
         self._committer = SumCommitter(cluster.generator.choice((1, 64, 64)))
 
+    @property
+    def session(self):
+        return self._session
+
     def _start_task(self, coroutine):
         if self.machine.is_up:
             self.cluster.start_task(coroutine, self.machine.name)

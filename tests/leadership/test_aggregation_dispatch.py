@@ -4,6 +4,7 @@ import msgspec
 import pytest
 from support.leader import Leader
 
+from lomara.core.commands import SetCopyCount
 from lomara.leadership.aggregation import ORDER_TIMEOUT_SECONDS
 from lomara.leadership.sessions import (
     DELAY_HISTORY_SECONDS,
@@ -149,3 +150,14 @@ def test_hello_is_compatible_with_a_release_that_lists_no_aggregations():
 
     assert decode(encode(EarlierHello(*fields)), type=link.LinkHello) == link.LinkHello(*fields)
     assert decode(encode(link.LinkHello(*fields, (1,))), type=EarlierHello) == EarlierHello(*fields)
+
+
+def test_round_is_ordered_again_at_once_if_its_result_has_too_few_copies(leader):
+    leader.start_aggregation()
+    leader.controller.apply(SetCopyCount(3))
+    model, manifest = (Blob(f"60-{name}", "digest", 1000, ["a", "b"]) for name in "xy")
+
+    report = link.RoundAggregated("task", leader.round_id, model, 1.0, [], manifest, None)
+    leader.report(leader.preferred, report)
+
+    assert len(leader.collect_reducers(1)) == 1

@@ -1,11 +1,14 @@
 """Replication, fetching and spooling between in-process nodes with real sockets and files."""
 
 import asyncio
+import errno
+import os
 import random
 import shutil
 from collections.abc import AsyncIterator
 from functools import partial
 from pathlib import Path
+from unittest import mock
 
 import pytest
 
@@ -13,7 +16,16 @@ from lomara.aggregator.context import CACHE_MEMORY_SHARE, SUM_MEMORY_SHARE, UPLO
 from lomara.config import NodeConfig, get_bulk_offset, load_node_config
 from lomara.deployment.local import LocalCluster
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.link import CopyLost, CopyStored, Directory, Report, WorkerInfo
+from lomara.protocol.link import (
+    CopyLost,
+    CopyProgress,
+    CopyStored,
+    Directory,
+    Inventory,
+    ListBlobs,
+    Report,
+    WorkerInfo,
+)
 from lomara.protocol.values import Blob
 from lomara.storage.blob_service import BlobService
 from lomara.storage.blob_store import BLOB_DIRECTORY_NAME, BlobStore
@@ -182,7 +194,6 @@ async def test_corrupt_copy_is_reported_on_read_and_repaired(nodes) -> None:
 
     assert await node.blobs.load(blob, "job") == DATA
     assert node.reports == [CopyLost(blob.id)]
-    assert node.store.list_ids() == []
 
     await node.blobs.repair_copy(blob)
     assert node.reports[-1] == CopyStored(blob.id)
@@ -221,13 +232,89 @@ async def test_fetch_avoids_a_faulty_holder(nodes, fault: str, monkeypatch) -> N
 
 async def test_scrub_finds_a_corrupt_copy(nodes) -> None:
     node = nodes["node0"]
-    intact, damaged = [await node.blobs.store(DATA, 0.0, "job") for _ in range(2)]
+    _, damaged = [await node.blobs.store(DATA, 0.0, "job") for _ in range(2)]
     node.corrupt_copy(damaged)
 
     await node.blobs.scrub_blobs(min_age_seconds=0)
 
     assert node.reports == [CopyLost(damaged.id)]
-    assert node.store.list_ids() == [intact.id]
+
+
+@pytest.mark.parametrize("error_number", [errno.EIO, errno.EBADMSG, errno.EACCES])
+async def test_last_copy_survives_a_transient_read_error(nodes, monkeypatch, error_number) -> None:
+    node = nodes["node0"]
+    blob = await node.blobs.store(DATA, 0.0, "job")
+    await nodes[blob.nodes[1]].blobs.delete([blob.id])
+    node.blobs.memory_cache.remove(blob.id)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "pread", mock.Mock(side_effect=OSError(error_number, "injected")))
+        await node.blobs.scrub_blobs(min_age_seconds=0)
+        await node.blobs.repair_copy(blob)
+    assert {type(report) for report in node.reports} == {CopyLost}
+    await node.blobs.repair_copy(blob)
+
+    assert node.reports[-1] == CopyStored(blob.id)
+    assert node.store.read(blob.id) == DATA
+
+
+async def test_scrub_continues_after_a_file_without_a_readable_inode(nodes) -> None:
+    node = nodes["node0"]
+    blobs = [await node.blobs.store(DATA, 0.0, "job") for _ in range(3)]
+    for path in (node.store.get_path(blob.id) for blob in blobs):
+        path.unlink()
+        path.symlink_to(path)  # Both stat and open fail, with ELOOP.
+
+    await node.blobs.scrub_blobs(min_age_seconds=1e-9)
+
+    assert sorted(report.blob_id for report in node.reports) == sorted(x.id for x in blobs)
+
+
+@pytest.mark.parametrize("is_scrubbed", [False, True])
+async def test_file_with_another_blobs_content_is_replaced(nodes, is_scrubbed: bool) -> None:
+    node = nodes["node0"]
+    blob, other = [await node.blobs.store(data, 0.0, "job") for data in (DATA[1:], DATA[:-1])]
+    shutil.copy(node.store.get_path(other.id), node.store.get_path(blob.id))
+    node.blobs.memory_cache.remove(blob.id)
+
+    if is_scrubbed:
+        await node.blobs.report_inventory(ListBlobs(1.0, {blob.id: blob.digest}))
+        await node.blobs.scrub_blobs(min_age_seconds=0)
+    else:
+        assert await node.blobs.load(blob, "job") == DATA[1:]
+    assert node.reports[-1] == CopyLost(blob.id)
+
+    await node.blobs.repair_copy(blob)
+    assert node.store.read(blob.id) == DATA[1:]
+
+
+async def test_lost_directory_is_reported_with_and_without_a_request(nodes) -> None:
+    node, reports = nodes["node0"], asyncio.Queue()
+    blobs = NodeBlobs(node.config, BufferPool(0), 0, lambda: node.directory, reports.put_nowait)
+    await blobs.report_inventory(ListBlobs(1.0))
+    watch = asyncio.create_task(blobs.watch_directory())
+    async with asyncio.timeout(30):
+        assert [await reports.get() for _ in range(2)] == [Inventory(1.0, [])] * 2
+        await node.start_fault("failed_disk")
+        assert "missing" in (await reports.get()).problem
+        await blobs.report_inventory(ListBlobs(2.0))
+        assert "missing" in reports.get_nowait().problem
+    watch.cancel()
+    await blobs.close()
+
+
+async def test_slow_repair_reports_progress_and_is_not_restarted(nodes, monkeypatch) -> None:
+    blob = await nodes["node0"].blobs.store(DATA, 0.0, "job")
+    target = find_other_node(nodes, blob)
+    monkeypatch.setattr("lomara.storage.peers.get_transfer_timeout", lambda size: 0.0)
+    monkeypatch.setattr("lomara.storage.peers.MIN_RESPONSE_SECONDS", 60.0)
+    target.blobs.peers.client.set_timeout(60.0)
+
+    await asyncio.gather(*(target.blobs.repair_copy(blob, progress_seconds=0.0) for _ in range(2)))
+
+    assert target.reports[0] == CopyProgress([blob.id])
+    assert target.reports[-1] == CopyStored(blob.id)
+    assert sum(node.get_count for node in nodes.values()) == 1
 
 
 async def test_workers_of_a_node_fetch_a_model_once(nodes) -> None:

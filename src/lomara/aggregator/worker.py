@@ -86,6 +86,7 @@ class Worker(IngestWorker[WorkerContext, SumWriter]):
         stack.push_async_callback(self._context.blobs.close)
         if self._index == 0:
             self._context.tasks.start(self._context.blobs.run_scrub())
+            self._context.tasks.start(self._context.blobs.watch_directory())
 
     async def maintain(self) -> None:
         self._subtotals.drop_idle_rounds()
@@ -125,12 +126,12 @@ class Worker(IngestWorker[WorkerContext, SumWriter]):
                 | link.ComposeJob()
             ):
                 self._rounds.start_order(order)
-            case link.CopyBlob(blob):
-                context.tasks.start(context.blobs.repair_copy(blob))
+            case link.CopyBlob(blob, progress_seconds):
+                context.tasks.start(context.blobs.repair_copy(blob, progress_seconds))
             case link.DeleteBlobs(blob_ids):
                 self._delete_blobs(blob_ids)
-            case link.ListBlobs(requested_time):
-                context.tasks.start(context.blobs.report_inventory(requested_time))
+            case link.ListBlobs():
+                context.tasks.start(context.blobs.report_inventory(order))
             case link.Directory():
                 context.blobs.peers.client.set_timeout(order.peer_timeout_seconds)
                 super().on_order(order)

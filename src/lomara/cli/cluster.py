@@ -132,10 +132,17 @@ def drain_node(
 def remove_node(
     name: NodeArgument,
     timeout: TimeoutOption = 3600,
+    accept_data_loss: Annotated[
+        bool,
+        typer.Option("--accept-data-loss", help="Even if it may hold the last copy of a blob."),
+    ] = False,
     directory: ClusterDirectoryOption = DEFAULT_CLUSTER_DIRECTORY,
 ) -> None:
     """Drain a node, running or lost, and remove it. A running node then exits."""
-    _run_operation(directory, lambda operator: operator.remove_node(name, timeout))
+    _run_operation(
+        directory,
+        lambda operator: operator.remove_node(name, timeout, accept_data_loss=accept_data_loss),
+    )
     print(f"{name} is removed.")
 
 

@@ -31,8 +31,7 @@ def _print_status(status: ClusterStatus) -> None:
             "leader": f"{status.leader} (epoch {status.epoch})" if status.leader else "no quorum",
             "boxes": f"{status.online_box_count} online of {status.box_count}",
             "tasks": f"{status.task_count}, with {status.lease_count} running leases",
-            "blobs": f"{status.blob_count}, {status.under_replicated_blob_count} with fewer than "
-            f"{status.copy_count} copies",
+            "blobs": f"{status.blob_count}, {_describe_copies(status)}",
             **({"servers": _describe_servers(status)} if status.workers else {}),
         }
     )
@@ -58,6 +57,12 @@ def _print_status(status: ClusterStatus) -> None:
             print_warning(f"node {node.name}: {node.problem}")
     for advice in status.advice:
         print_warning(advice)
+
+
+def _describe_copies(status: ClusterStatus) -> str:
+    if status.leader is None:
+        return "whose copies only a leader can count"
+    return f"{status.under_replicated_blob_count} with fewer than {status.copy_count} copies"
 
 
 def _describe_servers(status: ClusterStatus) -> str:

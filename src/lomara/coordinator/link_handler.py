@@ -86,6 +86,8 @@ async def serve_link(
         link.close()
         if term.links.get(name) is link:
             del term.links[name]
+            if term.is_active:
+                term.submit(partial(Controller.disconnect, info=hello.info))
 
 
 async def _receive_frames(

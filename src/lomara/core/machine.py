@@ -160,7 +160,7 @@ def _apply_report(context: Context, worker: Worker, report: link.Report) -> None
             blobs.reconcile_copies(state, worker.info.node, lost=[blob_id], found=[])
         case link.SpoolChanged(spool_bytes):
             worker.info = replace(worker.info, spool_bytes=spool_bytes)
-        case link.Inventory() | link.OrderFailed():
+        case link.Inventory() | link.CopyProgress() | link.OrderFailed():
             pass  # These concern only the leader's soft state.
         case _:
             assert_never(report)

@@ -54,20 +54,42 @@ RECOVERY_START_SECONDS = 15.0
 RECOVERY_ATTEMPT_COUNT = 3
 # A coordinator that restarts holds the membership lock until it votes again.
 REMOVAL_RETRY_SECONDS = 30.0
+# A node that restarts, or an inventory that is late, can make a last copy available in this time.
+LAST_COPY_TIMEOUT_SECONDS = 30.0
 MIN_COORDINATOR_COUNT = 3
 CERTIFICATE_LIFETIME = timedelta(days=1)
 
 
-def drain_node(client: Client, name: str, timeout: float) -> None:
-    """Return once every blob has its copies on other nodes."""
+def drain_node(
+    client: Client, name: str, timeout: float, *, accept_data_loss: bool = False
+) -> None:
+    """Return once every blob that a live node can read has its copies on other nodes.
+
+    Without accept_data_loss, the node must also not hold the last copy of any other blob.
+    """
     client.admin.drain_node(name)
-    deadline = time.monotonic() + timeout
-    while (status := client.get_status()).under_replicated_blob_count or status.leader is None:
-        if time.monotonic() > deadline:
+    start_time = time.monotonic()
+    while True:
+        status = client.get_status()
+        elapsed_seconds = time.monotonic() - start_time
+        pending_count = status.under_replicated_blob_count - status.unavailable_blob_count
+        last_copy_count = sum(node.last_copy_count for node in status.nodes if node.name == name)
+        if pending_count or status.leader is None:
+            if elapsed_seconds > timeout:
+                problems = [f"{x.name}: {x.problem}." for x in status.nodes if x.problem]
+                raise LomaraError(
+                    "unavailable",
+                    f"{pending_count} blobs lack copies after {timeout:g} s; "
+                    f"{name} keeps draining. {' '.join(problems + status.advice)}",
+                )
+        elif accept_data_loss or not last_copy_count:
+            return
+        elif elapsed_seconds > min(timeout, LAST_COPY_TIMEOUT_SECONDS):
             raise LomaraError(
-                "unavailable",
-                f"{status.under_replicated_blob_count} blobs lack copies after {timeout:g} s; "
-                f"{name} keeps draining. {' '.join(status.advice)}",
+                "conflict",
+                f"{name} may hold the last copy of {last_copy_count} blobs that no live node can "
+                "read, and keeps draining. Start it or repair its disk. If they are lost, run "
+                f"`lomara cluster remove {name} --accept-data-loss`",
             )
         time.sleep(0.2)
 
@@ -136,14 +158,18 @@ class ClusterOperator:
         node = _change_node(membership.cluster.get_node(name), host, base_port, worker_count)
         return await self._admit_node(membership, node, listen_host)
 
-    async def remove_node(self, name: str, drain_timeout: float) -> None:
+    async def remove_node(
+        self, name: str, drain_timeout: float, *, accept_data_loss: bool = False
+    ) -> None:
         node = self._directory.load_config().get_node(name)
         await self._plan_removal(node)
         if node.is_aggregator:
             with Client(self._directory.operator_directory) as client:
                 # After an interrupted removal the cluster no longer knows the node.
                 if any(item.name == name for item in client.get_status().nodes):
-                    await asyncio.to_thread(drain_node, client, name, drain_timeout)
+                    await asyncio.to_thread(
+                        drain_node, client, name, drain_timeout, accept_data_loss=accept_data_loss
+                    )
         deadline = time.monotonic() + REMOVAL_RETRY_SECONDS
         while True:
             try:

@@ -19,10 +19,13 @@ from lomara.protocol.link import (
     AggregateRound,
     CompactSums,
     ComposeJob,
+    JobComposed,
     Order,
     OrderFailed,
+    RoundAggregated,
     RoundInputs,
     SumInput,
+    SumsCompacted,
 )
 from lomara.protocol.placement import assign_sums, rank_workers
 
@@ -100,6 +103,19 @@ class AggregationDispatcher:
             if assignment.worker == worker_name and report.round_id in round_ids:
                 logger.warning("job %s failed on %s: %s", job_name, worker_name, report.message)
                 assignment.failed_workers.add(worker_name)
+
+    def record_result(
+        self, worker_name: str, report: RoundAggregated | JobComposed | SumsCompacted
+    ) -> None:
+        """Call after the state machine has applied `report`. A result that it discarded failed."""
+        for job in self._state.jobs.values():
+            current = job.sealed_round or job.open_round
+            if current.id == report.round_id and not (
+                isinstance(report, SumsCompacted)
+                and (job.sealed_round or all(x.end_index >= report.end_index for x in current.sums))
+            ):
+                message = f"its {type(report).__name__} was refused, as after a rise of copy_count"
+                self.record_failure(worker_name, OrderFailed(report.round_id, message))
 
     def plan(self, workers: dict[str, Worker], linked_workers: Set[str]) -> None:
         """`workers` may have aggregations, and linked_workers have connected in this term."""

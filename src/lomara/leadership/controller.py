@@ -34,7 +34,7 @@ from lomara.leadership.gateways import create_round_deadlines
 from lomara.leadership.grants import GrantWriter
 from lomara.leadership.pools import WorkerPools
 from lomara.leadership.relocation import LeaseRelocator
-from lomara.leadership.repair import Repairer
+from lomara.leadership.repair import Redundancy, Repairer
 from lomara.leadership.retirement import BoxRetirement
 from lomara.leadership.scheduler_guard import SchedulerGuard
 from lomara.leadership.sessions import SessionMonitor, create_directory
@@ -43,14 +43,20 @@ from lomara.protocol.api import ServerResource, ShareStatus
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import (
     CopyLost,
+    CopyProgress,
+    CopyStored,
     DeleteBlobs,
     Directory,
     Inventory,
+    JobComposed,
     LinkHello,
     Order,
     OrderFailed,
     ReportFrame,
+    RoundAggregated,
     RoundDeadlines,
+    SumsCompacted,
+    WorkerInfo,
 )
 from lomara.scheduling.scheduler import Scheduler
 
@@ -58,7 +64,11 @@ from lomara.scheduling.scheduler import Scheduler
 MAX_DECISIONS_PER_PLAN = 1000
 MAX_SKIPPED_BOX_COUNT = 100
 # The reports that change the leader's own, unreplicated state.
-_SOFT_REPORT_TYPES = frozenset({OrderFailed, Inventory, CopyLost})
+_SOFT_REPORT_TYPES = frozenset(
+    {OrderFailed, RoundAggregated, JobComposed, SumsCompacted}
+    | {Inventory, CopyLost, CopyStored, CopyProgress}
+)
+_UNLOGGED_REPORT_TYPES = frozenset({Inventory, CopyProgress})
 
 logger = logging.getLogger(__name__)
 
@@ -103,6 +113,7 @@ class Controller:
         self.sessions = SessionMonitor(state)
         self._dispatcher = AggregationDispatcher(state, self._context.orders, self.credits)
         self._repairer = Repairer(self._context)
+        self.inventories = self._repairer.inventories
         self._deletion_time = 0.0
         self.has_more_decisions = False
         self.has_more_grants = False  # The last plan granted leases, and has more decisions.
@@ -127,6 +138,10 @@ class Controller:
         return self._allocator.resource or (
             "aggregations" if self._dispatcher.waiting_count else None
         )
+
+    def measure_redundancy(self) -> Redundancy:
+        """Count the blobs that lack confirmed copies. Only a leader has confirmations."""
+        return self._repairer.measure_redundancy(self.sessions.get_responsive_workers())
 
     def explain_share(self, task_name: str) -> ShareStatus:
         share, allocator = self._explain_scheduled_share(task_name), self._allocator
@@ -191,8 +206,12 @@ class Controller:
         self.sessions.record_frame(name)
         self._dispatcher.record_connection(name, hello.aggregating_round_ids)
         if not hello.info.site:
-            self._repairer.record_connection(hello.info.node)
+            self._repairer.record_connection(hello.info)
         return state.workers[name].session
+
+    def disconnect(self, info: WorkerInfo) -> None:
+        """The session outlasts the link, but the node may now be losing its disk."""
+        self.inventories.record_disconnection(info)
 
     def receive(self, worker_name: str, session: str, frame: ReportFrame) -> None:
         worker = self.state.workers.get(worker_name)
@@ -203,16 +222,15 @@ class Controller:
         self.sessions.record_frame(worker_name, frame.credits.queue_seconds if frame.credits else 0)
         if frame.sequence <= worker.last_sequence:
             return
-        logged_reports = [report for report in frame.reports if type(report) is not Inventory]
+        logged_reports = [x for x in frame.reports if type(x) not in _UNLOGGED_REPORT_TYPES]
         self.apply(ApplyReports(worker_name, session, frame.sequence, logged_reports))
         for report in [report for report in frame.reports if type(report) in _SOFT_REPORT_TYPES]:
             if isinstance(report, OrderFailed):
                 self._dispatcher.record_failure(worker_name, report)
-            elif isinstance(report, Inventory):
-                if command := self._repairer.compare_inventory(worker.info, report):
-                    self.apply(command)
-            else:
-                self._repairer.record_loss()
+            elif isinstance(report, RoundAggregated | JobComposed | SumsCompacted):
+                self._dispatcher.record_result(worker_name, report)
+            elif command := self._repairer.record_report(worker.info.node, report):
+                self.apply(command)
 
     def plan(self, should_stop: Callable[[], bool] = lambda: False) -> None:
         """Make the decisions that are due. Leasing ends early once should_stop() is true."""

@@ -1,144 +1,204 @@
-"""Auditing each node's blobs, restoring lost copies and deleting orphans."""
+"""Counting the copies of blobs, and restoring the missing ones."""
 
-from collections import Counter, defaultdict
+from collections import Counter
+from dataclasses import dataclass, field
 
 from lomara.core.blobs import get_blob
 from lomara.core.commands import ReconcileCopies
 from lomara.core.context import Context
 from lomara.core.state import ClusterState, StoredBlob, Worker
-from lomara.protocol.link import CopyBlob, Inventory, ListBlobs, WorkerInfo
-from lomara.protocol.values import get_blob_creation_time
+from lomara.leadership.inventories import InventoryMonitor
+from lomara.protocol.link import (
+    CopyBlob,
+    CopyLost,
+    CopyProgress,
+    CopyStored,
+    Inventory,
+    Report,
+    WorkerInfo,
+)
+from lomara.protocol.placement import rank_workers
 
 # Real seconds.
 SCAN_INTERVAL_SECONDS = 0.5
 # While no copy is missing or lost and the nodes stay the same, a scan can only find a new blob
 # with a copy on a node that left just before the blob's commit.
 IDLE_SCAN_INTERVAL_SECONDS = 5.0
-INVENTORY_INTERVAL_SECONDS = 30.0
-# A copy that a node confirmed just before it lost its disk can be committed after the node's
-# first inventory, so a second one follows soon.
-SECOND_INVENTORY_DELAY_SECONDS = 3.0
-COPY_TIMEOUT_SECONDS = 10.0
+COPY_PROGRESS_INTERVAL_SECONDS = 2.0
+COPY_TIMEOUT_SECONDS = 10.0  # Without a CopyProgress.
 # Repair traffic in flight to one node.
 MAX_COPY_BYTES = 500 * 10**6
 MAX_COPY_COUNT = 128
 
 
-def find_under_replicated(state: ClusterState) -> list[StoredBlob]:
-    """Return the blobs with fewer than f+1 copies on live nodes that are not draining."""
-    nodes, copy_count = _get_storage_nodes(state), state.copy_count
+@dataclass
+class Redundancy:
+    under_replicated_count: int
+    unavailable_count: int  # Of those blobs, the ones without a copy on a live node.
+    # By node, the unavailable blobs of which its disk may hold a copy.
+    last_copy_counts: Counter[str] = field(default_factory=Counter)
+
+
+@dataclass
+class _PendingCopy:
+    node: str
+    timeout_time: float
+
+
+def estimate_redundancy(state: ClusterState) -> Redundancy:
+    """Return the lower bounds that a replica knows without the leader's inventories."""
+    live_nodes = _get_live_nodes(state)
+    blobs = _find_under_replicated(state, live_nodes - set(state.draining_nodes))
+    return Redundancy(len(blobs), sum(live_nodes.isdisjoint(blob.copies) for blob in blobs))
+
+
+def _find_under_replicated(state: ClusterState, nodes: set[str]) -> list[StoredBlob]:
+    copy_count = state.copy_count
     return [
         blob for blob in state.blobs.values() if len(nodes.intersection(blob.copies)) < copy_count
     ]
 
 
-def _get_storage_nodes(state: ClusterState) -> set[str]:
-    return {info.node for info in state.list_node_workers()} - set(state.draining_nodes)
+def _get_live_nodes(state: ClusterState) -> set[str]:
+    return {info.node for info in state.list_node_workers()}
 
 
 class Repairer:
+    """A copy stops counting at the first doubt, but is replaced only once its node has failed.
+
+    Otherwise every failover would copy every blob.
+    """
+
     def __init__(self, context: Context) -> None:
-        self._context = context
+        self.inventories = InventoryMonitor(context)
         self._state = context.state
         self._orders = context.orders
         self._next_scan_time = 0.0
-        self._inventory_times: dict[str, list[float]] = {}  # By node, in order.
-        self._copies: dict[str, tuple[str, float]] = {}  # (target node, timeout time) by blob ID.
+        self._copies: dict[str, _PendingCopy] = {}  # By blob ID.
+        self._failed_nodes: dict[str, set[str]] = {}  # The targets that timed out, by blob ID.
         self._order_count = 0
         self._next_idle_scan_time = 0.0
         self._scanned_storage: tuple[set[str], int] = (set(), 0)  # The nodes and the copy count.
 
-    def record_loss(self) -> None:
-        self._next_idle_scan_time = 0.0
-
-    def record_connection(self, node: str) -> None:
+    def record_connection(self, worker: WorkerInfo) -> None:
         """The node may have lost its disk, and the orders that were sent to it."""
-        state = self._state
-        self._copies = {blob: copy for blob, copy in self._copies.items() if copy[0] != node}
-        second_time = state.get_time_after(SECOND_INVENTORY_DELAY_SECONDS)
-        self._inventory_times[node] = [state.time, second_time]
+        self._copies = {key: x for key, x in self._copies.items() if x.node != worker.node}
+        self.inventories.record_connection(worker)
 
-    def compare_inventory(self, worker: WorkerInfo, inventory: Inventory) -> ReconcileCopies | None:
-        state, node = self._state, worker.node
-        present = set(inventory.blob_ids)
-        lost, found = [], []
-        for blob in state.blobs.values():
-            if node not in blob.copies:
-                if blob.id in present:
-                    found.append(blob.id)
-            # A copy committed after the request may have been written after the listing.
-            elif blob.id not in present and blob.copies[node] < inventory.requested_time:
-                lost.append(blob.id)
-        self._context.deleted_blob_ids += [
-            blob_id
-            for blob_id in inventory.blob_ids
-            if blob_id not in state.blobs and get_blob_creation_time(blob_id) < state.blob_horizon
+    def record_report(self, node: str, report: Report) -> ReconcileCopies | None:
+        match report:
+            case Inventory():
+                self._next_idle_scan_time = 0.0
+                return self.inventories.compare_inventory(node, report)
+            case CopyLost(blob_id):
+                self._next_idle_scan_time = 0.0
+                self.inventories.record_file(node, blob_id, is_intact=False)
+            case CopyStored(blob_id):
+                self.inventories.record_file(node, blob_id, is_intact=True)
+                self._failed_nodes.get(blob_id, set()).discard(node)
+            case CopyProgress(blob_ids):
+                for blob_id in blob_ids:
+                    if (copy := self._copies.get(blob_id)) and copy.node == node:
+                        copy.timeout_time = self._state.get_time_after(COPY_TIMEOUT_SECONDS)
+        return None
+
+    def measure_redundancy(self, responsive_workers: dict[str, Worker]) -> Redundancy:
+        """Count only the confirmed copies on nodes that are not draining."""
+        state, inventories = self._state, self.inventories
+        confirmed_nodes = inventories.find_confirmed_nodes(responsive_workers)
+        counted_nodes = confirmed_nodes - set(state.draining_nodes)
+        live_nodes, unverified = _get_live_nodes(state), inventories.find_unverified_files()
+        # Their next inventory may list any blob.
+        pending_nodes = [
+            node for node in live_nodes - confirmed_nodes if not inventories.has_disk_failed(node)
         ]
-        if lost:
-            self.record_loss()
-        return ReconcileCopies(node, lost, found) if lost or found else None
+        redundancy = Redundancy(0, 0)
+        for blob in state.blobs.values():
+            nodes = counted_nodes.intersection(blob.copies)
+            if inventories.count_files(blob, nodes) < state.copy_count:
+                redundancy.under_replicated_count += 1
+                if live_nodes.isdisjoint(blob.copies):
+                    redundancy.unavailable_count += 1
+                    holders = {*blob.copies, *unverified.get(blob.id, ()), *pending_nodes}
+                    redundancy.last_copy_counts.update(holders)
+        return redundancy
 
     def plan(self, workers: dict[str, Worker]) -> None:
-        state = self._state
+        state, inventories = self._state, self.inventories
         if state.time < self._next_scan_time:
             return
         self._next_scan_time = state.get_time_after(SCAN_INTERVAL_SECONDS)
-        workers_by_node: defaultdict[str, list[str]] = defaultdict(list)
-        for name, worker in workers.items():
-            workers_by_node[worker.info.node].append(name)
-        for node, names in workers_by_node.items():
-            times = self._inventory_times.get(node) or [state.time]
-            if times[0] <= state.time:
-                self._orders[names[0]].append(ListBlobs(state.time))
-                next_time = state.get_time_after(INVENTORY_INTERVAL_SECONDS)
-                self._inventory_times[node] = times[1:] or [next_time]
-        storage = (_get_storage_nodes(state), state.copy_count)
+        workers_by_node = inventories.group_linked_workers(workers)
+        inventories.request_inventories(workers_by_node)
+        usable_nodes = {x for x in _get_live_nodes(state) if not inventories.has_disk_failed(x)}
+        storage_nodes = usable_nodes - set(state.draining_nodes)
+        storage = (storage_nodes, state.copy_count)
         if storage != self._scanned_storage or state.time >= self._next_idle_scan_time:
             self._scanned_storage = storage
-            blobs = find_under_replicated(state)
-            idle_seconds = (
-                0.0 if blobs else state.clock.to_cluster_seconds(IDLE_SCAN_INTERVAL_SECONDS)
-            )
-            self._next_idle_scan_time = state.time + idle_seconds
-            self._plan_copies(blobs, workers_by_node)
+            blobs = _find_under_replicated(state, storage_nodes)
+            idle_seconds = 0.0 if blobs else IDLE_SCAN_INTERVAL_SECONDS
+            self._next_idle_scan_time = state.get_time_after(idle_seconds)
+            self._drop_ended_copies(workers_by_node)
+            self._plan_copies(blobs, workers_by_node, usable_nodes)
 
-    def _plan_copies(self, blobs: list[StoredBlob], workers_by_node: dict[str, list[str]]) -> None:
+    def _drop_ended_copies(self, workers_by_node: dict[str, list[str]]) -> None:
         state = self._state
-        self._copies = {
-            blob_id: (node, timeout_time)
-            for blob_id, (node, timeout_time) in self._copies.items()
-            if blob_id in state.blobs
-            and node not in state.blobs[blob_id].copies
-            and node in workers_by_node
-            and state.time < timeout_time
-        }
+        for blob_id, copy in list(self._copies.items()):
+            blob = state.blobs.get(blob_id)
+            if blob is None or copy.node in blob.copies or copy.node not in workers_by_node:
+                del self._copies[blob_id]
+            elif state.time >= copy.timeout_time:
+                del self._copies[blob_id]
+                self._failed_nodes.setdefault(blob_id, set()).add(copy.node)
+        self._failed_nodes = {key: x for key, x in self._failed_nodes.items() if key in state.blobs}
+
+    def _plan_copies(
+        self, blobs: list[StoredBlob], workers_by_node: dict[str, list[str]], usable_nodes: set[str]
+    ) -> None:
+        state, unverified = self._state, self.inventories.find_unverified_files()
         copy_counts: Counter[str] = Counter()
         copy_bytes: Counter[str] = Counter()
-        for blob_id, (node, _) in self._copies.items():
-            copy_counts[node] += 1
-            copy_bytes[node] += state.blobs[blob_id].size
+        for blob_id, copy in self._copies.items():
+            copy_counts[copy.node] += 1
+            copy_bytes[copy.node] += state.blobs[blob_id].size
 
         def has_capacity(node: str) -> bool:
             return copy_counts[node] < MAX_COPY_COUNT and copy_bytes[node] < MAX_COPY_BYTES
 
-        nodes = [x for x in workers_by_node if x not in state.draining_nodes and has_capacity(x)]
-        # Newest first: unpublished sums and latest models matter more than old versions.
-        for blob in reversed(blobs):
-            if not nodes:
-                return
-            if blob.id in self._copies or not blob.copies.keys() & workers_by_node.keys():
-                continue
-            targets = [node for node in nodes if node not in blob.copies]
-            if not targets:
-                continue
-            # Rotating spreads the copies, and moves a retry off a node whose disk is full.
-            self._order_count += 1
+        def order_copy(blob_id: str, targets: list[str]) -> None:
+            self._order_count += 1  # Rotating spreads the copies.
             node = targets[self._order_count % len(targets)]
-            names = workers_by_node[node]
-            worker_name = names[self._order_count // len(targets) % len(names)]
-            self._orders[worker_name].append(CopyBlob(get_blob(state, blob.id)))
-            self._copies[blob.id] = (node, state.get_time_after(COPY_TIMEOUT_SECONDS))
+            # A repeated order goes to the same worker, where it joins the transfer in progress.
+            worker_name = rank_workers(blob_id, workers_by_node[node])[0]
+            blob = get_blob(state, blob_id)
+            self._orders[worker_name].append(CopyBlob(blob, COPY_PROGRESS_INTERVAL_SECONDS))
+            self._copies[blob_id] = _PendingCopy(node, state.get_time_after(COPY_TIMEOUT_SECONDS))
             copy_counts[node] += 1
             copy_bytes[node] += blob.size
             if not has_capacity(node):
                 nodes.remove(node)
+
+        def exclude_failed_nodes(blob_id: str, targets: list[str]) -> list[str]:
+            return [node for node in targets if node not in self._failed_nodes.get(blob_id, ())]
+
+        nodes = [node for node in workers_by_node if node in usable_nodes and has_capacity(node)]
+        # A node checks its own file, which may be the last intact one, or else replaces it.
+        for blob_id, holders in unverified.items():
+            targets = exclude_failed_nodes(blob_id, [node for node in holders if node in nodes])
+            if targets and blob_id not in self._copies:
+                order_copy(blob_id, targets)
+        # Newest first: unpublished sums and latest models matter more than old versions.
+        for blob in reversed(blobs):
+            if not nodes:
+                return
+            if blob.id in self._copies:
+                continue
+            if blob.copies.keys() & workers_by_node.keys():
+                excluded_nodes = {*blob.copies, *state.draining_nodes}
+                targets = [node for node in nodes if node not in excluded_nodes]
+            else:
+                targets = [node for node in unverified.get(blob.id, ()) if node in nodes]
+            if targets:
+                if not exclude_failed_nodes(blob.id, targets):
+                    self._failed_nodes[blob.id].difference_update(targets)
+                order_copy(blob.id, exclude_failed_nodes(blob.id, targets))

@@ -100,7 +100,8 @@ class NodeStatus(Struct):
     blob_bytes: int
     advice: str = ""  # From the node's etcd supervisor.
     certificate_expiry_wall_time: float | None = None  # Null while the node is unreachable.
-    problem: str = ""  # What is down. Empty if all of the node's processes answer.
+    problem: str = ""  # What is down. Empty if all of the node's processes and its disk answer.
+    last_copy_count: int = 0  # The unavailable blobs of which its disk may hold a copy.
 
 
 class Caller(Struct):
@@ -130,6 +131,7 @@ class ClusterStatus(Struct):
     server_limit: ServerResource | None = None  # The servers' resource that limits the fleet now.
     wall_time: float | None = None  # The Unix time of cluster_time.
     caller: Caller | None = None
+    unavailable_blob_count: int = 0  # The under-replicated blobs without a copy on a live node.
 
 
 class SiteStatus(Struct):

@@ -158,16 +158,26 @@ class CopyStored(Tagged):
 
 
 class CopyLost(Tagged):
-    """This node's copy is missing or corrupt, and no file with that ID remains."""
+    """This node's copy is unreadable or corrupt. Its file stays, since the fault may pass."""
 
     blob_id: str
 
 
+class CopyProgress(Tagged):
+    """These CopyBlob orders run or wait on a worker whose repairs advance. It is not logged."""
+
+    blob_ids: list[str]
+
+
 class Inventory(Tagged):
-    """The reply to ListBlobs: every fsynced blob in the node's store, caches excluded."""
+    """The reply to ListBlobs: every fsynced blob in the node's store, caches excluded.
+
+    A node repeats its reply if its directory is replaced, and sends none if the listing fails.
+    """
 
     requested_time: float
     blob_ids: list[str]
+    problem: str = ""  # Why the node has no store at all.
 
 
 class SpoolChanged(Tagged):
@@ -189,6 +199,7 @@ Report = (
     | OrderFailed
     | CopyStored
     | CopyLost
+    | CopyProgress
     | Inventory
     | SpoolChanged
 )
@@ -387,9 +398,11 @@ class ComposeJob(Tagged):
 
 
 class CopyBlob(Tagged):
-    """Fetch the blob into this node's store, and report CopyStored."""
+    """Fetch the blob into this node's store unless its file is intact, and report CopyStored."""
 
     blob: Blob
+    # Real seconds between CopyProgress reports. None: the leader's release cannot decode them.
+    progress_seconds: float | None = None
 
 
 class DeleteBlobs(Tagged):
@@ -402,6 +415,7 @@ class ListBlobs(Tagged):
     """Report an Inventory. Sent to one worker of each node."""
 
     requested_time: float
+    digests: dict[str, str] = field(default_factory=dict)  # Of the node's copies, for the scrub.
 
 
 Order = (

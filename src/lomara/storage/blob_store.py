@@ -4,8 +4,8 @@ A file is named by its blob ID and holds the blob's bytes, then a trailer with t
 the size and the digest. See journal/blob-store.md.
 """
 
-import contextlib
 import errno
+import logging
 import os
 import re
 import shutil
@@ -21,6 +21,8 @@ from lomara.protocol.values import Blob
 from lomara.runtime.files import sync_directory
 from lomara.storage.file_io import transfer_directly, transfer_range
 
+logger = logging.getLogger(__name__)
+
 BLOB_DIRECTORY_NAME = "blobs"
 FORMAT_VERSION = 1
 # Writes stop while the disk has less free space, which is left to etcd and the logs.
@@ -31,6 +33,8 @@ _MAGIC = b"LOMARABL"
 _TRAILER = struct.Struct("<16sQhh8s")
 _BLOB_ID = re.compile(r"[0-9]+-[A-Za-z0-9_-]+")
 _TEMPORARY_PREFIX = ".incomplete-"
+# These say nothing about the file.
+_RESOURCE_ERRORS = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
 
 
 def get_usable_disk_bytes(directory: Path) -> int:
@@ -84,20 +88,24 @@ class BlobStore:
     ) -> memoryview:
         """Return the checked bytes, or raise "not_found" or "corrupt".
 
-        A file of a later format version raises "invalid", so that it is not deleted as corrupt.
+        A file of a later format version raises "invalid", so that it is not replaced as corrupt.
         """
         try:
             with self.get_path(blob_id).open("rb", buffering=0) as file:
                 digest, size = _read_trailer(file.fileno(), blob_id)
+                if expected_digest not in (None, digest):
+                    raise LomaraError(
+                        "corrupt", f"blob {blob_id} has digest {digest}; expected {expected_digest}"
+                    )
                 data = allocate(size)
                 transfer_directly(os.preadv, file.fileno(), data, 0)
         except FileNotFoundError:
             raise LomaraError("not_found", f"blob {blob_id} is not stored") from None
         except OSError as error:
-            if error.errno != errno.EIO:
+            if error.errno in _RESOURCE_ERRORS:
                 raise
             raise LomaraError("corrupt", f"blob {blob_id} is unreadable: {error}") from error
-        if compute_digest(data) != (expected_digest or digest):
+        if compute_digest(data) != digest:
             raise LomaraError("corrupt", f"blob {blob_id} does not match its digest")
         return data
 
@@ -108,26 +116,45 @@ class BlobStore:
             sync_directory(self.directory)  # A listed name may have been renamed just now.
         return [name for name in names if _BLOB_ID.fullmatch(name)]
 
+    def find_directory_inode(self) -> tuple[int, int] | None:
+        """Return the device and inode numbers, or None if the directory is inaccessible."""
+        try:
+            status = self.directory.stat()
+        except OSError:
+            return None
+        return status.st_dev, status.st_ino
+
     def delete(self, blob_ids: Iterable[str]) -> None:
         for blob_id in blob_ids:
-            self.get_path(blob_id).unlink(missing_ok=True)
+            _delete_file(self.get_path(blob_id))
 
     def delete_temporary_files(self, min_age_seconds: float) -> None:
         """Delete what crashed processes left: every old file whose name starts with a dot."""
         for name in self._list_names(min_age_seconds):
             if name.startswith("."):
-                (self.directory / name).unlink(missing_ok=True)
+                _delete_file(self.directory / name)
 
     def _list_names(self, min_age_seconds: float) -> list[str]:
         if not min_age_seconds:
             return os.listdir(self.directory)
-        names = []
-        for entry in list(os.scandir(self.directory)):
-            with contextlib.suppress(FileNotFoundError):
-                # The absolute value keeps a backward clock jump from making files young forever.
-                if abs(time.time() - entry.stat().st_mtime) >= min_age_seconds:
-                    names.append(entry.name)
-        return names
+        entries = list(os.scandir(self.directory))
+        return [entry.name for entry in entries if _has_age(entry, min_age_seconds)]
+
+
+def _has_age(entry: os.DirEntry[str], min_age_seconds: float) -> bool:
+    try:
+        # The absolute value keeps a backward clock jump from making files young forever.
+        return abs(time.time() - entry.stat().st_mtime) >= min_age_seconds
+    except OSError as error:
+        return not isinstance(error, FileNotFoundError)  # The scrub must see a corrupt inode.
+
+
+def _delete_file(path: Path) -> None:
+    """Log a failure, so that one damaged file does not keep the others."""
+    try:
+        path.unlink(missing_ok=True)
+    except OSError as error:
+        logger.warning("cannot delete %s: %s", path, error.strerror)
 
 
 def _read_trailer(descriptor: int, blob_id: str) -> tuple[str, int]:

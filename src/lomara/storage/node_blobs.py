@@ -3,15 +3,27 @@
 import asyncio
 import contextlib
 import logging
+import time
 from collections.abc import Callable, Collection
+from functools import partial
 
 from lomara.config import NodeConfig
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.link import CopyLost, CopyStored, Directory, Inventory, Report, WorkerInfo
+from lomara.protocol.link import (
+    CopyLost,
+    CopyProgress,
+    CopyStored,
+    Directory,
+    Inventory,
+    ListBlobs,
+    Report,
+    WorkerInfo,
+)
 from lomara.protocol.placement import find_relay_node
 from lomara.protocol.tensors import compute_digest
 from lomara.protocol.values import Blob
 from lomara.runtime.concurrency import BackgroundTasks, SingleFlight, ThreadPool
+from lomara.runtime.files import sync_directory
 from lomara.storage.blob_store import BLOB_DIRECTORY_NAME, BlobStore
 from lomara.storage.buffers import BufferPool
 from lomara.storage.memory_cache import MemoryCache
@@ -26,6 +38,7 @@ SCRUB_BYTES_PER_SECOND = 25e6
 MAX_CONCURRENT_REPAIR_COUNT = 4
 # Real seconds. Most sums are deleted before they are old enough to be scrubbed.
 SCRUB_INTERVAL_SECONDS = 15.0
+DIRECTORY_CHECK_SECONDS = 0.5
 _MIN_SCRUB_PAUSE_SECONDS = 0.02
 _ABANDONED_FILE_SECONDS = 3600.0
 _MIN_RELAY_TIMEOUT_SECONDS = 2.0
@@ -59,7 +72,12 @@ class NodeBlobs:
         self.peers = BlobPeers(config)
         self._reads: SingleFlight[memoryview] = SingleFlight()
         self._loads: SingleFlight[memoryview] = SingleFlight()
-        self._copies: SingleFlight[None] = SingleFlight()
+        self._repair_ids: set[str] = set()  # Of the repairs that run or wait.
+        self._progress_time = 0.0  # Monotonic, of the last CopyProgress.
+        # A listing that waited behind a backlog of writes would make the disk look failed.
+        self._inventory_thread = ThreadPool("inventory", 1)
+        self._inventory_lock = asyncio.Lock()
+        self._inventory_order: ListBlobs | None = None  # The latest one.
         self._repair_slots = asyncio.Semaphore(MAX_CONCURRENT_REPAIR_COUNT)
         self._tasks = BackgroundTasks()
 
@@ -67,6 +85,7 @@ class NodeBlobs:
         await self._tasks.close()
         self.peers.close()
         self._threads.close()
+        self._inventory_thread.close()
 
     async def store(
         self, data: memoryview, cluster_time: float, key: str, *, is_urgent: bool = False
@@ -106,24 +125,62 @@ class NodeBlobs:
         """Like `load`, but raise "not_found" instead of asking another node."""
         data = self.memory_cache.get(blob.id)
         if data is None:
-            data = await self._reads.run(blob.id, lambda: self._read_copy(blob.id))
+            data = await self._reads.run(blob.id, lambda: self._read_copy(blob.id, blob.digest))
             self.memory_cache.add(blob.id, data)
         return data
 
-    async def repair_copy(self, blob: Blob) -> None:
+    async def repair_copy(self, blob: Blob, progress_seconds: float | None = None) -> None:
         """A failure needs no report, because the leader repeats the order."""
+        if blob.id in self._repair_ids:
+            return
+        self._repair_ids.add(blob.id)
+        report_progress = partial(self._report_progress, progress_seconds)
         try:
-            await self._copies.run(blob.id, lambda: self._repair_copy(blob))
+            async with self._repair_slots:
+                if not await self._has_intact_copy(blob):
+                    data = self.memory_cache.get(blob.id)
+                    if data is None:
+                        data = await self._fetch(blob, blob.id, False, report_progress)
+                    await self.write_copy(blob, data)
+                    self.memory_cache.remove(blob.id)
+            report_progress()
+            self._send_report(CopyStored(blob.id))
         except LomaraError as error:
             logger.warning("cannot repair a copy: %s", error.message)
+        finally:
+            self._repair_ids.remove(blob.id)
 
     async def delete(self, blob_ids: Collection[str]) -> None:
         for blob_id in blob_ids:
             self.memory_cache.remove(blob_id)
         await self._threads.run(self._delete_files, blob_ids)
 
-    async def report_inventory(self, requested_time: float) -> None:
-        self._send_report(Inventory(requested_time, await self._threads.run(self._store.list_ids)))
+    async def report_inventory(self, order: ListBlobs) -> None:
+        """A failure needs no report, because the leader counts no copy without an inventory."""
+        self._inventory_order = order
+        async with self._inventory_lock:
+            if order is not self._inventory_order:
+                return
+            try:
+                blob_ids, problem = await self._inventory_thread.run(self._store.list_ids), ""
+            except OSError as error:
+                logger.error("cannot list the blobs: %s", error)
+                if not isinstance(error, FileNotFoundError):
+                    return
+                # Creating it again could put blobs under the mount point of a missing disk.
+                problem = "its blob directory is missing; repair its disk and restart `lomara node`"
+                blob_ids = []
+            self._send_report(Inventory(order.requested_time, blob_ids, problem))
+
+    async def watch_directory(self) -> None:
+        """Report a lost or exchanged disk ahead of the leader's next request."""
+        previous_inode = None
+        while True:
+            inode = await self._inventory_thread.run(self._store.find_directory_inode)
+            if inode != previous_inode and self._inventory_order:
+                await self.report_inventory(self._inventory_order)
+            previous_inode = inode
+            await asyncio.sleep(DIRECTORY_CHECK_SECONDS)
 
     async def run_scrub(self) -> None:
         """Check every stored blob, over and over. One worker of each node runs this."""
@@ -139,35 +196,47 @@ class NodeBlobs:
 
     async def scrub_blobs(self, min_age_seconds: float) -> None:
         for blob_id in await self._threads.run(self._store.list_ids, min_age_seconds):
+            size, digests = 0, self._inventory_order.digests if self._inventory_order else {}
             with contextlib.suppress(LomaraError):
-                size = len(await self._read_copy(blob_id))
-                await asyncio.sleep(_MIN_SCRUB_PAUSE_SECONDS + size / SCRUB_BYTES_PER_SECOND)
+                size = len(await self._read_copy(blob_id, digests.get(blob_id)))
+            await asyncio.sleep(_MIN_SCRUB_PAUSE_SECONDS + size / SCRUB_BYTES_PER_SECOND)
 
     def _delete_files(self, blob_ids: Collection[str]) -> None:
         self._store.delete(blob_ids)
         if self._shared_cache is not None:
             self._shared_cache.store.delete(blob_ids)
 
-    async def _read_copy(self, blob_id: str) -> memoryview:
-        """Read this node's copy. A corrupt one is deleted and reported, and is then not found."""
+    async def _read_copy(self, blob_id: str, digest: str | None) -> memoryview:
+        """Read this node's copy. A corrupt or unreadable one is reported, and is then not found.
+
+        Its file stays until a checked copy replaces it: it may be the last, and readable later.
+        """
         try:
-            return await self._threads.run(self._store.read, blob_id, None, self._buffers.allocate)
+            return await self._threads.run(
+                self._store.read, blob_id, digest, self._buffers.allocate
+            )
         except OSError as error:
             raise LomaraError("unavailable", f"cannot read blob {blob_id}: {error}") from error
         except LomaraError as error:
             if error.code != "corrupt":
                 raise
-            logger.error("%s; deleting this copy", error.message)
-            with contextlib.suppress(OSError):
-                await self._threads.run(self._store.delete, [blob_id])
+            logger.error("%s; this copy no longer counts", error.message)
             self._send_report(CopyLost(blob_id))
             raise LomaraError("not_found", error.message) from error
 
-    async def _repair_copy(self, blob: Blob) -> None:
-        async with self._repair_slots:
-            await self.write_copy(blob, await self.load(blob, blob.id))
-        self.memory_cache.remove(blob.id)
-        self._send_report(CopyStored(blob.id))
+    async def _has_intact_copy(self, blob: Blob) -> bool:
+        try:
+            await self._threads.run(self._store.read, blob.id, blob.digest, self._buffers.allocate)
+            await self._threads.run(sync_directory, self._store.directory)
+        except (OSError, LomaraError):
+            return False
+        return True
+
+    def _report_progress(self, interval_seconds: float | None) -> None:
+        now = time.monotonic()
+        if interval_seconds is not None and now >= self._progress_time + interval_seconds:
+            self._progress_time = now
+            self._send_report(CopyProgress(list(self._repair_ids)))
 
     async def _load(self, blob: Blob, key: str, is_shared: bool) -> memoryview:
         if self._node in blob.nodes:
@@ -185,21 +254,27 @@ class NodeBlobs:
         self.memory_cache.add(blob.id, data)
         return data
 
-    async def _fetch(self, blob: Blob, key: str, is_shared: bool) -> memoryview:
+    async def _fetch(
+        self,
+        blob: Blob,
+        key: str,
+        is_shared: bool,
+        record_progress: Callable[[], None] | None = None,
+    ) -> memoryview:
         workers = self._get_directory().workers
         data = self._buffers.allocate(blob.size)
         if is_shared and await self._fetch_from_relay(blob, data, workers):
             return data
         holders = [worker for worker in workers if worker.node in blob.nodes]
         try:
-            await self.peers.fetch(blob, data, holders, key)
+            await self.peers.fetch(blob, data, holders, key, record_progress=record_progress)
         except LomaraError as error:
             # blob.nodes can be older than a repair that moved the copies.
             with contextlib.suppress(LomaraError):
                 return await self.load_local(blob)
             others = [worker for worker in workers if worker.node not in blob.nodes]
             with contextlib.suppress(LomaraError):
-                await self.peers.fetch(blob, data, others, key)
+                await self.peers.fetch(blob, data, others, key, record_progress=record_progress)
                 return data
             raise error
         return data

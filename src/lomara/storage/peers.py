@@ -29,7 +29,7 @@ HEDGE_FACTOR = 4.0
 # this many bytes. Under load, connections differ fivefold in speed. See journal/scale.md.
 STRIPE_BYTES = 16 * 10**6
 MAX_STRIPE_COUNT = 8
-# Transfers slower than this, beyond MIN_TRANSFER_TIMEOUT_SECONDS, fail.
+# Transfers slower than this, beyond MIN_TRANSFER_TIMEOUT_SECONDS, fail. `fetch` has exceptions.
 MIN_BYTES_PER_SECOND = 2e6
 MIN_READ_BYTES_PER_SECOND = 100e6
 # The fixed cost of a copy, as the number of bytes that take equally long.
@@ -50,9 +50,20 @@ def get_response_timeout(blob: Blob) -> float:
     return MIN_RESPONSE_SECONDS + blob.size / MIN_READ_BYTES_PER_SECOND
 
 
-async def receive_blob(connection: Connection, blob: Blob, destination: memoryview) -> None:
+async def receive_blob(
+    connection: Connection,
+    blob: Blob,
+    destination: memoryview,
+    record_progress: Callable[[], None] | None = None,
+) -> None:
     hasher = create_hasher()
-    await connection.receive_into(destination, hasher.update)
+
+    def consume_part(part: memoryview) -> None:
+        hasher.update(part)
+        if record_progress:
+            record_progress()
+
+    await connection.receive_into(destination, consume_part)
     check_digest(blob, hasher.hexdigest())
 
 
@@ -190,10 +201,13 @@ class BlobPeers:
         workers: Collection[WorkerInfo],
         key: str,
         fetch_nodes: Sequence[str] = (),
+        record_progress: Callable[[], None] | None = None,
     ) -> None:
         """Fill `destination` with the checked bytes from the first of `workers` that has them.
 
         Raises "not_found" if every node in blob.nodes denied having it, else "unavailable".
+        A transfer that advances is abandoned only for another node, and never if the caller
+        follows it with record_progress.
         """
         nodes_without_copy = {self._config.name}
         errors = []
@@ -207,17 +221,19 @@ class BlobPeers:
             )
             # While the leader finds some workers slow, all get as much more time.
             extra_seconds = self.client.timeout_seconds - MIN_PEER_TIMEOUT_SECONDS
+            transfer_seconds = get_transfer_timeout(blob.size)
             response_seconds = (
-                get_response_timeout(blob) + extra_seconds if has_alternative else None
+                get_response_timeout(blob) + extra_seconds if has_alternative else transfer_seconds
             )
+            is_limited = has_alternative and record_progress is None
             try:
                 async with (
-                    asyncio.timeout(get_transfer_timeout(blob.size)),
+                    asyncio.timeout(transfer_seconds if is_limited else None),
                     self.client.open_blob(
                         self.get_address(worker), blob, fetch_nodes, response_seconds
                     ) as source,
                 ):
-                    await receive_blob(source, blob, destination)
+                    await receive_blob(source, blob, destination, record_progress)
                 return
             except (OSError, LomaraError) as error:
                 errors.append(f"{worker.name}: {error!r}")

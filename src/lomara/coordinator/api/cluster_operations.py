@@ -10,7 +10,7 @@ from lomara.core.leases import count_running_leases
 from lomara.core.state import ClusterState, Worker
 from lomara.leadership.controller import Controller
 from lomara.leadership.credits import UNLIMITED_CREDITS, Account
-from lomara.leadership.repair import find_under_replicated
+from lomara.leadership.repair import estimate_redundancy
 from lomara.protocol import api
 from lomara.protocol.errors import LomaraError
 
@@ -26,7 +26,9 @@ _LIMIT_ADVICE: dict[api.ServerResource, str] = {
 }
 
 
-def summarize_cluster(controller: Controller, node: NodeConfig) -> api.ClusterStatus:
+def summarize_cluster(
+    controller: Controller, node: NodeConfig, *, is_leader: bool
+) -> api.ClusterStatus:
     """Describe the state. The caller fills in the coordinators' roles and advice."""
     state, server_limit = controller.state, controller.get_server_limit()
     blob_counts: Counter[str] = Counter()
@@ -36,10 +38,11 @@ def summarize_cluster(controller: Controller, node: NodeConfig) -> api.ClusterSt
         for name in blob.copies:
             blob_counts[name] += 1
             blob_bytes[name] += blob.size
-    under_replicated = find_under_replicated(state)
-    lost_count = sum(not blob.copies for blob in under_replicated)
+    redundancy = controller.measure_redundancy() if is_leader else estimate_redundancy(state)
     worker_counts = Counter(info.node for info in state.list_node_workers())
-    advice = _list_storage_advice(state, len(worker_counts.keys() - draining_nodes), lost_count)
+    advice = _list_storage_advice(
+        state, len(worker_counts.keys() - draining_nodes), redundancy.unavailable_count
+    )
     if server_limit:
         advice.append(f"The servers limit the fleet: {_LIMIT_ADVICE[server_limit]}")
     expiry_times = {w.info.node: w.info.certificate_expiry_time for w in state.workers.values()}
@@ -58,8 +61,10 @@ def summarize_cluster(controller: Controller, node: NodeConfig) -> api.ClusterSt
                 worker_count=worker_counts[spec.name],
                 blob_count=blob_counts[spec.name],
                 blob_bytes=blob_bytes[spec.name],
+                last_copy_count=redundancy.last_copy_counts[spec.name],
                 certificate_expiry_wall_time=expiry_times.get(spec.name),
-                problem=_describe_missing_workers(spec, worker_counts[spec.name]),
+                problem=_describe_missing_workers(spec, worker_counts[spec.name])
+                or controller.inventories.describe_problem(spec.name),
             )
             for spec in node.cluster.nodes
         ],
@@ -73,7 +78,8 @@ def summarize_cluster(controller: Controller, node: NodeConfig) -> api.ClusterSt
         task_count=len(state.tasks),
         lease_count=count_running_leases(state),
         blob_count=len(state.blobs),
-        under_replicated_blob_count=len(under_replicated),
+        under_replicated_blob_count=redundancy.under_replicated_count,
+        unavailable_blob_count=redundancy.unavailable_count,
         advice=advice,
         server_limit=server_limit,
         wall_time=state.find_wall_time(),
@@ -118,14 +124,15 @@ def _list_storage_advice(
         )
     if lost_count:
         advice.append(
-            f"{lost_count} blobs have no known copy. Start each node whose disk may hold one with "
-            "`lomara node`, or else restore a backup with `lomara restore`."
+            f"{lost_count} blobs have no known copy that a live node can read. Start each node "
+            "whose disk may hold one with `lomara node`. If none does, restore a backup with "
+            "`lomara restore`, or delete the tasks that need them with `lomara task delete`."
         )
     return advice
 
 
 def get_status(call: Call) -> api.ClusterStatus:
-    return summarize_cluster(call.controller, call.node)
+    return summarize_cluster(call.controller, call.node, is_leader=True)
 
 
 def sample_shares(call: Call) -> ShareSample:
@@ -149,6 +156,7 @@ def drain_node(call: Call) -> Change:
                 f"draining {name!r} would leave {remaining_count} aggregator nodes, but each "
                 f"update needs {call.state.copy_count}; add a node first",
             )
+        call.controller.inventories.expire_inventories()
     return Change([SetDraining(name, draining)], name, f"{draining=}")
 
 

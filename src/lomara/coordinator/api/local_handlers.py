@@ -201,7 +201,9 @@ class LocalHandlers:
         except (LomaraError, TimeoutError) as error:
             if isinstance(error, LomaraError) and error.code not in RETRYABLE_CODES:
                 raise
-        status = cluster_operations.summarize_cluster(self._driver.controller, self._node)
+        status = cluster_operations.summarize_cluster(
+            self._driver.controller, self._node, is_leader=False
+        )
         # Advice that is derived from a stale replica could be wrong.
         return msgspec.structs.replace(status, leader=None, advice=[])
 

@@ -86,7 +86,7 @@ class ApiMetrics(Collector):
         )
         # A replica without a quorum would contradict the others with stale values.
         if driver.leader is not None:
-            status = summarize_cluster(driver.controller, self._node)
+            status = summarize_cluster(driver.controller, self._node, is_leader=driver.is_leader)
             yield from _collect_cluster_metrics(status)
             yield from _collect_node_metrics(status, self._node)
             yield from _collect_task_metrics(driver.controller, is_leader=driver.is_leader)

@@ -17,7 +17,6 @@ from pathlib import Path
 import psutil
 
 from lomara.deployment.membership import connect_operator
-from lomara.leadership.repair import SECOND_INVENTORY_DELAY_SECONDS
 from lomara.protocol.errors import LomaraError
 from lomara.simulation.clock import WorkloadClock
 from lomara.simulation.faults.injector import FaultInjector
@@ -116,7 +115,6 @@ class _CampaignRun:
         self._clock = clock
         self._record = record
         self._random = generator
-        self._has_unaudited_disk = False
 
     async def inject_fault(self, action: str, target: str) -> None:
         async with contextlib.AsyncExitStack() as stack:
@@ -130,11 +128,9 @@ class _CampaignRun:
             if action == "crash":
                 self._kill_process(nodes[0])
                 return
-            if action in ("wipe", "rollback") and not gateways:
-                self._has_unaudited_disk = True
-                if target == "all":
-                    await stack.enter_async_context(self._hold_fault("kill", nodes))
-                    nodes = (self._random.choice(nodes),)
+            if action in ("wipe", "rollback") and not gateways and target == "all":
+                await stack.enter_async_context(self._hold_fault("kill", nodes))
+                nodes = (self._random.choice(nodes),)
             await stack.enter_async_context(self._hold_fault(action, nodes, images))
             seconds = GATEWAY_FAULT_SECONDS if gateways else FAULT_SECONDS
             await asyncio.sleep(self._random.uniform(*seconds))
@@ -179,10 +175,6 @@ class _CampaignRun:
         """Wait for every voter and worker, every blob's copies, and a newly published version."""
         await asyncio.to_thread(self._cluster.wait_until_ready, RECOVERY_TIMEOUT_SECONDS)
         start_time = (await self._injector.wait_for_leader()).cluster_time
-        if self._has_unaudited_disk:
-            # Until a node has listed its blobs, the leader believes in the copies that it lost.
-            await asyncio.sleep(SECOND_INVENTORY_DELAY_SECONDS + 1)
-            self._has_unaudited_disk = False
         if self._injector.gateways:
             await _wait_until(self._are_gateways_used, "boxes are not back at their gateways")
         await _wait_until(self._are_all_voters, "an etcd member is not a voter")
