@@ -1,10 +1,15 @@
 """A command applies whole or not at all, and a loaded snapshot equals the state that was saved."""
 
 import pytest
-from core.test_state_machine import Scenario
+from core.test_state_machine import FAMILY, Scenario
+from msgspec.structs import replace
 
 from lomara.core import commands
+from lomara.core.site_state import TaskRecord
+from lomara.leadership.formats import decode_snapshot, encode_snapshot
 from lomara.protocol.errors import LomaraError
+
+BUNDLE = "1" * 64
 
 
 @pytest.mark.parametrize("from_version", [None, 2])
@@ -23,3 +28,36 @@ def test_pending_change_that_repeats_the_weight_survives_a_weight_change(from_ve
 
     spec = scenario.state.tasks["task"].spec
     assert (spec.weight, spec.config) == (3.0, {"x": 1, "y": 2})
+
+
+def create_unleased_member():
+    """Task y joins the job of x, which has a lease."""
+    scenario = Scenario()
+    box = scenario.state.boxes["a"]
+    box.capacity = replace(box.capacity, bundles=(BUNDLE[:12],))
+    keys = FAMILY | {"trainer": None, "bundle": BUNDLE, "merge_tenants": ("x", "y")}
+    for name in "xy":
+        scenario.apply(commands.AddBundle(name, BUNDLE, scenario.create_blob(), 1, "entry"))
+    scenario.submit("x", tenant="x", **keys)
+    scenario.grant("a", "x")
+    scenario.submit("y", tenant="y", **keys)
+    return scenario
+
+
+def test_loading_a_snapshot_adds_no_task_record():
+    state = create_unleased_member().state
+    assert decode_snapshot(encode_snapshot(state, b""))[0] == state
+
+
+def test_stored_record_without_sites_does_not_keep_a_bundle():
+    scenario = create_unleased_member()
+    scenario.state.format_version = 2
+    scenario.state.task_records["y/"] = [TaskRecord(scenario.state.tasks["y"].spec)]
+    for name in "yx":
+        for action in ("cancel", "delete"):
+            scenario.apply(commands.ChangeTask(name, action))
+
+    scenario.apply(commands.DeleteBundle("y", BUNDLE))
+
+    with pytest.raises(LomaraError, match="has run at a site"):
+        scenario.apply(commands.DeleteBundle("x", BUNDLE))

@@ -77,7 +77,7 @@ def test_repeated_grant_has_no_settings_of_a_later_task_of_the_same_name(scenari
 
     orders = GrantWriter(scenario.state).create_repeated_orders(scenario.state.workers[WORKER], 0)
 
-    assert not [order for order in orders if isinstance(order, link.GrantLeases)]
+    assert [order.terms.tenants for order in orders] == [["tenant"]]
 
 
 def test_task_inherits_no_affinity_from_a_deleted_one_of_its_name(scenario):

@@ -1,5 +1,7 @@
 """Commands on bundles. Each validates first, so a refusal changes nothing."""
 
+from itertools import chain
+
 from msgspec.structs import replace
 
 from lomara.core.blobs import add_blob, discard_blobs, is_referenceable, release_blob
@@ -59,8 +61,9 @@ def delete_bundle(context: Context, command: DeleteBundle) -> None:
         digests = [task.spec.bundle, *(item.changes.get("bundle") for item in task.pending_changes)]
         if task.spec.tenant == tenant and digest in digests:
             raise LomaraError("conflict", f"task {name!r} names bundle {digest}")
-    for spec in (record.spec for records in state.task_records.values() for record in records):
-        if (spec.tenant, spec.bundle) == (tenant, digest):
+    for record in chain.from_iterable(state.task_records.values()):
+        # A snapshot of format 2 may have a record without sites, of a task that was never leased.
+        if record.sites and (record.spec.tenant, record.spec.bundle) == (tenant, digest):
             raise LomaraError(
                 "conflict", f"bundle {digest} has run at a site, and is kept for that site's record"
             )

@@ -19,7 +19,7 @@ from lomara.core.rounds import advance_round, revoke_unusable_leases
 from lomara.core.state import ClusterState, Job, Task
 from lomara.protocol.api import TaskChange
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.patches import Patch, apply_patch
+from lomara.protocol.patches import Patch, apply_patch, create_patch
 from lomara.protocol.tasks import TaskSpec
 from lomara.protocol.values import parse_lease_id
 
@@ -58,7 +58,7 @@ def plan_change(
     }
     is_immediate = number == open_version and job.sealed_round is None
     earlier_count = 0
-    if is_immediate and _is_lease_changed(task.spec, specs[name]):
+    if is_immediate and _is_lease_changed(task.spec, specs[name], state.format_version):
         earlier_count = sum(entry.staleness == 0 for entry in job.open_round.entries)
     if earlier_count and from_version is not None:
         raise LomaraError(
@@ -116,8 +116,10 @@ def _insert_change(changes: list[TaskChange], added: TaskChange) -> list[TaskCha
     return sorted([*changes, added], key=lambda change: change.from_version)
 
 
-def _is_lease_changed(previous: TaskSpec, spec: TaskSpec) -> bool:
-    return any(getattr(previous, key) != getattr(spec, key) for key in _LEASE_KEYS)
+def _is_lease_changed(previous: TaskSpec, spec: TaskSpec, format_version: int) -> bool:
+    is_changed = any(getattr(previous, key) != getattr(spec, key) for key in _LEASE_KEYS)
+    # Format 2 takes 1, 1.0 and True for the same setting.
+    return is_changed or (format_version >= 3 and bool(create_patch(previous.config, spec.config)))
 
 
 def update_task(context: Context, task: Task, patch: Patch, from_version: int | None) -> None:
@@ -146,7 +148,7 @@ def apply_due_changes(context: Context, job: Job) -> None:
     if all(task.spec is spec for task, spec in zip(tasks, previous_specs, strict=True)):
         return
     job.spec = replace(create_job_spec(tasks), merge_size=job.spec.merge_size)
-    job.scalars = list_scalars(tasks)
+    job.scalars = list_scalars([task.spec for task in tasks])
     job.open_round.due_time = None
     if len(job.open_round.boxes) < job.spec.min_updates:
         job.open_round.minimum_time = None
@@ -157,9 +159,10 @@ def apply_due_changes(context: Context, job: Job) -> None:
             reopen_round(state, job)
         elif task.status != "cancelled" and is_complete(task, job):
             task.status = "finished"
-    if any(map(_is_lease_changed, previous_specs, (task.spec for task in tasks))):
+    pairs = zip(previous_specs, tasks, strict=True)
+    if any(_is_lease_changed(spec, task.spec, state.format_version) for spec, task in pairs):
         for lease in get_job_leases(state, job):
-            if lease.holding and get_base_version(lease, job) == latest_version:
+            if lease.holding and get_base_version(lease) == latest_version:
                 revoke_lease(context, lease)
     revoke_unusable_leases(context, job)
     # An observer derives what it knows of a job from the spec that the job had at first.

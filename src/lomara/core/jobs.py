@@ -60,10 +60,10 @@ def create_job_spec(tasks: Sequence[Task]) -> TaskSpec:
     return replace(spec, max_versions=get_last_version(tasks[0], spec))
 
 
-def list_scalars(tasks: Sequence[Task]) -> tuple[str, ...]:
-    if tasks[0].spec.privacy is not None:
+def list_scalars(specs: Sequence[TaskSpec]) -> tuple[str, ...]:
+    if specs[0].privacy is not None:
         return ()
-    return tuple(dict.fromkeys(chain(STANDARD_SCALARS, *(task.spec.scalars for task in tasks))))
+    return tuple(dict.fromkeys(chain(STANDARD_SCALARS, *(spec.scalars for spec in specs))))
 
 
 def create_job(state: ClusterState, task_names: Sequence[str]) -> Job:
@@ -79,7 +79,7 @@ def create_job(state: ClusterState, task_names: Sequence[str]) -> Job:
         tasks=tuple(task_names),
         tenants=tuple(dict.fromkeys(task.spec.tenant for task in tasks)),
         spec=spec,
-        scalars=list_scalars(tasks),
+        scalars=list_scalars([task.spec for task in tasks]),
         download_bytes=round(upload_bytes * model_bytes_per_update_byte),
         upload_bytes=upload_bytes,
         model_id=tasks[0].versions[-1].model_id if len(tasks) == 1 else None,
@@ -94,15 +94,18 @@ def create_job(state: ClusterState, task_names: Sequence[str]) -> Job:
     return job
 
 
+def list_buffer_tensors(spec: TaskSpec, tasks: Sequence[Task]) -> tuple[str, ...]:
+    """Return the patterns of every normalization statistic, declared or found in the models."""
+    means = chain.from_iterable(task.info.mean_tensors for task in tasks)
+    variances = chain.from_iterable(task.info.variance_tensors for task in tasks)
+    return (*spec.optimizer.buffer_tensors, *means, *variances)
+
+
 def get_optimizer(state: ClusterState, job: Job) -> tuple[OptimizerSpec, tuple[str, ...]]:
     """Return the optimizer with every statistic in buffer_tensors, and the variances among them."""
-    infos = [state.tasks[name].info for name in job.tasks]
-    variances = tuple(chain.from_iterable(info.variance_tensors for info in infos))
-    means = tuple(chain.from_iterable(info.mean_tensors for info in infos))
-    optimizer = job.spec.optimizer
-    return replace(
-        optimizer, buffer_tensors=optimizer.buffer_tensors + means + variances
-    ), variances
+    tasks = [state.tasks[name] for name in job.tasks]
+    optimizer = replace(job.spec.optimizer, buffer_tensors=list_buffer_tensors(job.spec, tasks))
+    return optimizer, tuple(chain.from_iterable(task.info.variance_tensors for task in tasks))
 
 
 def remove_job(context: Context, job: Job) -> None:

@@ -61,8 +61,9 @@ def count_running_leases(state: ClusterState) -> int:
     return own_count + len(inherited_ids)
 
 
-def get_base_version(lease: Lease, job: Job) -> int:
-    return lease.base_versions[lease.tasks.index(job.tasks[0])]
+def get_base_version(lease: Lease) -> int:
+    """The members of a job share one version number."""
+    return lease.base_versions[0]
 
 
 def get_answer(state: ClusterState, lease_id: str) -> Receipt | Rejection | None:
@@ -289,7 +290,7 @@ def _remove_lease(context: Context, lease: Lease) -> None:
         if not lease.train and not is_repeated:
             job.contributors.add(lease.box)
         # lease.evaluate is still set when no evaluation arrived.
-        if lease.evaluate and get_base_version(lease, job) == get_latest_version(state, job):
+        if lease.evaluate and get_base_version(lease) == get_latest_version(state, job):
             job.evaluation_count -= 1
             refresh_demand(context, job)
     context.observer.on_box_changed(box)

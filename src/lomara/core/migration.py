@@ -1,6 +1,9 @@
 """The passage of a state from the rules of one log format to those of a later one."""
 
 from lomara.core.context import Context
+from lomara.core.retention import list_versions
+from lomara.core.site_state import SiteUse, TaskRecord, get_record_key
+from lomara.core.state import ClusterState
 
 
 def upgrade_state(context: Context, format_version: int) -> None:
@@ -9,4 +12,25 @@ def upgrade_state(context: Context, format_version: int) -> None:
     Every replica calls this before the same command. The version falls only in an empty state,
     before the first batch of a log that an earlier release began.
     """
-    context.state.format_version = format_version
+    state = context.state
+    previous_version, state.format_version = state.format_version, format_version
+    if previous_version < 3 <= format_version:
+        _record_initial_digests(state)
+
+
+def _record_initial_digests(state: ClusterState) -> None:
+    for task in state.tasks.values():
+        if (first := list_versions(task)[0]).number == 0:
+            task.initial_digest = first.digest
+
+
+def complete_format_1_snapshot(state: ClusterState) -> None:
+    """Add the offline times and the task records, which a snapshot of format 1 lacks."""
+    for box in state.boxes.values():
+        if box.worker is None and box.offline_time < 0:
+            box.offline_time = state.time
+    for name, task in state.tasks.items():
+        key, counts = get_record_key(name, task.id), task.site_update_counts
+        if key not in state.task_records and (counts or state.jobs[task.job].leases):
+            sites = {site: SiteUse(count, count, None, None) for site, count in counts.items()}
+            state.task_records[key] = [TaskRecord(task.spec, sites)]

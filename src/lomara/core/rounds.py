@@ -72,9 +72,8 @@ def stop_cancelled_leases(context: Context, job: Job) -> None:
 
     A merged lease continues while any of its tasks is not cancelled.
     """
-    tasks = context.state.tasks
     for lease in get_job_leases(context.state, job):
-        statuses = {tasks[name].status for name in lease.tasks if name in tasks}
+        statuses = {task.status for task in context.state.find_tasks(lease.task_keys)}
         if lease.is_interruptible and statuses == {"cancelled"}:
             revoke_lease(context, lease)
     advance_round(context, job)
@@ -89,7 +88,7 @@ def revoke_unusable_leases(context: Context, job: Job) -> None:
         if lease.decision != "open" or not lease.train:
             continue
         if is_publishing:
-            if get_base_version(lease, job) >= oldest_base_version:
+            if get_base_version(lease) >= oldest_base_version:
                 return  # The leases are in grant order, so the later ones are no staler.
             revoke_lease(context, lease, "stale")
         # A lease granted before a split continues while any of its tasks can use it.

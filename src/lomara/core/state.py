@@ -1,10 +1,12 @@
 """The replicated state. Times are cluster seconds: monotonic, and continuous across leaders."""
 
+from collections.abc import Iterable
+from itertools import zip_longest
 from typing import Literal
 
 from msgspec import Struct, field
 
-from lomara.core.site_state import Bundle, SiteUse, TaskRecord, get_record_key
+from lomara.core.site_state import Bundle, TaskRecord
 from lomara.protocol.api import ErrorSource, Split, TaskChange
 from lomara.protocol.box import Capacity
 from lomara.protocol.clock import ClusterClock, get_cluster_clock
@@ -23,6 +25,7 @@ CAPACITY_TOLERANCE = 1e-9
 
 # The kind of lease that a job accepts now. "evaluate" follows max_versions.
 JobDemand = Literal["train", "evaluate", "none"]
+TaskKey = tuple[str, str]  # The name and the ID. A lease outlives its tasks, and a name is reused.
 
 
 class Lease(Record):
@@ -62,6 +65,10 @@ class Lease(Record):
     def is_interruptible(self) -> bool:
         """Whether its box may still be working, so that a revocation frees something."""
         return self.holding and not self.sum_id
+
+    @property
+    def task_keys(self) -> tuple[TaskKey, ...]:
+        return tuple(zip_longest(self.tasks, self.task_ids, fillvalue=UNASSIGNED_TASK_ID))
 
 
 class Box(Record):
@@ -233,6 +240,7 @@ class Task(Struct):
     pending_changes: list[TaskChange] = []  # In order of from_version.
     site_metrics: dict[str, SiteMeans] = {}  # Each from the last version with the site's updates.
     splits: list[Split] = []
+    initial_digest: str = ""  # Of version 0. Empty if an earlier release dropped that record.
 
 
 class Family(Struct):
@@ -316,16 +324,6 @@ class ClusterState(Struct):
     gateway_sites: dict[str, int] = {}
     format_version: int = FORMAT_VERSION  # Of the batch being applied, which selects the rules.
 
-    def __post_init__(self) -> None:
-        for box in self.boxes.values():
-            if box.worker is None and box.offline_time < 0:  # Release 0.1 stored no such time.
-                box.offline_time = self.time
-        for name, task in self.tasks.items():  # Nor did it store records.
-            key, counts = get_record_key(name, task.id), task.site_update_counts
-            if key not in self.task_records and (counts or self.jobs[task.job].leases):
-                sites = {site: SiteUse(count, count, None, None) for site, count in counts.items()}
-                self.task_records[key] = [TaskRecord(task.spec, sites)]
-
     @property
     def clock(self) -> ClusterClock:
         return get_cluster_clock(self.time_scale)
@@ -344,6 +342,14 @@ class ClusterState(Struct):
 
     def get_wall_time(self, cluster_time: float) -> float:
         return self.wall_time_origin + self.clock.to_real_seconds(cluster_time)
+
+    def find_tasks(self, keys: Iterable[TaskKey]) -> list[Task]:
+        """Return those that are not deleted. Formats 1 and 2 identify a task by its name alone."""
+        return [
+            task
+            for name, task_id in keys
+            if (task := self.tasks.get(name)) and (task.id == task_id or self.format_version < 3)
+        ]
 
     def find_enrolled_site(self, name: str) -> str:
         """Return the site of a box or a gateway, or an empty string."""

@@ -3,7 +3,8 @@
 from msgspec.structs import replace
 
 from lomara.core.site_state import SiteUse, TaskRecord, get_record_key
-from lomara.core.state import ClusterState, Lease, Task
+from lomara.core.state import FORMAT_VERSION, ClusterState, Lease, Task
+from lomara.protocol.patches import is_same_spec
 
 
 def get_records(state: ClusterState, task: Task) -> list[TaskRecord]:
@@ -11,15 +12,18 @@ def get_records(state: ClusterState, task: Task) -> list[TaskRecord]:
     return state.task_records.get(get_record_key(task.spec.name, task.id), [])
 
 
-def is_current_record(record: TaskRecord, task: Task) -> bool:
+def is_current_record(record: TaskRecord, task: Task, format_version: int = FORMAT_VERSION) -> bool:
     """A weight changes nothing that a site sees."""
-    return record.spec is task.spec or replace(record.spec, weight=task.spec.weight) == task.spec
+    if record.spec is task.spec:
+        return True
+    spec = replace(record.spec, weight=task.spec.weight)
+    return is_same_spec(spec, task.spec) if format_version >= 3 else spec == task.spec
 
 
 def record_lease(state: ClusterState, task: Task, site: str) -> int:
     """Return the index of the task's record that counts the lease."""
     records = state.task_records.setdefault(get_record_key(task.spec.name, task.id), [])
-    if not records or not is_current_record(records[-1], task):
+    if not records or not is_current_record(records[-1], task, state.format_version):
         records.append(TaskRecord(task.spec))
     record, wall_time = records[-1], state.wall_time
     record.spec = task.spec
@@ -33,6 +37,15 @@ def get_lease_record(state: ClusterState, lease: Lease, task: Task) -> TaskRecor
     """A lease that preceded the records belongs to the first one."""
     indexes = lease.record_indexes
     return get_records(state, task)[indexes[lease.tasks.index(task.spec.name)] if indexes else 0]
+
+
+def list_lease_records(state: ClusterState, lease: Lease) -> list[TaskRecord]:
+    """Return the record of each of the lease's tasks, which may have been deleted."""
+    indexes = lease.record_indexes or (0,) * len(lease.tasks)
+    return [
+        state.task_records[get_record_key(name, task_id)][index]
+        for (name, task_id), index in zip(lease.task_keys, indexes, strict=True)
+    ]
 
 
 def record_update(record: TaskRecord, site: str) -> None:

@@ -21,6 +21,7 @@ from lomara.core.rounds import advance_round
 from lomara.core.splits import record_split
 from lomara.core.state import ClusterState, Job, Task, Version
 from lomara.protocol.errors import LomaraError
+from lomara.protocol.patches import is_same_spec
 from lomara.protocol.tasks import TaskStatus
 
 MAX_TASK_COUNT = 2000
@@ -40,8 +41,7 @@ def get_task(state: ClusterState, name: str) -> Task:
 def submit_task(context: Context, command: SubmitTask) -> None:
     state, spec, model = context.state, command.spec, command.model
     if existing := state.tasks.get(spec.name):
-        first = existing.versions[0]
-        is_repeat = existing.spec == spec and (first.number, first.digest) == (0, model.digest)
+        is_repeat = _is_repeated_submission(state, existing, command)
         if not is_repeat or existing.status in ("cancelled", "finished"):
             raise LomaraError(
                 "conflict",
@@ -73,11 +73,13 @@ def submit_task(context: Context, command: SubmitTask) -> None:
         job=spec.name,
         publish_wall_time=state.find_wall_time(),
     )
-    state.tasks[spec.name] = Task(
+    if incumbent:  # Before the task exists: a lease may have a deleted member of the same name.
+        _revoke_leases(context, incumbent)
+    task = state.tasks[spec.name] = Task(
         spec, command.info, "running", "", state.time, [initial_version], id=command.task_id
     )
-    if incumbent:
-        _revoke_leases(context, incumbent)
+    if state.format_version >= 3:
+        task.initial_digest = model.digest
     job = create_job(state, (*(incumbent.tasks if incumbent else ()), spec.name))
     job.measure_affinity = spec.merge_family is not None
     if incumbent:
@@ -90,6 +92,12 @@ def submit_task(context: Context, command: SubmitTask) -> None:
         forget_affinity(state.families[spec.merge_family], spec.name)
     if spec.merge_family is not None:
         _start_complete_family(context, spec.merge_family)
+
+
+def _is_repeated_submission(state: ClusterState, task: Task, command: SubmitTask) -> bool:
+    if state.format_version < 3:
+        return True  # The leader logged no submission that it refused.
+    return task.initial_digest == command.model.digest and is_same_spec(task.spec, command.spec)
 
 
 def _start_complete_family(context: Context, family: str) -> None:

@@ -98,7 +98,7 @@ def _has_origin(lease: Lease, origin: SumOrigin | None) -> bool:
 def _add_sum(state: ClusterState, job: Job, report: SumStored, leases: list[Lease]) -> None:
     """A seal rejects the leases that it makes stale, so every open lease is fresh enough."""
     current = job.open_round
-    base_version = get_base_version(leases[0], job)
+    base_version = get_base_version(leases[0])
     staleness = get_open_version(state, job) - 1 - base_version
     scale = (1.0 + staleness) ** -STALENESS_EXPONENT
     item = Sum(add_blob(state, report.blob), 0, 0, scale, _get_source_members(job, leases[0]))
@@ -198,7 +198,7 @@ def record_evaluation(context: Context, evaluation: Evaluation) -> None:
         weight = min(evaluation.sample_count, job.spec.max_sample_count or evaluation.sample_count)
         for name in job.tasks:
             versions = state.tasks[name].versions
-            index = get_base_version(lease, job) - versions[0].number
+            index = get_base_version(lease) - versions[0].number
             if index >= 0 and name in evaluation.scalars:
                 version, scalars = versions[index], evaluation.scalars[name]
                 add_scalars(job, version.evaluation, scalars, weight)

@@ -10,10 +10,10 @@ from functools import lru_cache
 import numpy as np
 
 from lomara.core.observer import StopReason
-from lomara.core.site_state import TaskRecord, Usage, get_record_key
+from lomara.core.site_state import Usage
 from lomara.core.state import ClusterState, Lease
+from lomara.core.task_records import list_lease_records
 from lomara.protocol.box import Release
-from lomara.protocol.identifiers import UNASSIGNED_TASK_ID
 from lomara.protocol.tasks import TaskSpec
 
 _SECONDS_PER_DAY = 86400
@@ -35,8 +35,8 @@ def record_stop(state: ClusterState, lease: Lease, reason: StopReason, time: flo
         time = min(time, lease.change_time)
     lease.active_seconds = max(0.0, time - lease.start_time - lease.suspended_seconds)
     if reason == "revoked":
-        tasks = (state.tasks.get(name) for name in lease.tasks)
-        lease.is_forfeited = any(task and task.status != "cancelled" for task in tasks)
+        tasks = state.find_tasks(lease.task_keys)
+        lease.is_forfeited = any(task.status != "cancelled" for task in tasks)
     else:
         lease.is_forfeited = reason == "expired" and (
             lease.suspended or lease.suspended_seconds > 0
@@ -52,7 +52,7 @@ def record_usage(state: ClusterState, lease: Lease, site: str, release: Release)
     slot_seconds = lease.slot_count * lease.active_seconds
     upload_bytes = lease.upload_bytes if is_uploaded else 0
     download_bytes = state.blobs[lease.model_id].size if is_downloaded else 0
-    month, records = get_month(state.wall_time), _list_lease_records(state, lease)
+    month, records = get_month(state.wall_time), list_lease_records(state, lease)
     fractions = [1.0] if len(records) == 1 else compute_fractions(state, [x.spec for x in records])
     for record, fraction in zip(records, fractions, strict=True):
         sites = record.usage.get(month) or record.usage.setdefault(month, {})
@@ -63,15 +63,6 @@ def record_usage(state: ClusterState, lease: Lease, site: str, release: Release)
             usage.device_seconds += fraction * slot_seconds
         usage.upload_bytes += round(fraction * upload_bytes)
         usage.download_bytes += round(fraction * download_bytes)
-
-
-def _list_lease_records(state: ClusterState, lease: Lease) -> list[TaskRecord]:
-    """Return the record of each of the lease's tasks, which may have been deleted."""
-    task_ids = lease.task_ids or (UNASSIGNED_TASK_ID,) * len(lease.tasks)
-    return [
-        state.task_records[get_record_key(name, task_id)][index]
-        for name, task_id, index in zip(lease.tasks, task_ids, lease.record_indexes, strict=True)
-    ]
 
 
 def compute_fractions(state: ClusterState, specs: Sequence[TaskSpec]) -> list[float]:

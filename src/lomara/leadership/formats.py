@@ -9,6 +9,7 @@ import msgspec
 import xxhash
 
 from lomara.core.commands import Command
+from lomara.core.migration import complete_format_1_snapshot
 from lomara.core.state import FORMAT_VERSION, ClusterState
 from lomara.protocol.errors import LomaraError
 
@@ -63,4 +64,6 @@ def encode_snapshot(state: ClusterState, saved_scheduler: bytes) -> bytes:
 def decode_snapshot(data: bytes) -> tuple[ClusterState, bytes]:
     state, saved_scheduler = _decode_versioned(_snapshot_decoder, data)
     state.format_version = min(state.format_version, get_format_version(data))
+    if get_format_version(data) == 1:
+        complete_format_1_snapshot(state)
     return state, saved_scheduler

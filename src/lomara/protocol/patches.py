@@ -60,6 +60,11 @@ def create_patch(current: Mapping[str, Any], target: Mapping[str, Any]) -> Patch
     return patch
 
 
+def is_same_spec(first: TaskSpec, second: TaskSpec) -> bool:
+    """Unlike ==, this tells 1 from 1.0 and True in `config`."""
+    return first == second and not create_patch(first.config, second.config)
+
+
 def _patch_table(table: Mapping[str, Any], patch: Mapping[str, Any]) -> dict[str, Any]:
     patched = dict(table)
     for key, value in patch.items():

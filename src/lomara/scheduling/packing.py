@@ -25,10 +25,12 @@ class Packing(Struct, gc=False):
         """Add the work if it fits, and return whether it did."""
         if work.slot_count > self.slot_count or work.least_uplink > self.uplink_mbps:
             return False
-        if work.job.compute_units > self.compute_units:
+        # A lease keeps the units of its grant when its task changes or its job is split.
+        compute_units = work.held.lease.compute_units if work.held else work.job.compute_units
+        if compute_units > self.compute_units:
             return False
         self.slot_count -= work.slot_count
-        self.compute_units -= work.job.compute_units
+        self.compute_units -= compute_units
         self.uplink_mbps -= work.least_uplink
         self.value += work.value * work.slot_count
         self.works.append(work)

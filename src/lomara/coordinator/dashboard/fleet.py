@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from lomara.core.site_state import TaskRecord
 from lomara.core.sites import get_site_rules
-from lomara.core.state import Box, ClusterState
+from lomara.core.state import Box, ClusterState, TaskKey
 from lomara.protocol import api
 
 RESOURCE_NAMES = ("slots", "compute", "uplink")
@@ -23,7 +23,7 @@ class FleetTotals:
     def __init__(self) -> None:
         self.sites: dict[str, api.SiteStatus] = {}
         self.capacity = [0.0, 0.0, 0.0]
-        self.held_by_tasks: defaultdict[tuple[str, ...], list[float]] = defaultdict(
+        self.held_by_tasks: defaultdict[tuple[TaskKey, ...], list[float]] = defaultdict(
             lambda: [0.0, 0.0, 0.0]
         )
 
@@ -43,7 +43,7 @@ class FleetTotals:
         self.capacity[2] += capacity.uplink_mbps
         for lease in box.leases.values():
             if lease.running and not lease.suspended:
-                held = self.held_by_tasks[lease.tasks]
+                held = self.held_by_tasks[lease.task_keys]
                 held[0] += lease.slot_count
                 held[1] += lease.compute_units
                 held[2] += lease.uplink_mbps

@@ -15,8 +15,8 @@ from lomara.protocol.usage_api import TenantList, TenantStatus
 def list_tenants(state: ClusterState, listing: api.TaskList, totals: FleetTotals) -> TenantList:
     """Describe the tenants in `listing`, which has only what the caller may access."""
     held: defaultdict[str, Array] = defaultdict(lambda: np.zeros(len(RESOURCE_NAMES)))
-    for names, amounts in totals.held_by_tasks.items():
-        specs = [state.tasks[name].spec for name in names if name in state.tasks]
+    for keys, amounts in totals.held_by_tasks.items():
+        specs = [task.spec for task in state.find_tasks(keys)]
         for spec, fraction in zip(specs, compute_fractions(state, specs), strict=True):
             held[spec.tenant] += fraction * np.array(amounts)
     capacity = np.maximum(totals.capacity, 1e-9)

@@ -1,0 +1,132 @@
+"""A lease outlives its task's spec, its job and its task, whose name can then be reused."""
+
+import pytest
+from core.test_changes import get_terms
+from core.test_state_machine import FAMILY, WORKER, Scenario
+from msgspec.structs import replace
+
+from lomara.core import commands, retention
+from lomara.core.task_records import get_records
+from lomara.leadership.grants import GrantWriter
+from lomara.protocol import link
+from lomara.protocol.errors import LomaraError
+
+
+class IdentifiedScenario(Scenario):
+    """Every submission has a task ID, as the API gives it."""
+
+    def apply(self, command):
+        if isinstance(command, commands.SubmitTask):
+            command.task_id = f"{next(self.counter)}-id"
+        return super().apply(command)
+
+    def delete_task(self, name):
+        for action in ("cancel", "delete"):
+            self.apply(commands.ChangeTask(name, action))
+
+    def grant_merged_lease(self, names):
+        for name in names:
+            self.submit(name, config={"owner": name}, scalars=(name,), **FAMILY)
+        self.compose(names[0])
+        return self.grant("a", names[0])
+
+
+@pytest.fixture
+def scenario():
+    return IdentifiedScenario()
+
+
+@pytest.mark.parametrize("is_name_reused", [False, True])
+def test_repeated_grant_keeps_its_terms_after_a_member_is_deleted(scenario, is_name_reused):
+    lease = scenario.grant_merged_lease("xy")
+    expected = get_terms(scenario, GrantWriter(scenario.state), lease)
+    scenario.delete_task("y")
+    if is_name_reused:
+        scenario.submit("y", tenant="other", config={"study": "private"})
+        scenario.grant("b", "y")
+
+    assert get_terms(scenario, GrantWriter(scenario.state), lease) == expected
+
+
+def test_leases_on_one_model_keep_the_specs_of_their_grants(scenario):
+    scenario.submit(min_updates=2)
+    earlier, writer = scenario.grant("a"), GrantWriter(scenario.state)
+    scenario.apply(commands.UpdateTask("task", {"min_updates": 3}))
+    later = scenario.grant("b")
+
+    assert [get_terms(scenario, writer, x).min_updates for x in (earlier, later)] == [2, 3]
+
+
+def test_lease_without_terms_does_not_stop_the_other_grants(scenario, caplog):
+    for name in "xy":
+        scenario.submit(name)
+    scenario.grant("a", "x")
+    scenario.state.task_records.clear()
+    scenario.grant("b", "y")
+
+    orders = GrantWriter(scenario.state).create_repeated_orders(scenario.state.workers[WORKER], 0)
+
+    assert [order.terms.job for order in orders] == ["y"]
+    assert "cannot create the grant of lease a:1" in caplog.text
+
+
+def test_cancellation_stops_a_merged_lease_after_a_members_name_is_reused(scenario):
+    lease = scenario.grant_merged_lease("xy")
+    scenario.delete_task("y")
+    scenario.submit("y", tenant="other")
+    scenario.apply(commands.ChangeTask("x", "cancel"))
+
+    assert scenario.apply(commands.StopCancelledLeases("x")) == [link.RevokeLease(lease)]
+    assert not scenario.state.boxes["a"].leases[lease].is_forfeited
+
+
+def test_deleted_member_can_join_its_family_again_while_its_lease_runs(scenario):
+    lease = scenario.grant_merged_lease("xyz")
+    scenario.delete_task("z")
+
+    scenario.submit("z", **FAMILY)
+
+    assert scenario.get_job("z").tasks == ("x", "y", "z")
+    assert scenario.upload(lease).acknowledged == []
+
+
+def test_change_applies_to_a_job_whose_first_member_joined_after_a_lease(scenario):
+    scenario.submit("x", **FAMILY)
+    scenario.grant("a", "x")
+    for name in "yz":
+        scenario.submit(name, **FAMILY)
+    scenario.apply(commands.SplitJob([["y", "x"], ["z"]]))
+
+    scenario.apply(commands.UpdateTask("y", {"config": {"rate": 2}}))
+
+    assert scenario.state.tasks["y"].spec.config == {"rate": 2}
+
+
+def test_equal_values_of_other_types_are_other_settings(scenario):
+    scenario.submit(config={"rate": 1})
+    for box, value in (("a", 1.0), ("b", True)):
+        lease = scenario.grant(box)
+        orders = scenario.apply(commands.UpdateTask("task", {"config": {"rate": value}}))
+        assert orders == [link.RevokeLease(lease)]
+    scenario.grant("c")
+
+    records = get_records(scenario.state, scenario.state.tasks["task"])
+    assert [type(record.spec.config["rate"]) for record in records] == [int, float, bool]
+
+
+def test_submission_can_be_repeated_after_the_record_of_version_0_is_dropped(scenario, monkeypatch):
+    monkeypatch.setattr(retention, "MAX_VERSION_RECORD_COUNT", 2)
+    scenario.submit(retain_versions=1, config={"rate": 1})
+    task = scenario.state.tasks["task"]
+    model = replace(scenario.create_blob(), digest=task.versions[0].digest)
+    for _ in range(3):
+        scenario.upload(scenario.grant("a"))
+        scenario.publish()
+    assert retention.list_versions(task)[0].number > 0
+
+    scenario.apply(commands.SubmitTask(task.spec, task.info, model))
+
+    other_spec = replace(task.spec, config={"rate": True})
+    for spec, blob in ((other_spec, model), (task.spec, scenario.create_blob())):
+        with pytest.raises(LomaraError, match="exists and is running"):
+            scenario.apply(commands.SubmitTask(spec, task.info, blob))
