@@ -36,7 +36,7 @@ from playwright.async_api import async_playwright
 from lomara.coordinator import driver, snapshots
 from lomara.coordinator.dashboard import history
 from lomara.coordinator.dashboard.proxy import serve_dashboard
-from lomara.core.machine import MAX_AUDIT_ENTRY_COUNT
+from lomara.core.requests import MAX_AUDIT_ENTRY_COUNT
 from lomara.core.retention import MAX_VERSION_RECORD_COUNT
 from lomara.core.state import AuditEntry, Mean, StoredBlob
 from lomara.leadership.controller import Controller

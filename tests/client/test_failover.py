@@ -7,12 +7,13 @@ from collections.abc import Callable, Iterator
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
+import msgspec
 import numpy as np
 import pytest
 
 from lomara.client import Client, LomaraError, TaskSpec, session
 from lomara.deployment.initialize import ClusterDirectory, create_cluster, plan_nodes
-from lomara.protocol import api
+from lomara.protocol import api, routes
 from lomara.protocol.tensors import compute_digest, serialize_tensors
 from lomara.security.credentials import Credentials
 
@@ -24,6 +25,10 @@ Script = Callable[["Handler"], None]
 
 class Handler(BaseHTTPRequestHandler):
     def handle_request(self) -> None:
+        if self.path == routes.GET_READINESS.path:
+            health = api.Health("node0", "node0", time.monotonic())
+            return create_reply(200, msgspec.json.encode(health))(self)
+        self.server.start_times.append(self.headers[api.START_TIME_HEADER])
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         self.server.requests.append((self.headers[api.IDEMPOTENCY_HEADER], body))
         self.server.script(self)
@@ -61,6 +66,7 @@ class Coordinators:
         self.cluster = cluster
         self.servers: list[ThreadingHTTPServer] = []
         self.requests: list[tuple[str, bytes]] = []
+        self.start_times: list[str | None] = []
 
     def start(self, *scripts: Script, profile: Path | None = None) -> Client:
         context = Credentials(self.cluster.get_node_directory("node0")).create_server_context()
@@ -68,6 +74,7 @@ class Coordinators:
             server = ThreadingHTTPServer(("127.0.0.1", 0), Handler)
             server.socket = context.wrap_socket(server.socket, server_side=True)
             server.script, server.requests = script, self.requests
+            server.start_times = self.start_times
             threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
             self.servers.append(server)
         addresses = [f"127.0.0.1:{server.server_port}" for server in self.servers]
@@ -102,6 +109,9 @@ def test_retries_repeat_the_whole_request_with_one_idempotency_key(
     assert attempts == attempts[:1] * 3
     assert attempts[0][1].endswith(b"\n" + MODEL)
     assert next_key != attempts[0][0]
+    *start_times, next_start_time = map(float, coordinators.start_times)
+    assert start_times == start_times[:1] * 3
+    assert next_start_time > start_times[0]
 
 
 def test_silent_coordinator_is_skipped(

@@ -6,6 +6,7 @@ import ssl
 import time
 from collections import deque
 from collections.abc import Callable, Sequence
+from functools import partial
 from typing import TypeVar
 from urllib.parse import urlencode
 
@@ -14,7 +15,7 @@ import urllib3
 
 from lomara.protocol import api
 from lomara.protocol.errors import RETRYABLE_CODES, ErrorCode, LomaraError
-from lomara.protocol.routes import Route
+from lomara.protocol.routes import GET_READINESS, Route
 from lomara.security.credentials import Credentials, describe_tls_error
 from lomara.transport.proxies import find_environment_proxy
 
@@ -76,9 +77,10 @@ class Session:
         """Return read(response). After a failure `read` is called again with a new response.
 
         Every coordinator is tried at least once, and then again until retry_seconds have passed.
-        All attempts carry one idempotency key, so an action takes effect once.
+        All attempts of an action carry one idempotency key, so that it takes effect once, and the
+        cluster time before the first, so that the leader can tell what a late one has missed.
         """
-        headers = {}
+        headers, needs_start_time = {}, method != "GET"
         if method != "GET":
             headers = {
                 api.IDEMPOTENCY_HEADER: secrets.token_hex(16),
@@ -99,6 +101,9 @@ class Session:
                 connect_seconds = QUICK_CONNECT_SECONDS if is_quick else CONNECT_TIMEOUT_SECONDS
                 timeout = urllib3.Timeout(connect=connect_seconds, read=read_seconds)
                 try:
+                    if needs_start_time:
+                        headers |= self._fetch_start_headers(index, connect_seconds)
+                        needs_start_time = False
                     result = self._send_once(index, method, path, headers, body, timeout, read)
                 except LomaraError as error:
                     if error.code not in RETRYABLE_CODES and error.code != "corrupt":
@@ -115,6 +120,14 @@ class Session:
             if is_permanent or time.monotonic() >= deadline:
                 raise _combine_errors(errors)
             time.sleep(_RETRY_INTERVAL_SECONDS)
+
+    def _fetch_start_headers(self, index: int, connect_seconds: float) -> dict[str, str]:
+        route = GET_READINESS
+        timeout = urllib3.Timeout(connect=connect_seconds, read=READ_TIMEOUT_SECONDS)
+        start_time = self._send_once(
+            index, route.method, route.path, {}, (), timeout, partial(decode_reply, route=route)
+        ).cluster_time
+        return {} if start_time is None else {api.START_TIME_HEADER: repr(start_time)}
 
     def _send_once(
         self,

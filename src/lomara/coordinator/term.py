@@ -68,6 +68,7 @@ class Term:
         self._next_wall_clock_time = 0.0
         self.links: dict[str, WorkerLink] = {}
         self.is_active = True
+        self.start_time = self.get_cluster_time()
 
     async def wait_for_capacity(self) -> None:
         """Return once the open batch has CPU time left, and every earlier caller has resumed.
@@ -135,9 +136,13 @@ class Term:
             "no_quorum", f"no quorum: {self._config.name} lost leadership; the outcome is unknown"
         )
 
+    def get_cluster_time(self) -> float:
+        """Return the exact time, which the state's time follows in steps."""
+        real_time = asyncio.get_running_loop().time()
+        return self._time_offset + self._controller.state.clock.to_cluster_seconds(real_time)
+
     def _advance_time(self) -> None:
-        state = self._controller.state
-        now = self._time_offset + state.clock.to_cluster_seconds(asyncio.get_running_loop().time())
+        state, now = self._controller.state, self.get_cluster_time()
         resolution = max(CLOCK_RESOLUTION_SECONDS, self._batch_interval / MAX_CLOCK_STEPS_PER_BATCH)
         if now >= state.get_time_after(resolution):
             self._controller.advance(now)

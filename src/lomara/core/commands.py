@@ -2,7 +2,7 @@
 
 from typing import Any, Literal
 
-from lomara.core.state import AuditEntry, EnrolmentToken
+from lomara.core.state import AuditEntry, EnrolmentToken, Refusal
 from lomara.protocol.api import RevocationKind
 from lomara.protocol.identifiers import UNASSIGNED_TASK_ID
 from lomara.protocol.link import Report, Tagged, WorkerInfo
@@ -192,6 +192,11 @@ class RecordAudit(Tagged):
     entry: AuditEntry
 
 
+class RecordRefusal(Tagged):
+    request_id: str
+    refusal: Refusal
+
+
 class RestoreBackup(Tagged):
     """The first command after a restore: ends every session and lease of the old cluster."""
 
@@ -228,5 +233,6 @@ Command = (
     | AddBundle
     | DeleteBundle
     | RecordAudit
+    | RecordRefusal
     | RestoreBackup
 )

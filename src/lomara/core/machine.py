@@ -15,6 +15,7 @@ from lomara.core import (
     leases,
     privacy,
     publication,
+    requests,
     retention,
     rounds,
     sites,
@@ -27,8 +28,6 @@ from lomara.core.reservations import reserve_members
 from lomara.core.state import Worker
 from lomara.protocol import link
 from lomara.protocol.box import Evaluation, Release
-
-MAX_AUDIT_ENTRY_COUNT = 10_000
 
 
 def apply_command(context: Context, command: commands.Command) -> None:
@@ -103,8 +102,9 @@ def apply_command(context: Context, command: commands.Command) -> None:
         case commands.DeleteBundle():
             bundles.delete_bundle(context, command)
         case commands.RecordAudit(entry):
-            state.audit_log.append(entry)
-            del state.audit_log[:-MAX_AUDIT_ENTRY_COUNT]
+            requests.record_audit(state, entry)
+        case commands.RecordRefusal(request_id, refusal):
+            requests.record_refusal(state, request_id, refusal)
         case commands.RestoreBackup(history_id):
             history.start_history(context, history_id)
             privacy.exhaust_budgets(context)

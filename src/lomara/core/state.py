@@ -281,6 +281,14 @@ class AuditEntry(Struct):
     response: bytes = b"{}"  # JSON, for a repetition of the request.
 
 
+class Refusal(Record):
+    """The final answer to a request that had no effect."""
+
+    cluster_time: float
+    code: ErrorCode
+    message: str
+
+
 class EnrolmentToken(Struct):
     site: str
     expiry_wall_time: float  # Unix seconds.
@@ -323,6 +331,7 @@ class ClusterState(Struct):
     # The sites that have had a gateway, with the greatest min_sum_size among the last live ones.
     gateway_sites: dict[str, int] = {}
     format_version: int = FORMAT_VERSION  # Of the batch being applied, which selects the rules.
+    refusals: dict[str, Refusal] = {}  # The latest ones in order, by request ID.
 
     @property
     def clock(self) -> ClusterClock:

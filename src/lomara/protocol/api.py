@@ -21,6 +21,8 @@ VERSION_HEADER = "Lomara-Version"
 DIGEST_HEADER = "Lomara-Digest"
 # A request header: an action that is repeated with the same key takes effect once.
 IDEMPOTENCY_HEADER = "Idempotency-Key"
+# A request header: the cluster time before an action's first attempt.
+START_TIME_HEADER = "Lomara-Start-Time"
 
 HTTP_STATUS_BY_CODE: dict[ErrorCode, int] = {
     "invalid": 400,
@@ -62,9 +64,10 @@ class ErrorResponse(Struct):
 # Cluster.
 
 
-class Health(Struct):
+class Health(Struct, omit_defaults=True):
     node: str
     leader: str | None
+    cluster_time: float | None = None  # Only in the answer to a readiness check.
 
 
 class Endpoints(Struct):

@@ -66,7 +66,9 @@ def push_bundle(call: Call) -> Change:
         [command.tenant],
         existing.wall_time if existing else call.state.wall_time,
     )
-    return Change([command], command.digest, f"tenant={command.tenant}", info)
+    return Change(
+        [command], command.digest, f"tenant={command.tenant}", info, is_response_stored=True
+    )
 
 
 def delete_bundle(call: Call) -> Change:

@@ -6,7 +6,7 @@ returns a Change. Neither modifies the state.
 
 from collections.abc import Callable
 from dataclasses import dataclass, field
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 import msgspec
 
@@ -23,6 +23,11 @@ from lomara.security.identity import Identity
 _Body = TypeVar("_Body")
 
 
+class TimeBounds(NamedTuple):
+    earliest: float
+    latest: float
+
+
 class Envelope(msgspec.Struct, frozen=True):
     """What a coordinator forwards to the leader, after it has checked the caller's role."""
 
@@ -31,7 +36,7 @@ class Envelope(msgspec.Struct, frozen=True):
     parameters: dict[str, str] = {}  # From the path.
     body: bytes = b"null"  # JSON, already validated.
     request_id: str | None = None  # Equal in every attempt of one request.
-    waited_seconds: float = 0.0  # Real seconds since the request reached its coordinator.
+    start_time: TimeBounds | None = None  # The cluster time at which an action's request began.
 
 
 @dataclass(frozen=True)
@@ -96,6 +101,7 @@ class Change:
     is_response_stored: bool = False
     # True saves the access record on a majority first, even if no command restricts access.
     needs_access_record: bool = False
+    task_names: tuple[str, ...] = ()  # Those that the request names outside its path.
 
 
 Query = Callable[[Call], msgspec.Struct]

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import time
 from collections.abc import Iterable
 from datetime import UTC, datetime
@@ -13,21 +14,34 @@ from msgspec.structs import replace
 from lomara.config import COORDINATOR_PORT, NodeConfig
 from lomara.coordinator.access_recorder import AccessRecorder, restricts_access
 from lomara.coordinator.api.access import check_revocation, get_role
-from lomara.coordinator.api.calls import Action, Call, Envelope, Query
-from lomara.coordinator.api.repetitions import check_task_not_deleted, find_earlier_response
+from lomara.coordinator.api.calls import Action, Call, Envelope, Query, TimeBounds
+from lomara.coordinator.api.repetitions import (
+    check_not_outdated,
+    check_not_refused,
+    find_earlier_response,
+    list_refusal_commands,
+)
 from lomara.coordinator.driver import Driver
 from lomara.core.commands import RecordAudit
 from lomara.core.state import AuditEntry
 from lomara.protocol import api
-from lomara.protocol.errors import LomaraError
+from lomara.protocol.clock import get_cluster_clock
+from lomara.protocol.errors import RETRYABLE_CODES, LomaraError
 
 FORWARDING_PATH = "/v1/internal/operations"
 # Real seconds.
 LEADER_TIMEOUT_SECONDS = 8.0  # For all attempts of one request.
 SILENCE_TIMEOUT_SECONDS = 3.0  # For one forwarded attempt, while the leader stays the same.
 POLL_INTERVAL_SECONDS = 0.05
+CLOCK_ROUND_TRIP_SECONDS = 0.005
+_READ_CLOCK_OPERATION = "read_clock"
 
 logger = logging.getLogger(__name__)
+
+
+class LeaderClock(msgspec.Struct):
+    time: float
+    term_start_time: float
 
 
 class LeaderForwarder:
@@ -60,16 +74,46 @@ class LeaderForwarder:
             )
         return self._driver.leader
 
-    async def call_leader(self, envelope: Envelope, arrival_time: float | None = None) -> bytes:
+    async def read_leader_clock(self) -> LeaderClock | None:
+        """Return None during a rolling upgrade, while the leader lacks the operation."""
+        try:
+            encoded = await self.call_leader(Envelope(_READ_CLOCK_OPERATION, identity=None))
+        except LomaraError as error:
+            if error.code != "not_found":
+                raise
+            return None
+        return msgspec.json.decode(encoded, type=LeaderClock)
+
+    async def _convert_arrival_time(self, arrival_time: TimeBounds) -> TimeBounds | None:
+        """Return it as a cluster time, which no later delay on the way to the leader changes."""
+        convert = get_cluster_clock(self._node.cluster.time_scale).to_cluster_seconds
+        estimate, max_round_trip_seconds = math.inf, CLOCK_ROUND_TRIP_SECONDS
+        while True:
+            send_time = asyncio.get_running_loop().time()
+            if (clock := await self.read_leader_clock()) is None:
+                return None
+            # This is late by at most the round trip, so a slow one is repeated.
+            estimate = min(estimate, clock.time - convert(send_time - arrival_time.latest))
+            if time.monotonic() - send_time <= max_round_trip_seconds:
+                break
+            max_round_trip_seconds *= 10
+        # Cluster time can stand still between two terms, which makes the estimate too early.
+        earliest = estimate - convert(arrival_time.latest - arrival_time.earliest)
+        return TimeBounds(earliest, max(estimate, clock.term_start_time))
+
+    async def call_leader(
+        self, envelope: Envelope, arrival_time: TimeBounds | None = None
+    ) -> bytes:
         """Return the operation's encoded response, retrying across a leader change.
 
-        `arrival_time` is the monotonic time at which the request reached this coordinator.
+        `arrival_time` is the monotonic time at which the request reached this coordinator. It is
+        the start of an action whose caller has stated none.
         """
+        if arrival_time and envelope.start_time is None and envelope.operation in self._actions:
+            envelope = replace(envelope, start_time=await self._convert_arrival_time(arrival_time))
         try:
             async with asyncio.timeout(LEADER_TIMEOUT_SECONDS):
                 while True:
-                    if arrival_time is not None:
-                        envelope = replace(envelope, waited_seconds=time.monotonic() - arrival_time)
                     response = await self._attempt_call(self.get_leader(), envelope)
                     if response is not None:
                         return response
@@ -131,9 +175,12 @@ class LeaderForwarder:
 
     async def run_operation(self, envelope: Envelope) -> bytes:
         """Run the operation on this node, or raise `no_quorum` if it does not lead."""
-        await self._driver.get_term().wait_for_capacity()
+        term = self._driver.get_term()
+        if envelope.operation == _READ_CLOCK_OPERATION:
+            return msgspec.json.encode(LeaderClock(term.get_cluster_time(), term.start_time))
+        await term.wait_for_capacity()
         if action := self._actions.get(envelope.operation):
-            return await self._commit_action(action, envelope)
+            return await self._answer_action(action, envelope)
         if query := self._queries.get(envelope.operation):
             # Encoding at once keeps later, uncommitted changes out of the response.
             return await self._driver.read(
@@ -145,22 +192,36 @@ class LeaderForwarder:
         check_revocation(self._driver.controller.state, envelope.identity)
         return Call(self._driver.controller, self._node, envelope)
 
+    async def _answer_action(self, action: Action, envelope: Envelope) -> bytes:
+        """Commit the action or its refusal, so that every attempt gets the same final answer."""
+        term = self._driver.get_term()
+        state = self._driver.controller.state
+        try:
+            return await self._commit_action(action, envelope)
+        except LomaraError as error:
+            if error.code in RETRYABLE_CODES or not term.is_active:
+                await term.wait_for_commit()  # A refusal also reveals the state.
+                raise
+            if find_earlier_response(state, envelope) is None:
+                commands = list_refusal_commands(envelope, error, term.get_cluster_time())
+                await self._driver.execute(*commands)
+                raise
+        # Another attempt took effect while the state machine's refusal waited for a commit.
+        return await self._commit_action(action, envelope)
+
     async def _commit_action(self, action: Action, envelope: Envelope) -> bytes:
         # Nothing is awaited between the action's checks and the application of its commands.
         term = self._driver.get_term()
-        try:
-            # Submitting also brings the cluster time up to date.
-            call = term.submit(lambda _: self._create_call(envelope))
-            if (response := find_earlier_response(call)) is not None:
-                await term.wait_for_commit()
-                # The first attempt's leader may have failed right after its commit.
-                await self.access_recorder.replicate_record()
-                return response
-            check_task_not_deleted(call)
-            change = action(call)
-        except LomaraError:
-            await term.wait_for_commit()  # A refusal also reveals the state.
-            raise
+        # Submitting also brings the cluster time up to date.
+        call = term.submit(lambda _: self._create_call(envelope))
+        if (response := find_earlier_response(call.state, envelope)) is not None:
+            await term.wait_for_commit()
+            # The first attempt's leader may have failed right after its commit.
+            await self.access_recorder.replicate_record()
+            return response
+        check_not_refused(call)
+        change = action(call)
+        check_not_outdated(call, change)
         identity = envelope.identity
         entry = AuditEntry(
             wall_time=datetime.now(UTC).isoformat(timespec="milliseconds"),
@@ -168,7 +229,7 @@ class LeaderForwarder:
             action=envelope.operation,
             target=change.target,
             detail=change.detail,
-            cluster_time=call.state.time,
+            cluster_time=term.get_cluster_time(),
         )
         response = msgspec.json.encode(change.response)
         if change.is_response_stored or isinstance(change.response, api.Empty):

@@ -3,7 +3,7 @@
 import difflib
 from collections.abc import Collection
 
-from lomara.core.machine import MAX_AUDIT_ENTRY_COUNT
+from lomara.core.requests import MAX_AUDIT_ENTRY_COUNT
 from lomara.core.state import ClusterState
 from lomara.protocol.errors import LomaraError
 from lomara.security.identity import FLEET, OPERATOR, Identity

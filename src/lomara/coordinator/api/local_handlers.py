@@ -100,7 +100,8 @@ class LocalHandlers:
 
     async def get_readiness(self, request: web.Request, identity: Identity | None) -> api.Health:
         await self._confirm_access(identity)
-        return await self.get_health(request, identity)
+        clock = await self._forwarder.read_leader_clock()
+        return api.Health(self._node.name, self._driver.leader, clock.time if clock else None)
 
     async def get_endpoints(self, request: web.Request, identity: Identity | None) -> api.Endpoints:
         self._forwarder.get_leader()  # Without a quorum, the box must ask another coordinator.

@@ -64,8 +64,10 @@ def _describe_route(
         },
     }
     if route.method != "GET":
-        header = {"name": api.IDEMPOTENCY_HEADER, "in": "header", "schema": {"type": "string"}}
-        parameters.append(header)
+        parameters += [
+            {"name": api.IDEMPOTENCY_HEADER, "in": "header", "schema": {"type": "string"}},
+            {"name": api.START_TIME_HEADER, "in": "header", "schema": {"type": "number"}},
+        ]
     if route.request and route.method == "GET":
         properties = components[route.request.__name__]["properties"]
         parameters += [

@@ -1,33 +1,76 @@
 """Actions that reach the leader twice or late. The audit log is the record of what preceded."""
 
-from lomara.coordinator.api.arrivals import TICK_SECONDS
-from lomara.coordinator.api.calls import Call
+from lomara.coordinator.api.calls import Call, Change, Envelope
+from lomara.core.commands import RecordRefusal
+from lomara.core.requests import get_request_horizon
+from lomara.core.state import AuditEntry, ClusterState, Refusal
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.routes import DELETE_TASK
+from lomara.protocol.routes import DELETE_BUNDLE, DELETE_TASK, SET_REVOCATION
+
+MAX_STORED_MESSAGE_LENGTH = 400
 
 
-def find_earlier_response(call: Call) -> bytes | None:
+def find_earlier_response(state: ClusterState, envelope: Envelope) -> bytes | None:
     """Return the response to an attempt of the same request that has taken effect."""
-    request_id = call.envelope.request_id
-    entries = (entry for entry in call.state.audit_log if entry.request_id == request_id)
+    entries = (entry for entry in state.audit_log if entry.request_id == envelope.request_id)
     return next((entry.response for entry in entries), None)
 
 
-def check_task_not_deleted(call: Call) -> None:
-    """Refuse an action that names a task which was deleted after the request arrived.
+def check_not_refused(call: Call) -> None:
+    if refusal := call.state.refusals.get(call.envelope.request_id or ""):
+        raise LomaraError(refusal.code, refusal.message)
 
-    Its caller may have given up long ago. It would recreate the task, or change the next task of
+
+def list_refusal_commands(
+    envelope: Envelope, error: LomaraError, cluster_time: float
+) -> list[RecordRefusal]:
+    """An anonymous caller can only enrol, which is harmless to repeat, and gets no record."""
+    if not envelope.request_id or not envelope.identity:
+        return []
+    refusal = Refusal(cluster_time, error.code, error.message[:MAX_STORED_MESSAGE_LENGTH])
+    return [RecordRefusal(envelope.request_id, refusal)]
+
+
+def check_not_outdated(call: Call, change: Change) -> None:
+    """Refuse an action whose subject was deleted, or whose caller was revoked, since its start.
+
+    Its caller may have given up long ago. It would recreate a task, or change the next task of
     that name.
     """
-    state, name = call.state, call.parameters.get("task")
-    # An arrival time is up to one tick early, which must not refuse a request after a deletion.
-    waited_seconds = call.envelope.waited_seconds - TICK_SECONDS
-    for entry in reversed(state.audit_log):
-        if entry.cluster_time <= state.time - state.clock.to_cluster_seconds(waited_seconds):
+    if (start := call.envelope.start_time) is None:
+        return
+    if start.latest < get_request_horizon(call.state):
+        raise LomaraError(
+            "conflict",
+            "the cluster no longer records the requests that it answered when this one began, so "
+            "this attempt had no effect; check whether an earlier one had, and send a new request",
+        )
+    for entry in reversed(call.state.audit_log):
+        if entry.cluster_time <= start.earliest:
             return
-        if entry.action == DELETE_TASK.name and entry.target == name:
+        if (event := _describe_conflict(call, change, entry)) is None:
+            continue
+        if entry.cluster_time <= start.latest:
             raise LomaraError(
-                "conflict",
-                f"task {name!r} was deleted during the {call.envelope.waited_seconds:.1f} s for "
-                "which this request waited; it had no effect, so send it again if it still applies",
+                "unavailable", f"{event} while this request may have waited; it had no effect"
             )
+        raise LomaraError(
+            "conflict",
+            f"{event} after this request began; it had no effect, so send a new request if it "
+            "still applies",
+        )
+
+
+def _describe_conflict(call: Call, change: Change, entry: AuditEntry) -> str | None:
+    target, identity = entry.target, call.envelope.identity
+    if entry.action == DELETE_TASK.name:
+        if target == call.parameters.get("task") or target in change.task_names:
+            return f"task {target!r} was deleted"
+    elif entry.action == DELETE_BUNDLE.name:
+        if (target, entry.detail) == (change.target, change.detail):  # The digest and the tenant.
+            return f"bundle {target} was deleted"
+    elif entry.action == SET_REVOCATION.name and identity:
+        fields = dict(item.split("=") for item in entry.detail.split())
+        if identity.is_revoked({fields["kind"]: [target]}):
+            return f"the revocation of {fields['kind']} {target!r} ended"
+    return None

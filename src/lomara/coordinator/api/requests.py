@@ -8,12 +8,12 @@ from typing import Annotated, TypeVar
 import msgspec
 from aiohttp import hdrs, web
 
-from lomara.coordinator.api.calls import Envelope
+from lomara.coordinator.api.calls import Envelope, TimeBounds
 from lomara.protocol import api
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.routes import Route
 from lomara.protocol.validation import convert_table
-from lomara.protocol.values import Name
+from lomara.protocol.values import Name, NonNegativeFloat
 from lomara.security.identity import Identity
 
 # Real seconds for which a client may send or receive nothing in the middle of a body.
@@ -71,7 +71,17 @@ async def create_envelope(
             raise LomaraError("invalid", f"{name} {value[:80]!r}: {error}") from error
     body = msgspec.json.encode(await _read_input(request, route))
     request_id = compute_request_id(request, identity, route.name, parameters, body)
-    return Envelope(route.name, identity, parameters, body, request_id)
+    return Envelope(route.name, identity, parameters, body, request_id, parse_start_time(request))
+
+
+def parse_start_time(request: web.Request) -> TimeBounds | None:
+    if (text := request.headers.get(api.START_TIME_HEADER)) is None:
+        return None
+    try:
+        start_time = msgspec.convert(text, NonNegativeFloat, strict=False)
+    except ValueError as error:
+        raise LomaraError("invalid", f"header {api.START_TIME_HEADER}: {error}") from error
+    return TimeBounds(start_time, start_time)
 
 
 def compute_request_id(request: web.Request, identity: Identity | None, *content: object) -> str:

@@ -176,7 +176,7 @@ class _ApiServer:
 
         async def handle_request(request: web.Request) -> web.StreamResponse:
             start_time = time.monotonic()
-            request[ARRIVAL_TIME_KEY] = self._arrivals.get_earliest_arrival_time()
+            request[ARRIVAL_TIME_KEY] = self._arrivals.get_arrival(request.get_extra_info("socket"))
             response = await self._create_response(request, route, handler)
             self._metrics.record_request(route.name, response.status, time.monotonic() - start_time)
             return response

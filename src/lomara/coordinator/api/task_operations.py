@@ -225,7 +225,8 @@ def split_family(call: Call) -> Change:
             if call.get_task(name).spec.merge_family != family:
                 raise LomaraError("invalid", f"task {name!r} is not in merge_family {family!r}")
     reason = f"{call.identity.role} {call.identity.name} requested it"
-    return Change([SplitJob(groups, reason)], family, f"{groups=}")
+    task_names = tuple(name for group in groups for name in group)
+    return Change([SplitJob(groups, reason)], family, f"{groups=}", task_names=task_names)
 
 
 QUERIES: tuple[Query, ...] = (list_tasks, get_task, list_pending_leases, list_families)

@@ -30,6 +30,7 @@ from lomara.coordinator.api.requests import (
     create_envelope,
     decode_json,
     get_body_size,
+    parse_start_time,
 )
 from lomara.core.commands import AddBundle, SubmitTask
 from lomara.protocol import api, bundles
@@ -96,7 +97,8 @@ class BlobTransfers:
         body = msgspec.json.encode(msgspec.structs.replace(command, spec=convert_to_table(spec)))
         # Each attempt stores the model under another blob ID, so the body does not identify it.
         request_id = compute_request_id(request, identity, operation, spec, command.model.digest)
-        envelope = Envelope(operation, identity, {"task": spec.name}, body, request_id)
+        start_time = parse_start_time(request)
+        envelope = Envelope(operation, identity, {"task": spec.name}, body, request_id, start_time)
         return await self._forwarder.call_leader(envelope, request[ARRIVAL_TIME_KEY])
 
     async def _store_model(
@@ -122,8 +124,10 @@ class BlobTransfers:
             digest = await asyncio.to_thread(bundles.compute_bundle_digest, archive)
             blob = await self._store_blob(identity, {"tenant": tenant}, memoryview(archive), digest)
         command = AddBundle(tenant, digest, blob, len(files), bundles.read_entry(files))
-        envelope = Envelope(PUSH_BUNDLE.name, identity, {}, msgspec.json.encode(command))
-        return await self._forwarder.call_leader(envelope)
+        body, start_time = msgspec.json.encode(command), parse_start_time(request)
+        request_id = compute_request_id(request, identity, PUSH_BUNDLE.name, tenant, digest)
+        envelope = Envelope(PUSH_BUNDLE.name, identity, {}, body, request_id, start_time)
+        return await self._forwarder.call_leader(envelope, request[ARRIVAL_TIME_KEY])
 
     async def _store_blob(
         self, identity: Identity | None, owner: object, content: memoryview, placement_key: str
