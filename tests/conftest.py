@@ -9,7 +9,7 @@ from typing import Any
 import pytest
 
 from lomara.deployment.local import LocalCluster
-from lomara.leadership import scheduler_guard
+from lomara.leadership import controller, grants, scheduler_guard
 from lomara.runtime.process import count_usable_cores
 from lomara.simulation.faults.injector import FaultInjector, run_cluster
 
@@ -23,10 +23,11 @@ def pytest_xdist_auto_num_workers() -> int:
 
 @pytest.fixture(autouse=True)
 def forbid_scheduler_failures(caplog: pytest.LogCaptureFixture) -> Iterator[None]:
-    """A controller survives a scheduler's exception, which must still fail the test."""
+    """A controller survives an exception in its planning, which must still fail the test."""
     yield
     records = caplog.get_records("call")
-    assert not [record for record in records if record.name == scheduler_guard.logger.name]
+    names = {module.logger.name for module in (controller, grants, scheduler_guard)}
+    assert not [record for record in records if record.name in names and record.exc_info]
 
 
 @pytest.fixture

@@ -68,6 +68,7 @@ def test_lease_without_terms_does_not_stop_the_other_grants(scenario, caplog):
 
     assert [order.terms.job for order in orders] == ["y"]
     assert "cannot create the grant of lease a:1" in caplog.text
+    caplog.clear()
 
 
 def test_cancellation_stops_a_merged_lease_after_a_members_name_is_reused(scenario):

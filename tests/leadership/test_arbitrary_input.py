@@ -126,10 +126,7 @@ class Fuzzer:
                 )
 
     def submit_task(self):
-        name, state = self.random.choice(TASKS), self.leader.state
-        leases = [lease for box in state.boxes.values() for lease in box.leases.values()]
-        if name not in state.tasks and any(name in lease.tasks for lease in leases):
-            return  # validate_state cannot tell the new task from the deleted one of that name.
+        name = self.random.choice(TASKS)
         spec = TaskSpec(
             name=name,
             tenant=self.random.choice(("north", "south")),

@@ -8,12 +8,16 @@ from itertools import islice
 from lomara.core.commands import (
     AdvanceTime,
     ApplyReports,
+    ChangeSlices,
     ChangeTask,
     Command,
     EndSession,
     ExpireLeases,
     GrantLease,
+    PreemptLease,
     RemoveBoxes,
+    RestoreBackup,
+    SetSiteRules,
     SplitJob,
     StartEpoch,
     StartSession,
@@ -29,7 +33,7 @@ from lomara.leadership.aggregation import AggregationDispatcher
 from lomara.leadership.credits import CreditLedger
 from lomara.leadership.expiry import ExpiryQueue
 from lomara.leadership.explanations import explain_share
-from lomara.leadership.formats import decode_snapshot, encode_snapshot
+from lomara.leadership.formats import convert_to_stored_form, decode_snapshot, encode_snapshot
 from lomara.leadership.gateways import create_round_deadlines
 from lomara.leadership.grants import GrantWriter
 from lomara.leadership.pools import WorkerPools
@@ -69,21 +73,28 @@ _SOFT_REPORT_TYPES = frozenset(
     | {Inventory, CopyLost, CopyStored, CopyProgress}
 )
 _UNLOGGED_REPORT_TYPES = frozenset({Inventory, CopyProgress})
+# These have no value from a request, so they can always be stored.
+_FREQUENT_COMMAND_TYPES = frozenset({AdvanceTime, ApplyReports, ChangeSlices, GrantLease})
+# These have several steps and no precondition, so an error in one is not a refusal.
+_UNCONDITIONAL_COMMAND_TYPES = frozenset(
+    {AdvanceTime, ApplyReports, StartSession, EndSession, RemoveBoxes, RestoreBackup}
+    | {ExpireLeases, PreemptLease, SetSiteRules, StopCancelledLeases}
+)
 
 logger = logging.getLogger(__name__)
 
 
 @contextlib.contextmanager
 def _contain_failure(policy_name: str) -> Iterator[None]:
-    """Turn a policy's exception into a LomaraError, which ends the plan but not the term.
+    """Log a policy's exception, and continue with the rest of the plan.
 
     A policy only reads the state. Every new leader would fail on the same state, which would
     leave no API with which to cancel the task that causes the failure.
     """
     try:
         yield
-    except Exception as error:
-        raise LomaraError("unavailable", f"the {policy_name} failed: {error!r}") from error
+    except Exception:
+        logger.exception("the %s failed", policy_name)
 
 
 class Controller:
@@ -174,9 +185,19 @@ class Controller:
                 self._expiry.add(lease)
 
     def apply(self, command: Command) -> None:
-        """Raise LomaraError, and log nothing, if the state machine refuses the command."""
+        """Raise LomaraError, and log nothing, if the command is refused.
+
+        After any other exception the log cannot reproduce the state, which must be discarded.
+        """
+        if type(command) not in _FREQUENT_COMMAND_TYPES:
+            command = convert_to_stored_form(command)
         upgrade_state(self._context, FORMAT_VERSION)
-        apply_command(self._context, command)
+        try:
+            apply_command(self._context, command)
+        except LomaraError as error:
+            if type(command) in _UNCONDITIONAL_COMMAND_TYPES:
+                raise RuntimeError(f"{type(command).__name__} failed midway: {error}") from error
+            raise
         self._commands.append(command)
         if type(command) is ChangeTask and command.action == "cancel":
             self.apply(StopCancelledLeases(command.task))
@@ -244,13 +265,14 @@ class Controller:
             self.apply(RemoveBoxes(box_names))
         self._plan_splits()
         node_workers = self._pools.plan(responsive_workers)
-        self._dispatcher.plan(node_workers, self.sessions.linked_workers)
+        with _contain_failure("assignment of aggregations"):
+            self._dispatcher.plan(node_workers, self.sessions.linked_workers)
         self._repairer.plan(node_workers)
         if self._allocator.plan(self._pools.list_workers()):
             self.scheduler.set_lease_limits(self._allocator.lease_limits)
         for move in self._relocator.generate_moves():
-            self.apply(move)
-            self._granted.append(self.credits.accounts[move.upload_worker].leases[move.lease])
+            if self._apply_decision(move):
+                self._granted.append(self.credits.accounts[move.upload_worker].leases[move.lease])
         self.plan_leases(should_stop)
 
     def _choose_successor(self, job: Job, lease: Lease) -> str | None:
@@ -270,11 +292,21 @@ class Controller:
             if job.sealed_round or self._evaluated_splits.get(job.name) == round_id:
                 continue
             self._evaluated_splits[job.name] = round_id
+            split = None
             with _contain_failure("split decision"):
-                groups = decide_split(list(job.tasks), job.summaries)
-                reason = explain_split(job.tasks, job.summaries, groups) if groups else ""
-            if groups:
-                self.apply(SplitJob(groups, reason))
+                if groups := decide_split(list(job.tasks), job.summaries):
+                    split = SplitJob(groups, explain_split(job.tasks, job.summaries, groups))
+            if split:
+                self._apply_decision(split)
+
+    def _apply_decision(self, decision: Command) -> bool:
+        """Skip a refused decision, which would otherwise end every plan at the same point."""
+        try:
+            self.apply(decision)
+        except LomaraError as error:
+            self.scheduler_guard.record_refusal(error)
+            return False
+        return True
 
     def plan_leases(self, should_stop: Callable[[], bool]) -> None:
         """Continue the leasing of the last plan(), whose other parts visit every job and worker."""
@@ -283,7 +315,7 @@ class Controller:
         skip_count = 0
         for decision in islice(self.scheduler_guard.plan(), MAX_DECISIONS_PER_PLAN):
             if not isinstance(decision, GrantLease):
-                self.apply(decision)
+                self._apply_decision(decision)
                 continue
             job = state.jobs[decision.job]
             upload_worker = self._choose_upload_worker(job, decision)
@@ -294,7 +326,8 @@ class Controller:
                     scheduler.defer_job(job)
                 continue
             decision.upload_worker = upload_worker
-            self.apply(decision)
+            if not self._apply_decision(decision):
+                continue
             lease = state.boxes[decision.box].leases[job.leases[decision.box]]
             self._granted.append(lease)
             self._expiry.add(lease)

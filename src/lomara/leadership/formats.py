@@ -57,6 +57,14 @@ def decode_batch(data: bytes) -> list[Command]:
     return _decode_versioned(_batch_decoder, data)
 
 
+def convert_to_stored_form(command: Command) -> Command:
+    """Return the command as a replica will decode it, or raise `invalid` if none can."""
+    try:
+        return _batch_decoder.decode(_encoder.encode([command]))[0]
+    except (OverflowError, ValueError, RecursionError, msgspec.MsgspecError) as error:
+        raise LomaraError("invalid", f"the request cannot be stored: {error}") from error
+
+
 def encode_snapshot(state: ClusterState, saved_scheduler: bytes) -> bytes:
     return _encode_versioned((state, saved_scheduler))
 

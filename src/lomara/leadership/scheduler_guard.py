@@ -12,6 +12,7 @@ from lomara.scheduling.scheduler import Scheduler
 
 # Real seconds. A rebuild visits every box, and may fail again on the same state.
 REBUILD_INTERVAL_SECONDS = 10.0
+REFUSAL_LOG_INTERVAL_SECONDS = 1.0  # Real seconds. One cause may affect every box.
 
 logger = logging.getLogger(__name__)
 
@@ -26,7 +27,7 @@ class SchedulerGuard(StateObserver):
     def __init__(self, state: ClusterState, saved: bytes | None) -> None:
         self._state = state
         self.last_error: Exception | None = None
-        self._next_rebuild_time = -math.inf
+        self._next_rebuild_time = self._next_refusal_log_time = -math.inf
         self.failure_count = 0
         self.scheduler = self._create_scheduler(saved)  # None from a failure to the next rebuild.
         self.follow = self._create_callback("follow")
@@ -54,6 +55,12 @@ class SchedulerGuard(StateObserver):
                     return
         except Exception as error:
             self._record_failure(error)
+
+    def record_refusal(self, error: LomaraError) -> None:
+        self.failure_count += 1
+        if self._state.time >= self._next_refusal_log_time:
+            self._next_refusal_log_time = self._state.get_time_after(REFUSAL_LOG_INTERVAL_SECONDS)
+            logger.error("the scheduler failed: its decision was refused", exc_info=error)
 
     def _create_scheduler(self, saved: bytes | None) -> Scheduler | None:
         try:

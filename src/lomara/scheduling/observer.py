@@ -37,12 +37,16 @@ class SchedulingObserver(StateObserver):
         total = sum(parts.get(name, 0.0) + 1e-9 for name in task_names)
         return {name: (parts.get(name, 0.0) + 1e-9) / total for name in task_names}
 
+    def _divide_lease(self, lease: Lease) -> dict[str, float]:
+        """A deleted member gets no part, nor does the next task of its name."""
+        tasks = self.state.find_tasks(lease.task_keys)
+        return self.divide_among_tasks(tuple(task.spec.name for task in tasks))
+
     def _find_charges(self, lease: Lease) -> list[tuple[JobState, float]]:
         """Divide a lease of a job that has been split among the jobs of its tasks."""
         fractions: dict[JobState, float] = {}
-        for name, fraction in self.divide_among_tasks(lease.tasks).items():
-            task = self.state.tasks.get(name)
-            if job := task and self.jobs.get(task.job):
+        for name, fraction in self._divide_lease(lease).items():
+            if job := self.jobs.get(self.state.tasks[name].job):
                 fractions[job] = fractions.get(job, 0.0) + fraction
         return list(fractions.items())
 
@@ -212,7 +216,7 @@ class SchedulingObserver(StateObserver):
         for box_name, lease_id in job.job.leases.items():
             box = self.fleet.boxes.get(box_name)
             if held := box and box.leases.get(lease_id):
-                parts = self.divide_among_tasks(held.lease.tasks)
+                parts = self._divide_lease(held.lease)
                 fraction = sum(parts[name] for name in tasks)
                 record_participation(held, -1)
                 held.job, held.charges = job, [*held.charges, (job, fraction)]
