@@ -77,7 +77,7 @@ def _validate_changes(state: ClusterState, task: Task, added: TaskChange) -> Tas
             "too_large", f"task {spec.name!r} has {MAX_PENDING_CHANGE_COUNT} pending changes"
         )
     budget = task.info.privacy
-    for change in _insert_change(task.pending_changes, added):
+    for change in insert_change(task.pending_changes, added):
         previous_version = change.from_version - 1
         last_version = get_last_version(task, spec)
         if change is added and last_version is not None and previous_version > last_version:
@@ -112,7 +112,7 @@ def apply_change(spec: TaskSpec, change: TaskChange) -> TaskSpec:
     return apply_patch(spec, change.changes | {"weight": spec.weight})
 
 
-def _insert_change(changes: list[TaskChange], added: TaskChange) -> list[TaskChange]:
+def insert_change(changes: list[TaskChange], added: TaskChange) -> list[TaskChange]:
     return sorted([*changes, added], key=lambda change: change.from_version)
 
 
@@ -127,7 +127,7 @@ def update_task(context: Context, task: Task, patch: Patch, from_version: int | 
     plan = plan_change(state, task, patch, from_version)
     for name, changes in plan.patches.items():
         member, change = state.tasks[name], TaskChange(plan.from_version, changes, state.time)
-        member.pending_changes = _insert_change(member.pending_changes, change)
+        member.pending_changes = insert_change(member.pending_changes, change)
     job = state.jobs[task.job]
     if job.sealed_round is None:
         apply_due_changes(context, job)

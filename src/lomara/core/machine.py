@@ -121,10 +121,10 @@ def _apply_reports(context: Context, command: commands.ApplyReports) -> None:
     if worker and worker.session == command.session and command.sequence > worker.last_sequence:
         worker.last_sequence = command.sequence
         for report in command.reports:
-            _apply_report(context, worker, report)
+            apply_report(context, worker, report)
 
 
-def _apply_report(context: Context, worker: Worker, report: link.Report) -> None:
+def apply_report(context: Context, worker: Worker, report: link.Report) -> None:
     state = context.state
     match report:
         case link.BoxSent():  # A positional pattern would triple the cost of this match.

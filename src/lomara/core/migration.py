@@ -1,9 +1,13 @@
 """The passage of a state from the rules of one log format to those of a later one."""
 
+from lomara.core.commands import ChangeTask
 from lomara.core.context import Context
+from lomara.core.lost_versions import release_placeholders
 from lomara.core.retention import list_versions
 from lomara.core.site_state import SiteUse, TaskRecord, get_record_key
+from lomara.core.spec_limits import MAX_SETTINGS_BYTES, measure_job_settings
 from lomara.core.state import ClusterState
+from lomara.core.tasks import change_task
 
 
 def upgrade_state(context: Context, format_version: int) -> None:
@@ -16,6 +20,19 @@ def upgrade_state(context: Context, format_version: int) -> None:
     previous_version, state.format_version = state.format_version, format_version
     if previous_version < 3 <= format_version:
         _record_initial_digests(state)
+        if state.log_gap:
+            state.log_gap = None
+            release_placeholders(context)
+        _pause_oversized_tasks(context)
+
+
+def _pause_oversized_tasks(context: Context) -> None:
+    """Pause members, each of which leaves its merged job, until a box can read the job's grant."""
+    state = context.state
+    for name, task in state.tasks.items():
+        job = state.jobs[task.job]
+        if task.status == "running" and measure_job_settings(state, job) > MAX_SETTINGS_BYTES:
+            change_task(context, ChangeTask(name, "pause"))
 
 
 def _record_initial_digests(state: ClusterState) -> None:

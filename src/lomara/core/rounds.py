@@ -39,10 +39,14 @@ def advance_round(context: Context, job: Job) -> None:
     if job.sealed_round is None and job.model_id is not None and can_publish(state, job):
         if is_witness_expected(state, job):
             return
-        settle_held_sums(state, job)
-        job.sealed_round, job.open_round = current, create_round(state)
-        revoke_unusable_leases(context, job)
-        refresh_demand(context, job, changed=True)
+        seal_round(context, job)
+
+
+def seal_round(context: Context, job: Job) -> None:
+    settle_held_sums(context.state, job)
+    job.sealed_round, job.open_round = job.open_round, create_round(context.state)
+    revoke_unusable_leases(context, job)
+    refresh_demand(context, job, changed=True)
 
 
 def _is_drained(context: Context, job: Job) -> bool:

@@ -294,6 +294,13 @@ class EnrolmentToken(Struct):
     expiry_wall_time: float  # Unix seconds.
 
 
+class LogGap(Struct):
+    """What a replica tracks once it knows that a log of format 2 lacks a frame of reports."""
+
+    last_round_ids: dict[str, int] = {}  # By task: no later publication has this ID or a lower one.
+    sealed_round_ids: dict[str, int] = {}  # By job: the rounds that the frame may have published.
+
+
 class ClusterState(Struct):
     copy_count: int  # f+1
     time_scale: float = 1.0
@@ -332,6 +339,7 @@ class ClusterState(Struct):
     gateway_sites: dict[str, int] = {}
     format_version: int = FORMAT_VERSION  # Of the batch being applied, which selects the rules.
     refusals: dict[str, Refusal] = {}  # The latest ones in order, by request ID.
+    log_gap: LogGap | None = None
 
     @property
     def clock(self) -> ClusterClock:

@@ -24,6 +24,7 @@ from lomara.core.commands import (
     StopCancelledLeases,
 )
 from lomara.core.context import Context
+from lomara.core.log_repair import replay_format_2_command
 from lomara.core.machine import apply_command
 from lomara.core.migration import upgrade_state
 from lomara.core.observer import ObserverPair
@@ -170,8 +171,9 @@ class Controller:
     def replay(self, commands: Iterable[Command], format_version: int = FORMAT_VERSION) -> None:
         """Apply a committed batch by the rules of its format_version, without its orders."""
         upgrade_state(self._context, format_version)
+        replay_command = replay_format_2_command if format_version == 2 else apply_command
         for command in commands:
-            apply_command(self._context, command)
+            replay_command(self._context, command)
         self._context.orders.clear()
         self._context.deleted_blob_ids.clear()
         self._context.resliced_boxes.clear()

@@ -9,7 +9,9 @@ from lomara.coordinator.api.task_operations import hide_other_tenants
 from lomara.coordinator.api.version_operations import select_version
 from lomara.core.blobs import get_blob
 from lomara.core.commands import SubmitTask
+from lomara.core.lost_versions import LOST_DIGEST
 from lomara.core.retention import get_retained_version
+from lomara.core.spec_limits import check_submission_limits
 from lomara.leadership.obstacles import check_feasibility
 from lomara.leadership.outlook import forecast_outlook
 from lomara.protocol import api
@@ -60,6 +62,12 @@ def _locate_version_blob(call: Call, *, is_manifest: bool) -> BlobLocation:
     version = select_version(task, call.parameters["version"])
     if is_manifest and version.number == 0:
         raise LomaraError("not_found", "version 0 is the initial model and has no manifest")
+    if version.digest == LOST_DIGEST:
+        raise LomaraError(
+            "not_found",
+            f"version {version.number} of task {task.spec.name!r} has no model or manifest: an "
+            "earlier release published it without writing that to the log",
+        )
     version = get_retained_version(task, version.number)
     blob_id = version.manifest_id if is_manifest else version.model_id
     assert blob_id is not None
@@ -106,6 +114,7 @@ def submit_task(call: Call) -> Change:
     command.task_id = create_task_id(time.time())
     spec, model = command.spec, command.model
     call.check_tenant(spec.tenant)
+    check_submission_limits(call.state, spec, command.info)
     scheduler = call.controller.scheduler
     warnings = check_feasibility(scheduler, spec, model.size, command.info.update_bytes)
     warnings += [

@@ -13,6 +13,7 @@ from lomara.coordinator.api.version_operations import describe_version
 from lomara.core.changes import plan_change
 from lomara.core.commands import ChangeTask, SetWeight, SplitJob, TaskAction, UpdateTask
 from lomara.core.retention import find_best_version
+from lomara.core.spec_limits import check_change_limits, check_settings_size, measure_job_settings
 from lomara.core.state import Job, ManifestEntry, Task
 from lomara.leadership.obstacles import check_feasibility
 from lomara.protocol import api
@@ -123,6 +124,7 @@ def update_task(call: Call) -> Change:
         raise LomaraError("invalid", "`changes` is empty; expected at least one key of the spec")
     plan = plan_change(call.state, task, request.changes, request.from_version)
     others = [call.get_task(member).spec.name for member in plan.patches if member != name]
+    check_change_limits(call.state, task, plan)
     scheduler = call.controller.scheduler
     warnings = check_feasibility(scheduler, plan.spec, job.download_bytes, job.upload_bytes)
     if others:
@@ -153,6 +155,8 @@ def pause_task(call: Call) -> Change:
 
 
 def resume_task(call: Call) -> Change:
+    task, state = call.get_task(), call.state
+    check_settings_size(task.spec.name, measure_job_settings(state, state.jobs[task.job]))
     return _change_task(call, "resume")
 
 

@@ -1,0 +1,80 @@
+"""The limits within which a spec can be stored in the log, and sent to a box in a grant."""
+
+import reprlib
+from collections.abc import Iterable, Sequence
+from itertools import accumulate
+
+import msgspec
+
+from lomara.core.changes import ChangePlan, apply_change, insert_change
+from lomara.core.families import find_joinable_job, validate_family_member
+from lomara.core.state import ClusterState, Job, Task
+from lomara.protocol.api import TaskChange
+from lomara.protocol.errors import LomaraError
+from lomara.protocol.tasks import ModelInfo, TaskSpec
+
+# An agent reads a message of up to 4 MiB. A grant's other fields take less than 0.4 MB.
+MAX_SETTINGS_BYTES = 3_500_000
+_CONFIG_INTEGERS = range(-(2**63), 2**64)  # Those of MessagePack.
+
+
+def check_submission_limits(state: ClusterState, spec: TaskSpec, info: ModelInfo) -> None:
+    _check_integers(spec)
+    if spec.name not in state.tasks:
+        validate_family_member(state, spec, info)  # Only a member may learn the family's size.
+        job = find_joinable_job(state, spec)
+        other_bytes = measure_job_settings(state, job) if job else 0
+        check_settings_size(spec.name, other_bytes + _measure_settings(spec, info, []))
+
+
+def check_change_limits(state: ClusterState, task: Task, plan: ChangePlan) -> None:
+    """A change that does not enlarge the settings is accepted whatever their size."""
+    _check_integers(plan.spec)
+    job, byte_count = state.jobs[task.job], 0
+    for name in job.tasks:
+        member = state.tasks[name]
+        added = TaskChange(plan.from_version, plan.patches.get(name, {}), state.time)
+        changes = insert_change(member.pending_changes, added)
+        byte_count += _measure_settings(member.spec, member.info, changes)
+    if byte_count > measure_job_settings(state, job):
+        check_settings_size(task.spec.name, byte_count)
+
+
+def check_settings_size(task_name: str, byte_count: int) -> None:
+    if byte_count > MAX_SETTINGS_BYTES:
+        raise LomaraError(
+            "too_large",
+            f"task {task_name!r}: key `config` and the tensor patterns take {byte_count} bytes, "
+            f"with those of any task merged with it; the limit is {MAX_SETTINGS_BYTES}",
+        )
+
+
+def measure_job_settings(state: ClusterState, job: Job) -> int:
+    tasks = (state.tasks[name] for name in job.tasks)
+    return sum(_measure_settings(task.spec, task.info, task.pending_changes) for task in tasks)
+
+
+def _measure_settings(spec: TaskSpec, info: ModelInfo, changes: Sequence[TaskChange]) -> int:
+    """Return the most bytes that the task adds to a grant, before or after any of the changes."""
+    patterns = (spec.head_tensors, spec.optimizer.buffer_tensors)
+    statistics = (info.mean_tensors, info.variance_tensors)
+    specs = accumulate(changes, apply_change, initial=spec)
+    config_bytes = max(len(msgspec.json.encode(item.config)) for item in specs)
+    return config_bytes + len(msgspec.json.encode((patterns, statistics)))
+
+
+def _check_integers(spec: TaskSpec) -> None:
+    for key, value in spec.config.items():
+        for item in _flatten_value(value):
+            if type(item) is int and item not in _CONFIG_INTEGERS:
+                raise LomaraError(
+                    "invalid",
+                    f"task {spec.name!r}: key `config.{key[:100]}`: expected an integer from -2^63 "
+                    f"to 2^64 - 1, got {reprlib.repr(item)}; pass a larger one as a string",
+                )
+
+
+def _flatten_value(value: object) -> Iterable[object]:
+    if isinstance(value, list):
+        return (item for element in value for item in _flatten_value(element))
+    return (value,)

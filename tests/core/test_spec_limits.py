@@ -1,0 +1,82 @@
+"""The API refuses a spec that the log cannot store or that a box cannot read."""
+
+import msgspec
+import pytest
+from core.test_state_machine import FAMILY, Scenario
+from msgspec.structs import replace
+
+from lomara.coordinator.api import blob_operations, task_operations
+from lomara.coordinator.api.calls import Call, Envelope
+from lomara.core.commands import SubmitTask
+from lomara.core.migration import upgrade_state
+from lomara.leadership.controller import Controller
+from lomara.protocol.api import UpdateRequest
+from lomara.protocol.errors import LomaraError
+from lomara.security.identity import Identity
+
+MEGABYTE_TEXT = "x" * 10**6
+
+
+@pytest.fixture
+def scenario():
+    scenario = Scenario()
+    for name in "xyz":
+        scenario.submit(name, config={"first": MEGABYTE_TEXT}, **FAMILY)
+    return scenario
+
+
+def run_action(scenario, action, task, body=None):
+    identity = Identity(role="operator", name="operator", scope="", serial="1")
+    envelope = Envelope(action.__name__, identity, {"task": task}, msgspec.json.encode(body))
+    for command in action(Call(Controller(scenario.state), None, envelope)).commands:
+        scenario.apply(command)
+
+
+def submit_task(scenario, **keys):
+    task = scenario.state.tasks["x"]
+    command = SubmitTask(replace(task.spec, name="new", **keys), task.info, scenario.create_blob())
+    run_action(scenario, blob_operations.submit_task, "new", command)
+
+
+def update_task(scenario, task="x", from_version=None, **keys):
+    run_action(scenario, task_operations.update_task, task, UpdateRequest(keys, from_version))
+
+
+@pytest.mark.parametrize("send_request", [submit_task, update_task])
+@pytest.mark.parametrize("value", [2**64, -(2**63) - 1, [1, [2**127]]], ids=str)
+def test_integer_beyond_64_bits_is_refused_by_its_key(scenario, send_request, value):
+    with pytest.raises(LomaraError, match=r"key `config\.seed`: expected an integer from"):
+        send_request(scenario, config={"seed": value})
+    send_request(scenario, config={"seed": [2**64 - 1, -(2**63)]})
+
+
+def test_member_that_makes_the_grant_too_large_is_refused(scenario):
+    with pytest.raises(LomaraError, match="the limit is 3500000"):
+        submit_task(scenario)
+    with pytest.raises(LomaraError, match="the limit is 3500000"):
+        submit_task(scenario, config={}, head_tensors=(MEGABYTE_TEXT,))
+    submit_task(scenario, merge_family=None)
+
+
+def test_pending_changes_of_every_member_count_toward_the_grant(scenario):
+    config = {"second": "x" * 300_000}
+    update_task(scenario, "x", from_version=5, config=config)
+    with pytest.raises(LomaraError, match="the limit is 3500000"):
+        update_task(scenario, "y", from_version=9, config=config)
+
+
+def test_upgrade_pauses_the_tasks_whose_grants_are_too_large(scenario):
+    scenario.submit("w", config={"first": MEGABYTE_TEXT}, **FAMILY)
+    scenario.submit("single", config=dict.fromkeys("abcde", MEGABYTE_TEXT))
+    scenario.state.format_version = 2
+
+    upgrade_state(scenario.context, 3)
+
+    tasks = scenario.state.tasks
+    assert [name for name in tasks if tasks[name].status == "paused"] == ["x", "single"]
+    run_action(scenario, task_operations.resume_task, "x")
+    for key in "ab":
+        with pytest.raises(LomaraError, match="the limit is 3500000"):
+            run_action(scenario, task_operations.resume_task, "single")
+        update_task(scenario, "single", config={key: None})
+    run_action(scenario, task_operations.resume_task, "single")
