@@ -9,7 +9,7 @@ from lomara.leadership.inventories import (
     INVENTORY_INTERVAL_SECONDS,
     INVENTORY_TIMEOUT_SECONDS,
 )
-from lomara.leadership.repair import COPY_TIMEOUT_SECONDS
+from lomara.leadership.repair import COPY_TIMEOUT_SECONDS, MAX_COPY_BYTES
 from lomara.protocol import link
 from lomara.protocol.values import Blob
 
@@ -146,3 +146,24 @@ def test_copy_moves_to_another_node_only_when_it_stops_advancing(leader):
         assert leader.collect_copy_targets(COPY_TIMEOUT_SECONDS / 2) == []
 
     assert leader.collect_copy_targets(COPY_TIMEOUT_SECONDS) == ["c"]
+
+
+def test_blobs_that_cannot_be_repaired_do_not_starve_an_older_one(leader):
+    add_blob(leader.controller.state, Blob("1-corrupt", "digest", MAX_COPY_BYTES, ["c"]))
+    leader.files["c"] = ["1-corrupt"]
+    leader.report("c", link.CopyLost("1-corrupt"))
+    assert leader.collect_copy_targets(1) == ["c"]
+    del leader.sessions["a"]
+
+    orders = leader.collect_orders(link.CopyBlob, 2 * COPY_TIMEOUT_SECONDS)
+
+    assert MODEL_ID in [order.blob.id for order in orders]
+
+
+def test_blob_whose_holders_cannot_list_it_is_unavailable(leader):
+    del leader.files["a"], leader.files["b"]
+
+    leader.collect_copy_targets(INVENTORY_INTERVAL_SECONDS + DISK_FAILURE_SECONDS)
+
+    redundancy = leader.controller.measure_redundancy()
+    assert (redundancy.unavailable_count, redundancy.last_copy_counts) == (1, {"a": 1, "b": 1})

@@ -2,6 +2,7 @@
 
 from collections import Counter
 from dataclasses import dataclass, field
+from itertools import chain
 
 from lomara.core.blobs import get_blob
 from lomara.core.commands import ReconcileCopies
@@ -34,7 +35,7 @@ MAX_COPY_COUNT = 128
 @dataclass
 class Redundancy:
     under_replicated_count: int
-    unavailable_count: int  # Of those blobs, the ones without a copy on a live node.
+    unavailable_count: int  # Of those blobs, the ones that no live node can read.
     # By node, the unavailable blobs of which its disk may hold a copy.
     last_copy_counts: Counter[str] = field(default_factory=Counter)
 
@@ -75,7 +76,8 @@ class Repairer:
         self._orders = context.orders
         self._next_scan_time = 0.0
         self._copies: dict[str, _PendingCopy] = {}  # By blob ID.
-        self._failed_nodes: dict[str, set[str]] = {}  # The targets that timed out, by blob ID.
+        # The targets that timed out, by blob ID, in the order of each blob's last timeout.
+        self._failed_nodes: dict[str, set[str]] = {}
         self._order_count = 0
         self._next_idle_scan_time = 0.0
         self._scanned_storage: tuple[set[str], int] = (set(), 0)  # The nodes and the copy count.
@@ -107,17 +109,14 @@ class Repairer:
         state, inventories = self._state, self.inventories
         confirmed_nodes = inventories.find_confirmed_nodes(responsive_workers)
         counted_nodes = confirmed_nodes - set(state.draining_nodes)
-        live_nodes, unverified = _get_live_nodes(state), inventories.find_unverified_files()
-        # Their next inventory may list any blob.
-        pending_nodes = [
-            node for node in live_nodes - confirmed_nodes if not inventories.has_disk_failed(node)
-        ]
+        usable_nodes, unverified = self._find_usable_nodes(), inventories.find_unverified_files()
+        pending_nodes = usable_nodes - confirmed_nodes  # Their next inventory may list any blob.
         redundancy = Redundancy(0, 0)
         for blob in state.blobs.values():
             nodes = counted_nodes.intersection(blob.copies)
             if inventories.count_files(blob, nodes) < state.copy_count:
                 redundancy.under_replicated_count += 1
-                if live_nodes.isdisjoint(blob.copies):
+                if usable_nodes.isdisjoint(blob.copies):
                     redundancy.unavailable_count += 1
                     holders = {*blob.copies, *unverified.get(blob.id, ()), *pending_nodes}
                     redundancy.last_copy_counts.update(holders)
@@ -130,7 +129,7 @@ class Repairer:
         self._next_scan_time = state.get_time_after(SCAN_INTERVAL_SECONDS)
         workers_by_node = inventories.group_linked_workers(workers)
         inventories.request_inventories(workers_by_node)
-        usable_nodes = {x for x in _get_live_nodes(state) if not inventories.has_disk_failed(x)}
+        usable_nodes = self._find_usable_nodes()
         storage_nodes = usable_nodes - set(state.draining_nodes)
         storage = (storage_nodes, state.copy_count)
         if storage != self._scanned_storage or state.time >= self._next_idle_scan_time:
@@ -141,6 +140,9 @@ class Repairer:
             self._drop_ended_copies(workers_by_node)
             self._plan_copies(blobs, workers_by_node, usable_nodes)
 
+    def _find_usable_nodes(self) -> set[str]:
+        return {x for x in _get_live_nodes(self._state) if not self.inventories.has_disk_failed(x)}
+
     def _drop_ended_copies(self, workers_by_node: dict[str, list[str]]) -> None:
         state = self._state
         for blob_id, copy in list(self._copies.items()):
@@ -149,7 +151,7 @@ class Repairer:
                 del self._copies[blob_id]
             elif state.time >= copy.timeout_time:
                 del self._copies[blob_id]
-                self._failed_nodes.setdefault(blob_id, set()).add(copy.node)
+                self._failed_nodes[blob_id] = self._failed_nodes.pop(blob_id, set()) | {copy.node}
         self._failed_nodes = {key: x for key, x in self._failed_nodes.items() if key in state.blobs}
 
     def _plan_copies(
@@ -188,7 +190,11 @@ class Repairer:
             if targets and blob_id not in self._copies:
                 order_copy(blob_id, targets)
         # Newest first: unpublished sums and latest models matter more than old versions.
-        for blob in reversed(blobs):
+        first_attempts = (blob for blob in reversed(blobs) if blob.id not in self._failed_nodes)
+        # Retries take turns behind them, or hopeless ones would keep all of a node's capacity.
+        failed_blobs = {blob.id: blob for blob in blobs if blob.id in self._failed_nodes}
+        retries = [failed_blobs[key] for key in self._failed_nodes if key in failed_blobs]
+        for blob in chain(first_attempts, retries):
             if not nodes:
                 return
             if blob.id in self._copies:
