@@ -1,10 +1,12 @@
 """The choice of the members that start, checked against every placement of a committed write."""
 
 import itertools
+from collections.abc import Iterable
 
 import pytest
 
-from lomara.consensus.cold_start import get_required_report_count, list_safe_groups
+from lomara.config import NodeSpec
+from lomara.consensus.groups import get_required_report_count, list_safe_groups
 from lomara.consensus.peers import DiskReport
 from lomara.consensus.wal import LogRank
 
@@ -15,6 +17,15 @@ WRITE_INDEX = 3
 
 def create_report(last_index: int, generation: int = 0) -> DiskReport:
     return DiskReport(generation, LogRank(1, last_index, 1), False) if last_index else EMPTY
+
+
+def create_nodes(names: Iterable[str]) -> list[NodeSpec]:
+    return [NodeSpec(name=name, host=f"{name}.example.org") for name in names]
+
+
+def list_group_names(reports: dict[str, DiskReport], names: Iterable[str]) -> list[tuple[str, ...]]:
+    groups = list_safe_groups(reports, create_nodes(names))
+    return [group.resumed_names + group.reset_names for group in groups]
 
 
 @pytest.mark.parametrize("node_count", [3, 5])
@@ -29,7 +40,7 @@ def test_no_group_can_elect_a_leader_that_lacks_a_committed_write(node_count: in
             continue
         for reporters in itertools.combinations(names, get_required_report_count(node_count)):
             reports = {name: create_report(disks[name]) for name in reporters}
-            for group in list_safe_groups(reports, node_count):
+            for group in list_group_names(reports, names):
                 # A member that did not report may be running. No holder votes for a shorter log.
                 voters = set(group) | (set(names) - set(reporters))
                 assert len(voters - holders) < quorum_count, (disks, reporters, group)
@@ -39,15 +50,15 @@ def test_no_group_can_elect_a_leader_that_lacks_a_committed_write(node_count: in
 
 def test_groups_start_with_the_highest_logs() -> None:
     reports = {"a": create_report(5), "b": create_report(9), "c": create_report(7)}
-    assert list_safe_groups(reports, 3) == [("b", "c"), ("b", "a")]
+    assert list_group_names(reports, "abc") == [("b", "c"), ("b", "a")]
 
 
 def test_bootstrap_needs_the_marker_on_every_node() -> None:
-    assert list_safe_groups({"a": NEW, "b": NEW, "c": NEW}, 3) == [("a", "b", "c")]
-    assert list_safe_groups({"a": NEW, "b": NEW, "c": EMPTY}, 3) == []
-    assert list_safe_groups({"a": EMPTY, "b": EMPTY, "c": EMPTY}, 3) == []
+    assert list_group_names({"a": NEW, "b": NEW, "c": NEW}, "abc") == [("a", "b", "c")]
+    assert list_group_names({"a": NEW, "b": NEW, "c": EMPTY}, "abc") == []
+    assert list_group_names({"a": EMPTY, "b": EMPTY, "c": EMPTY}, "abc") == []
 
 
 def test_disks_from_before_a_forced_recovery_never_start() -> None:
     reports = {"a": create_report(5, generation=1), "b": create_report(9), "c": create_report(9)}
-    assert list_safe_groups(reports, 3) == []
+    assert list_group_names(reports, "abc") == []

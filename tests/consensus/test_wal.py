@@ -8,7 +8,7 @@ import pytest
 from support.etcd import run_etcd_cluster
 
 from lomara.consensus.endpoints import create_etcd_client, get_client_url
-from lomara.consensus.wal import LogRank, read_log_rank
+from lomara.consensus.wal import LogRank, read_log_summary
 
 MARKER = b"the last batch"
 
@@ -35,7 +35,7 @@ def segment(tmp_path_factory: pytest.TempPathFactory) -> tuple[bytes, dict[str, 
 def get_rank(directory: Path, content: bytes) -> LogRank:
     (directory / "member/wal").mkdir(parents=True, exist_ok=True)
     (directory / "member/wal/0.wal").write_bytes(content)
-    return read_log_rank(directory)
+    return read_log_summary(directory).rank
 
 
 def test_rank_is_that_of_the_last_entry(
@@ -43,7 +43,7 @@ def test_rank_is_that_of_the_last_entry(
 ) -> None:
     content, status = segment
     term = int(status["raftTerm"])
-    assert read_log_rank(tmp_path) == LogRank()
+    assert read_log_summary(tmp_path).rank == LogRank()
     assert get_rank(tmp_path, content) == (term, int(status["raftIndex"]), term)
 
 

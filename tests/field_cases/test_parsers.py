@@ -11,7 +11,7 @@ from support.policies import write_policy
 
 from lomara.agent.site.policy import load_policy
 from lomara.aggregator.tickets import TicketSigner
-from lomara.consensus.wal import LogRank, read_log_rank
+from lomara.consensus.wal import LogRank, read_log_summary
 from lomara.protocol.addresses import format_address, parse_address
 from lomara.protocol.enrolment import SiteToken, decode_site_token, encode_site_token
 from lomara.protocol.errors import LomaraError
@@ -97,7 +97,7 @@ def test_wal_of_arbitrary_records_has_the_lowest_rank(directory, records):
     path = directory / "member" / "wal" / "0.wal"
     path.parent.mkdir(parents=True, exist_ok=True)
     path.write_bytes(b"".join(len(record).to_bytes(8, "little") + record for record in records))
-    assert read_log_rank(directory) == LogRank()
+    assert read_log_summary(directory).rank == LogRank()
 
 
 @fuzz

@@ -26,14 +26,28 @@ def describe_missing_nodes(missing: Sequence[str], statuses: Mapping[str, Superv
     )
 
 
-def describe_failed_cold_start(statuses: Mapping[str, SupervisorStatus]) -> str:
+def describe_failed_cold_start(
+    missing: Sequence[str], statuses: Mapping[str, SupervisorStatus]
+) -> str:
+    """`missing` names the nodes that did not report their disks."""
     failures = [
+        describe_start_failure(
+            name,
+            f"its disk is unreadable ({status.disk_error}), and too few others are usable. Repair "
+            f"it, and start every coordinator. Only if it is lost, run {_RECOVERY_COMMAND}",
+        )
+        for name, status in sorted(statuses.items())
+        if status.disk_error
+    ]
+    failures += [
         describe_start_failure(name, status.failure)
         for name, status in sorted(statuses.items())
         if status.failure
     ]
     if failures:
         return "; ".join(failures)
+    if missing:
+        return describe_missing_nodes(missing, statuses)
     if all(status.may_bootstrap for status in statuses.values()):
         return "no quorum: the new cluster has not formed. Check the ports between the coordinators"
     return (

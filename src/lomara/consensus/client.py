@@ -9,6 +9,7 @@ from typing import Any, Self, TypeVar
 import aiohttp
 import msgspec
 
+from lomara.consensus.connections import ConnectionPool
 from lomara.consensus.messages import (
     Comparison,
     KeyValue,
@@ -29,6 +30,8 @@ Response = TypeVar("Response")
 HEDGE_DELAY_SECONDS = 0.15
 HEDGE_BYTES_PER_SECOND = 5e6  # Larger requests are given longer before they are duplicated.
 RETRY_DELAY_SECONDS = 0.03
+# No election takes this long. Attempts then slow down, which leaves the CPU to the members.
+OUTAGE_SECONDS = 3.0
 # After a failed first attempt the client avoids the first endpoint and ReadIndex for this long.
 FALLBACK_SECONDS = 8.0
 DURABILITY_CHECK_SECONDS = 1.0  # Between checks of whether a sole voter still needs barriers.
@@ -47,8 +50,8 @@ class EtcdClient:
     def __init__(self, get_endpoints: Callable[[], list[str]], ssl_context: ssl.SSLContext) -> None:
         """get_endpoints returns the members' current client URLs, the nearest first."""
         self._get_endpoints = get_endpoints
-        self._ssl_context = ssl_context
-        self._session: aiohttp.ClientSession | None = None
+        self._connections = ConnectionPool(ssl_context, _HEADERS)
+        self._outage_start_time: float | None = None
         self._fallback_endpoint = ""
         self._fallback_deadline = 0.0
         # An etcd cluster that is known to sync before it answers. It never returns to one voter.
@@ -62,8 +65,7 @@ class EtcdClient:
         await self.close()
 
     async def close(self) -> None:
-        if self._session is not None:
-            await self._session.close()
+        await self._connections.aclose()
 
     async def call(
         self,
@@ -74,7 +76,7 @@ class EtcdClient:
         timeout: float,
     ) -> Response:
         """Send one request to one member. Raises EtcdError."""
-        payload = aiohttp.BytesPayload(msgspec.json.encode(request))
+        payload = msgspec.json.encode(request)
         return await self._send(endpoint, f"v3/{method}", payload, response_type, timeout)
 
     async def get_versions(self, endpoint: str, timeout: float) -> Versions:
@@ -114,23 +116,15 @@ class EtcdClient:
         self,
         endpoint: str,
         path: str,
-        payload: aiohttp.Payload | None,
+        payload: bytes | None,
         response_type: type[Response],
         timeout: float,
     ) -> Response:
-        if self._session is None:
-            connector = aiohttp.TCPConnector(ssl=self._ssl_context, limit=0)
-            self._session = aiohttp.ClientSession(connector=connector, headers=_HEADERS)
-        method = "GET" if payload is None else "POST"
         try:
-            async with (
-                asyncio.timeout(timeout),
-                self._session.request(method, f"{endpoint}/{path}", data=payload) as response,
-            ):
-                body = await response.read()
+            status, body = await self._connections.send_request(endpoint, path, payload, timeout)
         except (aiohttp.ClientError, OSError) as error:
             raise EtcdError(f"{endpoint}: {str(error) or type(error).__name__}") from error
-        if response.status != 200:
+        if status != 200:
             raise EtcdError(f"{endpoint}: {body[:200].decode(errors='replace')}")
         return msgspec.json.decode(body, type=response_type, strict=False)
 
@@ -223,6 +217,9 @@ class EtcdClient:
         now = time.monotonic()
         is_fallback = now < self._fallback_deadline and self._fallback_endpoint in endpoints
         first_index = endpoints.index(self._fallback_endpoint) if is_fallback else 0
+        self._outage_start_time = self._outage_start_time or now
+        is_outage = now - self._outage_start_time > OUTAGE_SECONDS
+        retry_delay = hedge_delay if is_outage else RETRY_DELAY_SECONDS
         pending: dict[asyncio.Future[TransactionResult], int] = {}
         attempt_count = 0
         next_attempt_time = now
@@ -248,12 +245,13 @@ class EtcdClient:
                         result = future.result()
                     except EtcdError as error:
                         last_error = str(error)
-                        next_attempt_time = min(next_attempt_time, now + RETRY_DELAY_SECONDS)
+                        next_attempt_time = min(next_attempt_time, now + retry_delay)
                         continue
                     if attempt_index > 0:
                         endpoint_index = (first_index + attempt_index) % len(endpoints)
                         self._fallback_endpoint = endpoints[endpoint_index]
                         self._fallback_deadline = now + FALLBACK_SECONDS
+                    self._outage_start_time = None
                     return result
         finally:
             for future in pending:

@@ -1,113 +1,143 @@
-"""Restores a quorum from stopped members, one of whose disks may be old or empty.
-
-Started together, an old member and a lagging one can elect a leader that lacks committed writes.
-So only a bare majority is started, with the highest log in it: a leader needs that log's vote.
-"""
+"""Restores a quorum from stopped members: collects their disks' reports and starts a safe group."""
 
 import asyncio
-import itertools
 import logging
 import secrets
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Collection, Sequence
 
 from lomara.config import NodeSpec
-from lomara.consensus.peers import DiskReport, Prepare, Start, SupervisorClient
+from lomara.consensus.groups import Group, list_safe_groups, select_history
+from lomara.consensus.peers import DiskReport, History, Prepare, Release, Start, SupervisorClient
 from lomara.consensus.wal import LogRank
 from lomara.protocol.errors import LomaraError
+from lomara.runtime.backoff import Backoff
 
 logger = logging.getLogger(__name__)
 
-PREPARE_SECONDS = 5.0
+PREPARE_SECONDS = 5.0  # Added to the start timeout, for each request.
+RECOVERY_START_SECONDS = 15.0
 FORCED_START_SECONDS = 120.0
+POLL_INTERVAL_SECONDS = 0.1
+
+# Returns a number above its argument and above every number that it has returned.
+AllocateGeneration = Callable[[int], int]
 
 
-def get_required_report_count(node_count: int) -> int:
-    """A committed write is on f+1 disks; this many reports include two, of which one is current."""
-    holder_count = (node_count + 1) // 2
-    return min(node_count, node_count - holder_count + 2)
+class ColdStart:
+    def __init__(
+        self,
+        supervisors: SupervisorClient,
+        nodes: Sequence[NodeSpec],
+        reachable_names: Collection[str],
+    ) -> None:
+        self._supervisors = supervisors
+        self._nodes = nodes
+        self._reachable_nodes = {node.name: node for node in nodes if node.name in reachable_names}
+        self._attempt_id = ""
+        self.reports: dict[str, DiskReport] = {}  # Of the last attempt.
 
+    async def restart(self, start_timeout: Backoff) -> bool:
+        """Try each safe group. True if one has a quorum. Each timeout advances start_timeout."""
+        return await self._try_groups(start_timeout, None)
 
-def list_safe_groups(reports: Mapping[str, DiskReport], node_count: int) -> list[tuple[str, ...]]:
-    """Return the groups that cannot elect a leader without a committed write, the best first."""
-    generation = max(report.generation for report in reports.values())
-    ranks = {
-        name: report.rank
-        for name, report in sorted(reports.items())
-        if report.generation == generation and (report.rank != LogRank() or report.may_bootstrap)
-    }
-    if all(rank == LogRank() for rank in ranks.values()):
-        return [tuple(ranks)] if len(ranks) == node_count else []
-    names = sorted(ranks, key=ranks.__getitem__, reverse=True)
-    # A member that did not report may be running and replace one vote of the group.
-    leading_count = 1 + node_count - len(reports)
-    return [
-        group
-        for group in itertools.combinations(names, node_count // 2 + 1)
-        if [ranks[name] for name in group[:leading_count]]
-        == [ranks[name] for name in names[:leading_count]]
-    ]
+    async def recover(self, allocate_generation: AllocateGeneration) -> None:
+        """Force a quorum among the reachable nodes. May lose writes. Raises `unavailable`."""
+        # A surviving majority loses nothing unless one of its disks is old.
+        start_timeout = Backoff(RECOVERY_START_SECONDS, FORCED_START_SECONDS)
+        if not await self._try_groups(start_timeout, allocate_generation):
+            await self._force_sole_voter(allocate_generation)
 
+    async def _try_groups(
+        self, start_timeout: Backoff, allocate_generation: AllocateGeneration | None
+    ) -> bool:
+        is_forced = allocate_generation is not None
+        failed_groups: set[frozenset[str]] = set()
+        while True:
+            timeout = FORCED_START_SECONDS if is_forced else PREPARE_SECONDS + start_timeout.seconds
+            has_all_answers = await self._prepare_nodes(timeout, is_forced)
+            groups = list_safe_groups(self.reports, self._nodes, is_forced=is_forced)
+            group = next((group for group in groups if group.names not in failed_groups), None)
+            if group is None:
+                if not has_all_answers:
+                    start_timeout.advance()
+                await self._release_nodes()
+                return False
+            history = select_history(self.reports.values())
+            if allocate_generation:
+                history = History(history.generation, allocate_generation(max(history)))
+            ranks = {name: (item.generation, item.rank) for name, item in self.reports.items()}
+            logger.info("cold start", extra={"group": sorted(group.names), "disks": ranks})
+            if not await self._start_group(group, history, timeout) and is_forced:
+                await self._release_nodes()
+                raise LomaraError("unavailable", f"one of {sorted(group.names)} refused to start")
+            if await self._wait_for_voter(group.names, start_timeout):
+                return True
+            failed_groups.add(group.names)
 
-async def run_cold_start(
-    supervisors: SupervisorClient,
-    nodes: Sequence[NodeSpec],
-    reachable_nodes: Sequence[NodeSpec],
-    start_timeout: float,
-) -> bool:
-    """Try each safe group of reachable_nodes for start_timeout seconds. True if one has a quorum.
+    async def _force_sole_voter(self, allocate_generation: AllocateGeneration) -> None:
+        """Make the node with the highest log the only voter."""
+        await self._prepare_nodes(FORCED_START_SECONDS, is_forced=True)
+        history = select_history(self.reports.values())
+        ranks = {n: r.rank for n, r in self.reports.items() if r.generation == history.generation}
+        name = max(sorted(ranks), key=ranks.__getitem__)
+        if ranks[name] == LogRank():
+            await self._release_nodes()
+            raise LomaraError(
+                "not_found", f"no log on {sorted(self.reports)}; run `lomara restore`"
+            )
+        new_history = History(allocate_generation(max(history)))
+        request = Start(self._attempt_id, as_sole_voter=True, history=new_history)
+        await self._supervisors.start([self._reachable_nodes[name]], request, FORCED_START_SECONDS)
+        timeout = Backoff(FORCED_START_SECONDS, FORCED_START_SECONDS)
+        if not await self._wait_for_voter([name], timeout):
+            await self._release_nodes()
+            raise LomaraError("unavailable", f"etcd did not start on {name}; see that node's log")
 
-    Raises `unavailable` if a node does not prepare. The caller ensures that reachable_nodes are
-    enough, or that the operator accepts the risk.
-    """
-    failed_groups: list[set[str]] = []
-    while True:
-        attempt_id, reports = await _prepare_nodes(supervisors, reachable_nodes, start_timeout)
-        groups = [set(group) for group in list_safe_groups(reports, len(nodes))]
-        group = next((group for group in groups if group not in failed_groups), None)
-        if group is None:
-            return False
-        logger.info("cold start", extra={"group": sorted(group), "disks": reports})
-        group_nodes = [node for node in nodes if node.name in group]
+    async def _prepare_nodes(self, timeout: float, is_forced: bool) -> bool:
+        """Collect `reports`. Return whether every other node says that its disk is unreadable."""
+        self._attempt_id = secrets.token_hex(8)
+        nodes = self._reachable_nodes.values()
+        # The attempt outlasts the slowest report and then the start.
+        request = Prepare(self._attempt_id, 2 * timeout)
+        self.reports = await self._supervisors.prepare(nodes, request, timeout)
+        others = [node for node in nodes if node.name not in self.reports]
+        statuses = await self._supervisors.get_statuses(others)
+        errors = {name: status.disk_error for name, status in statuses.items() if status.disk_error}
+        missing = [node.name for node in others if node.name not in errors]
+        if is_forced and (missing or not self.reports):
+            await self._release_nodes()
+            raise LomaraError(
+                "unavailable",
+                f"{missing} have a quorum, are busy or did not answer; stop any that is lost"
+                if missing
+                else f"no reachable coordinator can read its disk: {errors}",
+            )
+        return not missing
+
+    async def _release_nodes(self) -> None:
+        await self._supervisors.release(self._reachable_nodes.values(), Release(self._attempt_id))
+
+    async def _start_group(self, group: Group, history: History, timeout: float) -> bool:
         # Members that bootstrap simultaneously wait a second for each other's answer.
-        for node in group_nodes:
-            await supervisors.start([node], Start(attempt_id), PREPARE_SECONDS)
-        if await _wait_for_voter(supervisors, group_nodes, start_timeout):
-            return True
-        failed_groups.append(group)
+        for name in group.resumed_names + group.reset_names:
+            configuration = group.configuration if name in group.reset_names else ()
+            request = Start(self._attempt_id, history=history, reset_configuration=configuration)
+            if not await self._supervisors.start([self._reachable_nodes[name]], request, timeout):
+                return False
+        return True
 
-
-async def force_sole_voter(supervisors: SupervisorClient, nodes: Sequence[NodeSpec]) -> str:
-    """Make the node with the highest log the only voter, and return its name. May lose writes."""
-    attempt_id, reports = await _prepare_nodes(supervisors, nodes, FORCED_START_SECONDS)
-    best = max(nodes, key=lambda node: (reports[node.name].generation, reports[node.name].rank))
-    if reports[best.name].rank == LogRank():
-        raise LomaraError("not_found", f"no log on {sorted(reports)}; run `lomara restore`")
-    await supervisors.start([best], Start(attempt_id, as_sole_voter=True), FORCED_START_SECONDS)
-    if not await _wait_for_voter(supervisors, [best], FORCED_START_SECONDS):
-        raise LomaraError("unavailable", f"etcd did not start on {best.name}; see that node's log")
-    return best.name
-
-
-async def _prepare_nodes(
-    supervisors: SupervisorClient, nodes: Sequence[NodeSpec], start_timeout: float
-) -> tuple[str, dict[str, DiskReport]]:
-    request = Prepare(secrets.token_hex(8), PREPARE_SECONDS + start_timeout)
-    reports = await supervisors.prepare(nodes, request)
-    if missing := [node.name for node in nodes if node.name not in reports]:
-        raise LomaraError("unavailable", f"{missing} have a quorum, are busy or did not answer")
-    return request.attempt_id, reports
-
-
-async def _wait_for_voter(
-    supervisors: SupervisorClient, nodes: Sequence[NodeSpec], timeout: float
-) -> bool:
-    deadline = time.monotonic() + timeout
-    while time.monotonic() < deadline:
-        states = [status.state for status in (await supervisors.get_statuses(nodes)).values()]
-        if "voter" in states:
-            return True
-        if "stopped" in states:
-            return False
-        await asyncio.sleep(0.1)
-    return False
+    async def _wait_for_voter(self, names: Collection[str], timeout: Backoff) -> bool:
+        nodes = [self._reachable_nodes[name] for name in names]
+        deadline = time.monotonic() + timeout.seconds
+        while time.monotonic() < deadline:
+            statuses = (await self._supervisors.get_statuses(nodes)).values()
+            if any(status.state == "voter" for status in statuses):
+                return True
+            if stopped := [status for status in statuses if status.state == "stopped"]:
+                if any(status.failure for status in stopped):
+                    return False
+                break  # The attempt may have expired before its start.
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+        timeout.advance()
+        return False

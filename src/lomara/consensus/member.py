@@ -3,13 +3,16 @@
 import asyncio
 import contextlib
 import fcntl
+import itertools
 import os
 import shutil
+import socket
 import subprocess
-from collections.abc import AsyncIterator, Mapping
+from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from pathlib import Path
 
 import aiohttp
+import msgspec
 
 from lomara.config import (
     BOOTSTRAP_FILE_NAME,
@@ -18,10 +21,13 @@ from lomara.config import (
     NodeConfig,
 )
 from lomara.consensus.binary import EtcdBinary
+from lomara.consensus.configuration import Configuration
+from lomara.consensus.connections import ConnectionPool
 from lomara.consensus.endpoints import get_advertised_client_url, get_client_url, get_peer_url
 from lomara.consensus.output import EtcdOutput
+from lomara.consensus.peers import History
 from lomara.consensus.revocations import update_revocation_list
-from lomara.consensus.wal import LogRank, read_log_rank
+from lomara.consensus.wal import LogSummary, list_segments, read_log_summary
 from lomara.protocol.addresses import format_address
 from lomara.runtime.children import ChildProcess, start_child, stop_children
 from lomara.runtime.files import sync_directory, write_file_atomically
@@ -30,7 +36,11 @@ QUOTA_BYTES = 8 * 2**30
 # Offsets for a forced recovery, which no coordinator may see half done.
 PRIVATE_CLIENT_PORT = 4
 PRIVATE_PEER_PORT = 5
-_GENERATION_FILE_NAME = "generation"
+ETCD_DIRECTORY_NAME = "etcd"  # In the data directory.
+_HISTORY_FILE_NAMES = ("generation", "recovery-number")  # The fields of History.
+# Marks the result of a forced recovery until its member has voted.
+_UNFINISHED_RECOVERY_FILE_NAME = "unfinished-recovery"
+PEER_REQUEST_SECONDS = 1.0
 # After each message, the Go runtime's monitor thread polls every 20 microseconds, which takes a
 # quarter of a member's CPU time. The slack stretches those sleeps. It is 5% of a Raft heartbeat.
 TIMER_SLACK_SECONDS = 0.002
@@ -56,13 +66,23 @@ _TUNING = {
 }
 
 
+def write_history(etcd_directory: Path, history: History) -> None:
+    etcd_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    sync_directory(etcd_directory.parent)
+    for name, number in zip(_HISTORY_FILE_NAMES, history, strict=True):
+        write_file_atomically(etcd_directory / name, b"%d" % number)
+
+
 class LocalMember:
     def __init__(self, node_config: NodeConfig, binary: EtcdBinary) -> None:
         self._node_config = node_config
         self.binary = binary
-        self.directory = node_config.data_directory / "etcd"
+        self.directory = node_config.data_directory / ETCD_DIRECTORY_NAME
         self._bootstrap_path = node_config.data_directory / BOOTSTRAP_FILE_NAME
-        self._generation_path = self.directory / _GENERATION_FILE_NAME
+        self.recovered_directory = self.directory.with_suffix(".recovered")
+        self._previous_directory = self.directory.with_suffix(".before-recovery")
+        self.history = History()  # As last read or written.
+        self._cached_log: tuple[object, LogSummary] | None = None
         self._process: ChildProcess | None = None
         self._output: EtcdOutput | None = None
         # The last error exit, and the number of those since etcd last voted or had to be stopped.
@@ -80,7 +100,7 @@ class LocalMember:
 
     @property
     def has_log(self) -> bool:
-        return (self.directory / "member" / "wal").exists()
+        return os.path.exists(self.directory / "member" / "wal")
 
     def collect_exit(self) -> None:
         """Update `failure` if etcd has exited by itself. A removed member exits with status 0."""
@@ -109,17 +129,21 @@ class LocalMember:
             self._bootstrap_path.unlink()
             sync_directory(self._bootstrap_path.parent)
 
-    def read_rank(self) -> LogRank:
+    def read_disk(self) -> LogSummary:
+        """Also update `history`. Raises OSError or ValueError if the disk is unreadable."""
         assert not self.is_running
-        return read_log_rank(self.directory)
+        self.undo_unfinished_recovery()
+        self.history = History(*(_read_number(self.directory / n) for n in _HISTORY_FILE_NAMES))
+        # With the cache, a disk that is slower than every timeout is in time for a later attempt.
+        stats = [path.stat() for path in list_segments(self.directory)]
+        cache_key = [(stat.st_ino, stat.st_size, stat.st_ctime_ns) for stat in stats]
+        if self._cached_log is None or self._cached_log[0] != cache_key:
+            self._cached_log = cache_key, read_log_summary(self.directory)
+        return self._cached_log[1]
 
-    def read_generation(self) -> int:
-        """Return the number of forced recoveries that precede this disk's log."""
-        return int(self._generation_path.read_text()) if self._generation_path.exists() else 0
-
-    def write_generation(self, generation: int) -> None:
-        self.directory.mkdir(mode=0o700, exist_ok=True)
-        write_file_atomically(self._generation_path, b"%d" % generation)
+    def write_history(self, history: History) -> None:
+        write_history(self.directory, history)
+        self.history = history
 
     def delete_data(self) -> None:
         """Leave an empty disk. The rename ensures that a crash leaves no partial log."""
@@ -131,15 +155,34 @@ class LocalMember:
             self.directory.rename(deleted_directory)
             shutil.rmtree(deleted_directory)
 
-    def replace_data(self, new_directory: Path, generation: int) -> None:
-        """Adopt new_directory. The old data stays beside it, for the operator."""
+    def replace_data(self, history: History) -> None:
+        """Adopt recovered_directory. The old data stays beside it, for the operator."""
         assert not self.is_running
-        write_file_atomically(new_directory / _GENERATION_FILE_NAME, b"%d" % generation)
-        old_directory = self.directory.with_suffix(".before-recovery")
-        shutil.rmtree(old_directory, ignore_errors=True)
-        self.directory.rename(old_directory)
-        new_directory.rename(self.directory)
+        write_history(self.recovered_directory, history)
+        shutil.rmtree(self._previous_directory, ignore_errors=True)
+        write_file_atomically(self.recovered_directory / _UNFINISHED_RECOVERY_FILE_NAME, b"")
+        self.directory.rename(self._previous_directory)
+        self.recovered_directory.rename(self.directory)
         sync_directory(self.directory.parent)
+        self.history = history
+
+    def finish_recovery(self) -> None:
+        if (path := self.directory / _UNFINISHED_RECOVERY_FILE_NAME).exists():
+            path.unlink()
+            sync_directory(self.directory)
+
+    def undo_unfinished_recovery(self) -> None:
+        """Reverse the renames of replace_data, after a crash at any step of it or of this."""
+        assert not self.is_running
+        if not self._previous_directory.exists():
+            return
+        if (self.directory / _UNFINISHED_RECOVERY_FILE_NAME).exists():
+            self.directory.rename(self.recovered_directory)
+        marker_path = self.recovered_directory / _UNFINISHED_RECOVERY_FILE_NAME
+        if marker_path.exists() and not self.directory.exists():
+            self._previous_directory.rename(self.directory)
+            sync_directory(self.directory.parent)
+            shutil.rmtree(self.recovered_directory)
 
     def start_from_disk(self) -> None:
         """Resume the log on disk, or bootstrap. Only a cold start may decide that this is safe."""
@@ -149,6 +192,19 @@ class LocalMember:
 
     def start_as_learner(self, peer_urls: Mapping[str, str]) -> None:
         self._start(peer_urls, initial_cluster_state="existing")
+
+    async def start_empty(self, configuration: Configuration, timeout: float) -> None:
+        """Take over this node's member ID, once a peer has replayed its log to `configuration`."""
+        expected_ids = {member.id for member in configuration}
+        own_url = get_peer_url(self._node_config.spec)
+        peer_urls = {f"id-{m.id}": m.peer_url for m in configuration if m.peer_url != own_url}
+
+        def is_expected(content: bytes) -> bool:
+            return {member["id"] for member in msgspec.json.decode(content) or ()} == expected_ids
+
+        if await self._poll_peers(list(peer_urls.values()), "members", is_expected, timeout):
+            peer_urls[self._node_config.name] = own_url
+            self._start(peer_urls, initial_cluster_state="existing")
 
     @contextlib.asynccontextmanager
     async def run_privately(self, directory: Path, **overrides: str) -> AsyncIterator[str]:
@@ -167,15 +223,25 @@ class LocalMember:
 
     async def wait_until_serving(self, timeout: float) -> None:
         """Wait until etcd answers its peers, or for timeout seconds."""
-        url = f"https://{self._node_config.get_local_address(ETCD_PEER_PORT)}/version"
-        ssl_context = self._node_config.credentials.create_client_context()
+        url = f"https://{self._node_config.get_local_address(ETCD_PEER_PORT)}"
+        await self._poll_peers([url], "version", bool, timeout)
+
+    async def _poll_peers(
+        self, urls: Sequence[str], path: str, is_expected: Callable[[bytes], bool], timeout: float
+    ) -> bool:
+        """Return whether one of urls gives the expected answer within timeout seconds."""
+        connections = ConnectionPool(self._node_config.credentials.create_client_context())
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(timeout), aiohttp.ClientSession() as session:
-                while self.is_running:
-                    with contextlib.suppress(aiohttp.ClientError):
-                        async with session.get(url, ssl=ssl_context):
-                            return
+            async with contextlib.aclosing(connections), asyncio.timeout(timeout):
+                for url in itertools.cycle(urls):
+                    with contextlib.suppress(aiohttp.ClientError, OSError):
+                        status, content = await connections.send_request(
+                            url, path, None, PEER_REQUEST_SECONDS
+                        )
+                        if status == 200 and is_expected(content):
+                            return True
                     await asyncio.sleep(0.02)
+        return False
 
     async def stop(self, timeout: float = 0) -> None:
         """Within timeout seconds etcd can hand over its leadership; then it is killed."""
@@ -189,6 +255,9 @@ class LocalMember:
         assert not self.is_running
         self.collect_exit()
         config = self._node_config
+        self._cached_log = None
+        # The token determines etcd's IDs, so members of different histories refuse each other.
+        token_suffix = f"-{self.history.generation}" if self.history.generation else ""
         options = _TUNING | self.binary.version.get_options()
         options |= {
             "name": config.name,
@@ -198,7 +267,7 @@ class LocalMember:
             "advertise-client-urls": get_advertised_client_url(config.spec),
             "initial-advertise-peer-urls": get_peer_url(config.spec),
             "initial-cluster": ",".join(f"{name}={url}" for name, url in peer_urls.items()),
-            "initial-cluster-token": config.cluster.cluster_id,
+            "initial-cluster-token": config.cluster.cluster_id + token_suffix,
         }
         options["client-crl-file"] = options["peer-crl-file"] = str(update_revocation_list(config))
         for prefix in ("", "peer-"):
@@ -219,5 +288,16 @@ class LocalMember:
         self._output = EtcdOutput(self._process.stderr)
 
     def _get_listen_url(self, offset: int) -> str:
-        config = self._node_config
-        return f"https://{format_address(config.listen_host, config.get_listen_port(offset))}"
+        """etcd binds only IP addresses. A name means IPv4, as for the node's other servers."""
+        host = self._node_config.listen_host
+        address = host if ":" in host else socket.gethostbyname(host)
+        return f"https://{format_address(address, self._node_config.get_listen_port(offset))}"
+
+
+def _read_number(path: Path) -> int:
+    try:
+        return int(path.read_text())
+    except FileNotFoundError:
+        return 0
+    except ValueError as error:
+        raise ValueError(f"{path}: {error}") from error

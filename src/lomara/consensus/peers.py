@@ -4,19 +4,41 @@ import asyncio
 import ssl
 from collections.abc import Callable, Iterable
 from pathlib import Path
-from typing import Literal, TypeVar
+from typing import Literal, NamedTuple, TypeVar
 
 import aiohttp
 import msgspec
 from msgspec import Struct
 
-from lomara.config import NodeConfig, NodeSpec
+from lomara.config import ClusterConfig, NodeConfig, NodeSpec
+from lomara.consensus.configuration import Configuration
+from lomara.consensus.connections import ConnectionPool
 from lomara.consensus.wal import LogRank
 
 Reply = TypeVar("Reply")
 
 REMOVED_STATUS = 403
 STATUS_TIMEOUT_SECONDS = 1.0
+
+
+class History(NamedTuple):
+    """Both numbers come from one increasing sequence, so the larger one orders histories."""
+
+    generation: int = 0  # Names the history. A restore or a recovery from a minority begins one.
+    recovery_number: int = 0  # Of the last recovery from a majority, which continued the history.
+
+
+class NodeList(Struct):
+    """The coordinators in a node's cluster.toml, which is stale if the node missed a change."""
+
+    version: tuple[int, int]
+    coordinators: list[NodeSpec]
+
+
+def create_node_list(cluster: ClusterConfig) -> NodeList:
+    # A removal revokes a certificate, and between two removals the node count only grows.
+    version = (len(cluster.revoked_node_serials or ()), len(cluster.nodes))
+    return NodeList(version, cluster.coordinators)
 
 
 class SupervisorStatus(Struct):
@@ -27,6 +49,9 @@ class SupervisorStatus(Struct):
     failure: str = ""  # Why etcd last exited with an error, until it runs again.
     has_log: bool = True
     may_bootstrap: bool = False  # The member has never been part of a quorum.
+    disk_error: str = ""  # Why the last cold start could not read the disk.
+    history: History = History()  # Of a member that runs.
+    node_list: NodeList | None = None
 
 
 class Prepare(Struct):
@@ -40,6 +65,10 @@ class DiskReport(Struct, frozen=True):
     generation: int
     rank: LogRank
     may_bootstrap: bool
+    # A supervisor of an earlier release omits the rest.
+    recovery_number: int = 0
+    member_id: int | None = None
+    configurations: tuple[Configuration, ...] = ()  # As in LogSummary.
 
 
 class Start(Struct):
@@ -47,22 +76,36 @@ class Start(Struct):
 
     attempt_id: str
     as_sole_voter: bool = False
+    history: History | None = None  # Stored on the disk first.
+    # Discard the disk, and start as the node's member among these, which a running peer lists.
+    reset_configuration: Configuration = ()
+
+
+class Release(Struct):
+    """End attempt_id early, because it starts nothing more."""
+
+    attempt_id: str
 
 
 class SupervisorClient:
     def __init__(self, get_address: Callable[[NodeSpec], str], ssl_context: ssl.SSLContext) -> None:
         self.is_removed = False  # A supervisor has refused this certificate as a removed node's.
         self._get_address = get_address
-        self._session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=ssl_context))
+        self._connections = ConnectionPool(ssl_context)
 
     async def close(self) -> None:
-        await self._session.close()
+        await self._connections.aclose()
 
     async def get_statuses(self, nodes: Iterable[NodeSpec]) -> dict[str, SupervisorStatus]:
         return await self._call(nodes, "status", None, SupervisorStatus, STATUS_TIMEOUT_SECONDS)
 
-    async def prepare(self, nodes: Iterable[NodeSpec], request: Prepare) -> dict[str, DiskReport]:
-        return await self._call(nodes, "prepare", request, DiskReport, request.duration_seconds)
+    async def prepare(
+        self, nodes: Iterable[NodeSpec], request: Prepare, timeout: float
+    ) -> dict[str, DiskReport]:
+        return await self._call(nodes, "prepare", request, DiskReport, timeout)
+
+    async def release(self, nodes: Iterable[NodeSpec], request: Release) -> None:
+        await self._call(nodes, "release", request, SupervisorStatus, STATUS_TIMEOUT_SECONDS)
 
     async def start(
         self, nodes: Iterable[NodeSpec], request: Start, timeout: float
@@ -81,18 +124,17 @@ class SupervisorClient:
         replies: dict[str, Reply] = {}
 
         async def call_node(node: NodeSpec) -> None:
-            url = f"https://{self._get_address(node)}/v1/{action}"
-            method, body = ("POST", msgspec.json.encode(request)) if request else ("GET", None)
+            origin = f"https://{self._get_address(node)}"
+            body = msgspec.json.encode(request) if request else None
             try:
-                async with (
-                    asyncio.timeout(timeout),
-                    self._session.request(method, url, data=body, raise_for_status=True) as reply,
-                ):
-                    replies[node.name] = msgspec.json.decode(await reply.read(), type=reply_type)
-            except aiohttp.ClientResponseError as error:
-                self.is_removed |= error.status == REMOVED_STATUS
+                status, content = await self._connections.send_request(
+                    origin, f"v1/{action}", body, timeout
+                )
             except (aiohttp.ClientError, OSError):
                 return
+            self.is_removed |= status == REMOVED_STATUS
+            if status == 200:
+                replies[node.name] = msgspec.json.decode(content, type=reply_type)
 
         await asyncio.gather(*map(call_node, nodes))
         return replies

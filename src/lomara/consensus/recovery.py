@@ -16,19 +16,23 @@ from lomara.consensus.keys import GENERATION_KEY, HEAD_KEY, MEMBERSHIP_LOCK_KEY,
 from lomara.consensus.log import RECOVERY_EPOCH_INCREMENT, decode_head
 from lomara.consensus.member import LocalMember
 from lomara.consensus.messages import get_range, put_key
+from lomara.consensus.peers import History
+from lomara.consensus.wal import commit_all_entries
 
 TIMEOUT_SECONDS = 60.0
 KEYS_PER_REQUEST = 8  # This many snapshot chunks fit in one request.
 
 
-async def rebuild_as_sole_voter(member: LocalMember, ssl_context: ssl.SSLContext) -> None:
+async def rebuild_as_sole_voter(
+    member: LocalMember, generation: int, ssl_context: ssl.SSLContext
+) -> None:
     """Replace the stopped member's disk. It is unchanged until the new one is complete."""
-    generation = member.read_generation() + 1
     source_directory = member.directory.with_suffix(".source")
-    target_directory = member.directory.with_suffix(".recovered")
+    target_directory = member.recovered_directory
     for directory in (source_directory, target_directory):
         shutil.rmtree(directory, ignore_errors=True)
     await asyncio.to_thread(shutil.copytree, member.directory, source_directory)
+    await asyncio.to_thread(commit_all_entries, source_directory)
 
     async with (
         member.run_privately(source_directory, force_new_cluster="true") as endpoint,
@@ -51,7 +55,7 @@ async def rebuild_as_sole_voter(member: LocalMember, ssl_context: ssl.SSLContext
         for start in range(0, len(operations), KEYS_PER_REQUEST):
             request = operations[start : start + KEYS_PER_REQUEST]
             await client.write([], request, timeout=TIMEOUT_SECONDS)
-    member.replace_data(target_directory, generation)
+    member.replace_data(History(generation))
     shutil.rmtree(source_directory)
 
 

@@ -16,7 +16,7 @@ import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from lomara.config import SUPERVISOR_PORT, NodeConfig, load_node_config
+from lomara.config import SUPERVISOR_PORT, NodeConfig, NodeSpec, load_node_config
 from lomara.consensus.advice import (
     describe_failed_cold_start,
     describe_missing_nodes,
@@ -24,18 +24,22 @@ from lomara.consensus.advice import (
 )
 from lomara.consensus.binary import EtcdBinary, find_node_etcd
 from lomara.consensus.client import EtcdError
-from lomara.consensus.cold_start import get_required_report_count, run_cold_start
+from lomara.consensus.cold_start import ColdStart
 from lomara.consensus.endpoints import create_etcd_client, get_client_url
+from lomara.consensus.groups import get_minimum_report_count
 from lomara.consensus.maintenance import reclaim_space
 from lomara.consensus.member import LocalMember
 from lomara.consensus.membership import Membership, read_membership
 from lomara.consensus.peers import (
     REMOVED_STATUS,
     DiskReport,
+    History,
     Prepare,
+    Release,
     Start,
     SupervisorClient,
     SupervisorStatus,
+    create_node_list,
     get_advice_path,
 )
 from lomara.consensus.recovery import rebuild_as_sole_voter
@@ -57,10 +61,14 @@ ADVICE_DELAY_SECONDS = 3.0
 INITIAL_CATCH_UP_SECONDS = 15.0
 INITIAL_START_SECONDS = 4.0  # For one group of a cold start. It doubles likewise.
 MAX_TIMEOUT_SECONDS = 120.0
+COLD_START_RETRY_SECONDS = 3.0
+# The first stopped node runs a cold start. If it does not, as when one of its links is broken,
+# each later one does after this much longer.
+COLD_START_TAKEOVER_SECONDS = 10.0
 # Between rejoins that fail, as on a full disk. It doubles likewise.
 INITIAL_REJOIN_DELAY_SECONDS = 0.25
 MAX_REJOIN_DELAY_SECONDS = 15.0
-MAINTENANCE_INTERVAL_SECONDS = 60.0
+MAINTENANCE_INTERVAL_SECONDS = 10.0
 REVOCATION_INTERVAL_SECONDS = 1.0
 # How long a node waits for another's membership change before it cancels it: while the other's
 # etcd does not run, and while it does. The second timeout doubles likewise.
@@ -87,7 +95,11 @@ class Supervisor:
         self._voter_time = time.monotonic()  # When the member last was a voter with a quorum.
         self._quorum_time = time.monotonic()  # When any member last had a quorum.
         self._lag_start_time: float | None = None
-        self._maintenance_time = time.monotonic()
+        self._node_list = create_node_list(node_config.cluster)  # The latest that any node has.
+        self._disk_error = ""
+        self._next_cold_start_time = 0.0
+        self._blocked_time = time.monotonic()  # When a cold start last ran or was impossible.
+        self._election_seconds = ELECTION_GRACE_SECONDS
         self._catch_up_timeout = Backoff(INITIAL_CATCH_UP_SECONDS, MAX_TIMEOUT_SECONDS)
         self._start_timeout = Backoff(INITIAL_START_SECONDS, MAX_TIMEOUT_SECONDS)
         self._rejoin_delay = Backoff(INITIAL_REJOIN_DELAY_SECONDS, MAX_REJOIN_DELAY_SECONDS)
@@ -98,10 +110,13 @@ class Supervisor:
 
     async def run(self) -> None:
         self._set_advice("")
+        with contextlib.suppress(OSError):  # A cold start tries again, and reports the error.
+            self._member.undo_unfinished_recovery()
         app = web.Application(client_max_size=4096, middlewares=[self._refuse_removed_node])
         app.router.add_get("/v1/status", self._handle_status)
         app.router.add_post("/v1/prepare", self._handle_prepare)
         app.router.add_post("/v1/start", self._handle_start)
+        app.router.add_post("/v1/release", self._handle_release)
         try:
             async with serve_application(
                 app,
@@ -121,6 +136,7 @@ class Supervisor:
                 tasks.create_task(self._watch_member())
                 tasks.create_task(self._reconcile_forever())
                 tasks.create_task(self._follow_removals())
+                tasks.create_task(self._maintain_member())
         finally:
             await self._member.stop(timeout=1.0)
 
@@ -129,6 +145,24 @@ class Supervisor:
             with contextlib.suppress(OSError, LomaraError):  # As on a full disk.
                 await asyncio.to_thread(update_revocation_list, self._config)
             await asyncio.sleep(REVOCATION_INTERVAL_SECONDS)
+
+    async def _maintain_member(self) -> None:
+        while True:
+            await asyncio.sleep(MAINTENANCE_INTERVAL_SECONDS)
+            with contextlib.suppress(EtcdError, LomaraError):
+                # Before 3.4.20, a member with a full database also fails the quorum check.
+                if self._member.is_running:
+                    await reclaim_space(self._etcd, self._member.client_url)
+                if self._is_voter:
+                    await self._finish_removal()
+
+    async def _finish_removal(self) -> None:
+        """Remove the member of a node that an interrupted command took off the node list."""
+        endpoint = self._member.client_url
+        membership = await read_membership(self._etcd, endpoint, self._config.cluster)
+        names = [node.name for node in membership.cluster.coordinators]
+        if membership.get_lock_holder() not in (None, *names):
+            await membership.cancel_change()
 
     @web.middleware
     async def _refuse_removed_node(
@@ -150,6 +184,10 @@ class Supervisor:
                 logger.info("the member votes" if self._is_voter else "the member has no quorum")
             if self._is_voter:
                 self._member.end_bootstrap()
+                self._member.finish_recovery()
+                self._node_list = create_node_list(self._config.cluster)
+                self._disk_error = ""
+                self._election_seconds = ELECTION_GRACE_SECONDS
                 self._voter_time = self._quorum_time = time.monotonic()
                 self._lag_start_time = None
                 self._attempt_deadline = 0.0
@@ -177,11 +215,8 @@ class Supervisor:
 
     async def _reconcile(self) -> None:
         if self._is_voter and self._member.is_running:
-            if time.monotonic() - self._maintenance_time > MAINTENANCE_INTERVAL_SECONDS:
-                self._maintenance_time = time.monotonic()
-                await reclaim_space(self._etcd, self._member.client_url)
             return
-        others = [n for n in self._config.cluster.coordinators if n.name != self._config.name]
+        others = [node for node in self._get_coordinators() if node.name != self._config.name]
         endpoints = [get_client_url(self._config, node) for node in others]
         endpoint = await self._etcd.find_quorum(endpoints, QUORUM_CHECK_SECONDS)
         if endpoint is None:
@@ -208,6 +243,10 @@ class Supervisor:
             else:
                 self._set_advice(advice)
 
+    def _get_coordinators(self) -> list[NodeSpec]:
+        own_list = create_node_list(self._config.cluster)
+        return max(own_list, self._node_list, key=lambda item: item.version).coordinators
+
     async def _join_quorum(self, endpoint: str) -> None:
         async with self._member_lock:
             self._attempt_deadline = 0.0
@@ -223,6 +262,7 @@ class Supervisor:
         if node not in membership.cluster.coordinators:
             raise LomaraError("conflict", f"{node.name} was removed or replaced; stop this node")
         await self._check_cluster_version(membership.endpoint)
+        history = await self._read_history(membership)
         self._attempt_id = None
         self._is_voter = False
         if await self._is_holder_stalled(membership):
@@ -234,10 +274,21 @@ class Supervisor:
         self._lock_holder = None
         self._next_rejoin_time = time.monotonic() + self._rejoin_delay.advance()
         await asyncio.to_thread(self._member.delete_data)
-        self._member.write_generation(membership.generation)
+        self._member.write_history(history)
         self._member.start_as_learner(await membership.add_learner(node))
         self._lag_start_time = None
         logger.info("rejoining as a learner")
+
+    async def _read_history(self, membership: Membership) -> History:
+        """Ask the supervisor at membership.endpoint, and the others only if it does not answer."""
+        nodes = membership.cluster.coordinators
+        nearest = [n for n in nodes if get_client_url(self._config, n) == membership.endpoint]
+        for candidates in (nearest, nodes):
+            statuses = (await self._supervisors.get_statuses(candidates)).values()
+            if histories := [status.history for status in statuses if status.state == "voter"]:
+                # A supervisor of an earlier release reports no history.
+                return max(*histories, History(membership.generation))
+        raise LomaraError("unavailable", "no voter's supervisor answers")
 
     async def _check_cluster_version(self, endpoint: str) -> None:
         """Keep the disk and the membership if the local etcd could not join afterwards."""
@@ -286,30 +337,44 @@ class Supervisor:
             await membership.promote(learner)
 
     async def _restore_quorum(self) -> None:
-        nodes = self._config.cluster.coordinators
+        nodes = self._get_coordinators()
         statuses = await self._supervisors.get_statuses(nodes)
-        if any(status.state == "voter" or status.is_prepared for status in statuses.values()):
-            return
-        is_new = not any(status.has_log or not status.may_bootstrap for status in statuses.values())
-        if len(statuses) < (len(nodes) if is_new else get_required_report_count(len(nodes))):
-            missing = [node.name for node in nodes if node.name not in statuses]
-            self._set_advice(describe_missing_nodes(missing, statuses))
+        node_lists = [status.node_list for status in statuses.values() if status.node_list]
+        self._node_list = max([self._node_list, *node_lists], key=lambda item: item.version)
+        if nodes != self._get_coordinators() or not self._needs_cold_start(nodes, statuses):
+            self._blocked_time = time.monotonic()
             return
         stopped = sorted(name for name, status in statuses.items() if status.state == "stopped")
-        may_elect = len(statuses) - len(stopped) > len(nodes) // 2
-        if may_elect and time.monotonic() - self._quorum_time < ELECTION_GRACE_SECONDS:
-            return
-        if stopped[:1] != [self._config.name]:
+        wait_seconds = time.monotonic() - max(self._blocked_time, self._quorum_time)
+        if self._config.name not in stopped[: 1 + int(wait_seconds / COLD_START_TAKEOVER_SECONDS)]:
             self._set_advice("")  # No node is missing, and another one runs the cold start.
             return
-        reachable_nodes = [node for node in nodes if node.name in statuses]
-        timeout = self._start_timeout.seconds
-        if not await run_cold_start(self._supervisors, nodes, reachable_nodes, timeout):
-            self._start_timeout.advance()
-            if statuses := await self._supervisors.get_statuses(reachable_nodes):
-                has_failure = any(status.failure for status in statuses.values())
-                delay = 0 if has_failure else ADVICE_DELAY_SECONDS
-                self._set_advice(describe_failed_cold_start(statuses), delay)
+        if time.monotonic() < self._next_cold_start_time:
+            return
+        cold_start = ColdStart(self._supervisors, nodes, statuses)
+        if await cold_start.restart(self._start_timeout):
+            self._quorum_time = time.monotonic()
+            return
+        self._next_cold_start_time = time.monotonic() + COLD_START_RETRY_SECONDS
+        if statuses := await self._supervisors.get_statuses(nodes):
+            missing = [node.name for node in nodes if node.name not in cold_start.reports]
+            has_failure = any(status.failure for status in statuses.values())
+            delay = 0 if has_failure else ADVICE_DELAY_SECONDS
+            self._set_advice(describe_failed_cold_start(missing, statuses), delay)
+
+    def _needs_cold_start(
+        self, nodes: list[NodeSpec], statuses: dict[str, SupervisorStatus]
+    ) -> bool:
+        if any(status.state == "voter" or status.is_prepared for status in statuses.values()):
+            return False
+        is_new = not any(status.has_log or not status.may_bootstrap for status in statuses.values())
+        if len(statuses) < (len(nodes) if is_new else get_minimum_report_count(len(nodes))):
+            missing = [node.name for node in nodes if node.name not in statuses]
+            self._set_advice(describe_missing_nodes(missing, statuses))
+            return False
+        running_count = sum(status.state == "running" for status in statuses.values())
+        may_elect = running_count >= (len(nodes) + 1) // 2
+        return not may_elect or time.monotonic() - self._quorum_time >= self._election_seconds
 
     def _set_advice(self, advice: str, delay: float = ADVICE_DELAY_SECONDS) -> None:
         """Ignore `advice` until the member has not voted for `delay` seconds."""
@@ -334,6 +399,9 @@ class Supervisor:
             failure=member.failure,
             has_log=member.has_log,
             may_bootstrap=member.may_bootstrap,
+            disk_error=self._disk_error,
+            history=member.history,
+            node_list=create_node_list(self._config.cluster),
         )
         if member.is_running:
             status.state = "voter" if self._is_voter else "running"
@@ -346,12 +414,27 @@ class Supervisor:
                 raise web.HTTPConflict(text="the member has a quorum")
             self._is_voter = False
             self._attempt_id = message.attempt_id
+            self._blocked_time = time.monotonic()
             self._attempt_deadline = time.monotonic() + message.duration_seconds
-            await self._member.stop()
-            rank = await asyncio.to_thread(self._member.read_rank)
-            return create_json_response(
-                DiskReport(self._member.read_generation(), rank, self._member.may_bootstrap)
+            # Members that needed this long to start may need as long for their next election.
+            self._election_seconds = max(ELECTION_GRACE_SECONDS, message.duration_seconds / 2)
+            self._disk_error = ""
+            member = self._member
+            await member.stop()
+            try:
+                log = await asyncio.to_thread(member.read_disk)
+            except (OSError, ValueError) as error:
+                self._disk_error = str(error)
+                raise web.HTTPInternalServerError(text=self._disk_error) from error
+            report = DiskReport(
+                member.history.generation,
+                log.rank,
+                member.may_bootstrap,
+                member.history.recovery_number,
+                log.member_id,
+                log.configurations,
             )
+            return create_json_response(report)
 
     async def _handle_start(self, request: web.Request) -> web.Response:
         message = msgspec.json.decode(await request.read(), type=Start)
@@ -359,13 +442,36 @@ class Supervisor:
             if message.attempt_id != self._attempt_id or time.monotonic() > self._attempt_deadline:
                 raise web.HTTPConflict(text=f"attempt {message.attempt_id} is over")
             self._attempt_id = None
-            if message.as_sole_voter:
-                logger.warning("forced recovery: this member becomes the only voter")
-                ssl_context = self._config.credentials.create_client_context()
-                await rebuild_as_sole_voter(self._member, ssl_context)
-            self._member.start_from_disk()
-            if self._member.may_bootstrap:
-                await self._member.wait_until_serving(QUORUM_CHECK_SECONDS)
+            try:
+                await self._start_member(message)
+            except (OSError, LomaraError) as error:
+                logger.warning("cannot start etcd: %s", error)
+                self._member.record_failure(str(error))
+        return await self._handle_status(request)
+
+    async def _start_member(self, message: Start) -> None:
+        member = self._member
+        if message.as_sole_voter:
+            logger.warning("forced recovery: this member becomes the only voter")
+            history = message.history or History(max(member.history) + 1)
+            ssl_context = self._config.credentials.create_client_context()
+            await rebuild_as_sole_voter(member, history.generation, ssl_context)
+        elif message.history and message.reset_configuration:
+            logger.warning("discarding a disk that is not that of this node's member")
+            await asyncio.to_thread(member.delete_data)
+            member.write_history(message.history)
+            timeout = (self._attempt_deadline - time.monotonic()) / 2
+            return await member.start_empty(message.reset_configuration, timeout)
+        elif message.history and message.history != member.history:
+            member.write_history(message.history)
+        member.start_from_disk()
+        if member.may_bootstrap:
+            await member.wait_until_serving(QUORUM_CHECK_SECONDS)
+
+    async def _handle_release(self, request: web.Request) -> web.Response:
+        message = msgspec.json.decode(await request.read(), type=Release)
+        if message.attempt_id == self._attempt_id:
+            self._attempt_deadline = 0.0
         return await self._handle_status(request)
 
 

@@ -1,12 +1,21 @@
-"""Reads the position of a stopped etcd member from its write-ahead log (WAL)."""
+"""Reads the position and the member list of a stopped etcd from its write-ahead log (WAL)."""
 
+import contextlib
+import os
 import struct
 from collections.abc import Iterator
+from dataclasses import dataclass, field
 from enum import IntEnum
 from pathlib import Path
 from typing import NamedTuple
 
 import google_crc32c
+
+from lomara.consensus.configuration import Configuration, replay_changes
+from lomara.consensus.protobuf import encode_message, parse_message
+
+_CONFIGURATION_CHANGE_ENTRY = 1
+_READ_BUFFER_BYTES = 2**20
 
 
 class LogRank(NamedTuple):
@@ -17,86 +26,182 @@ class LogRank(NamedTuple):
     # Breaks ties toward the members that remember the latest election, so no term is reused.
     current_term: int = 0
 
+    @property
+    def position(self) -> tuple[int, int]:
+        """A member votes only for a candidate whose position is at least its own."""
+        return self.term, self.last_index
+
+
+class LogSummary(NamedTuple):
+    rank: LogRank
+    member_id: int  # 0 on an empty disk.
+    # The members at the commit index, and after each later change. Empty if they are unknown.
+    configurations: tuple[Configuration, ...]
+
 
 class RecordType(IntEnum):
+    METADATA = 1
     ENTRY = 2
     HARD_STATE = 3
     CHECKSUM = 4
     SNAPSHOT = 5
 
 
-def read_log_rank(etcd_directory: Path) -> LogRank:
-    """Return the rank of the last entry that precedes any torn or corrupt record."""
-    paths = sorted((etcd_directory / "member" / "wal").glob("*.wal"))
-    records: list[tuple[int, dict[int, int]]] = []
-    while paths and not any(record_type == RecordType.ENTRY for record_type, _ in records):
-        records[:0] = _read_records(paths.pop().read_bytes())
-    term = index = current_term = commit_index = 0
-    snapshots = []
-    for record_type, fields in records:
-        if record_type == RecordType.ENTRY:
-            # An entry replaces those at and after its index, so the last one written counts.
-            term, index = fields.get(2, 0), fields.get(3, 0)
-        elif record_type == RecordType.HARD_STATE:
-            current_term, commit_index = fields.get(1, 0), fields.get(3, 0)
-        else:
-            snapshots.append((fields.get(1, 0), fields.get(2, 0)))
-    for snapshot_index, snapshot_term in snapshots:
-        # etcd ignores a snapshot beyond the commit index: it crashed while installing it.
-        if index < snapshot_index <= commit_index:
-            term, index = snapshot_term, snapshot_index
-    return LogRank(term, index, current_term)
+class _Record(NamedTuple):
+    type: int
+    data: bytes
+    checksum: int
+    end_offset: int
 
 
-def _read_records(segment: bytes) -> Iterator[tuple[int, dict[int, int]]]:
-    """Yield the type and the integer fields of each valid entry, hard state and snapshot."""
+@dataclass
+class _Segment:
+    """What one WAL file records, or several consecutive ones."""
+
+    member_id: int = 0
+    first_index: int = 0  # The lowest index of an entry, or 0 without entries.
+    last_entry: tuple[int, int] = (0, 0)  # Its term and index.
+    hard_state: dict[int, int] = field(default_factory=dict)
+    snapshot_terms: dict[int, int] = field(default_factory=dict)  # By index.
+    changes: dict[int, bytes] = field(default_factory=dict)  # ConfChange messages by index.
+
+    @property
+    def commit_index(self) -> int:
+        return self.hard_state.get(3, 0)
+
+    @property
+    def snapshot_indexes(self) -> list[int]:
+        """The latest first. etcd ignores one beyond the commit index: it crashed installing it."""
+        return sorted((i for i in self.snapshot_terms if i <= self.commit_index), reverse=True)
+
+    @property
+    def rank(self) -> LogRank:
+        term, index = self.last_entry
+        if (snapshot_index := max(self.snapshot_indexes, default=0)) > index:
+            term, index = self.snapshot_terms[snapshot_index], snapshot_index
+        return LogRank(term, index, self.hard_state.get(1, 0))
+
+    def replace_entries(self, start_index: int, last_entry: tuple[int, int]) -> None:
+        """An entry replaces those at and after its index, so the last one written counts."""
+        if start_index <= self.last_entry[1]:
+            self.changes = {i: item for i, item in self.changes.items() if i < start_index}
+        self.first_index = min(self.first_index or start_index, start_index)
+        self.last_entry = last_entry
+
+    def append_segment(self, later: "_Segment") -> None:
+        if later.first_index:
+            self.replace_entries(later.first_index, later.last_entry)
+        self.hard_state = later.hard_state or self.hard_state
+        self.snapshot_terms |= later.snapshot_terms
+        self.changes |= later.changes
+
+
+def list_segments(etcd_directory: Path) -> list[Path]:
+    """Raises OSError for a directory that cannot be listed, which Path.glob treats as empty."""
+    try:
+        paths = list((etcd_directory / "member" / "wal").iterdir())
+    except FileNotFoundError:
+        return []
+    return sorted(path for path in paths if path.suffix == ".wal")
+
+
+def read_log_summary(etcd_directory: Path) -> LogSummary:
+    """Read up to the last entry that precedes any torn or corrupt record. Raises OSError."""
+    log = _Segment()
+    configurations: tuple[Configuration, ...] = ()
+    for path in reversed(list_segments(etcd_directory)):
+        later, log = log, _read_segment(path)
+        log.append_segment(later)
+        if log.first_index and (configurations := _list_configurations(etcd_directory, log)):
+            break
+    else:
+        configurations = _list_configurations(etcd_directory, log)
+    return LogSummary(log.rank, log.member_id, configurations)
+
+
+def commit_all_entries(etcd_directory: Path) -> None:
+    """Append a hard state whose commit index is the last entry's.
+
+    etcd does not sync its commit index, so a confirmed write can lie beyond the stored one.
+    """
+    rank = read_log_summary(etcd_directory).rank
+    path = list_segments(etcd_directory)[-1]
+    last_record = max(_read_records(path), key=lambda record: record.end_offset)
+    state = encode_message({1: max(rank.term, rank.current_term), 3: rank.last_index})
+    checksum = google_crc32c.extend(last_record.checksum, state)
+    record = encode_message({1: RecordType.HARD_STATE, 2: checksum, 3: state})
+    padding = -len(record) % 8
+    frame = len(record) | ((0x80 | padding) << 56 if padding else 0)
+    with path.open("r+b") as file:
+        file.seek(last_record.end_offset)
+        file.write(struct.pack("<Q", frame) + record + bytes(padding))
+        file.truncate()
+
+
+def _list_configurations(etcd_directory: Path, log: _Segment) -> tuple[Configuration, ...]:
+    """Start from the latest intact snapshot from which the entries of `log` continue."""
+    for snapshot_index in log.snapshot_indexes:
+        if log.first_index > snapshot_index + 1:
+            break
+        name = f"{log.snapshot_terms[snapshot_index]:016x}-{snapshot_index:016x}.snap"
+        changes = {index: item for index, item in log.changes.items() if index > snapshot_index}
+        with contextlib.suppress(FileNotFoundError, ValueError):
+            store = _read_store(etcd_directory / "member/snap" / name) if snapshot_index else None
+            committed_count = sum(index <= log.commit_index for index in changes)
+            return tuple(replay_changes(store, changes.values())[committed_count:])
+    return ()
+
+
+def _read_store(snapshot_path: Path) -> bytes:
+    integers, strings = parse_message(snapshot_path.read_bytes())
+    snapshot = strings.get(2, b"")
+    store = parse_message(snapshot)[1].get(1)
+    if not store or google_crc32c.value(snapshot) != integers.get(1):
+        raise ValueError(f"{snapshot_path} is corrupt")
+    return store
+
+
+def _read_segment(path: Path) -> _Segment:
+    segment = _Segment()
+    for record in _read_records(path):
+        fields, strings = parse_message(record.data)
+        if record.type == RecordType.ENTRY:
+            index = fields.get(3, 0)
+            segment.replace_entries(index, (fields.get(2, 0), index))
+            if fields.get(1) == _CONFIGURATION_CHANGE_ENTRY:
+                segment.changes[index] = strings.get(4, b"")
+        elif record.type == RecordType.HARD_STATE:
+            segment.hard_state = fields
+        elif record.type == RecordType.SNAPSHOT:
+            segment.snapshot_terms[fields.get(1, 0)] = fields.get(2, 0)
+        elif record.type == RecordType.METADATA:
+            segment.member_id = fields.get(1, 0)
+    return segment
+
+
+def _read_records(path: Path) -> Iterator[_Record]:
+    """Yield the valid records, without reading the preallocated rest of the file."""
     offset = checksum = 0
-    while offset + 8 <= len(segment):
-        # The low 56 bits are the record's length. Three bits of the top byte count its padding.
-        (frame,) = struct.unpack_from("<Q", segment, offset)
-        length, padding = frame & (2**56 - 1), (frame >> 56) & 7
-        if length == 0 or offset + 8 + length > len(segment):
-            return
-        try:
-            record, data = _parse_message(segment[offset + 8 : offset + 8 + length])
-        except ValueError:
-            return
-        offset += 8 + length + padding
-        record_type, stored_checksum = record.get(1), record.get(2)
-        if stored_checksum is None:
-            return
-        if record_type == RecordType.CHECKSUM:
-            checksum = stored_checksum  # The running checksum continues from the last segment.
-            continue
-        checksum = google_crc32c.extend(checksum, data)
-        if checksum != stored_checksum:
-            return
-        if record_type in (RecordType.ENTRY, RecordType.HARD_STATE, RecordType.SNAPSHOT):
-            yield record_type, _parse_message(data)[0]
-
-
-def _parse_message(message: bytes) -> tuple[dict[int, int], bytes]:
-    """Return a protobuf message's varint fields by number, and its last length-delimited field."""
-    integers = {}
-    data = b""
-    offset = 0
-    while offset < len(message):
-        tag, offset = _parse_varint(message, offset)
-        value, offset = _parse_varint(message, offset)
-        if tag & 7 == 0:
-            integers[tag >> 3] = value
-        elif tag & 7 == 2 and offset + value <= len(message):
-            data = message[offset : offset + value]
-            offset += value
-        else:
-            raise ValueError(f"invalid protobuf field with {tag=} at {offset=}")
-    return integers, data
-
-
-def _parse_varint(message: bytes, offset: int) -> tuple[int, int]:
-    value = 0
-    for byte_index, byte in enumerate(message[offset : offset + 10]):
-        value |= (byte & 0x7F) << (7 * byte_index)
-        if byte < 0x80:
-            return value, offset + byte_index + 1
-    raise ValueError(f"unterminated protobuf varint at {offset=}")
+    with path.open("rb", buffering=_READ_BUFFER_BYTES) as file:
+        size = os.fstat(file.fileno()).st_size
+        while True:
+            # The low 56 bits are the record's length. Three bits of the top byte count its padding.
+            frame = int.from_bytes(file.read(8), "little")
+            length, padding = frame & (2**56 - 1), (frame >> 56) & 7
+            if length == 0 or offset + 8 + length > size:
+                return
+            try:
+                fields, strings = parse_message(file.read(length + padding)[:length])
+            except ValueError:
+                return
+            offset += 8 + length + padding
+            record_type, stored_checksum, data = fields.get(1), fields.get(2), strings.get(3, b"")
+            if record_type is None or stored_checksum is None:
+                return
+            if record_type == RecordType.CHECKSUM:
+                checksum = stored_checksum  # The running checksum continues from the last segment.
+                continue
+            checksum = google_crc32c.extend(checksum, data)
+            if checksum != stored_checksum:
+                return
+            yield _Record(record_type, data, checksum, offset)

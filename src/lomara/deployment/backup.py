@@ -15,6 +15,8 @@ from lomara.client import Client
 from lomara.client.session import Response
 from lomara.config import BOOTSTRAP_FILE_NAME, NodeConfig, load_node_config
 from lomara.consensus.log import RECOVERY_EPOCH_INCREMENT, SEED_FILE_NAME
+from lomara.consensus.member import ETCD_DIRECTORY_NAME, write_history
+from lomara.consensus.peers import History
 from lomara.consensus.snapshots import Seed
 from lomara.core.access_record import ACCESS_RECORD_FILE_NAME, AccessRecord, apply_access_records
 from lomara.core.state import ClusterState, StoredBlob
@@ -129,8 +131,10 @@ def restore_backup(
 
     # The skipped epochs make the first leader end the old cluster's sessions and leases.
     seed = Seed(1, state.epoch + RECOVERY_EPOCH_INCREMENT, encode_snapshot(state, saved_scheduler))
+    # A disk from before the restore then counts as an empty one.
+    generation = cluster_directory.allocate_generation()
     for node in coordinators:
-        node.data_directory.mkdir(parents=True, exist_ok=True)
+        write_history(node.data_directory / ETCD_DIRECTORY_NAME, History(generation))
         write_file_atomically(node.data_directory / SEED_FILE_NAME, msgspec.msgpack.encode(seed))
         write_file_atomically(node.data_directory / BOOTSTRAP_FILE_NAME, b"")
     return state

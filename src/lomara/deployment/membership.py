@@ -30,7 +30,7 @@ from lomara.config import (
     get_copy_count,
 )
 from lomara.consensus.client import EtcdClient, EtcdError
-from lomara.consensus.cold_start import force_sole_voter, run_cold_start
+from lomara.consensus.cold_start import ColdStart
 from lomara.consensus.endpoints import get_advertised_client_url
 from lomara.consensus.keys import CLUSTER_KEY
 from lomara.consensus.membership import Membership, read_membership
@@ -50,7 +50,6 @@ from lomara.security.profile import load_profile
 # A check that is sent during an election is never answered, so it is repeated.
 QUORUM_CHECK_SECONDS = 1.0
 QUORUM_CHECK_COUNT = 8
-RECOVERY_START_SECONDS = 15.0
 RECOVERY_ATTEMPT_COUNT = 3
 # A coordinator that restarts holds the membership lock until it votes again.
 REMOVAL_RETRY_SECONDS = 30.0
@@ -107,6 +106,8 @@ class ClusterOperator:
     async def get_member_statuses(self) -> dict[str, SupervisorStatus | None]:
         nodes = self._directory.load_config().coordinators
         statuses = await self._supervisors.get_statuses(nodes)
+        for status in statuses.values():
+            status.node_list = None
         return {node.name: statuses.get(node.name) for node in nodes}
 
     async def add_node(
@@ -187,20 +188,16 @@ class ClusterOperator:
             raise LomaraError("unavailable", "no coordinator answers; start the surviving nodes")
         if any(status.state == "voter" for status in statuses.values()):
             raise LomaraError("conflict", "the cluster has a quorum and needs no recovery")
-        survivors = [node for node in nodes if node.name in statuses]
+        cold_start = ColdStart(self._supervisors, nodes, statuses)
         for attempt_count in itertools.count(1):
             try:
-                # A surviving majority loses nothing unless one of its disks is old.
-                if not await run_cold_start(
-                    self._supervisors, nodes, survivors, RECOVERY_START_SECONDS
-                ):
-                    await force_sole_voter(self._supervisors, survivors)
+                await cold_start.recover(self._directory.allocate_generation)
                 break
             except LomaraError as error:
                 # A supervisor's own attempt at a cold start can supersede this one.
                 if error.code != "unavailable" or attempt_count == RECOVERY_ATTEMPT_COUNT:
                     raise
-        return [node.name for node in nodes if node.name not in statuses]
+        return [node.name for node in nodes if node.name not in cold_start.reports]
 
     async def _commit_removal(self, node: NodeSpec) -> None:
         membership, cluster = await self._plan_removal(node)
