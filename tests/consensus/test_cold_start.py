@@ -2,13 +2,16 @@
 
 import itertools
 from collections.abc import Iterable
+from unittest.mock import AsyncMock
 
 import pytest
 
 from lomara.config import NodeSpec
+from lomara.consensus.cold_start import ColdStart
 from lomara.consensus.groups import get_required_report_count, list_safe_groups
-from lomara.consensus.peers import DiskReport
+from lomara.consensus.peers import DiskReport, SupervisorStatus
 from lomara.consensus.wal import LogRank
+from lomara.runtime.backoff import Backoff
 
 EMPTY = DiskReport(0, LogRank(), may_bootstrap=False)
 NEW = DiskReport(0, LogRank(), may_bootstrap=True)
@@ -62,3 +65,13 @@ def test_bootstrap_needs_the_marker_on_every_node() -> None:
 def test_disks_from_before_a_forced_recovery_never_start() -> None:
     reports = {"a": create_report(5, generation=1), "b": create_report(9), "c": create_report(9)}
     assert list_group_names(reports, "abc") == []
+
+
+async def test_timeout_grows_until_a_slow_disk_reports() -> None:
+    async def prepare_nodes(nodes: object, request: object, timeout: float) -> dict:
+        return {name: create_report(5) for name in ("abc" if timeout > 60 else "ab")}
+
+    supervisors = AsyncMock(prepare=prepare_nodes)
+    supervisors.get_statuses.return_value = {"a": SupervisorStatus("voter")}
+    cold_start, start_timeout = ColdStart(supervisors, create_nodes("abc"), "abc"), Backoff(4, 120)
+    assert [await cold_start.restart(start_timeout) for _ in range(5)] == [False] * 4 + [True]

@@ -8,7 +8,8 @@ from collections.abc import Callable, Collection, Sequence
 
 from lomara.config import NodeSpec
 from lomara.consensus.groups import Group, list_safe_groups, select_history
-from lomara.consensus.peers import DiskReport, History, Prepare, Release, Start, SupervisorClient
+from lomara.consensus.history import History
+from lomara.consensus.peers import DiskReport, Prepare, Release, Start, SupervisorClient
 from lomara.consensus.wal import LogRank
 from lomara.protocol.errors import LomaraError
 from lomara.runtime.backoff import Backoff

@@ -13,7 +13,8 @@ from typing import NamedTuple
 from lomara.config import NodeSpec
 from lomara.consensus.configuration import Configuration, RaftMember
 from lomara.consensus.endpoints import get_peer_url
-from lomara.consensus.peers import DiskReport, History
+from lomara.consensus.history import History
+from lomara.consensus.peers import DiskReport
 from lomara.consensus.wal import LogRank
 
 

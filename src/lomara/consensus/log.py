@@ -1,5 +1,7 @@
 """An epoch-fenced log of opaque batches in etcd."""
 
+import contextlib
+import logging
 import secrets
 import struct
 from typing import NamedTuple
@@ -8,6 +10,7 @@ import msgspec
 
 from lomara.config import NodeConfig
 from lomara.consensus.endpoints import create_etcd_client
+from lomara.consensus.history import ETCD_DIRECTORY_NAME, read_history
 from lomara.consensus.keys import GENERATION_KEY, HEAD_KEY, Head, get_batch_key, parse_batch_key
 from lomara.consensus.messages import (
     KeyValue,
@@ -20,6 +23,8 @@ from lomara.consensus.messages import (
 )
 from lomara.consensus.snapshots import Seed, SnapshotStore
 from lomara.protocol.errors import LomaraError
+
+logger = logging.getLogger(__name__)
 
 READ_TIMEOUT_SECONDS = 1.0
 WRITE_TIMEOUT_SECONDS = 1.5
@@ -54,6 +59,8 @@ class ReplicatedLog:
     def __init__(self, node_config: NodeConfig) -> None:
         self._node_name = node_config.name
         self._seed_path = node_config.data_directory / SEED_FILE_NAME
+        self._etcd_directory = node_config.data_directory / ETCD_DIRECTORY_NAME
+        self._seed_error = ""
         self._client = create_etcd_client(node_config)
         self._snapshots = SnapshotStore(self._client)
         self._generation: KeyValue | None = None
@@ -64,14 +71,33 @@ class ReplicatedLog:
 
     async def load(self) -> tuple[bytes | None, int]:
         """Return the latest snapshot and the index of the last batch in it, or (None, 0)."""
-        if self._seed_path.exists():
-            seed = msgspec.msgpack.decode(self._seed_path.read_bytes(), type=Seed)
-            await self._snapshots.install_seed(seed)
-            self._seed_path.unlink()
+        await self._install_seed()
         generation = await self._client.get(GENERATION_KEY, READ_TIMEOUT_SECONDS)
         snapshot = await self._snapshots.load()
         self._generation = generation
         return snapshot
+
+    async def _install_seed(self) -> None:
+        """Raises `corrupt` while a restored log is empty and this node cannot begin it."""
+        is_restored = self._seed_path.exists()
+        with contextlib.suppress(OSError, ValueError):  # The supervisor reports such a disk.
+            is_restored = is_restored or read_history(self._etcd_directory).generation > 0
+        if not is_restored:
+            return
+        if not await self._client.get(HEAD_KEY, READ_TIMEOUT_SECONDS):
+            try:
+                seed = msgspec.msgpack.decode(self._seed_path.read_bytes(), type=Seed)
+            except (OSError, msgspec.DecodeError) as error:
+                message = (
+                    f"cannot read {self._seed_path} ({error}). Unless another coordinator has that "
+                    "file, copy it again from the cluster directory"
+                )
+                if message != self._seed_error:
+                    logger.error(message)
+                self._seed_error = message
+                raise LomaraError("corrupt", message) from error
+            await self._snapshots.install_seed(seed)
+        self._seed_path.unlink(missing_ok=True)
 
     async def save_snapshot(self, index: int, data: bytes) -> None:
         """Store the state after the committed batch `index`, unless a later snapshot exists."""

@@ -17,12 +17,12 @@ DEFRAGMENTATION_BYTES = QUOTA_BYTES // 8
 async def reclaim_space(client: EtcdClient, endpoint: str) -> None:
     """Shrink the member's database if most of it is free, and clear any space alarm."""
     status = await client.call(endpoint, "maintenance/status", {}, MemberStatus, TIMEOUT_SECONDS)
-    if status.db_size >= max(DEFRAGMENTATION_BYTES, 2 * status.db_size_in_use):
+    active = await client.call(endpoint, "maintenance/alarm", {}, AlarmList, TIMEOUT_SECONDS)
+    alarms = [alarm for alarm in active.alarms if alarm["alarm"] == "NOSPACE"]
+    if status.db_size >= max(0 if alarms else DEFRAGMENTATION_BYTES, 2 * status.db_size_in_use):
         logger.info("defragmenting etcd", extra={"size": status.db_size})
         await client.call(endpoint, "maintenance/defragment", {}, Empty, TIMEOUT_SECONDS)
     # An alarm outlasts the database that raised it. A member that is still full raises it again.
-    active = await client.call(endpoint, "maintenance/alarm", {}, AlarmList, TIMEOUT_SECONDS)
-    for alarm in active.alarms:
-        if alarm["alarm"] == "NOSPACE":
-            request = alarm | {"action": "DEACTIVATE"}
-            await client.call(endpoint, "maintenance/alarm", request, Empty, TIMEOUT_SECONDS)
+    for alarm in alarms:
+        request = alarm | {"action": "DEACTIVATE"}
+        await client.call(endpoint, "maintenance/alarm", request, Empty, TIMEOUT_SECONDS)

@@ -24,8 +24,8 @@ from lomara.consensus.binary import EtcdBinary
 from lomara.consensus.configuration import Configuration
 from lomara.consensus.connections import ConnectionPool
 from lomara.consensus.endpoints import get_advertised_client_url, get_client_url, get_peer_url
+from lomara.consensus.history import ETCD_DIRECTORY_NAME, History, read_history, write_history
 from lomara.consensus.output import EtcdOutput
-from lomara.consensus.peers import History
 from lomara.consensus.revocations import update_revocation_list
 from lomara.consensus.wal import LogSummary, list_segments, read_log_summary
 from lomara.protocol.addresses import format_address
@@ -36,8 +36,6 @@ QUOTA_BYTES = 8 * 2**30
 # Offsets for a forced recovery, which no coordinator may see half done.
 PRIVATE_CLIENT_PORT = 4
 PRIVATE_PEER_PORT = 5
-ETCD_DIRECTORY_NAME = "etcd"  # In the data directory.
-_HISTORY_FILE_NAMES = ("generation", "recovery-number")  # The fields of History.
 # Marks the result of a forced recovery until its member has voted.
 _UNFINISHED_RECOVERY_FILE_NAME = "unfinished-recovery"
 PEER_REQUEST_SECONDS = 1.0
@@ -64,13 +62,6 @@ _TUNING = {
     "logger": "zap",
     "log-level": "error",
 }
-
-
-def write_history(etcd_directory: Path, history: History) -> None:
-    etcd_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-    sync_directory(etcd_directory.parent)
-    for name, number in zip(_HISTORY_FILE_NAMES, history, strict=True):
-        write_file_atomically(etcd_directory / name, b"%d" % number)
 
 
 class LocalMember:
@@ -133,7 +124,7 @@ class LocalMember:
         """Also update `history`. Raises OSError or ValueError if the disk is unreadable."""
         assert not self.is_running
         self.undo_unfinished_recovery()
-        self.history = History(*(_read_number(self.directory / n) for n in _HISTORY_FILE_NAMES))
+        self.history = read_history(self.directory)
         # With the cache, a disk that is slower than every timeout is in time for a later attempt.
         stats = [path.stat() for path in list_segments(self.directory)]
         cache_key = [(stat.st_ino, stat.st_size, stat.st_ctime_ns) for stat in stats]
@@ -292,12 +283,3 @@ class LocalMember:
         host = self._node_config.listen_host
         address = host if ":" in host else socket.gethostbyname(host)
         return f"https://{format_address(address, self._node_config.get_listen_port(offset))}"
-
-
-def _read_number(path: Path) -> int:
-    try:
-        return int(path.read_text())
-    except FileNotFoundError:
-        return 0
-    except ValueError as error:
-        raise ValueError(f"{path}: {error}") from error

@@ -4,7 +4,7 @@ import asyncio
 import ssl
 from collections.abc import Callable, Iterable
 from pathlib import Path
-from typing import Literal, NamedTuple, TypeVar
+from typing import Literal, TypeVar
 
 import aiohttp
 import msgspec
@@ -13,19 +13,13 @@ from msgspec import Struct
 from lomara.config import ClusterConfig, NodeConfig, NodeSpec
 from lomara.consensus.configuration import Configuration
 from lomara.consensus.connections import ConnectionPool
+from lomara.consensus.history import History
 from lomara.consensus.wal import LogRank
 
 Reply = TypeVar("Reply")
 
 REMOVED_STATUS = 403
 STATUS_TIMEOUT_SECONDS = 1.0
-
-
-class History(NamedTuple):
-    """Both numbers come from one increasing sequence, so the larger one orders histories."""
-
-    generation: int = 0  # Names the history. A restore or a recovery from a minority begins one.
-    recovery_number: int = 0  # Of the last recovery from a majority, which continued the history.
 
 
 class NodeList(Struct):

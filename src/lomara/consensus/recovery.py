@@ -12,11 +12,11 @@ import ssl
 import msgspec
 
 from lomara.consensus.client import EtcdClient
+from lomara.consensus.history import History
 from lomara.consensus.keys import GENERATION_KEY, HEAD_KEY, MEMBERSHIP_LOCK_KEY, PREFIX, Head
 from lomara.consensus.log import RECOVERY_EPOCH_INCREMENT, decode_head
 from lomara.consensus.member import LocalMember
 from lomara.consensus.messages import get_range, put_key
-from lomara.consensus.peers import History
 from lomara.consensus.wal import commit_all_entries
 
 TIMEOUT_SECONDS = 60.0

@@ -27,13 +27,13 @@ from lomara.consensus.client import EtcdError
 from lomara.consensus.cold_start import ColdStart
 from lomara.consensus.endpoints import create_etcd_client, get_client_url
 from lomara.consensus.groups import get_minimum_report_count
+from lomara.consensus.history import History
 from lomara.consensus.maintenance import reclaim_space
 from lomara.consensus.member import LocalMember
 from lomara.consensus.membership import Membership, read_membership
 from lomara.consensus.peers import (
     REMOVED_STATUS,
     DiskReport,
-    History,
     Prepare,
     Release,
     Start,

@@ -125,11 +125,16 @@ def commit_all_entries(etcd_directory: Path) -> None:
     etcd does not sync its commit index, so a confirmed write can lie beyond the stored one.
     """
     rank = read_log_summary(etcd_directory).rank
+    state = encode_message({1: max(rank.term, rank.current_term), 3: rank.last_index})
+    append_record(etcd_directory, RecordType.HARD_STATE, state)
+
+
+def append_record(etcd_directory: Path, record_type: RecordType, data: bytes) -> None:
+    """Replace whatever follows the last valid record."""
     path = list_segments(etcd_directory)[-1]
     last_record = max(_read_records(path), key=lambda record: record.end_offset)
-    state = encode_message({1: max(rank.term, rank.current_term), 3: rank.last_index})
-    checksum = google_crc32c.extend(last_record.checksum, state)
-    record = encode_message({1: RecordType.HARD_STATE, 2: checksum, 3: state})
+    checksum = google_crc32c.extend(last_record.checksum, data)
+    record = encode_message({1: record_type, 2: checksum, 3: data})
     padding = -len(record) % 8
     frame = len(record) | ((0x80 | padding) << 56 if padding else 0)
     with path.open("r+b") as file:

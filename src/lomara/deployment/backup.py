@@ -14,9 +14,8 @@ import msgspec
 from lomara.client import Client
 from lomara.client.session import Response
 from lomara.config import BOOTSTRAP_FILE_NAME, NodeConfig, load_node_config
+from lomara.consensus.history import ETCD_DIRECTORY_NAME, History, write_history
 from lomara.consensus.log import RECOVERY_EPOCH_INCREMENT, SEED_FILE_NAME
-from lomara.consensus.member import ETCD_DIRECTORY_NAME, write_history
-from lomara.consensus.peers import History
 from lomara.consensus.snapshots import Seed
 from lomara.core.access_record import ACCESS_RECORD_FILE_NAME, AccessRecord, apply_access_records
 from lomara.core.state import ClusterState, StoredBlob

@@ -1,0 +1,67 @@
+"""The files with which a restore or a forced recovery begins a history."""
+
+import contextlib
+import time
+from pathlib import Path
+
+import pytest
+
+from lomara.config import NodeSpec, load_node_config
+from lomara.consensus.binary import find_etcd
+from lomara.consensus.history import History
+from lomara.consensus.member import LocalMember
+from lomara.deployment.initialize import ClusterDirectory, create_cluster
+
+
+@pytest.fixture
+def directory(tmp_path: Path) -> ClusterDirectory:
+    return create_cluster(tmp_path / "cluster", [NodeSpec(name="node0")])
+
+
+@pytest.fixture
+def member(directory: ClusterDirectory) -> LocalMember:
+    member = LocalMember(load_node_config(directory.get_node_directory("node0")), find_etcd())
+    member.write_history(History(1))
+    return member
+
+
+@pytest.mark.parametrize("rename_count", range(5))
+def test_recovery_is_undone_after_a_crash_at_any_rename(
+    member: LocalMember, rename_count: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    rename, targets = Path.rename, []
+
+    def rename_or_crash(path: Path, target: Path) -> Path:
+        targets.append(target)
+        if len(targets) == rename_count + 1:
+            raise InterruptedError
+        return rename(path, target)
+
+    monkeypatch.setattr(Path, "rename", rename_or_crash)
+    with contextlib.suppress(InterruptedError):
+        member.replace_data(History(2))
+        member.read_disk()
+    member.read_disk()
+    assert member.history == History(1)
+
+
+def test_recovery_is_final_once_the_member_has_voted(member: LocalMember) -> None:
+    member.replace_data(History(2))
+    member.finish_recovery()
+    member.read_disk()
+    assert member.history == History(2)
+    member.delete_data()
+    member.read_disk()
+    assert member.history == History(0)
+
+
+def test_generations_increase_with_a_wrong_clock_or_an_outdated_directory(
+    directory: ClusterDirectory, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    first = directory.allocate_generation()
+    monkeypatch.setattr(time, "time", lambda: 0.0)
+    assert directory.allocate_generation() == first + 1
+    assert directory.allocate_generation(highest_known=first + 5) == first + 6
+    (directory.authority_directory / "generation").unlink()
+    monkeypatch.setattr(time, "time", lambda: first + 60.0)
+    assert directory.allocate_generation() == first + 60
