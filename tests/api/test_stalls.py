@@ -35,6 +35,12 @@ def test_round_that_is_not_aggregated_stalls():
     assert get_stall(scenario) == "version 1 has waited 61 s for the aggregators"
 
 
+def test_task_that_only_evaluates_stalls_without_enough_boxes():
+    scenario = Scenario()
+    scenario.submit(max_versions=0, evaluation_box_count=4)
+    assert "0 of evaluation_box_count=4 evaluations, and 3 boxes" in get_stall(scenario)
+
+
 def test_incomplete_family_stalls():
     scenario = Scenario()
     scenario.submit(merge_size=2, **FAMILY)

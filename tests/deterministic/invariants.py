@@ -54,6 +54,11 @@ def _validate_jobs(state: ClusterState) -> None:
         for name in job.tasks:
             assert state.tasks[name].job == job.name
             assert state.tasks[name].running_count == sum(lease.running for lease in leases)
+            for version in state.tasks[name].versions if state.format_version >= 3 else ():
+                expected = {
+                    x.box for x in leases if x.evaluate and x.base_versions[0] == version.number
+                }
+                assert version.evaluating_boxes == expected
         for current in filter(None, (job.open_round, job.sealed_round)):
             assert current.boxes == {entry.lease.partition(":")[0] for entry in current.entries}
             ends = [0, *(item.end_index for item in current.sums)]

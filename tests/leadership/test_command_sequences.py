@@ -58,12 +58,14 @@ class CheckedSequence(CommandSequence):
             if lease.id not in self.expected_terms:
                 tasks = [self.state.tasks[name] for name in lease.tasks]
                 job = self.state.jobs[lease.job]
+                metrics = (x.spec.best_metric for x in tasks if not x.spec.evaluation_box_count)
+                markers = dict.fromkeys(f"not_finite.{name}" for name in metrics if name)
                 self.expected_terms[lease.id] = {
                     "task_ids": tuple(task.id for task in tasks),
                     "configs": [task.spec.config for task in tasks],
                     "tenants": list(job.tenants),
                     "trainer": job.spec.trainer_id,
-                    "scalars": job.scalars,
+                    "scalars": (*job.scalars, *markers),
                     "train_seconds": job.spec.train_seconds,
                     "min_updates": job.spec.min_updates,
                 }

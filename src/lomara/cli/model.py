@@ -34,7 +34,7 @@ def list_versions(
         print_json(versions)
         return
     print_table(
-        ("version", "updates", "size", "retained", "training", "evaluation"),
+        ("version", "updates", "size", "retained", "training", "evaluation", "not finite"),
         [
             (
                 version.number,
@@ -43,6 +43,7 @@ def list_versions(
                 "pinned" if version.pinned else "yes" if version.retained else "no",
                 version.metrics if version.epsilon is None else {"epsilon": version.epsilon},
                 version.evaluation,
+                version.non_finite_counts,
             )
             for version in versions
         ],

@@ -117,6 +117,7 @@ def _describe_task(task: TaskDetail) -> dict[str, object]:
         "version": f"{task.latest.number} ({format_size(task.latest.size)})",
         "training metrics": task.latest.metrics,
         "evaluation": task.latest.evaluation,
+        **({"not finite": counts} if (counts := task.latest.non_finite_counts) else {}),
         **({} if task.best_version is None else {"best version": task.best_version}),
         **_describe_privacy(task),
         **{f"from version {number}": text for number, text in _describe_pending_changes(task)},

@@ -322,13 +322,18 @@ def _has_ended(detail: api.TaskDetail) -> bool:
     """Return whether no further version can be published."""
     if detail.status == "finished":
         return True
-    # A cancelled task still publishes its waiting updates if they meet the minimum.
-    open_round = detail.open_round
+    # A cancelled task still publishes its uploaded updates if they meet the minimum.
+    open_round, spec = detail.open_round, detail.spec
+    max_box_count = open_round.box_count + open_round.open_update_count
+    last_versions = (spec.max_versions, detail.privacy and detail.privacy.last_version)
     return (
         detail.status == "cancelled"
         and detail.running_count == 0
         and not open_round.merging
-        and open_round.box_count < max(detail.spec.min_updates, open_round.min_box_count)
+        and (
+            max_box_count < max(spec.min_updates, open_round.min_box_count)
+            or detail.latest.number in last_versions
+        )
     )
 
 

@@ -40,8 +40,9 @@ def convert_changes(changes: Mapping[str, object]) -> Patch:
 def compare_specs(detail: TaskDetail, target: TaskSpec, from_version: int | None) -> Patch:
     """Return the changes that give the task the spec `target`. A weight of 1 is left alone."""
     current = detail.spec
+    open_version = detail.latest.number + 1 + detail.open_round.merging
     for change in detail.pending_changes:
-        if change.from_version <= (from_version or detail.latest.number + 1):
+        if change.from_version <= (from_version or open_version):
             current = apply_patch(current, change.changes)
     if target.weight == 1:
         target = msgspec.structs.replace(target, weight=current.weight)

@@ -10,10 +10,20 @@ from msgspec.structs import replace
 
 from lomara.core.bundles import check_bundle
 from lomara.core.context import Context
-from lomara.core.demand import get_latest_version, get_open_version, is_complete, refresh_demand
+from lomara.core.demand import (
+    can_publish,
+    finish_if_complete,
+    get_latest_version,
+    get_open_limit,
+    get_open_version,
+    is_complete,
+    refresh_demand,
+)
+from lomara.core.evaluations import end_evaluation, readmit_failed_evaluators
 from lomara.core.families import SHARED_KEYS
 from lomara.core.jobs import create_job_spec, get_last_version, list_scalars
-from lomara.core.leases import get_base_version, get_job_leases, revoke_lease
+from lomara.core.leases import get_base_version, get_job_leases, get_lease_jobs, revoke_lease
+from lomara.core.ranking import record_ranking
 from lomara.core.retention import apply_retention
 from lomara.core.rounds import advance_round, revoke_unusable_leases
 from lomara.core.state import ClusterState, Job, Task
@@ -34,6 +44,7 @@ class ChangePlan(NamedTuple):
     patches: dict[str, Patch]  # By task. The members of a merged job change a shared key together.
     spec: TaskSpec  # Of the named task, from that version on.
     earlier_update_count: int  # Acknowledged for from_version, and made with the previous spec.
+    unpublished_update_count: int  # Acknowledged, but beyond the new max_versions.
 
 
 def plan_change(
@@ -60,13 +71,36 @@ def plan_change(
     earlier_count = 0
     if is_immediate and _is_lease_changed(task.spec, specs[name], state.format_version):
         earlier_count = sum(entry.staleness == 0 for entry in job.open_round.entries)
+    unpublished_count = 0
+    if number == open_version and state.format_version >= 3:
+        if (max_staleness := specs[name].max_staleness) < get_open_limit(
+            state, job, "max_staleness"
+        ):
+            earlier_count += sum(x.staleness > max_staleness for x in job.open_round.entries)
+        unpublished_count = _check_last_version(state, job, specs[name])
     if earlier_count and from_version is not None:
         raise LomaraError(
             "conflict",
             f"version {number} of task {name!r} already has {earlier_count} updates made with the "
             f"current settings; use from_version={number + 1}, or omit it to keep them",
         )
-    return ChangePlan(number, patches, specs[name], earlier_count)
+    return ChangePlan(number, patches, specs[name], earlier_count, unpublished_count)
+
+
+def _check_last_version(state: ClusterState, job: Job, spec: TaskSpec) -> int:
+    """Refuse to end before an open round with its minimum. Count the updates of a smaller one."""
+    current, number = job.open_round, get_open_version(state, job)
+    if spec.max_versions is None or spec.max_versions >= number or not can_publish(state, job):
+        return 0
+    min_updates = min(job.spec.min_updates, spec.min_updates)
+    if len(current.boxes) >= max(min_updates, current.min_box_count):
+        raise LomaraError(
+            "conflict",
+            f"version {number} of task {spec.name!r} already has {len(current.entries)} "
+            f"acknowledged updates, which max_versions={spec.max_versions} would never publish; "
+            f"use max_versions={number}",
+        )
+    return len(current.entries)
 
 
 def _validate_changes(state: ClusterState, task: Task, added: TaskChange) -> TaskSpec:
@@ -129,9 +163,18 @@ def update_task(context: Context, task: Task, patch: Patch, from_version: int | 
         member, change = state.tasks[name], TaskChange(plan.from_version, changes, state.time)
         member.pending_changes = insert_change(member.pending_changes, change)
     job = state.jobs[task.job]
+    if state.format_version >= 3:
+        record_ranking(task, plan.spec)
     if job.sealed_round is None:
         apply_due_changes(context, job)
         advance_round(context, job)
+    elif plan.from_version == get_open_version(state, job) and state.format_version >= 3:
+        # No aggregation reads this key, and the sealed round may need the space that it frees.
+        if plan.spec.retain_versions != task.spec.retain_versions:
+            task.spec = replace(task.spec, retain_versions=plan.spec.retain_versions)
+            apply_retention(context, task)
+        revoke_unusable_leases(context, job)
+        refresh_demand(context, job)
 
 
 def apply_due_changes(context: Context, job: Job) -> None:
@@ -152,28 +195,57 @@ def apply_due_changes(context: Context, job: Job) -> None:
     job.open_round.due_time = None
     if len(job.open_round.boxes) < job.spec.min_updates:
         job.open_round.minimum_time = None
-    for task in tasks:
+    for previous, task in zip(previous_specs, tasks, strict=True):
+        is_extended = job.spec.max_versions != latest_version
+        if state.format_version >= 3:
+            _update_rankings(task, previous)
+            is_extended = not is_complete(task, job)
         apply_retention(context, task)
-        if task.status == "finished" and job.spec.max_versions != latest_version:
-            task.status = "running"
+        if task.status == "finished" and is_extended:
+            task.status = "paused" if task.was_paused else "running"
             reopen_round(state, job)
-        elif task.status != "cancelled" and is_complete(task, job):
-            task.status = "finished"
+        finish_if_complete(state, task, job)
     pairs = zip(previous_specs, tasks, strict=True)
     if any(_is_lease_changed(spec, task.spec, state.format_version) for spec, task in pairs):
-        for lease in get_job_leases(state, job):
-            if lease.holding and get_base_version(lease) == latest_version:
-                revoke_lease(context, lease)
+        _revoke_latest_leases(context, job)
     revoke_unusable_leases(context, job)
     # An observer derives what it knows of a job from the spec that the job had at first.
     context.observer.on_job_removed(job)
     refresh_demand(context, job, changed=True)
 
 
+def _update_rankings(task: Task, previous: TaskSpec) -> None:
+    """Only the removal of best_metric releases the versions that were the best."""
+    is_scheduled = any(change.changes.get("best_metric") for change in task.pending_changes)
+    if task.spec.best_metric or is_scheduled:
+        record_ranking(task, previous)
+    else:
+        task.rankings = []
+
+
+def _revoke_latest_leases(context: Context, job: Job) -> None:
+    """Accept no further update or evaluation of the latest version from the previous settings."""
+    state = context.state
+    for lease in get_job_leases(state, job):
+        if get_base_version(lease) != get_latest_version(state, job):
+            continue
+        if state.format_version >= 3:
+            end_evaluation(context, lease, get_lease_jobs(state, lease))
+        if state.format_version >= 3 or lease.holding:
+            revoke_lease(context, lease)
+    readmit_failed_evaluators(state, job)
+
+
 def reopen_round(state: ClusterState, job: Job) -> None:
-    """Start the round's time now, and let the boxes that only evaluated the model train it."""
+    """Start the round's time now."""
     current = job.open_round
     current.open_time, current.due_time = state.time, None
+    if state.format_version < 3:
+        recompute_contributors(job)
+
+
+def recompute_contributors(job: Job) -> None:
+    """Remove the boxes that only evaluated the latest model, which format 2 lists too."""
     if job.sealed_round is None:
-        fresh_entries = (entry for entry in current.entries if entry.staleness == 0)
+        fresh_entries = (entry for entry in job.open_round.entries if entry.staleness == 0)
         job.contributors = {parse_lease_id(entry.lease)[0] for entry in fresh_entries}

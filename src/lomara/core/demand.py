@@ -1,7 +1,15 @@
 """A job's version numbers, and the kind of lease that it accepts now."""
 
+import math
+from typing import Literal
+
+from msgspec.structs import fields
+
 from lomara.core.context import Context
 from lomara.core.state import ClusterState, Job, JobDemand, Task
+from lomara.protocol.tasks import TaskSpec
+
+_DEFAULTS = {field.name: field.default for field in fields(TaskSpec)}
 
 
 def get_latest_version(state: ClusterState, job: Job) -> int:
@@ -14,9 +22,28 @@ def get_open_version(state: ClusterState, job: Job) -> int:
     return get_latest_version(state, job) + (2 if job.sealed_round else 1)
 
 
+def get_open_limit(
+    state: ClusterState, job: Job, key: Literal["max_versions", "max_staleness"]
+) -> float:
+    """Return the limit on the open round, which a change that waits for the sealed one may lower.
+
+    An update that the round has acknowledged cannot be taken back when that change applies.
+    """
+    limits = [getattr(job.spec, key)]
+    if job.sealed_round is not None and state.format_version >= 3:
+        open_version = get_open_version(state, job)
+        for name in job.tasks:
+            for change in reversed(state.tasks[name].pending_changes):
+                if change.from_version <= open_version and key in change.changes:
+                    value = change.changes[key]
+                    limits.append(_DEFAULTS[key] if value is None else value)
+                    break
+    return min((limit for limit in limits if limit is not None), default=math.inf)
+
+
 def can_publish(state: ClusterState, job: Job) -> bool:
     """Whether the open round's version is within max_versions."""
-    return job.spec.max_versions is None or get_open_version(state, job) <= job.spec.max_versions
+    return get_open_version(state, job) <= get_open_limit(state, job, "max_versions")
 
 
 def is_complete(task: Task, job: Job) -> bool:
@@ -27,18 +54,40 @@ def is_complete(task: Task, job: Job) -> bool:
     )
 
 
+def finish_if_complete(state: ClusterState, task: Task, job: Job) -> bool:
+    """Return whether the task's status changed."""
+    if task.status not in ("running", "paused") or not is_complete(task, job):
+        return False
+    task.was_paused = task.status == "paused" and state.format_version >= 3
+    task.status = "finished"
+    return True
+
+
+def needs_evaluation(state: ClusterState, job: Job) -> bool:
+    """Whether a member's latest version has too few evaluations, received or leased."""
+    if state.format_version < 3:
+        return job.evaluation_count < job.spec.evaluation_box_count
+    for name in job.tasks:
+        task = state.tasks[name]
+        latest = task.versions[-1]
+        if latest.evaluation_count + len(latest.evaluating_boxes) < task.spec.evaluation_box_count:
+            return True
+    return False
+
+
 def compute_demand(state: ClusterState, job: Job) -> JobDemand:
     statuses = {state.tasks[task].status for task in job.tasks}
     if job.model_id is None:
         return "none"
     if statuses == {"finished"} or (statuses == {"running"} and job.spec.max_versions == 0):
-        return "evaluate" if job.evaluation_count < job.spec.evaluation_box_count else "none"
+        return "evaluate" if needs_evaluation(state, job) else "none"
     if statuses != {"running"} or not can_publish(state, job):
         return "none"
     if job.measure_affinity and len(job.tasks) < job.spec.merge_size:
         return "none"
     # The latest model is already one version behind the open round while a round is sealed.
-    return "none" if job.sealed_round and job.spec.max_staleness == 0 else "train"
+    is_stale = job.sealed_round is not None and get_open_limit(state, job, "max_staleness") == 0
+    return "none" if is_stale else "train"
 
 
 def refresh_demand(context: Context, job: Job, *, changed: bool = False) -> None:

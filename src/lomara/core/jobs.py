@@ -12,7 +12,7 @@ from lomara.core.context import Context
 from lomara.core.demand import refresh_demand
 from lomara.core.leases import get_job_leases
 from lomara.core.rounds import advance_round, create_round, list_sum_ids, revoke_unusable_leases
-from lomara.core.state import ClusterState, Job, Task
+from lomara.core.state import ClusterState, Job, Round, Task
 from lomara.protocol.link import JobComposed
 from lomara.protocol.tasks import STANDARD_SCALARS, Member, OptimizerSpec, TaskSpec
 
@@ -109,10 +109,15 @@ def get_optimizer(state: ClusterState, job: Job) -> tuple[OptimizerSpec, tuple[s
 
 
 def remove_job(context: Context, job: Job) -> None:
-    assert job.sealed_round is None
+    sealed_ids = list_sum_ids(job.sealed_round) if job.sealed_round else []
     del context.state.jobs[job.name]
     context.expected_boxes.pop(job.name, None)
-    for blob_id in (job.model_id, job.optimizer_state_id, *list_sum_ids(job.open_round)):
+    for blob_id in (
+        job.model_id,
+        job.optimizer_state_id,
+        *sealed_ids,
+        *list_sum_ids(job.open_round),
+    ):
         release_blob(context, blob_id)
     context.observer.on_job_removed(job)
 
@@ -122,7 +127,7 @@ def set_composed_model(context: Context, report: JobComposed) -> None:
     if (
         job is None
         or job.model_id is not None
-        or job.open_round.id != report.round_id
+        or (job.sealed_round or job.open_round).id != report.round_id
         or not is_referenceable(context.state, report.model)
     ):
         discard_blobs(context, [report.model])
@@ -130,7 +135,7 @@ def set_composed_model(context: Context, report: JobComposed) -> None:
     job.model_id = add_blob(context.state, report.model)
     job.download_bytes = report.model.size
     # Orders are identified by round ID, and the round's aggregation is a different order.
-    job.open_round.id = create_round(context.state).id
+    (job.sealed_round or job.open_round).id = create_round(context.state).id
     refresh_demand(context, job, changed=True)
     advance_round(context, job)
 
@@ -144,7 +149,12 @@ def split_job(context: Context, job: Job, groups: list[list[str]]) -> None:
     if job.sealed_round is not None:
         job.pending_split = groups
         refresh_demand(context, job)
-        return
+    else:
+        replace_job(context, job, groups)
+
+
+def replace_job(context: Context, job: Job, groups: list[list[str]]) -> None:
+    """Split the job now. Each group aggregates its own copy of a sealed round."""
     children = [_create_child(context.state, job, group) for group in groups]
     remove_job(context, job)
     for child in children:
@@ -154,12 +164,12 @@ def split_job(context: Context, job: Job, groups: list[list[str]]) -> None:
         advance_round(context, child)
 
 
-def _create_child(state: ClusterState, parent: Job, group: list[str]) -> Job:
-    child = create_job(state, group)
-    inherited = parent.open_round
-    child.open_round = replace(
+def _inherit_round(state: ClusterState, inherited: Round, round_id: int, group: list[str]) -> Round:
+    for blob_id in list_sum_ids(inherited):
+        retain_blob(state, blob_id)
+    return replace(
         inherited,
-        id=child.open_round.id,
+        id=round_id,
         sums=list(inherited.sums),
         entries=list(inherited.entries),
         boxes=set(inherited.boxes),
@@ -170,19 +180,26 @@ def _create_child(state: ClusterState, parent: Job, group: list[str]) -> Job:
         affinity_total=[],
         affinity_count=0,
     )
+
+
+def _create_child(state: ClusterState, parent: Job, group: list[str]) -> Job:
+    child = create_job(state, group)
+    if parent.sealed_round is not None:
+        child.sealed_round = _inherit_round(state, parent.sealed_round, child.open_round.id, group)
+        child.open_round = create_round(state)
+    child.open_round = _inherit_round(state, parent.open_round, child.open_round.id, group)
     child.leases = {
         lease.box: lease.id
         for lease in get_job_leases(state, parent)
         if not set(group).isdisjoint(lease.tasks)
     }
-    child.contributors = set(parent.contributors)
+    child.contributors, child.evaluators = set(parent.contributors), set(parent.evaluators)
     child.evaluation_count = parent.evaluation_count
     child.model_norm = parent.model_norm
     child.magnitudes = dict(parent.magnitudes)
     child.optimizer_state_id = parent.optimizer_state_id
     child.optimizer_members = parent.optimizer_members
-    for blob_id in (child.optimizer_state_id, *list_sum_ids(inherited)):
-        retain_blob(state, blob_id)
+    retain_blob(state, child.optimizer_state_id)
     # A group that only lost a paused or cancelled member still has its split ahead of it.
     child.measure_affinity = parent.measure_affinity and len(group) > 1
     child.spec = replace(child.spec, merge_size=1)

@@ -6,11 +6,14 @@ the decision on its update, which only the state machine makes. The lease is rem
 
 from collections.abc import Iterator
 
+from msgspec.structs import replace
+
 from lomara.core.blobs import release_blob, retain_blob
 from lomara.core.commands import GrantLease
 from lomara.core.context import Context
-from lomara.core.demand import get_latest_version, refresh_demand
+from lomara.core.demand import get_latest_version, needs_evaluation, refresh_demand
 from lomara.core.error_counts import record_error
+from lomara.core.evaluations import end_evaluation, exclude_evaluators, start_evaluation
 from lomara.core.observer import StopReason
 from lomara.core.state import CAPACITY_TOLERANCE, Box, ClusterState, Job, Lease, Task
 from lomara.core.task_records import record_lease
@@ -107,7 +110,7 @@ def grant_lease(context: Context, grant: GrantLease) -> Lease:
         upload_worker=grant.upload_worker,
         upload_bytes=job.upload_bytes if train else 0,
         train=train,
-        evaluate=job.evaluation_count < job.spec.evaluation_box_count,
+        evaluate=box.name not in job.evaluators and needs_evaluation(state, job),
         measure_affinity=train and job.measure_affinity and len(job.tasks) > 1,
     )
     lease.task_ids = job.task_ids
@@ -122,7 +125,10 @@ def grant_lease(context: Context, grant: GrantLease) -> Lease:
     state.workers[lease.upload_worker].reserved_bytes += lease.upload_bytes
     start_lease(context, lease)
     if lease.evaluate:
-        job.evaluation_count += 1
+        if state.format_version >= 3:
+            start_evaluation(state, lease, job)
+        else:
+            job.evaluation_count += 1
         refresh_demand(context, job)
     return lease
 
@@ -133,7 +139,7 @@ def _validate_grant(box: Box, job: Job, grant: GrantLease) -> None:
         reason = "the box is offline"
     elif job.demand == "none":
         reason = "the job accepts no lease"
-    elif box.name in job.leases or box.name in job.contributors:
+    elif box.name in job.leases or box.name in job.excluded_boxes:
         reason = "the box holds a lease of this job or has contributed to its latest version"
     elif not is_job_offered(capacity, job.spec, job.tenants, job.tasks):
         reason = "the box lacks the dataset or the trainer, or excludes the tenant or the task"
@@ -178,7 +184,29 @@ def stop_lease(
         lease.running = False
         record_stop(context.state, lease, reason, time)
         _add_running_count(context.state, lease, -1)
+        if not lease.train and reason in ("failed", "refused", "expired"):
+            _exclude_failed_evaluator(context.state, lease)
         context.observer.on_lease_stopped(lease, reason, time, release)
+
+
+def _exclude_failed_evaluator(state: ClusterState, lease: Lease) -> None:
+    """A finished task cannot be stopped, so only one with max_versions=0 repeats a failed lease."""
+    for job in get_lease_jobs(state, lease):
+        if state.format_version >= 3 and 0 < get_base_version(lease) == job.spec.max_versions:
+            exclude_evaluators(state, lease, job, [lease.box])
+
+
+def _report_missing_evaluation(state: ClusterState, lease: Lease, release: Release) -> Release:
+    """Return the release with the error of a lease that ends without its evaluation."""
+    if release.outcome not in ("uploaded", "evaluated") or (lease.train and release.error_type):
+        return release
+    if state.gateway_sites.get(state.boxes[lease.box].site, 1) > 1:  # A gateway is pooling it.
+        for job in get_lease_jobs(state, lease):
+            exclude_evaluators(state, lease, job, [lease.box])
+        return release
+    if lease.train:
+        return replace(release, error_type="evaluate.no_evaluation")
+    return replace(release, outcome="failed", error_type="no_evaluation")
 
 
 def _add_running_count(state: ClusterState, lease: Lease, increment: int) -> None:
@@ -193,6 +221,8 @@ def release_lease(context: Context, lease: Lease, release: Release) -> None:
         return
     state = context.state
     box = state.boxes[lease.box]
+    if lease.evaluate and state.format_version >= 3:
+        release = _report_missing_evaluation(state, lease, release)
     lease.holding = False
     recompute_free_capacity(box)
     stop_lease(context, lease, release.outcome, state.time, release)
@@ -285,15 +315,20 @@ def _remove_lease(context: Context, lease: Lease) -> None:
     release_blob(context, lease.model_id)
     for job in jobs:
         del job.leases[lease.box]
-        # A task that only evaluates has no other boxes to spare, so it repeats a failed lease.
-        is_repeated = job.demand == "train" or (lease.evaluate and job.spec.max_versions == 0)
-        if not lease.train and not is_repeated:
-            job.contributors.add(lease.box)
-        # lease.evaluate is still set when no evaluation arrived.
-        if lease.evaluate and get_base_version(lease) == get_latest_version(state, job):
-            job.evaluation_count -= 1
-            refresh_demand(context, job)
+        if state.format_version < 3:
+            _end_format_2_evaluation(context, lease, job)
+    end_evaluation(context, lease, jobs)
     context.observer.on_box_changed(box)
+
+
+def _end_format_2_evaluation(context: Context, lease: Lease, job: Job) -> None:
+    is_repeated = job.demand == "train" or (lease.evaluate and job.spec.max_versions == 0)
+    if not lease.train and not is_repeated:
+        job.contributors.add(lease.box)
+    # lease.evaluate is still set when no evaluation arrived.
+    if lease.evaluate and get_base_version(lease) == get_latest_version(context.state, job):
+        job.evaluation_count -= 1
+        refresh_demand(context, job)
 
 
 def get_lease_tasks(state: ClusterState, lease: Lease) -> list[Task]:

@@ -1,6 +1,10 @@
 """Weighted means of the scalars that boxes report, over the fleet and for each site."""
 
-from lomara.core.state import Box, Job, Mean, SiteMeans
+import math
+from collections.abc import Iterable
+
+from lomara.core.state import Box, Job, Mean, SiteMeans, ValueRange, Version
+from lomara.protocol.values import get_non_finite_marker
 
 
 def add_scalars(job: Job, means: dict[str, Mean], scalars: dict[str, float], weight: float) -> None:
@@ -10,6 +14,41 @@ def add_scalars(job: Job, means: dict[str, Mean], scalars: dict[str, float], wei
             mean = means.get(name) or means.setdefault(name, Mean())
             mean.total += scalars[name] * weight
             mean.weight += weight
+
+
+def has_scalar(scalars: dict[str, float], name: str) -> bool:
+    """Whether the box reported the scalar, finite or not."""
+    return name in scalars or get_non_finite_marker(name) in scalars
+
+
+def count_non_finite(
+    names: Iterable[str], means: dict[str, Mean], scalars: dict[str, float]
+) -> int:
+    """Record each of `names` that the box reported as not finite, and return how many."""
+    marked_names = [name for name in names if name not in scalars and has_scalar(scalars, name)]
+    for name in marked_names:
+        means.setdefault(name, Mean()).non_finite_count += 1
+    return len(marked_names)
+
+
+def get_evaluation_range(version: Version, name: str) -> ValueRange:
+    if stored := version.evaluation_ranges.get(name):
+        return stored
+    mean = compute_means(version.evaluation).get(name)
+    if mean is None:
+        return ValueRange(0, math.inf, -math.inf)
+    return ValueRange(version.evaluation_count, mean, mean)  # Format 2 stored only the mean.
+
+
+def add_evaluation_ranges(
+    job: Job, version: Version, scalars: dict[str, float], box_count: int
+) -> None:
+    """Call before `scalars`, the joint result of box_count boxes, enter the version's means."""
+    for name in filter(scalars.__contains__, job.scalars):
+        previous, value = get_evaluation_range(version, name), scalars[name]
+        version.evaluation_ranges[name] = ValueRange(
+            previous.count + box_count, min(previous.minimum, value), max(previous.maximum, value)
+        )
 
 
 def add_site_scalars(

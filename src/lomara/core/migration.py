@@ -1,12 +1,17 @@
 """The passage of a state from the rules of one log format to those of a later one."""
 
+from lomara.core.changes import recompute_contributors
 from lomara.core.commands import ChangeTask
 from lomara.core.context import Context
+from lomara.core.demand import finish_if_complete, get_latest_version, refresh_demand
+from lomara.core.evaluations import start_evaluation
+from lomara.core.leases import get_base_version, get_job_leases
 from lomara.core.lost_versions import release_placeholders
 from lomara.core.retention import list_versions
+from lomara.core.rounds import revoke_unusable_leases
 from lomara.core.site_state import SiteUse, TaskRecord, get_record_key
 from lomara.core.spec_limits import MAX_SETTINGS_BYTES, measure_job_settings
-from lomara.core.state import ClusterState
+from lomara.core.state import ClusterState, Job
 from lomara.core.tasks import change_task
 
 
@@ -20,6 +25,12 @@ def upgrade_state(context: Context, format_version: int) -> None:
     previous_version, state.format_version = state.format_version, format_version
     if previous_version < 3 <= format_version:
         _record_initial_digests(state)
+        for job in state.jobs.values():
+            _record_evaluators(state, job)
+        for job in state.jobs.values():
+            revoke_unusable_leases(context, job)
+            is_finished = finish_if_complete(state, state.tasks[job.tasks[0]], job)
+            refresh_demand(context, job, changed=is_finished)
         if state.log_gap:
             state.log_gap = None
             release_placeholders(context)
@@ -33,6 +44,20 @@ def _pause_oversized_tasks(context: Context) -> None:
         job = state.jobs[task.job]
         if task.status == "running" and measure_job_settings(state, job) > MAX_SETTINGS_BYTES:
             change_task(context, ChangeTask(name, "pause"))
+
+
+def _record_evaluators(state: ClusterState, job: Job) -> None:
+    """Format 2 did not store who evaluated a version, so exclude every box known to be past it."""
+    job.evaluators = set(job.contributors)
+    for lease in get_job_leases(state, job):
+        if lease.evaluate:
+            start_evaluation(state, lease, job)
+        elif get_base_version(lease) == get_latest_version(state, job):
+            job.evaluators.add(lease.box)
+    for name in job.tasks:
+        if (latest := state.tasks[name].versions[-1]).evaluation_count:
+            latest.evaluated_boxes = set(job.evaluators)
+    recompute_contributors(job)
 
 
 def _record_initial_digests(state: ClusterState) -> None:

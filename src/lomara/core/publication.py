@@ -3,7 +3,8 @@
 from lomara.core.blobs import add_blob, discard_blobs, is_referenceable, release_blob
 from lomara.core.changes import apply_due_changes
 from lomara.core.context import Context
-from lomara.core.demand import is_complete, refresh_demand
+from lomara.core.demand import finish_if_complete, refresh_demand
+from lomara.core.evaluations import forget_evaluated_boxes
 from lomara.core.jobs import split_job
 from lomara.core.retention import apply_retention
 from lomara.core.rounds import advance_round
@@ -49,11 +50,11 @@ def publish_round(context: Context, report: RoundAggregated) -> None:
             publish_wall_time=state.find_wall_time(),
         )
         task.versions.append(version)
+        forget_evaluated_boxes(task, task.versions[-2])
         for site, means in sealed.site_metrics.get(name, {}).items():
             means.version, task.site_metrics[site] = version.number, means
         apply_retention(context, task)
-        if is_complete(task, job) and task.status != "cancelled":
-            task.status = "finished"
+        finish_if_complete(state, task, job)
 
     replaced_ids = [job.model_id, job.optimizer_state_id, *(item.blob_id for item in sealed.sums)]
     job.model_id, job.model_norm = add_blob(state, report.model), report.model_norm
@@ -63,7 +64,7 @@ def publish_round(context: Context, report: RoundAggregated) -> None:
     for blob_id in replaced_ids:
         release_blob(context, blob_id)
     job.sealed_round = None
-    job.contributors = set()
+    job.contributors, job.evaluators = set(), set()
     job.evaluation_count = 0
     if job.measure_affinity and len(job.tasks) > 1:
         _record_summary(state, job, sealed)
@@ -83,7 +84,7 @@ def _record_summary(state: ClusterState, job: Job, sealed: Round) -> None:
         assert job.spec.merge_family is not None
         state.families[job.spec.merge_family] = Family(list(job.tasks), affinity)
     means = [sealed.metrics.get(name, {}).get("loss") for name in job.tasks]
-    losses = [mean.total / mean.weight if mean else None for mean in means]
+    losses = [mean.total / mean.weight if mean and mean.weight else None for mean in means]
     job.summaries.append(RoundSummary(affinity, sealed.affinity_count, losses))
     # The first summary stays: it is the reference for training progress.
     del job.summaries[1:-MAX_SUMMARY_COUNT]

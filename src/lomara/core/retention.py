@@ -1,7 +1,8 @@
-"""Which versions of a task keep their model: the recent ones, the pinned ones and the best one."""
+"""Which versions of a task keep their model: the recent ones, the pinned ones and the best ones."""
 
 from lomara.core.blobs import release_blob
 from lomara.core.context import Context
+from lomara.core.ranking import get_ranking, list_best_numbers, select_best
 from lomara.core.state import Task, Version
 from lomara.protocol.errors import LomaraError
 
@@ -39,20 +40,13 @@ def get_retained_version(task: Task, number: int) -> Version:
     return version
 
 
+def _list_retained_versions(task: Task) -> list[Version]:
+    return [version for version in list_versions(task) if version.model_id]
+
+
 def find_best_version(task: Task) -> Version | None:
-    """Return the earliest retained version with the best value of best_metric."""
-    spec = task.spec
-    if spec.best_metric is None:
-        return None
-    sign = -1 if spec.is_best_maximal else 1
-    best, best_score = None, 0.0
-    for version in list_versions(task):
-        means = version.evaluation if spec.evaluation_box_count else version.metrics
-        if version.model_id and (mean := means.get(spec.best_metric)) and mean.weight > 0:
-            score = sign * mean.total / mean.weight
-            if best is None or score < best_score:
-                best, best_score = version, score
-    return best
+    ranking = get_ranking(task.spec)
+    return select_best(_list_retained_versions(task), ranking) if ranking else None
 
 
 def release_version(context: Context, version: Version) -> None:
@@ -63,13 +57,14 @@ def release_version(context: Context, version: Version) -> None:
 
 
 def apply_retention(context: Context, task: Task) -> None:
-    spec, best = task.spec, find_best_version(task)
+    spec, format_version = task.spec, context.state.format_version
+    best_numbers = list_best_numbers(task, _list_retained_versions(task), format_version)
     recent_count = spec.retain_versions
     if spec.best_metric and spec.evaluation_box_count:
         # A version's evaluations arrive with the leases on it, which outlive later versions.
         recent_count = max(recent_count, spec.max_staleness + 2)
     for version in task.kept_versions + task.versions[:-recent_count]:
-        if version.model_id and not version.is_pinned and version is not best:
+        if version.model_id and not version.is_pinned and version.number not in best_numbers:
             release_version(context, version)
     old_versions = task.kept_versions + task.versions[:-MAX_VERSION_RECORD_COUNT]
     task.kept_versions = [version for version in old_versions if version.model_id]

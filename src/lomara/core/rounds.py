@@ -2,7 +2,7 @@
 
 from lomara.core.blobs import add_blob, discard_blobs, is_referenceable, release_blob
 from lomara.core.context import Context
-from lomara.core.demand import can_publish, get_open_version, refresh_demand
+from lomara.core.demand import can_publish, get_open_limit, get_open_version, refresh_demand
 from lomara.core.leases import get_base_version, get_job_leases, get_lease_jobs, revoke_lease
 from lomara.core.outliers import is_witness_expected, settle_held_sums
 from lomara.core.state import ClusterState, Job, Round, Sum
@@ -71,6 +71,11 @@ def _is_update_expected(state: ClusterState, job: Job, box_name: str) -> bool:
     return lease.decision == "open" and (lease.running or not lease.holding)
 
 
+def count_open_updates(state: ClusterState, job: Job) -> int:
+    """Count the updates that may still be acknowledged, whether their upload has ended or not."""
+    return sum(lease.train and lease.decision == "open" for lease in get_job_leases(state, job))
+
+
 def stop_cancelled_leases(context: Context, job: Job) -> None:
     """An update that is completely uploaded may still be acknowledged and published.
 
@@ -84,9 +89,11 @@ def stop_cancelled_leases(context: Context, job: Job) -> None:
 
 
 def revoke_unusable_leases(context: Context, job: Job) -> None:
-    """Revoke the job's training leases whose update no round could accept any more."""
+    """Revoke the job's training leases whose update none of its rounds could accept any more."""
     state = context.state
-    oldest_base_version = get_open_version(state, job) - 1 - job.spec.max_staleness
+    oldest_base_version = (
+        get_open_version(state, job) - 1 - get_open_limit(state, job, "max_staleness")
+    )
     is_publishing = can_publish(state, job)
     for lease in get_job_leases(state, job):
         if lease.decision != "open" or not lease.train:
@@ -95,8 +102,10 @@ def revoke_unusable_leases(context: Context, job: Job) -> None:
             if get_base_version(lease) >= oldest_base_version:
                 return  # The leases are in grant order, so the later ones are no staler.
             revoke_lease(context, lease, "stale")
-        # A lease granted before a split continues while any of its tasks can use it.
-        elif not any(can_publish(state, other) for other in get_lease_jobs(state, lease)):
+        # In format 2, a lease granted before a split continues while any of its tasks can use it.
+        elif state.format_version >= 3 or not any(
+            can_publish(state, other) for other in get_lease_jobs(state, lease)
+        ):
             revoke_lease(context, lease)
 
 

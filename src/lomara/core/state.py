@@ -136,6 +136,15 @@ class Mean(Record):
 
     total: float = 0.0
     weight: float = 0.0
+    non_finite_count: int = 0  # Of the reports that the mean omits.
+
+
+class ValueRange(Record):
+    """The finite values of one metric in a version's evaluations."""
+
+    count: int
+    minimum: float
+    maximum: float
 
 
 class SiteMeans(Record):
@@ -186,10 +195,10 @@ class Job(Struct):
     open_round: Round
     sealed_round: Round | None = None
     demand: JobDemand = "none"
-    # A box may be leased unless it is in `leases` or `contributors`.
+    # A box may be leased unless it is in `leases` or `excluded_boxes`.
     leases: dict[str, str] = {}  # Lease ID by box name, in grant order.
-    contributors: set[str] = set()  # Boxes that are done with the latest model. Never iterated.
-    evaluation_count: int = 0  # Evaluations of the latest model, leased or received.
+    contributors: set[str] = set()  # Boxes with an update of the latest model. Never iterated.
+    evaluation_count: int = 0  # Of the latest model, leased or received. Unused since format 3.
     optimizer_state_id: str | None = None
     optimizer_members: list[Member] = []
     measure_affinity: bool = False  # True until the family's split is decided.
@@ -199,6 +208,12 @@ class Job(Struct):
     magnitudes: dict[str, BoxMagnitude] = {}  # By box name. They are what defines an outlier.
     task_ids: tuple[str, ...] = ()  # One per task. Empty in a job stored without them.
     demand_time: float = 0.0  # When `demand` last changed.
+    evaluators: set[str] = set()  # Boxes that evaluate the latest model no more. Never iterated.
+
+    @property
+    def excluded_boxes(self) -> set[str]:
+        """The boxes that have already done what `demand` asks for."""
+        return self.evaluators if self.demand == "evaluate" else self.contributors
 
 
 class Version(Struct):
@@ -218,6 +233,25 @@ class Version(Struct):
     is_pinned: bool = False
     publish_wall_time: float | None = None
     site_evaluations: dict[str, SiteMeans] = {}  # Deleted with the model.
+    evaluating_boxes: set[str] = set()  # Those with a lease that may still report. Never iterated.
+    evaluated_boxes: set[str] = set()  # Those in `evaluation`, until no further one can report.
+    evaluation_ranges: dict[str, ValueRange] = {}
+
+
+class Ranking(Struct, frozen=True):
+    """The keys of a spec that decide its best version."""
+
+    metric: str
+    is_maximal: bool
+    uses_evaluation: bool
+
+    @property
+    def sign(self) -> int:
+        return -1 if self.is_maximal else 1
+
+    def get_mean(self, version: Version) -> Mean:
+        means = version.evaluation if self.uses_evaluation else version.metrics
+        return means.get(self.metric) or Mean()
 
 
 class Task(Struct):
@@ -240,6 +274,8 @@ class Task(Struct):
     pending_changes: list[TaskChange] = []  # In order of from_version.
     site_metrics: dict[str, SiteMeans] = {}  # Each from the last version with the site's updates.
     splits: list[Split] = []
+    was_paused: bool = False  # When it last finished. An extension restores that status.
+    rankings: list[Ranking] = []  # Earlier and scheduled ones, whose best versions are retained.
     initial_digest: str = ""  # Of version 0. Empty if an earlier release dropped that record.
 
 

@@ -7,14 +7,15 @@ from lomara.core.bundles import check_bundle
 from lomara.core.changes import reopen_round
 from lomara.core.commands import ChangeTask, SetWeight, SubmitTask
 from lomara.core.context import Context
-from lomara.core.demand import refresh_demand
+from lomara.core.demand import finish_if_complete, refresh_demand
+from lomara.core.evaluations import end_evaluation
 from lomara.core.families import (
     find_joinable_job,
     forget_affinity,
     get_active_members,
     validate_family_member,
 )
-from lomara.core.jobs import create_job, remove_job, split_job
+from lomara.core.jobs import create_job, remove_job, replace_job, split_job
 from lomara.core.leases import get_job_leases, get_lease_jobs, revoke_lease
 from lomara.core.retention import list_versions, release_version
 from lomara.core.rounds import advance_round
@@ -111,7 +112,7 @@ def _start_complete_family(context: Context, family: str) -> None:
 
 def _revoke_leases(context: Context, job: Job) -> None:
     for lease in get_job_leases(context.state, job):
-        lease.evaluate = False
+        end_evaluation(context, lease, get_lease_jobs(context.state, lease))
         revoke_lease(context, lease)
 
 
@@ -128,6 +129,8 @@ def change_task(context: Context, command: ChangeTask) -> None:
         _check_resumable(task, job, command.action)
         reopen_round(context.state, job)
     task.status = status
+    if context.state.format_version >= 3:  # Its last evaluation may have followed its cancellation.
+        finish_if_complete(context.state, task, job)
     if len(job.tasks) > 1 and status != "running":
         groups = _isolate_task(job.pending_split or [list(job.tasks)], command.task)
         record_split(context.state, job, groups, f"task {command.task} was {status}")
@@ -161,13 +164,14 @@ def _delete_task(context: Context, task: Task) -> None:
     state, name = context.state, task.spec.name
     if task.status not in ("cancelled", "finished"):
         raise LomaraError("conflict", f"task {name!r} is {task.status}; cancel it first")
-    if state.jobs[task.job].sealed_round is not None:
+    if state.jobs[task.job].sealed_round is not None and state.format_version < 3:
         raise LomaraError("unavailable", f"task {name!r} is publishing its last version")
     if len(state.jobs[task.job].tasks) > 1:
         job = state.jobs[task.job]
-        groups = _isolate_task([list(job.tasks)], name)
-        record_split(state, job, groups, f"task {name} was deleted")
-        split_job(context, job, groups)
+        groups = _isolate_task(job.pending_split or [list(job.tasks)], name)
+        if not job.pending_split:  # Otherwise its cancellation has recorded this split.
+            record_split(state, job, groups, f"task {name} was deleted")
+        replace_job(context, job, groups)
     job = state.jobs[task.job]
     for lease in get_job_leases(state, job):
         if len(get_lease_jobs(state, lease)) == 1:

@@ -4,6 +4,8 @@ from lomara.core.blobs import add_blob, discard_blobs, is_referenceable
 from lomara.core.bounds import record_integer_changes
 from lomara.core.context import Context
 from lomara.core.demand import get_latest_version, get_open_version, is_complete, refresh_demand
+from lomara.core.error_counts import record_error
+from lomara.core.evaluations import add_evaluation
 from lomara.core.leases import (
     count_error,
     decide_lease,
@@ -13,7 +15,7 @@ from lomara.core.leases import (
     get_lease_jobs,
     revoke_lease,
 )
-from lomara.core.metrics import add_scalars, add_site_scalars
+from lomara.core.metrics import add_scalars, add_site_scalars, count_non_finite
 from lomara.core.outliers import add_sum
 from lomara.core.rounds import advance_round
 from lomara.core.state import ClusterState, Job, Lease, ManifestEntry, Round, Sum
@@ -132,7 +134,10 @@ def _add_sum(state: ClusterState, job: Job, report: SumStored, leases: list[Leas
             task.site_update_counts[site] = task.site_update_counts.get(site, 0) + 1
         for update, box_name in zip(report.updates, box_names, strict=True):
             if scalars := update.scalars.get(name):
-                add_scalars(job, current.metrics.setdefault(name, {}), scalars, update.weight)
+                means, best_metric = current.metrics.setdefault(name, {}), task.spec.best_metric
+                add_scalars(job, means, scalars, update.weight)
+                if best_metric and count_non_finite([best_metric], means, scalars):
+                    record_error(task, state.boxes[box_name], "not_finite", state.time)
                 by_site = current.site_metrics.setdefault(name, {})
                 add_site_scalars(job, by_site, state.boxes[box_name], scalars, update.weight)
 
@@ -193,6 +198,14 @@ def record_evaluation(context: Context, evaluation: Evaluation) -> None:
     lease = find_lease(state, evaluation.lease)
     if lease is None or not lease.evaluate:
         return
+    if state.format_version >= 3:
+        add_evaluation(context, lease, get_lease_jobs(state, lease), evaluation, [lease.box])
+    else:
+        _record_format_2_evaluation(context, lease, evaluation)
+
+
+def _record_format_2_evaluation(context: Context, lease: Lease, evaluation: Evaluation) -> None:
+    state = context.state
     lease.evaluate = False
     for job in get_lease_jobs(state, lease):
         weight = min(evaluation.sample_count, job.spec.max_sample_count or evaluation.sample_count)

@@ -160,9 +160,7 @@ class AggregationDispatcher:
                 assignment.final_round_id = (job.sealed_round or job.open_round).id
                 assignment.final_order_time = self._state.time
                 self._orders[assignment.worker].append(
-                    self._create_aggregation(job)
-                    if job.sealed_round
-                    else self._create_composition(job)
+                    self._create_aggregation(job) if job.model_id else self._create_composition(job)
                 )
 
     def _has_timed_out(self, order_time: float) -> bool:
@@ -297,4 +295,4 @@ class AggregationDispatcher:
     def _create_composition(self, job: Job) -> ComposeJob:
         model_ids = [self._state.tasks[task].versions[-1].model_id for task in job.tasks]
         models = [get_blob(self._state, model_id) for model_id in model_ids if model_id]
-        return ComposeJob(job.name, job.open_round.id, job.members, models)
+        return ComposeJob(job.name, (job.sealed_round or job.open_round).id, job.members, models)

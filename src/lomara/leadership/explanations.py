@@ -52,12 +52,14 @@ def _count_floor_slots(job: JobState) -> float:
 
 def _describe_wait(job: JobState, now: float) -> str:
     core, spec, ledger = job.job, job.job.spec, job.ledger
-    used_count = len(core.leases) + len(core.contributors)
+    used_count = len(core.leases) + len(core.excluded_boxes)
     if job.failure_count >= FAILURE_STREAK:
         return (
             f"its last {job.failure_count} leases failed, expired or were refused, so each box "
             f"retries it after a growing delay; see the task's errors"
         )
+    if core.demand == "none" and spec.max_versions == 0:
+        return "its remaining evaluations are leased"
     if core.demand == "none":
         return "the next model version is being aggregated"
     if job.lease_count >= (spec.max_leases or math.inf):

@@ -21,6 +21,7 @@ from lomara.protocol.link import (
     SendSlices,
 )
 from lomara.protocol.tasks import Member, TaskSpec
+from lomara.protocol.values import get_non_finite_marker
 
 # The largest max_update_norm and max_sample_count, which apply to a task that sets none.
 MAX_BOUND = 10**15
@@ -46,6 +47,12 @@ def _get_due_time(state: ClusterState, lease: Lease) -> float:
     return 0.0 if job.spec.target_updates else job.open_round.open_time + job.spec.round_seconds
 
 
+def _list_markers(specs: list[TaskSpec]) -> tuple[str, ...]:
+    """Let an update say that the training metric which ranks the versions is not finite."""
+    names = (spec.best_metric for spec in specs if not spec.evaluation_box_count)
+    return tuple(get_non_finite_marker(name) for name in dict.fromkeys(names) if name)
+
+
 def _get_terms_key(lease: Lease) -> Hashable:
     return lease.job, lease.task_ids, lease.record_indexes, lease.model_id
 
@@ -63,7 +70,7 @@ def _create_terms(state: ClusterState, lease: Lease) -> LeaseTerms:
         dataset=spec.dataset,
         trainer=spec.trainer_id,
         configs=[member.config for member in specs],
-        scalars=list_scalars(specs),
+        scalars=list_scalars(specs) + _list_markers(specs),
         encoding=spec.encoding,
         train_seconds=spec.train_seconds,
         model=get_blob(state, lease.model_id),

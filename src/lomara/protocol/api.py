@@ -193,6 +193,7 @@ class RoundStatus(Struct):
     merging: bool  # The previous round is being aggregated. Clients depend on this name.
     abort_count: int
     min_box_count: int = 0  # The task's min_updates, or more if a contributor's site requires it.
+    open_update_count: int = 0  # Leased or uploaded, with neither a receipt nor a rejection yet.
 
 
 class VersionInfo(Struct):
@@ -212,6 +213,8 @@ class VersionInfo(Struct):
     pinned: bool = False
     epsilon: float | None = None  # Of a private task: what all versions up to this one have spent.
     publish_wall_time: float | None = None  # Null if release 0.1 published it.
+    # The reports that the means omit because they are not finite, by "evaluation/loss" and so on.
+    non_finite_counts: dict[str, int] = {}
 
 
 class TaskSummary(Struct, kw_only=True):

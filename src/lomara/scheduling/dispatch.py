@@ -96,7 +96,7 @@ class Dispatcher:
             if value <= (0.0 if packing.slot_count else least):
                 return offers
             job, values[index] = self._jobs[index], 0.0
-            is_used = name in job.job.contributors or name in job.job.leases
+            is_used = name in job.job.excluded_boxes or name in job.job.leases
             if is_used or not (offer := create_offer(box, job, now)):
                 continue
             offer.value = value

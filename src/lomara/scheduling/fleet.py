@@ -78,7 +78,7 @@ class BoxState(Struct, eq=False):
     is_idle: bool = False  # It is in the queue's list of boxes with a free slot.
 
     def is_available(self, job: JobState) -> bool:
-        is_used = self.box.name in job.job.contributors or self.box.name in job.job.leases
+        is_used = self.box.name in job.job.excluded_boxes or self.box.name in job.job.leases
         return not is_used and self.group.offered[job.index] > 0
 
 

@@ -143,7 +143,7 @@ def update_limits(job: JobState, now: float) -> None:
         least_count, spread_seconds = policy.INITIAL_LEASE_COUNT, spec.round_seconds
     if 0 < seconds < spread_seconds and spec.target_updates is None and job.is_pending:
         # It still reaches the boxes that are left before its last leases of the round must start.
-        left_count = job.supply.box_count - len(job.job.contributors)
+        left_count = job.supply.box_count - len(job.job.excluded_boxes)
         left_seconds = min(job.open_time + spec.round_seconds, job.finish_time - seconds) - now
         needed = job.ledger.entitled_slot_count * (1 + job.lag_seconds / policy.HORIZON_SECONDS)
         job.paced_lease_count = max(

@@ -1,17 +1,47 @@
 """Why a running task publishes no version, whatever share it holds."""
 
 from lomara.core.demand import get_latest_version
-from lomara.core.state import ClusterState, Task
+from lomara.core.rounds import list_sum_ids
+from lomara.core.state import ClusterState, Job, Task
 from lomara.protocol.api import ShareStatus
 
 # Real seconds after which a round's aggregation counts as stalled.
 MAX_AGGREGATION_SECONDS = 60.0
 
 
+def _count_lost_inputs(state: ClusterState, job: Job) -> int:
+    """Count the blobs without a copy that the job's next versions need."""
+    blob_ids = {job.model_id, job.optimizer_state_id, *list_sum_ids(job.open_round)}
+    if job.sealed_round is not None:
+        blob_ids.update(list_sum_ids(job.sealed_round))
+    if job.model_id is None:
+        blob_ids.update(state.tasks[name].versions[-1].model_id for name in job.tasks)
+    return sum(not state.blobs[blob_id].copies for blob_id in blob_ids if blob_id)
+
+
+def _describe_evaluation_stall(
+    state: ClusterState, task: Task, job: Job, share: ShareStatus
+) -> str:
+    spec, required_count = job.spec, job.spec.evaluation_box_count
+    count = task.versions[-1].evaluation_count
+    progress = f"it has {count} of evaluation_box_count={required_count} evaluations"
+    if share.eligible_box_count < required_count and not task.running_count:
+        return f"{progress}, and {share.eligible_box_count} boxes can run it"
+    idle_seconds = state.time - job.open_round.open_time
+    if idle_seconds > (spec.max_staleness + 2) * spec.round_seconds:
+        return f"after {idle_seconds:.0f} s, {progress}"
+    return ""
+
+
 def describe_stall(state: ClusterState, task: Task, share: ShareStatus) -> str:
     """Return an empty string for a task that makes progress, or is not meant to."""
     job = state.jobs[task.job]
     spec, current, sealed = job.spec, job.open_round, job.sealed_round
+    if task.status != "finished" and (lost_count := _count_lost_inputs(state, job)):
+        return (
+            f"every copy of {lost_count} blobs that its next versions need is lost; "
+            "bring back a disk that has them, or cancel and delete the task"
+        )
     if sealed is not None:
         waited_seconds = state.time - (sealed.due_time or state.time)
         if waited_seconds > state.clock.to_cluster_seconds(MAX_AGGREGATION_SECONDS):
@@ -22,6 +52,8 @@ def describe_stall(state: ClusterState, task: Task, share: ShareStatus) -> str:
         return ""
     if job.measure_affinity and len(job.tasks) < spec.merge_size:
         return f"its merge family has {len(job.tasks)} of merge_size={spec.merge_size} tasks"
+    if spec.max_versions == 0:
+        return _describe_evaluation_stall(state, task, job, share)
     required_count = max(spec.min_updates, current.min_box_count)
     if job.demand != "train" or len(current.boxes) >= required_count:
         return ""

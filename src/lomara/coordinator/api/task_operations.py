@@ -13,6 +13,7 @@ from lomara.coordinator.api.version_operations import describe_version
 from lomara.core.changes import plan_change
 from lomara.core.commands import ChangeTask, SetWeight, SplitJob, TaskAction, UpdateTask
 from lomara.core.retention import find_best_version
+from lomara.core.rounds import count_open_updates
 from lomara.core.spec_limits import check_change_limits, check_settings_size, measure_job_settings
 from lomara.core.state import Job, ManifestEntry, Task
 from lomara.leadership.obstacles import check_feasibility
@@ -94,6 +95,7 @@ def get_task(call: Call) -> api.TaskDetail:
             merging=job.sealed_round is not None,
             abort_count=job.abort_count,
             min_box_count=max(job.spec.min_updates, job.open_round.min_box_count),
+            open_update_count=count_open_updates(call.state, job),
         ),
         pending_count=len(_get_pending_entries(job)),
         site_update_counts=task.site_update_counts,
@@ -134,8 +136,18 @@ def update_task(call: Call) -> Change:
             f"version {plan.from_version} keeps {plan.earlier_update_count} updates that were made "
             "with the previous settings"
         )
+    if plan.unpublished_update_count:
+        warnings.append(
+            f"{plan.unpublished_update_count} acknowledged updates are too few for a version, and "
+            "stay pending until the task is extended or deleted"
+        )
     if task.status == "cancelled":
         warnings.append(f"the task is cancelled; continue it with `lomara task resume {name}`")
+    elif task.status == "finished" and task.was_paused:
+        warnings.append(
+            f"the task was paused when it finished; once extended, continue it with "
+            f"`lomara task resume {name}`"
+        )
     return Change(
         [UpdateTask(name, request.changes, request.from_version)],
         name,

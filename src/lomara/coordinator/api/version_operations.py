@@ -34,6 +34,12 @@ def describe_version(task: Task, version: Version) -> api.VersionInfo:
         pinned=version.is_pinned,
         publish_wall_time=version.publish_wall_time,
         epsilon=task.info.privacy.get_epsilon(version.number) if task.info.privacy else None,
+        non_finite_counts={
+            f"{source}/{name}": mean.non_finite_count
+            for source, means in (("training", version.metrics), ("evaluation", version.evaluation))
+            for name, mean in means.items()
+            if mean.non_finite_count
+        },
     )
 
 

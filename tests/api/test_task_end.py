@@ -1,0 +1,35 @@
+"""When the SDK takes a cancelled task to have ended."""
+
+from types import SimpleNamespace
+
+import msgspec
+import pytest
+from core.test_lease_states import LEASE_STATES, WORKING, apply_actions, create_lease
+from core.test_state_machine import Scenario
+
+from lomara.client.client import _has_ended
+from lomara.coordinator.api.task_operations import get_task
+from lomara.protocol.api import ShareStatus, TaskDetail
+
+
+def get_detail(scenario):
+    call = SimpleNamespace(
+        state=scenario.state,
+        get_task=lambda: scenario.state.tasks["task"],
+        controller=SimpleNamespace(explain_share=lambda _: ShareStatus(1, 1, 1.0, 3)),
+    )
+    return msgspec.json.decode(msgspec.json.encode(get_task(call)), type=TaskDetail)
+
+
+@pytest.mark.parametrize("lease_state", LEASE_STATES)
+def test_cancelled_task_ends_with_its_last_version(lease_state):
+    scenario = Scenario()
+    scenario.submit()
+    lease = create_lease(scenario, lease_state)
+    apply_actions(scenario, "cancel")
+    if lease_state not in WORKING:
+        assert not _has_ended(get_detail(scenario))
+        scenario.upload(lease)
+        scenario.publish()
+
+    assert _has_ended(get_detail(scenario))
