@@ -8,6 +8,7 @@ fact, since the frame may also have had releases, sums and publications of other
 
 import logging
 from collections.abc import Iterable
+from functools import cache
 
 from msgspec.structs import replace
 
@@ -171,12 +172,18 @@ def _adapt_sum(context: Context, report: SumStored) -> SumStored:
     if state.log_gap is None:
         return report
     if job and job.model_id and _is_placeholder(state, job.model_id):
+        _log_model_file(job.name, report.origin.model_id)
         for lease in leases:
             retain_blob(state, job.model_id)
             release_blob(context, lease.model_id)
             lease.model_id = job.model_id
             lease.base_versions = (get_latest_version(state, job),) * len(lease.tasks)
     return replace(report, origin=replace(report.origin, model_id=leases[0].model_id))
+
+
+@cache  # Every sum on the model names it.
+def _log_model_file(job_name: str, blob_id: str) -> None:
+    logger.warning("the log lacks a model of %s, whose file was named %s", job_name, blob_id)
 
 
 def _is_placeholder(state: ClusterState, blob_id: str) -> bool:

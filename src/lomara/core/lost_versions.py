@@ -9,7 +9,7 @@ import logging
 from lomara.core.blobs import release_blob, retain_blob
 from lomara.core.changes import apply_change
 from lomara.core.context import Context
-from lomara.core.demand import get_open_version, refresh_demand
+from lomara.core.demand import get_latest_version, get_open_version, refresh_demand
 from lomara.core.leases import get_job_leases, revoke_lease
 from lomara.core.publication import publish_round
 from lomara.core.retention import list_versions, release_version
@@ -42,7 +42,7 @@ def is_publication_unlogged(state: ClusterState, job: Job) -> bool:
 def publish_lost_version(context: Context, job: Job) -> None:
     """Publish the sealed round as the leader did, with placeholders for its blobs."""
     state = context.state
-    logger.warning("the log lacks version %d of %s", get_open_version(state, job), job.name)
+    logger.warning("the log lacks version %d of %s", get_latest_version(state, job) + 1, job.name)
     report = _create_placeholder_report(state, job)
     if not is_publication_unlogged(state, job):
         publish_round(context, report)
