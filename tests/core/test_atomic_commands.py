@@ -1,12 +1,17 @@
 """A command applies whole or not at all, and a loaded snapshot equals the state that was saved."""
 
+import msgspec
 import pytest
+from core.test_spec_limits import create_call
 from core.test_state_machine import FAMILY, Scenario
 from msgspec.structs import replace
 
+from lomara.client.specs import compare_specs
+from lomara.coordinator.api.task_operations import get_task
 from lomara.core import commands
 from lomara.core.site_state import TaskRecord
 from lomara.leadership.formats import decode_snapshot, encode_snapshot
+from lomara.protocol.api import TaskDetail
 from lomara.protocol.errors import LomaraError
 
 BUNDLE = "1" * 64
@@ -28,6 +33,17 @@ def test_pending_change_that_repeats_the_weight_survives_a_weight_change(from_ve
 
     spec = scenario.state.tasks["task"].spec
     assert (spec.weight, spec.config) == (3.0, {"x": 1, "y": 2})
+
+
+def test_task_file_is_compared_with_a_pending_change_that_has_an_outdated_weight():
+    scenario = Scenario()
+    scenario.submit(weight=2.0)
+    scenario.apply(commands.UpdateTask("task", {"weight": 2.0, "min_updates": 2}, 3))
+    scenario.apply(commands.SetWeight("task", "task", 3.0))
+    detail = get_task(create_call(scenario, "task"))
+    detail = msgspec.json.decode(msgspec.json.encode(detail), type=TaskDetail)
+
+    assert compare_specs(detail, detail.spec, from_version=4) == {"min_updates": 1}
 
 
 def create_unleased_member():

@@ -25,10 +25,14 @@ def scenario():
     return scenario
 
 
-def run_action(scenario, action, task, body=None):
+def create_call(scenario, task, body=None):
     identity = Identity(role="operator", name="operator", scope="", serial="1")
-    envelope = Envelope(action.__name__, identity, {"task": task}, msgspec.json.encode(body))
-    for command in action(Call(Controller(scenario.state), None, envelope)).commands:
+    envelope = Envelope("operation", identity, {"task": task}, msgspec.json.encode(body))
+    return Call(Controller(scenario.state), None, envelope)
+
+
+def run_action(scenario, action, task, body=None):
+    for command in action(create_call(scenario, task, body)).commands:
         scenario.apply(command)
 
 

@@ -8,7 +8,7 @@ import msgspec
 
 from lomara.protocol.api import TaskDetail
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.patches import Patch, apply_patch, create_patch
+from lomara.protocol.patches import Patch, apply_change, create_patch
 from lomara.protocol.tasks import TaskSpec
 from lomara.protocol.validation import convert_table
 from lomara.runtime.paths import expand_path
@@ -43,7 +43,7 @@ def compare_specs(detail: TaskDetail, target: TaskSpec, from_version: int | None
     open_version = detail.latest.number + 1 + detail.open_round.merging
     for change in detail.pending_changes:
         if change.from_version <= (from_version or open_version):
-            current = apply_patch(current, change.changes)
+            current = apply_change(current, change)
     if target.weight == 1:
         target = msgspec.structs.replace(target, weight=current.weight)
     # Client.submit_tasks may have raised merge_size.

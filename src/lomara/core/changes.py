@@ -29,7 +29,7 @@ from lomara.core.rounds import advance_round, revoke_unusable_leases
 from lomara.core.state import ClusterState, Job, Task
 from lomara.protocol.api import TaskChange
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.patches import Patch, apply_patch, create_patch
+from lomara.protocol.patches import Patch, apply_change, apply_patch, create_patch
 from lomara.protocol.tasks import TaskSpec
 from lomara.protocol.values import parse_lease_id
 
@@ -139,11 +139,6 @@ def _validate_changes(state: ClusterState, task: Task, added: TaskChange) -> Tas
             check_bundle(state, spec)
             result = spec
     return result
-
-
-def apply_change(spec: TaskSpec, change: TaskChange) -> TaskSpec:
-    """Apply an accepted change. It may repeat a `weight` that SetWeight has replaced since."""
-    return apply_patch(spec, change.changes | {"weight": spec.weight})
 
 
 def insert_change(changes: list[TaskChange], added: TaskChange) -> list[TaskChange]:

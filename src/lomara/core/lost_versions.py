@@ -7,7 +7,6 @@ IDs and the digests of its model and its manifest.
 import logging
 
 from lomara.core.blobs import release_blob, retain_blob
-from lomara.core.changes import apply_change
 from lomara.core.context import Context
 from lomara.core.demand import get_latest_version, get_open_version, refresh_demand
 from lomara.core.leases import get_job_leases, revoke_lease
@@ -16,6 +15,7 @@ from lomara.core.retention import list_versions, release_version
 from lomara.core.state import ClusterState, Job, Task
 from lomara.protocol.api import TaskChange
 from lomara.protocol.link import RoundAggregated
+from lomara.protocol.patches import apply_change
 from lomara.protocol.values import Blob, create_blob_id
 
 LOST_DIGEST = "0" * 32

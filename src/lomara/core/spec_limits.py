@@ -6,11 +6,12 @@ from itertools import accumulate
 
 import msgspec
 
-from lomara.core.changes import ChangePlan, apply_change, insert_change
+from lomara.core.changes import ChangePlan, insert_change
 from lomara.core.families import find_joinable_job, validate_family_member
 from lomara.core.state import ClusterState, Job, Task
 from lomara.protocol.api import TaskChange
 from lomara.protocol.errors import LomaraError
+from lomara.protocol.patches import apply_change
 from lomara.protocol.tasks import ModelInfo, TaskSpec
 
 # An agent reads a message of up to 4 MiB. A grant's other fields take less than 0.4 MB.

@@ -5,6 +5,7 @@ from typing import Any
 
 import msgspec
 
+from lomara.protocol.api import TaskChange
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tasks import TaskSpec
 from lomara.protocol.validation import convert_table
@@ -45,6 +46,11 @@ def apply_patch(spec: TaskSpec, patch: Mapping[str, Any]) -> TaskSpec:
     if changed.weight != spec.weight:
         raise LomaraError("invalid", f"{source}: set key `weight` with `lomara weight task`")
     return changed
+
+
+def apply_change(spec: TaskSpec, change: TaskChange) -> TaskSpec:
+    """Apply an accepted change. It may repeat a `weight` that SetWeight has replaced since."""
+    return apply_patch(spec, change.changes | {"weight": spec.weight})
 
 
 def create_patch(current: Mapping[str, Any], target: Mapping[str, Any]) -> Patch:
