@@ -1,6 +1,5 @@
 """A whole cluster on this machine, for `lomara up`, benchmarks and tests."""
 
-import sys
 import time
 from collections.abc import Collection, Sequence
 from pathlib import Path
@@ -19,7 +18,7 @@ from lomara.deployment.node import find_node_pid
 from lomara.deployment.ports import PortAllocator
 from lomara.protocol.api import ClusterStatus
 from lomara.protocol.errors import LomaraError
-from lomara.runtime.children import get_group_options
+from lomara.runtime.children import create_module_command, get_group_options
 
 NODE_MODULE = "lomara.deployment.node"
 READY_TIMEOUT_SECONDS = 90.0
@@ -130,7 +129,7 @@ class LocalCluster(ProcessGroups):
 
     def start_node(self, name: str, *, detach: bool = False, module: str = NODE_MODULE) -> None:
         """`module` may name one of the node's servers, to run only that."""
-        command = [sys.executable, "-m", module, str(self.directory.get_node_directory(name))]
+        command = create_module_command(module, str(self.directory.get_node_directory(name)))
         is_aggregator = self.aggregator_cores and self.config.get_node(name).is_aggregator
         options = get_group_options(self.aggregator_cores if is_aggregator else ())
         get_advice_path(self._load_node_config(name)).unlink(missing_ok=True)

@@ -6,6 +6,7 @@ import ctypes
 import os
 import signal
 import subprocess
+import sys
 import time
 from collections.abc import Collection, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -18,6 +19,11 @@ _PR_SET_TIMERSLACK = 29
 # Linux sends the parent-death signal when the thread that forked ends, so one long-lived thread
 # forks every child.
 _spawning_thread = ThreadPoolExecutor(max_workers=1, thread_name_prefix="spawn")
+
+
+def create_module_command(module: str, *arguments: str) -> list[str]:
+    """Without -P, a file in the working directory would replace the module of its name."""
+    return [sys.executable, "-P", "-m", module, *arguments]
 
 
 def start_child(

@@ -2,11 +2,10 @@
 
 import asyncio
 import logging
-import sys
 import time
 
 from lomara.runtime.backoff import Backoff
-from lomara.runtime.children import ChildProcess, start_child, wait_for_exit
+from lomara.runtime.children import ChildProcess, create_module_command, start_child, wait_for_exit
 
 logger = logging.getLogger(__name__)
 
@@ -18,8 +17,8 @@ class Service:
     """A child process that is restarted whenever it exits."""
 
     def __init__(self, module: str, *arguments: object) -> None:
-        self._command = [sys.executable, "-m", module, *map(str, arguments)]
-        self._name = " ".join(self._command[2:])
+        self._command = create_module_command(module, *map(str, arguments))
+        self._name = " ".join([module, *map(str, arguments)])
         self.process: ChildProcess = start_child(self._command)
 
     async def keep_running(self) -> None:

@@ -3,7 +3,6 @@
 import asyncio
 import math
 import subprocess
-import sys
 from collections.abc import Collection
 from pathlib import Path
 from typing import Self
@@ -11,7 +10,7 @@ from typing import Self
 from msgspec.structs import asdict
 
 from lomara.protocol.errors import LomaraError
-from lomara.runtime.children import get_group_options, start_child
+from lomara.runtime.children import create_module_command, get_group_options, start_child
 from lomara.runtime.files import read_last_line
 from lomara.runtime.process import count_usable_cores
 from lomara.simulation.fleet.shard import READY_LINE
@@ -61,7 +60,7 @@ class LocalFleet:
             }
             if box_count > _MAX_BOXES_PER_ADDRESS:
                 options["source_address"] = f"127.1.{index // 250}.{index % 250 + 1}"
-            command = [sys.executable, "-m", "lomara", "fleet", str(workload_path.resolve())]
+            command = create_module_command("lomara", "fleet", str(workload_path.resolve()))
             command += [f"--{key.replace('_', '-')}={value}" for key, value in options.items()]
             with history_path.with_suffix(".log").open("wb") as log:
                 pipe = subprocess.PIPE

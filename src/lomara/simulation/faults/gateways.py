@@ -1,6 +1,5 @@
 """The gateways of a local cluster's sites, each started as a hospital would start it."""
 
-import sys
 import time
 from collections.abc import Mapping
 from dataclasses import dataclass
@@ -13,7 +12,7 @@ from lomara.gateway.policy import GatewayPolicy
 from lomara.protocol.addresses import LOOPBACK_HOST, format_address
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.gateway_api import GatewayStatus
-from lomara.runtime.children import get_group_options
+from lomara.runtime.children import create_module_command, get_group_options
 from lomara.runtime.toml import save_toml
 from lomara.simulation.population import get_gateway_name, get_gateway_node
 
@@ -63,7 +62,7 @@ class LocalGateways(ProcessGroups):
 
     def start_node(self, name: str) -> None:
         policy_path = self.get_node_directory(name) / _POLICY_FILE_NAME
-        command = [sys.executable, "-m", "lomara", "gateway", str(policy_path)]
+        command = create_module_command("lomara", "gateway", str(policy_path))
         command += ["--name", get_gateway_name(self._sites[name]), "--token", self._tokens[name]]
         self._start_group(name, command, get_group_options(self._cluster.aggregator_cores))
 

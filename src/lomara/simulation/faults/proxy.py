@@ -21,7 +21,7 @@ import psutil
 from lomara.config import NodeSpec
 from lomara.protocol.addresses import LOOPBACK_HOST
 from lomara.protocol.errors import LomaraError
-from lomara.runtime.children import start_child
+from lomara.runtime.children import create_module_command, start_child
 from lomara.runtime.process import tune_process
 from lomara.simulation.faults.sockets import get_peer_inode, list_socket_inodes
 
@@ -46,7 +46,7 @@ class PartitionProxy:
         targets += filter(None, [tunnel_port])
         self._processes = [
             start_child(
-                [sys.executable, "-m", __name__],
+                create_module_command(__name__),
                 stdin=subprocess.PIPE,
                 stdout=subprocess.PIPE,
                 start_new_session=True,

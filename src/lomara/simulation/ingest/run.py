@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import ssl
 import subprocess
-import sys
 import tempfile
 import time
 from collections import defaultdict
@@ -23,7 +22,7 @@ from lomara.leadership.routing import assign_reducers
 from lomara.protocol.api import TaskDetail, VersionInfo
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tasks import TaskSpec
-from lomara.runtime.children import ChildProcess, start_child
+from lomara.runtime.children import ChildProcess, create_module_command, start_child
 from lomara.runtime.process import count_usable_cores
 from lomara.simulation.bench.shards import MAX_BOXES_PER_SHARD
 from lomara.simulation.bench.usage import UsageMonitor
@@ -253,7 +252,7 @@ def _start_shards(cluster: LocalCluster, options: IngestOptions) -> Iterator[lis
             )
             argument = msgspec.json.encode(shard_options).decode()
             shard = start_child(
-                [sys.executable, "-m", "lomara.simulation.ingest.shard", argument],
+                create_module_command("lomara.simulation.ingest.shard", argument),
                 stdin=subprocess.PIPE,
                 stdout=subprocess.PIPE,
                 start_new_session=True,

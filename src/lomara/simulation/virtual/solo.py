@@ -1,6 +1,7 @@
 """Simulating the tasks that missed their share again, each with the fleet to itself."""
 
 import multiprocessing
+import os
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 
@@ -24,6 +25,7 @@ def simulate_alone(
     process_count = min(process_count, len(entitlements))
     if process_count <= 1 or workload.fleet.box_count < MIN_PARALLEL_BOX_COUNT:
         return list(map(simulate, entitlements, entitlements.values()))
+    os.environ["PYTHONSAFEPATH"] = "1"  # The processes import nothing from the working directory.
     with ProcessPoolExecutor(process_count, multiprocessing.get_context("spawn")) as executor:
         return list(executor.map(simulate, entitlements, entitlements.values()))
 
