@@ -66,6 +66,26 @@ def get_copy_count(coordinator_count: int) -> int:
     return coordinator_count // 2 + 1
 
 
+def get_min_aggregator_count(coordinator_count: int, copy_count: int | None = None) -> int:
+    """Return how many aggregators leave copy_count of them, by default f+1, with f nodes down."""
+    return (copy_count or get_copy_count(coordinator_count)) + (coordinator_count - 1) // 2
+
+
+def describe_aggregator_shortage(coordinator_count: int, copy_count: int | None = None) -> str:
+    return (
+        f"{coordinator_count} coordinators need "
+        f"{get_min_aggregator_count(coordinator_count, copy_count)} aggregator nodes to keep "
+        f"storing updates with {(coordinator_count - 1) // 2} down"
+    )
+
+
+def check_aggregator_count(coordinator_count: int, aggregator_count: int | None) -> None:
+    """Check the options of a new cluster. None is the default, which suffices."""
+    if aggregator_count and aggregator_count < get_min_aggregator_count(coordinator_count):
+        shortage = describe_aggregator_shortage(coordinator_count)
+        raise LomaraError("invalid", f"{shortage}, got --aggregators {aggregator_count}")
+
+
 class NodeSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """What every node knows about one node."""
 
@@ -146,6 +166,12 @@ class ClusterConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     @property
     def aggregators(self) -> list[NodeSpec]:
         return [node for node in self.nodes if node.is_aggregator]
+
+    @property
+    def missing_aggregator_count(self) -> int:
+        """A cluster that lacks aggregators is valid, but stops while f of them are down."""
+        min_count = get_min_aggregator_count(len(self.coordinators), self.copy_count)
+        return max(0, min_count - len(self.aggregators))
 
     @property
     def coordinator_addresses(self) -> tuple[str, ...]:

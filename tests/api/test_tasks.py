@@ -7,7 +7,7 @@ import msgspec
 import numpy as np
 import pytest
 
-from api.cluster import AGGREGATORS, create_model, create_spec, iterate_chunks
+from api.cluster import AGGREGATORS, create_model, create_spec, iterate_chunks, wait_until
 from lomara.coordinator.api import transfers
 from lomara.leadership.controller import Controller
 from lomara.protocol import api, routes
@@ -186,6 +186,14 @@ async def test_draining_never_leaves_fewer_nodes_than_copies(api_cluster):
     endpoints = (await api_cluster.call(routes.GET_ENDPOINTS, node=api_cluster.leader)).json
     expected = [api_cluster.worker_infos[name].control_address for name in AGGREGATORS[1:]]
     assert endpoints["control_addresses"] == expected
+
+
+async def test_draining_node_takes_a_copy_while_another_is_down(api_cluster):
+    await api_cluster.send("PUT", routes.DRAIN_NODE.format_path(node="store0"))
+    api_cluster.silent_nodes.add("store1")
+    await wait_until(lambda: api_cluster.state.workers.keys() == {"store0/0", "store2/0"})
+
+    assert (await api_cluster.submit()).code == "ok"
 
 
 async def test_extreme_but_valid_specs_leave_the_leader_running(api_cluster):

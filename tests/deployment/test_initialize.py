@@ -5,9 +5,12 @@ import pytest
 from support.commands import run_lomara
 
 from lomara.config import NodeSettings, NodeSpec, load_node_config
+from lomara.coordinator.api.cluster_operations import summarize_cluster
+from lomara.core.state import ClusterState
 from lomara.deployment.initialize import ClusterDirectory, create_cluster, plan_nodes
 from lomara.deployment.local import LocalCluster
 from lomara.deployment.membership import connect_operator
+from lomara.leadership.controller import Controller
 from lomara.protocol.errors import LomaraError
 from lomara.security.profile import load_profile
 
@@ -73,7 +76,7 @@ def test_existing_cluster_is_never_overwritten(tmp_path: Path) -> None:
         ({"coordinator_count": 1, "hosts": ["node.example:7400"]}, {}, "or a port"),
         ({"coordinator_count": 1, "hosts": ["192.0.2.1:7400"]}, {}, "or a port"),
         ({"coordinator_count": 1, "hosts": ["https://node.example"]}, {}, "without a scheme"),
-        ({"hosts": ["a", "b", "c"], "separate_coordinators": True}, {}, "expected 5 hosts"),
+        ({"hosts": ["a", "b", "c"], "separate_coordinators": True}, {}, "expected 6 hosts"),
         ({"coordinator_count": 1, "base_port": 65530}, {}, "65535"),
         ({"coordinator_count": 1}, {"time_scale": 0}, "time_scale"),
     ],
@@ -140,7 +143,7 @@ async def test_node_of_a_cluster_on_several_machines_needs_a_host(tmp_path: Path
             await operator.add_node(NodeSpec(name="extra", roles=("aggregator",)))
 
 
-@pytest.mark.parametrize(("host_count", "aggregator_count"), [(0, 3), (5, 2)])
+@pytest.mark.parametrize(("host_count", "aggregator_count"), [(0, 3), (7, 4)])
 def test_separate_coordinators_have_no_workers(
     tmp_path: Path, host_count: int, aggregator_count: int
 ) -> None:
@@ -151,3 +154,29 @@ def test_separate_coordinators_have_no_workers(
     assert result.returncode == 0, result.stderr
     roles = [node.roles for node in ClusterDirectory(tmp_path).load_config().nodes]
     assert roles == [("coordinator",)] * 3 + [("aggregator",)] * aggregator_count
+
+
+@pytest.mark.parametrize(
+    "arguments",
+    [
+        ["init", "--separate-coordinators", "--aggregators=2"],
+        ["init", "--coordinators=5", "--aggregators=4"],
+        ["up", "--aggregators=2"],
+    ],
+)
+def test_layout_that_stops_with_f_nodes_down_is_refused(tmp_path: Path, arguments) -> None:
+    result = run_lomara(*arguments, "--directory", tmp_path)
+
+    assert result.returncode == 1
+    assert "aggregator nodes to keep storing updates" in result.stderr
+    assert not any(tmp_path.iterdir())
+
+
+@pytest.mark.parametrize("aggregator_count", [2, 3])
+def test_existing_layout_loads_and_says_what_it_lacks(tmp_path: Path, aggregator_count) -> None:
+    cluster = create_cluster(tmp_path, plan_nodes(3, aggregator_count))
+    config = load_node_config(cluster.get_node_directory("node0"))
+
+    status = summarize_cluster(Controller(ClusterState(copy_count=2)), config, is_leader=True)
+
+    assert ("Add 1 with `lomara cluster add`" in " ".join(status.advice)) == (aggregator_count == 2)

@@ -1,6 +1,7 @@
 """What the status and a drain say while real nodes lose their blobs."""
 
 import shutil
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -40,3 +41,8 @@ def test_drain_is_refused_for_a_last_copy_but_not_for_a_lost_blob(tmp_path: Path
         wait_until(lambda: "blob directory is missing" in get_holder_status().problem)
         wait_until(lambda: "1 blobs have no known copy" in " ".join(client.get_status().advice))
         drain_node(client, holder, timeout=30)
+
+        with pytest.MonkeyPatch.context() as patch, pytest.raises(LomaraError, match="was undone"):
+            undo_drain = partial(client.admin.drain_node, draining=False)
+            patch.setattr(client.admin, "drain_node", undo_drain)
+            drain_node(client, holder, timeout=30)

@@ -38,6 +38,8 @@ def test_cluster_grows_to_five_coordinators_and_shrinks_again(start_cluster: Sta
             run_command(cluster, "add", "node4", "--coordinator")
         cluster.start_node("node3")
         wait_for_voters(cluster)
+        with pytest.raises(LomaraError, match="5 coordinators need 5 aggregator nodes"):
+            run_command(cluster, "add", "node4", "--coordinator", "--no-aggregator")
         run_command(cluster, "add", "node4", "--coordinator")
         cluster.start_node("node4")
         assert len(wait_for_voters(cluster)) == 5

@@ -42,9 +42,10 @@ def initialize_cluster(
     fleet: FleetOption = False,
 ) -> None:
     """Create a cluster's authorities, its node directories and the operator's profile."""
-    from lomara.config import NodeSettings
+    from lomara.config import NodeSettings, check_aggregator_count
     from lomara.deployment.initialize import create_cluster, plan_nodes
 
+    check_aggregator_count(coordinators, aggregators)
     nodes = plan_nodes(
         coordinators, aggregators, workers, base_port, host or (), separate_coordinators
     )

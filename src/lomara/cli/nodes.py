@@ -33,7 +33,7 @@ def start_cluster(
     fleet: FleetOption = False,
 ) -> None:
     """Start a local cluster in the background, creating it on free ports if it is new."""
-    from lomara.config import CLUSTER_FILE_NAME
+    from lomara.config import CLUSTER_FILE_NAME, check_aggregator_count
     from lomara.deployment.initialize import ClusterDirectory
     from lomara.deployment.local import LocalCluster
     from lomara.protocol.errors import LomaraError
@@ -51,6 +51,7 @@ def start_cluster(
             if requested not in (None, actual):
                 raise LomaraError("conflict", f"{directory} exists with {option} {actual}")
     else:
+        check_aggregator_count(coordinators or 3, aggregators)
         cluster = LocalCluster.create(
             directory,
             coordinators or 3,

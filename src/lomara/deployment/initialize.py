@@ -22,6 +22,7 @@ from lomara.config import (
     NodeSettings,
     NodeSpec,
     get_copy_count,
+    get_min_aggregator_count,
     get_port_count,
     load_cluster_config,
 )
@@ -210,7 +211,7 @@ def plan_nodes(
     first_aggregator = coordinator_count if separate_coordinators else 0
     if aggregator_count is None:
         aggregator_count = len(hosts) - first_aggregator if hosts else coordinator_count
-        aggregator_count = max(aggregator_count, get_copy_count(coordinator_count))
+        aggregator_count = max(aggregator_count, get_min_aggregator_count(coordinator_count))
     indexes: dict[NodeRole, range] = {
         "coordinator": range(coordinator_count),
         "aggregator": range(first_aggregator, first_aggregator + aggregator_count),

@@ -27,6 +27,7 @@ from lomara.config import (
     ClusterConfig,
     NodeSettings,
     NodeSpec,
+    describe_aggregator_shortage,
     get_copy_count,
 )
 from lomara.consensus.client import EtcdClient, EtcdError
@@ -55,6 +56,8 @@ RECOVERY_ATTEMPT_COUNT = 3
 REMOVAL_RETRY_SECONDS = 30.0
 # A node that restarts, or an inventory that is late, can make a last copy available in this time.
 LAST_COPY_TIMEOUT_SECONDS = 30.0
+# Every drain, also a repeated one, first waits for a new inventory of each node.
+MIN_DRAIN_TIMEOUT_SECONDS = 5.0
 MIN_COORDINATOR_COUNT = 3
 CERTIFICATE_LIFETIME = timedelta(days=1)
 
@@ -67,12 +70,14 @@ def drain_node(
     Without accept_data_loss, the node must also not hold the last copy of any other blob.
     """
     client.admin.drain_node(name)
-    start_time = time.monotonic()
+    start_time, timeout = time.monotonic(), max(timeout, MIN_DRAIN_TIMEOUT_SECONDS)
     while True:
         status = client.get_status()
         elapsed_seconds = time.monotonic() - start_time
         pending_count = status.under_replicated_blob_count - status.unavailable_blob_count
         last_copy_count = sum(node.last_copy_count for node in status.nodes if node.name == name)
+        if status.leader and any(node.name == name and not node.draining for node in status.nodes):
+            raise LomaraError("conflict", f"the drain of {name} was undone before it ended")
         if pending_count or status.leader is None:
             if elapsed_seconds > timeout:
                 problems = [f"{x.name}: {x.problem}." for x in status.nodes if x.problem]
@@ -334,7 +339,15 @@ def _change_nodes(cluster: ClusterConfig, nodes: Sequence[NodeSpec]) -> ClusterC
     coordinator_count = sum(node.is_coordinator for node in nodes)
     if coordinator_count % 2 and coordinator_count != len(cluster.coordinators):
         table["copy_count"] = get_copy_count(coordinator_count)
-    return convert_table(table, ClusterConfig, "the new node list")
+    changed = convert_table(table, ClusterConfig, "the new node list")
+    if changed.missing_aggregator_count > cluster.missing_aggregator_count:
+        raise LomaraError(
+            "conflict",
+            f"{describe_aggregator_shortage(coordinator_count, changed.copy_count)}, but this "
+            f"change would leave {len(changed.aggregators)}. First add an aggregator with "
+            "`lomara cluster add`, or replace a lost one with `lomara cluster replace`",
+        )
+    return changed
 
 
 def _put_cluster(cluster: ClusterConfig) -> Operation:

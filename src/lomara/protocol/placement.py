@@ -21,6 +21,14 @@ def rank_workers(key: str, names: Iterable[str]) -> list[str]:
     return sorted(names, key=lambda name: xxhash.xxh3_64_intdigest(f"{key} {name}".encode()))
 
 
+def select_storage_workers(
+    workers: list[WorkerInfo], draining_nodes: Collection[str], copy_count: int
+) -> list[WorkerInfo]:
+    """Leave out the draining nodes, unless fewer than copy_count nodes would remain."""
+    selected = [worker for worker in workers if worker.node not in draining_nodes]
+    return selected if len({worker.node for worker in selected}) >= copy_count else workers
+
+
 def is_reducer_sole_adder(workers: Iterable[WorkerInfo]) -> bool:
     """Return whether second copies go to a job's reducer, which can then add all sums alone."""
     return len({worker.node for worker in workers}) <= _MAX_SOLE_ADDER_NODE_COUNT

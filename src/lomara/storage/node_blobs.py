@@ -19,7 +19,7 @@ from lomara.protocol.link import (
     Report,
     WorkerInfo,
 )
-from lomara.protocol.placement import find_relay_node
+from lomara.protocol.placement import find_relay_node, select_storage_workers
 from lomara.protocol.tensors import compute_digest
 from lomara.protocol.values import Blob
 from lomara.runtime.concurrency import BackgroundTasks, SingleFlight, ThreadPool
@@ -97,9 +97,9 @@ class NodeBlobs:
             digest = await asyncio.to_thread(compute_digest, data)
         blob = create_blob(cluster_time, digest, len(data))
         directory = self._get_directory()
-        workers = [item for item in directory.workers if item.node not in directory.draining_nodes]
-        if len({worker.node for worker in workers}) < directory.copy_count:
-            workers = directory.workers  # A draining node is better than no receipt.
+        workers = select_storage_workers(
+            directory.workers, directory.draining_nodes, directory.copy_count
+        )
         return await self.peers.store(
             blob, data, workers, directory.copy_count, key, self.write_copy, is_urgent=is_urgent
         )

@@ -18,6 +18,7 @@ from lomara.protocol import api
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.identifiers import create_task_id
 from lomara.protocol.link import WorkerInfo
+from lomara.protocol.placement import select_storage_workers
 from lomara.protocol.tasks import TaskSpec
 from lomara.protocol.values import Blob
 
@@ -105,7 +106,7 @@ def list_storage_targets(call: Call) -> StorageTargets:
     return StorageTargets(
         state.time,
         state.copy_count,
-        [info for info in workers if info.node not in state.draining_nodes],
+        select_storage_workers(workers, state.draining_nodes, state.copy_count),
     )
 
 

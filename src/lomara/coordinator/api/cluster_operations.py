@@ -2,7 +2,7 @@
 
 from collections import Counter
 
-from lomara.config import NodeConfig, NodeSpec
+from lomara.config import NodeConfig, NodeSpec, describe_aggregator_shortage
 from lomara.coordinator.api.calls import Action, Call, Change, Query
 from lomara.coordinator.dashboard.history import ShareSample, create_sample
 from lomara.core.commands import SetDraining
@@ -43,6 +43,9 @@ def summarize_cluster(
     advice = _list_storage_advice(
         state, len(worker_counts.keys() - draining_nodes), redundancy.unavailable_count
     )
+    if missing_count := (cluster := node.cluster).missing_aggregator_count:
+        shortage = describe_aggregator_shortage(len(cluster.coordinators), cluster.copy_count)
+        advice.append(f"{shortage}. Add {missing_count} with `lomara cluster add`.")
     if server_limit:
         advice.append(f"The servers limit the fleet: {_LIMIT_ADVICE[server_limit]}")
     expiry_times = {w.info.node: w.info.certificate_expiry_time for w in state.workers.values()}
