@@ -94,8 +94,8 @@ def add_evaluation(
             if not version.evaluated_boxes.isdisjoint(box_names):
                 continue
             weight = evaluation.sample_count
-            if job.spec.max_sample_count:
-                weight = min(weight, job.spec.max_sample_count * len(box_names))
+            if spec.max_sample_count:
+                weight = min(weight, spec.max_sample_count * len(box_names))
             add_evaluation_ranges(job, version, scalars, len(box_names))
             add_scalars(job, version.evaluation, scalars, weight)
             if count_non_finite(job.scalars, version.evaluation, scalars):
