@@ -8,6 +8,8 @@ import pytest
 
 from lomara.config import NodeSpec
 from lomara.consensus.cold_start import ColdStart
+from lomara.consensus.configuration import RaftMember
+from lomara.consensus.endpoints import get_peer_url
 from lomara.consensus.groups import get_required_report_count, list_safe_groups
 from lomara.consensus.peers import DiskReport, SupervisorStatus
 from lomara.consensus.wal import LogRank
@@ -65,6 +67,16 @@ def test_bootstrap_needs_the_marker_on_every_node() -> None:
 def test_disks_from_before_a_forced_recovery_never_start() -> None:
     reports = {"a": create_report(5, generation=1), "b": create_report(9), "c": create_report(9)}
     assert list_group_names(reports, "abc") == []
+
+
+@pytest.mark.parametrize(("write_time", "expected"), [(99, [("a",)]), (101, [])])
+def test_recovered_node_waits_if_the_discarded_history_has_continued(
+    write_time: int, expected: list[tuple[str, ...]]
+) -> None:
+    member = RaftMember(1, get_peer_url(*create_nodes("a")))
+    recovered = DiskReport(1, LogRank(2, 5, 2), False, 100, member.id, ((member,),))
+    discarded = DiskReport(0, LogRank(9, 99, 9), False, 0, write_time=write_time)
+    assert list_group_names({"a": recovered, "b": discarded, "c": discarded}, "abc") == expected
 
 
 async def test_timeout_grows_until_a_slow_disk_reports() -> None:

@@ -25,7 +25,7 @@ NAMES_BY_URL = {url: name for name, url in PEER_URLS.items()}
 DOCUMENTED_COUNTS = {3: 3, 4: 4, 5: 4}  # docs/deployment.md
 DAMAGED = ("old", "empty", "before-restore")
 UNUSABLE = ("unreadable", "absent")
-GENERATION = 7
+HISTORY_ID = 7
 
 
 class Disk(NamedTuple):
@@ -133,13 +133,13 @@ class ModelSupervisors:
         if self._conditions[name] == "before-restore":
             member_id = self._model.get_voters().get(name, 1)
             rank = LogRank(9, 999, 9)
-            return DiskReport(GENERATION - 1, rank, False, 0, member_id, (self._model.log[-1],))
+            return DiskReport(0, rank, False, HISTORY_ID - 1, member_id, (self._model.log[-1],))
         member_id, last_index, commit_index = self._disks[name]
         if not last_index:
-            return DiskReport(GENERATION if member_id else 0, LogRank(), False, 0, member_id)
+            return DiskReport(0, LogRank(), False, HISTORY_ID if member_id else 0, member_id)
         configurations = tuple(dict.fromkeys(self._model.log[commit_index : last_index + 1]))
         rank = LogRank(1, last_index, 1)
-        return DiskReport(GENERATION, rank, False, 0, member_id, configurations)
+        return DiskReport(0, rank, False, HISTORY_ID, member_id, configurations)
 
     async def start(
         self, nodes: Iterable[NodeSpec], request: Start, timeout: float

@@ -143,7 +143,7 @@ async def test_disk_from_before_a_restore_counts_as_empty(
     restore_empty_backup(etcd, tmp_path / "backup")
     await restart_nodes(etcd, *etcd.names)
     etcd.kill("node1")
-    await restart_nodes(etcd, "node1")  # It learns the generation from the others.
+    await restart_nodes(etcd, "node1")  # It learns the history's ID from the others.
     async with create_etcd_client(etcd.get_config("node2")) as client:
         await client.write([], [put_key(TEST_KEY, b"confirmed")], timeout=TIMEOUT_SECONDS)
         etcd.kill(*etcd.names)
@@ -218,19 +218,22 @@ async def test_removal_that_an_outage_interrupted_is_finished(
     async def interrupt_command(*arguments: object) -> None:
         raise InterruptedError
 
-    async def has_four_members() -> bool:
-        return len((await etcd.read_membership("node0")).members) == 4
+    async def has_three_members() -> bool:
+        return len((await etcd.read_membership("node0")).members) == 3
 
-    monkeypatch.setattr(Membership, "_call_member_method", interrupt_command)
     async with connect_operator(etcd.local.directory) as operator:
+        await operator.remove_node("node4", drain_timeout=0)
+        await etcd.commit("node0", b"confirmed")
+        monkeypatch.setattr(Membership, "_call_member_method", interrupt_command)
         with pytest.raises(InterruptedError):
-            await operator.remove_node("node4", drain_timeout=0)
+            await operator.remove_node("node3", drain_timeout=0)
     cluster = (await etcd.read_membership("node0")).cluster
     etcd.kill(*etcd.names)
-    for name in etcd.names[:4]:
+    for name in etcd.names[:3]:
         save_toml(etcd.get_directory(name) / CLUSTER_FILE_NAME, cluster)
-    await restart_nodes(etcd, *etcd.names[:4])
-    await wait_until(has_four_members)
+    await restart_nodes(etcd, *etcd.names[:3])
+    await wait_until(has_three_members)
+    assert await etcd.read("node0") == [b"confirmed"]
 
 
 @pytest.mark.parametrize("etcd", [1], indirect=True)

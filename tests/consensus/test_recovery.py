@@ -55,13 +55,25 @@ def test_recovery_is_final_once_the_member_has_voted(member: LocalMember) -> Non
     assert member.history == History(0)
 
 
-def test_generations_increase_with_a_wrong_clock_or_an_outdated_directory(
+def test_recovery_of_a_majority_is_stored_only_once_the_member_has_voted(
+    member: LocalMember,
+) -> None:
+    member.history = recovered = History(1, recovery_number=2)
+    member.read_disk()
+    assert member.history == History(1)
+    member.history = recovered
+    member.finish_recovery()
+    member.read_disk()
+    assert member.history == recovered
+
+
+def test_history_numbers_increase_with_a_wrong_clock_or_an_outdated_directory(
     directory: ClusterDirectory, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    first = directory.allocate_generation()
+    first = directory.allocate_history_number()
     monkeypatch.setattr(time, "time", lambda: 0.0)
-    assert directory.allocate_generation() == first + 1
-    assert directory.allocate_generation(highest_known=first + 5) == first + 6
-    (directory.authority_directory / "generation").unlink()
+    assert directory.allocate_history_number() == first + 1
+    assert directory.allocate_history_number(highest_known=first + 5) == first + 6
+    (directory.authority_directory / "history-number").unlink()
     monkeypatch.setattr(time, "time", lambda: first + 60.0)
-    assert directory.allocate_generation() == first + 60
+    assert directory.allocate_history_number() == first + 60

@@ -26,6 +26,14 @@ def describe_missing_nodes(missing: Sequence[str], statuses: Mapping[str, Superv
     )
 
 
+def describe_diverged_nodes(names: Sequence[str]) -> str:
+    return (
+        f"no quorum: the disks of {', '.join(names)} were written after a restore or a recovery "
+        f"had discarded their history. To lose those writes, run {_RECOVERY_COMMAND}. To keep "
+        "them and lose the other history, stop the other coordinators first"
+    )
+
+
 def describe_failed_cold_start(
     missing: Sequence[str], statuses: Mapping[str, SupervisorStatus]
 ) -> str:

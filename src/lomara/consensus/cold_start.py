@@ -22,7 +22,7 @@ FORCED_START_SECONDS = 120.0
 POLL_INTERVAL_SECONDS = 0.1
 
 # Returns a number above its argument and above every number that it has returned.
-AllocateGeneration = Callable[[int], int]
+AllocateNumber = Callable[[int], int]
 
 
 class ColdStart:
@@ -42,17 +42,17 @@ class ColdStart:
         """Try each safe group. True if one has a quorum. Each timeout advances start_timeout."""
         return await self._try_groups(start_timeout, None)
 
-    async def recover(self, allocate_generation: AllocateGeneration) -> None:
+    async def recover(self, allocate_number: AllocateNumber) -> None:
         """Force a quorum among the reachable nodes. May lose writes. Raises `unavailable`."""
         # A surviving majority loses nothing unless one of its disks is old.
         start_timeout = Backoff(RECOVERY_START_SECONDS, FORCED_START_SECONDS)
-        if not await self._try_groups(start_timeout, allocate_generation):
-            await self._force_sole_voter(allocate_generation)
+        if not await self._try_groups(start_timeout, allocate_number):
+            await self._force_sole_voter(allocate_number)
 
     async def _try_groups(
-        self, start_timeout: Backoff, allocate_generation: AllocateGeneration | None
+        self, start_timeout: Backoff, allocate_number: AllocateNumber | None
     ) -> bool:
-        is_forced = allocate_generation is not None
+        is_forced = allocate_number is not None
         failed_groups: set[frozenset[str]] = set()
         while True:
             timeout = FORCED_START_SECONDS if is_forced else PREPARE_SECONDS + start_timeout.seconds
@@ -65,9 +65,9 @@ class ColdStart:
                 await self._release_nodes()
                 return False
             history = select_history(self.reports.values())
-            if allocate_generation:
-                history = History(history.generation, allocate_generation(max(history)))
-            ranks = {name: (item.generation, item.rank) for name, item in self.reports.items()}
+            if allocate_number:
+                history = history._replace(recovery_number=allocate_number(history.last_number))
+            ranks = self._get_ranks(history)
             logger.info("cold start", extra={"group": sorted(group.names), "disks": ranks})
             if not await self._start_group(group, history, timeout) and is_forced:
                 await self._release_nodes()
@@ -76,24 +76,30 @@ class ColdStart:
                 return True
             failed_groups.add(group.names)
 
-    async def _force_sole_voter(self, allocate_generation: AllocateGeneration) -> None:
+    async def _force_sole_voter(self, allocate_number: AllocateNumber) -> None:
         """Make the node with the highest log the only voter."""
         await self._prepare_nodes(FORCED_START_SECONDS, is_forced=True)
         history = select_history(self.reports.values())
-        ranks = {n: r.rank for n, r in self.reports.items() if r.generation == history.generation}
+        ranks = self._get_ranks(history)
         name = max(sorted(ranks), key=ranks.__getitem__)
         if ranks[name] == LogRank():
             await self._release_nodes()
             raise LomaraError(
                 "not_found", f"no log on {sorted(self.reports)}; run `lomara restore`"
             )
-        new_history = History(allocate_generation(max(history)))
+        new_history = History(allocate_number(history.last_number), history.generation + 1)
         request = Start(self._attempt_id, as_sole_voter=True, history=new_history)
         await self._supervisors.start([self._reachable_nodes[name]], request, FORCED_START_SECONDS)
         timeout = Backoff(FORCED_START_SECONDS, FORCED_START_SECONDS)
         if not await self._wait_for_voter([name], timeout):
             await self._release_nodes()
-            raise LomaraError("unavailable", f"etcd did not start on {name}; see that node's log")
+            raise LomaraError(
+                "unavailable",
+                f"etcd did not start on {name}; see its log, and stop it if its disk is lost",
+            )
+
+    def _get_ranks(self, history: History) -> dict[str, LogRank]:
+        return {name: item.rank for name, item in self.reports.items() if item.belongs_to(history)}
 
     async def _prepare_nodes(self, timeout: float, is_forced: bool) -> bool:
         """Collect `reports`. Return whether every other node says that its disk is unreadable."""

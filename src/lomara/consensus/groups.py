@@ -42,8 +42,24 @@ def get_minimum_report_count(node_count: int) -> int:
 
 def select_history(reports: Collection[DiskReport]) -> History:
     """Return the history that the latest restore or recovery chose."""
-    histories = [History(report.generation, report.recovery_number) for report in reports]
-    return max(histories, key=lambda item: max(item.generation, item.recovery_number))
+    histories = [History(r.history_id or 0, r.generation, r.recovery_number) for r in reports]
+    return max(histories, key=lambda history: (history.last_number, history.generation))
+
+
+def list_diverged_nodes(reports: Mapping[str, DiskReport]) -> list[str]:
+    """Return the nodes that may have confirmed writes in a history after it was discarded.
+
+    Clocks decide this, so it only defers the choice to the operator. One such disk is an old one.
+    """
+    if not reports:
+        return []
+    history = select_history(reports.values())
+    names = [
+        name
+        for name, report in sorted(reports.items())
+        if not report.belongs_to(history) and int(report.write_time) > history.last_number
+    ]
+    return names if len(names) > 1 else []
 
 
 def list_safe_groups(
@@ -53,7 +69,9 @@ def list_safe_groups(
 
     With is_forced, the nodes without a report are off, and the writes that only they hold may go.
     """
-    return _Disks(reports, nodes, is_forced).list_groups() if reports else []
+    if not reports or (list_diverged_nodes(reports) and not is_forced):
+        return []
+    return _Disks(reports, nodes, is_forced).list_groups()
 
 
 class _Voter(NamedTuple):
@@ -70,12 +88,11 @@ class _Disks:
         self._nodes = nodes
         self._is_forced = is_forced
         self._absent_names = {node.name for node in nodes} - reports.keys()
-        generation = select_history(reports.values()).generation
+        history = select_history(reports.values())
         self._disks = {
             name: report
             for name, report in sorted(reports.items())
-            if report.generation == generation
-            and (report.rank != LogRank() or report.may_bootstrap)
+            if report.belongs_to(history) and (report.rank != LogRank() or report.may_bootstrap)
         }
         if not all(report.may_bootstrap for report in self._disks.values()):
             # The cluster has formed, and etcd may refuse to bootstrap a member again.

@@ -6,14 +6,20 @@ from typing import NamedTuple
 from lomara.runtime.files import sync_directory, write_file_atomically
 
 ETCD_DIRECTORY_NAME = "etcd"  # In the data directory.
-_FILE_NAMES = ("generation", "recovery-number")  # The fields of History.
+_FILE_NAMES = ("history-id", "generation", "recovery-number")  # The fields of History.
 
 
 class History(NamedTuple):
-    """Both numbers come from one increasing sequence, so the larger one orders histories."""
+    """`id` and recovery_number come from one increasing sequence of at least the Unix time."""
 
-    generation: int = 0  # Names the history. A restore or a recovery from a minority begins one.
+    id: int = 0  # Of the restore, or the recovery from a minority, that began the history.
+    generation: int = 0  # The number of recoveries from a minority that precede this log.
     recovery_number: int = 0  # Of the last recovery from a majority, which continued the history.
+
+    @property
+    def last_number(self) -> int:
+        """The number of the last restore or recovery that chose this history."""
+        return max(self.id, self.recovery_number)
 
 
 def read_history(etcd_directory: Path) -> History:

@@ -4,7 +4,7 @@ from msgspec import Struct
 
 PREFIX = b"/lomara/1/"
 HEAD_KEY = PREFIX + b"head"  # A Head. Every append compares and replaces it.
-# The decimal generation that a forced recovery began. It fences the replicas of the earlier log.
+# A decimal counter of forced recoveries. Logs of different generations may have diverged.
 GENERATION_KEY = PREFIX + b"generation"
 SNAPSHOT_KEY = PREFIX + b"snapshot"  # Names the chunks of the current snapshot.
 CLUSTER_KEY = PREFIX + b"cluster"  # The ClusterConfig, once nodes have been added or removed.

@@ -81,7 +81,7 @@ class ReplicatedLog:
         """Raises `corrupt` while a restored log is empty and this node cannot begin it."""
         is_restored = self._seed_path.exists()
         with contextlib.suppress(OSError, ValueError):  # The supervisor reports such a disk.
-            is_restored = is_restored or read_history(self._etcd_directory).generation > 0
+            is_restored = is_restored or read_history(self._etcd_directory).id > 0
         if not is_restored:
             return
         if not await self._client.get(HEAD_KEY, READ_TIMEOUT_SECONDS):

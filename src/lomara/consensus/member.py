@@ -72,7 +72,7 @@ class LocalMember:
         self._bootstrap_path = node_config.data_directory / BOOTSTRAP_FILE_NAME
         self.recovered_directory = self.directory.with_suffix(".recovered")
         self._previous_directory = self.directory.with_suffix(".before-recovery")
-        self.history = History()  # As last read or written.
+        self.history = self._stored_history = History()  # They differ until finish_recovery.
         self._cached_log: tuple[object, LogSummary] | None = None
         self._process: ChildProcess | None = None
         self._output: EtcdOutput | None = None
@@ -124,7 +124,7 @@ class LocalMember:
         """Also update `history`. Raises OSError or ValueError if the disk is unreadable."""
         assert not self.is_running
         self.undo_unfinished_recovery()
-        self.history = read_history(self.directory)
+        self.history = self._stored_history = read_history(self.directory)
         # With the cache, a disk that is slower than every timeout is in time for a later attempt.
         stats = [path.stat() for path in list_segments(self.directory)]
         cache_key = [(stat.st_ino, stat.st_size, stat.st_ctime_ns) for stat in stats]
@@ -134,7 +134,7 @@ class LocalMember:
 
     def write_history(self, history: History) -> None:
         write_history(self.directory, history)
-        self.history = history
+        self.history = self._stored_history = history
 
     def delete_data(self) -> None:
         """Leave an empty disk. The rename ensures that a crash leaves no partial log."""
@@ -155,9 +155,13 @@ class LocalMember:
         self.directory.rename(self._previous_directory)
         self.recovered_directory.rename(self.directory)
         sync_directory(self.directory.parent)
-        self.history = history
+        self.history = self._stored_history = history
 
     def finish_recovery(self) -> None:
+        """Make a recovery final. Until the member has voted, it must not outrank another disk."""
+        if self.history != self._stored_history:
+            with contextlib.suppress(OSError):  # On a full disk, the next call tries again.
+                self.write_history(self.history)
         if (path := self.directory / _UNFINISHED_RECOVERY_FILE_NAME).exists():
             path.unlink()
             sync_directory(self.directory)
@@ -248,7 +252,7 @@ class LocalMember:
         config = self._node_config
         self._cached_log = None
         # The token determines etcd's IDs, so members of different histories refuse each other.
-        token_suffix = f"-{self.history.generation}" if self.history.generation else ""
+        token_suffix = f"-{self.history.id}" if self.history.id else ""
         options = _TUNING | self.binary.version.get_options()
         options |= {
             "name": config.name,

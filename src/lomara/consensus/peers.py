@@ -60,9 +60,14 @@ class DiskReport(Struct, frozen=True):
     rank: LogRank
     may_bootstrap: bool
     # A supervisor of an earlier release omits the rest.
-    recovery_number: int = 0
+    history_id: int | None = None
     member_id: int | None = None
     configurations: tuple[Configuration, ...] = ()  # As in LogSummary.
+    recovery_number: int = 0
+    write_time: float = 0.0  # As in LogSummary.
+
+    def belongs_to(self, history: History) -> bool:
+        return self.generation == history.generation and self.history_id in (history.id, None)
 
 
 class Start(Struct):
@@ -70,7 +75,7 @@ class Start(Struct):
 
     attempt_id: str
     as_sole_voter: bool = False
-    history: History | None = None  # Stored on the disk first.
+    history: History | None = None  # Stored on the disk once the member votes.
     # Discard the disk, and start as the node's member among these, which a running peer lists.
     reset_configuration: Configuration = ()
 

@@ -24,7 +24,7 @@ KEYS_PER_REQUEST = 8  # This many snapshot chunks fit in one request.
 
 
 async def rebuild_as_sole_voter(
-    member: LocalMember, generation: int, ssl_context: ssl.SSLContext
+    member: LocalMember, history: History, ssl_context: ssl.SSLContext
 ) -> None:
     """Replace the stopped member's disk. It is unchanged until the new one is complete."""
     source_directory = member.directory.with_suffix(".source")
@@ -41,7 +41,7 @@ async def rebuild_as_sole_voter(
         head = decode_head(await client.get(HEAD_KEY, TIMEOUT_SECONDS))
         values = await _read_all_keys(client)
     # These fence the replicas of the old log, which may be ahead of the recovered one.
-    values[GENERATION_KEY] = b"%d" % generation
+    values[GENERATION_KEY] = b"%d" % history.generation
     new_head = Head(epoch=head.epoch + RECOVERY_EPOCH_INCREMENT, index=head.index)
     values[HEAD_KEY] = msgspec.json.encode(new_head)
     values.pop(MEMBERSHIP_LOCK_KEY, None)
@@ -55,7 +55,7 @@ async def rebuild_as_sole_voter(
         for start in range(0, len(operations), KEYS_PER_REQUEST):
             request = operations[start : start + KEYS_PER_REQUEST]
             await client.write([], request, timeout=TIMEOUT_SECONDS)
-    member.replace_data(History(generation))
+    member.replace_data(history)
     shutil.rmtree(source_directory)
 
 

@@ -18,6 +18,7 @@ from aiohttp.typedefs import Handler
 
 from lomara.config import SUPERVISOR_PORT, NodeConfig, NodeSpec, load_node_config
 from lomara.consensus.advice import (
+    describe_diverged_nodes,
     describe_failed_cold_start,
     describe_missing_nodes,
     describe_start_failure,
@@ -26,7 +27,7 @@ from lomara.consensus.binary import EtcdBinary, find_node_etcd
 from lomara.consensus.client import EtcdError
 from lomara.consensus.cold_start import ColdStart
 from lomara.consensus.endpoints import create_etcd_client, get_client_url
-from lomara.consensus.groups import get_minimum_report_count
+from lomara.consensus.groups import get_minimum_report_count, list_diverged_nodes
 from lomara.consensus.history import History
 from lomara.consensus.maintenance import reclaim_space
 from lomara.consensus.member import LocalMember
@@ -287,7 +288,7 @@ class Supervisor:
             statuses = (await self._supervisors.get_statuses(candidates)).values()
             if histories := [status.history for status in statuses if status.state == "voter"]:
                 # A supervisor of an earlier release reports no history.
-                return max(*histories, History(membership.generation))
+                return max(histories)._replace(generation=membership.generation)
         raise LomaraError("unavailable", "no voter's supervisor answers")
 
     async def _check_cluster_version(self, endpoint: str) -> None:
@@ -356,7 +357,9 @@ class Supervisor:
             self._quorum_time = time.monotonic()
             return
         self._next_cold_start_time = time.monotonic() + COLD_START_RETRY_SECONDS
-        if statuses := await self._supervisors.get_statuses(nodes):
+        if diverged_names := list_diverged_nodes(cold_start.reports):
+            self._set_advice(describe_diverged_nodes(diverged_names))
+        elif statuses := await self._supervisors.get_statuses(nodes):
             missing = [node.name for node in nodes if node.name not in cold_start.reports]
             has_failure = any(status.failure for status in statuses.values())
             delay = 0 if has_failure else ADVICE_DELAY_SECONDS
@@ -430,9 +433,11 @@ class Supervisor:
                 member.history.generation,
                 log.rank,
                 member.may_bootstrap,
-                member.history.recovery_number,
+                member.history.id,
                 log.member_id,
                 log.configurations,
+                member.history.recovery_number,
+                log.write_time,
             )
             return create_json_response(report)
 
@@ -453,17 +458,19 @@ class Supervisor:
         member = self._member
         if message.as_sole_voter:
             logger.warning("forced recovery: this member becomes the only voter")
-            history = message.history or History(max(member.history) + 1)
+            # The command of an earlier release names no history.
+            old = member.history
+            history = message.history or History(old.last_number + 1, old.generation + 1)
             ssl_context = self._config.credentials.create_client_context()
-            await rebuild_as_sole_voter(member, history.generation, ssl_context)
+            await rebuild_as_sole_voter(member, history, ssl_context)
         elif message.history and message.reset_configuration:
             logger.warning("discarding a disk that is not that of this node's member")
             await asyncio.to_thread(member.delete_data)
             member.write_history(message.history)
             timeout = (self._attempt_deadline - time.monotonic()) / 2
             return await member.start_empty(message.reset_configuration, timeout)
-        elif message.history and message.history != member.history:
-            member.write_history(message.history)
+        elif message.history:
+            member.history = message.history
         member.start_from_disk()
         if member.may_bootstrap:
             await member.wait_until_serving(QUORUM_CHECK_SECONDS)

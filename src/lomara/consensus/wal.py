@@ -37,6 +37,7 @@ class LogSummary(NamedTuple):
     member_id: int  # 0 on an empty disk.
     # The members at the commit index, and after each later change. Empty if they are unknown.
     configurations: tuple[Configuration, ...]
+    write_time: float  # The Unix time of the last write.
 
 
 class RecordType(IntEnum):
@@ -109,14 +110,16 @@ def read_log_summary(etcd_directory: Path) -> LogSummary:
     """Read up to the last entry that precedes any torn or corrupt record. Raises OSError."""
     log = _Segment()
     configurations: tuple[Configuration, ...] = ()
-    for path in reversed(list_segments(etcd_directory)):
+    paths = list_segments(etcd_directory)
+    for path in reversed(paths):
         later, log = log, _read_segment(path)
         log.append_segment(later)
         if log.first_index and (configurations := _list_configurations(etcd_directory, log)):
             break
     else:
         configurations = _list_configurations(etcd_directory, log)
-    return LogSummary(log.rank, log.member_id, configurations)
+    write_time = paths[-1].stat().st_mtime if paths else 0.0
+    return LogSummary(log.rank, log.member_id, configurations, write_time)
 
 
 def commit_all_entries(etcd_directory: Path) -> None:

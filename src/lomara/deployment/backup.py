@@ -131,9 +131,9 @@ def restore_backup(
     # The skipped epochs make the first leader end the old cluster's sessions and leases.
     seed = Seed(1, state.epoch + RECOVERY_EPOCH_INCREMENT, encode_snapshot(state, saved_scheduler))
     # A disk from before the restore then counts as an empty one.
-    generation = cluster_directory.allocate_generation()
+    history = History(cluster_directory.allocate_history_number())
     for node in coordinators:
-        write_history(node.data_directory / ETCD_DIRECTORY_NAME, History(generation))
+        write_history(node.data_directory / ETCD_DIRECTORY_NAME, history)
         write_file_atomically(node.data_directory / SEED_FILE_NAME, msgspec.msgpack.encode(seed))
         write_file_atomically(node.data_directory / BOOTSTRAP_FILE_NAME, b"")
     return state

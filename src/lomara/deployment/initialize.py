@@ -92,20 +92,20 @@ class ClusterDirectory:
             )
         return load_cluster_config(self.path)
 
-    def allocate_generation(self, highest_known: int = 0) -> int:
+    def allocate_history_number(self, highest_known: int = 0) -> int:
         """Return a number above highest_known and above those of earlier restores and recoveries.
 
         The stored number covers a clock that was set back, and the clock covers an outdated copy
         of this directory.
         """
-        path = self.authority_directory / "generation"
+        path = self.authority_directory / "history-number"
         try:
-            last_generation = int(path.read_text()) if path.exists() else 0
+            last_number = int(path.read_text()) if path.exists() else 0
         except ValueError as error:
             raise LomaraError("invalid", f"{path}: {error}; delete that file") from error
-        generation = max(last_generation + 1, highest_known + 1, int(time.time()))
-        write_file_atomically(path, b"%d" % generation)
-        return generation
+        number = max(last_number + 1, highest_known + 1, int(time.time()))
+        write_file_atomically(path, b"%d" % number)
+        return number
 
     def load_authority(self, identity: Identity) -> Authority:
         """Return the authority that signs the identity's role."""

@@ -196,7 +196,7 @@ class ClusterOperator:
         cold_start = ColdStart(self._supervisors, nodes, statuses)
         for attempt_count in itertools.count(1):
             try:
-                await cold_start.recover(self._directory.allocate_generation)
+                await cold_start.recover(self._directory.allocate_history_number)
                 break
             except LomaraError as error:
                 # A supervisor's own attempt at a cold start can supersede this one.
