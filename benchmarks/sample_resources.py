@@ -40,7 +40,7 @@ class Sample(NamedTuple):
 def get_program_name(arguments: list[str]) -> str | None:
     if Path(arguments[0]).name == "etcd":
         return "etcd"
-    if arguments[1:2] != ["-m"] or (name := PROGRAM_NAMES.get(arguments[2])) is None:
+    if arguments[1:3] != ["-P", "-m"] or (name := PROGRAM_NAMES.get(arguments[3])) is None:
         return None
     return f"{name} {arguments[-1]}" if name == "worker" else name
 
