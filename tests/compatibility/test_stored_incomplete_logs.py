@@ -63,3 +63,11 @@ def test_log_that_lacks_only_the_publication_keeps_every_update(batches, snapsho
     for name, task in expected_state.tasks.items():
         assert state.tasks[name].acknowledged_count == task.acknowledged_count
         assert list_pending_leases(state, name) == list_pending_leases(expected_state, name)
+
+
+@pytest.mark.xfail(strict=True, reason="only the missing frame had the version's blobs")
+def test_unlogged_version_keeps_its_model():
+    batches, snapshot = LOGS[0]
+    states = (start_leader(batches), decode_snapshot(snapshot)[0])
+    actual, expected = (state.tasks["a"].versions[2] for state in states)
+    assert (actual.digest, actual.model_id) == (expected.digest, expected.model_id)

@@ -1,0 +1,11 @@
+# 2.25: a resubmission was refused from version 1,000 on
+
+- **Found by** the tasks tester, a model.
+- **Symptom.** The same spec and model got `conflict`.
+- **Cause.** The comparison needed the record of version 0, which retention had dropped. It also took `1`, `1.0` and
+  `true` in `config` for equal.
+- **Fix.** `Task.initial_digest`, which the passage to format 3 fills from version 0, and `is_same_spec`.
+- **Still open.** A task that had lost that record before the upgrade has no stored digest, so its resubmission still
+  gets `conflict`. Accepting any model would be a wrong answer.
+- **Tests.** `core/test_lease_identity.py::test_submission_can_be_repeated_after_the_record_of_version_0_is_dropped`.
+- **Cost.** One field.
