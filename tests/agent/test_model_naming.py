@@ -8,6 +8,7 @@ import pytest
 pytest.importorskip("flwr")
 torch = pytest.importorskip("torch")
 
+import safetensors.numpy  # noqa: E402
 from safetensors.torch import load_model, save_file, save_model  # noqa: E402
 from support import torch_apps  # noqa: E402
 
@@ -153,3 +154,54 @@ def test_members_of_a_merged_job_keep_their_order_and_ties(tmp_path):
     assert_doubled(composed, run_lease(tmp_path, "train_tied", composed, members)[1])
     for model, member in zip(models, members, strict=True):
         assert bytes(extract_member(composed, member, members)) == bytes(model)
+
+
+@pytest.mark.parametrize("prefix", ["", "layer"])
+def test_reply_is_matched_by_its_keys_in_any_order(tmp_path, prefix):
+    model = encode_model({f"{prefix}{index}": torch.full((4,), index + 1.0) for index in range(12)})
+
+    assert_doubled(model, run_lease(tmp_path, "sorting_app", model)[1])
+
+
+def test_app_that_reads_one_flat_vector_gets_its_own_order(tmp_path):
+    model = encode_network(torch.nn.Linear(3, 2), "save_file", tmp_path)
+
+    assert_doubled(model, run_lease(tmp_path, "flattening_app", model)[1])
+
+
+def test_numpy_client_takes_a_state_dict_whose_names_are_sorted(tmp_path):
+    network = torch.nn.Sequential(*(torch.nn.Linear(4, 4, bias=False) for _ in range(2)))
+    model = encode_model(network.state_dict())
+
+    assert_doubled(model, run_lease(tmp_path, "DoublingClient", model)[1])
+
+
+@pytest.mark.parametrize("library", [safetensors.torch, safetensors.numpy], ids=["torch", "numpy"])
+@pytest.mark.parametrize("is_from_path", [True, False])
+def test_tensors_loaded_from_a_file_record_no_order(tmp_path, library, is_from_path):
+    path = tmp_path / "initial.safetensors"
+    save_file(torch_apps.create_normalized_network().double().state_dict(), path)
+    tensors = library.load_file(path) if is_from_path else library.load(path.read_bytes())
+
+    with pytest.raises(LomaraError, match="does not record the order"):
+        run_lease(tmp_path, "DoublingClient", encode_model(tensors))
+
+
+@pytest.mark.parametrize(
+    "convert", [torch.clone, torch.Tensor.numpy, lambda tensor: torch.from_numpy(tensor.numpy())]
+)
+def test_dictionary_made_from_a_state_dict_records_its_order(tmp_path, convert):
+    state = torch_apps.SquareNetwork().state_dict()
+    model = encode_model({name: convert(tensor) for name, tensor in state.items()})
+    resubmitted = encode_model(Model("task", 0, "", model).to_numpy())
+
+    assert_doubled(model, run_lease(tmp_path, "SquareClient", resubmitted)[1])
+
+
+def test_pulled_model_with_ties_gains_no_order(tmp_path):
+    network = torch.nn.ModuleDict({name: torch.nn.Linear(2, 2) for name in "cba"})
+    network["b"].weight = network["a"].weight
+    pulled = Model("task", 0, "", encode_network(network, "save_model", tmp_path))
+
+    with pytest.raises(LomaraError, match="does not record the order"):
+        run_lease(tmp_path, "DoublingClient", encode_model(pulled.to_state_dict()))

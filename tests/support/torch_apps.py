@@ -109,3 +109,35 @@ def check_config(message: Message, context: Context) -> Message:
     assert context.run_config["shapes"] == [[3, 3]]
     content = {"arrays": message.content["arrays"], "metrics": MetricRecord({"num-examples": 5})}
     return Message(RecordDict(content), reply_to=message)
+
+
+def create_reply(message, state_dict):
+    content = {"arrays": ArrayRecord(state_dict), "metrics": MetricRecord({"num-examples": 5})}
+    return Message(RecordDict(content), reply_to=message)
+
+
+sorting_app = ClientApp()
+
+
+@sorting_app.train()
+def reply_with_sorted_indices(message: Message, context: Context) -> Message:
+    tensors = message.content["arrays"].to_torch_state_dict().values()
+    trained = {str(index): 2 * tensor for index, tensor in enumerate(tensors)}
+    return create_reply(message, dict(sorted(trained.items())))
+
+
+flattening_app = ClientApp()
+
+
+@flattening_app.train()
+def train_flat_vector(message: Message, context: Context) -> Message:
+    network = torch.nn.Linear(3, 2)
+    tensors = message.content["arrays"].to_torch_state_dict().values()
+    vector = torch.nn.utils.parameters_to_vector(tensors)
+    torch.nn.utils.vector_to_parameters(2 * vector, network.parameters())
+    return create_reply(message, network.state_dict())
+
+
+class DoublingClient(NumPyClient):
+    def fit(self, parameters, config):
+        return [2 * array for array in parameters], 5, {}

@@ -50,8 +50,8 @@ _ORDER_FILE_NAME = "flower-tensor-order.v1.json"
 _SAMPLE_COUNT_KEY = "num-examples"
 _MAX_NODE_ID = 2**32 - 1  # The largest seed of numpy.random.seed.
 _UNKNOWN_ORDER_MESSAGE = (
-    "the model does not record the order of its tensors, because it was submitted as a file or "
-    "with sorted names; pass the network's state_dict to Client.submit_task, or submit "
+    "the model does not record the order of its tensors, because it was read from a file or "
+    "has sorted names; pass the network's state_dict to Client.submit_task, or submit "
     "{str(index): array for index, array in enumerate(parameters)}"
 )
 
@@ -117,15 +117,13 @@ class _RecordTrainer:
         (arrays,) = reply.array_records.values()
         if names is None:
             names = _save_order(list(arrays), model, context)
-            # If no shape differs, an app that reads by position has swapped tensors unnoticed.
-            if names != list(model) and all(
-                model[name].shape == sent.shape
-                for name, sent in zip(names, model.values(), strict=True)
-            ):
+            # An app that reads by position may have swapped values without an error.
+            if names != list(model):
                 return self.train(model, context)
         _save_state(state, context)
         if is_positional(list(arrays)):
-            trained = _name_arrays(arrays.to_numpy_ndarrays(), model, names)
+            ordered = [arrays[str(index)].numpy() for index in range(len(arrays))]
+            trained = _name_arrays(ordered, model, names)
         else:
             trained = _average_ties({name: array.numpy() for name, array in arrays.items()}, model)
         return TrainResult(trained, *self._read_metrics(reply))

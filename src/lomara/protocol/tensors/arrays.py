@@ -2,6 +2,8 @@
 
 import sys
 from collections.abc import Mapping
+from itertools import pairwise
+from typing import Any
 
 import numpy as np
 
@@ -24,7 +26,31 @@ def serialize_state_dict(tensors: Mapping[str, object]) -> memoryview:
 
         ties = find_ties(tensors)
     stored = {name: array for name, array in arrays.items() if name not in ties}
-    return serialize_tensors(stored, encode_naming(arrays, ties))
+    # Only Module.state_dict() sets _metadata, and its order is the network's even if it is sorted.
+    is_ordered = hasattr(tensors, "_metadata") or not _has_file_order(tensors, arrays)
+    return serialize_tensors(stored, encode_naming(list(arrays), ties) if is_ordered else ties)
+
+
+def _has_file_order(tensors: Mapping[str, object], arrays: Mapping[str, Array]) -> bool:
+    """Whether the order may be that of a loaded file, which says nothing about the network's.
+
+    The safetensors library's `load_file` orders by falling item size, dtype and name. Its `load`
+    has a random order, and gives each tensor a byte buffer of its own.
+    """
+    is_in_offset_order = all(
+        first.itemsize >= second.itemsize and (first.dtype != second.dtype or name < next_name)
+        for (name, first), (next_name, second) in pairwise(arrays.items())
+    )
+    is_sorted = list(arrays) == sorted(arrays)
+    return is_in_offset_order or is_sorted or all(map(_wraps_own_buffer, tensors.values()))
+
+
+def _wraps_own_buffer(tensor: Any) -> bool:
+    if isinstance(tensor, np.ndarray | np.generic):
+        buffer = getattr(getattr(tensor.base, "base", None), "obj", None)
+        return isinstance(buffer, bytearray) and len(buffer) == tensor.nbytes
+    is_view = tensor._base is not None and tensor._base.shape == (tensor.numel(),)
+    return not tensor.numel() or (is_view and not tensor.untyped_storage().resizable())
 
 
 def _convert_tensor(name: object, tensor: object) -> Array:

@@ -14,7 +14,7 @@ import numpy as np
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tasks import Member
 from lomara.protocol.tensors.dtypes import Array
-from lomara.protocol.tensors.layout import Layout, create_layout, get_tensor_type
+from lomara.protocol.tensors.layout import Layout
 from lomara.protocol.tensors.members import select_member_tensors
 
 # A JSON array: for each name in the state_dict's order, its index among the sorted names.
@@ -35,12 +35,9 @@ def is_positional(names: Sequence[str]) -> bool:
     return set(names) == set(map(str, range(len(names))))
 
 
-def encode_naming(tensors: Mapping[str, Array], ties: Mapping[str, str]) -> dict[str, str]:
-    """Return the metadata of a model. `tensors` includes the tied names."""
-    names = list(tensors)
-    layout = create_layout({name: get_tensor_type(name, tensors[name]) for name in names})
-    # These are the orders of a loaded file, which say nothing about the network's.
-    if is_positional(names) or names in (list(layout.tensors), sorted(names)):
+def encode_naming(names: Sequence[str], ties: Mapping[str, str]) -> dict[str, str]:
+    """Return the metadata of a model. `names` is in the network's order, with the tied names."""
+    if is_positional(names):
         return dict(ties)
     indices = {name: index for index, name in enumerate(sorted(names))}
     return {**ties, ORDER_KEY: msgspec.json.encode([indices[name] for name in names]).decode()}
@@ -75,7 +72,7 @@ def _decode_naming(stored_names: list[str], metadata: Mapping[str, str]) -> Tens
             names.sort()
             entries = {**ties, ORDER_KEY: metadata[ORDER_KEY]}
             return TensorNaming([names[index] for index in indices], ties, True, entries)
-    return TensorNaming(names, ties, False, ties)
+    return TensorNaming(sorted(names), ties, False, ties)
 
 
 def expand_tensors(stored: Mapping[str, Array], naming: TensorNaming) -> dict[str, Array]:
