@@ -15,7 +15,7 @@ CASES = [
     ({"train_seconds": 28.24, "round_seconds": 120}, 25, 1.0, "round_seconds"),
     ({"dataset": "rare"}, 10, 1.0, "dataset"),
     ({"min_updates": 101}, 50, 0.0, "min_updates"),
-    ({"max_leases": 10, **SYNCHRONOUS}, 10, 0.72, "max_leases"),
+    ({"max_leases": 10, **SYNCHRONOUS}, 10, 0.86, "max_leases"),
 ]
 
 

@@ -66,6 +66,13 @@ class PreemptLease(Tagged):
     lease: str
 
 
+class DelayRound(Tagged):
+    """Until `end_time`, the job's open round waits for the updates that its seal would refuse."""
+
+    job: str
+    end_time: float
+
+
 class ChangeSlices(Tagged):
     """Give leases of one box new uplink slices, all at once.
 
@@ -213,6 +220,7 @@ Command = (
     | GrantLease
     | MoveLease
     | PreemptLease
+    | DelayRound
     | ChangeSlices
     | StopCancelledLeases
     | RemoveBoxes

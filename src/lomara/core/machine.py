@@ -38,6 +38,8 @@ def apply_command(context: Context, command: commands.Command) -> None:
             leases.grant_lease(context, command)
         case commands.ChangeSlices():
             slices.change_slices(context, command)
+        case commands.DelayRound():
+            rounds.delay_round(context, command)
         case commands.ApplyReports():
             _apply_reports(context, command)
         case commands.AdvanceTime(time):

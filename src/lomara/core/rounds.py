@@ -1,12 +1,18 @@
 """Sealing, aborting and compacting rounds."""
 
+from collections.abc import Iterator
+
 from lomara.core.blobs import add_blob, discard_blobs, is_referenceable, release_blob
+from lomara.core.commands import DelayRound
 from lomara.core.context import Context
 from lomara.core.demand import can_publish, get_open_limit, get_open_version, refresh_demand
 from lomara.core.leases import get_base_version, get_job_leases, get_lease_jobs, revoke_lease
 from lomara.core.outliers import is_witness_expected, settle_held_sums
-from lomara.core.state import ClusterState, Job, Round, Sum
+from lomara.core.state import ClusterState, Job, Lease, Round, Sum
 from lomara.protocol.link import SumsCompacted
+
+# No DelayRound makes a round last longer than this multiple of round_seconds.
+MAX_ROUND_FACTOR = 2.0
 
 
 def create_round(state: ClusterState) -> Round:
@@ -16,6 +22,13 @@ def create_round(state: ClusterState) -> Round:
 
 def list_sum_ids(source: Round) -> list[str]:
     return [item.blob_id for item in (*source.sums, *(held.sum for held in source.held_sums))]
+
+
+def get_end_time(job: Job) -> float:
+    """Return when the open round is due at the latest, if it has min_updates."""
+    current, seconds = job.open_round, job.spec.round_seconds
+    delayed_time = min(current.delayed_end_time, current.open_time + MAX_ROUND_FACTOR * seconds)
+    return max(current.open_time + seconds, delayed_time)
 
 
 def advance_round(context: Context, job: Job) -> None:
@@ -29,9 +42,10 @@ def advance_round(context: Context, job: Job) -> None:
     if current.minimum_time is None:
         current.minimum_time = state.time
     if current.due_time is None:
-        end_time = current.open_time + spec.round_seconds
-        if state.time >= end_time:
-            current.due_time = max(end_time, current.minimum_time)
+        if _is_delayed(state, job):
+            return
+        if state.time >= current.open_time + spec.round_seconds:
+            current.due_time = max(min(get_end_time(job), state.time), current.minimum_time)
         elif 0 < (spec.target_updates or 0) <= box_count or _is_drained(context, job):
             current.due_time = state.time
         else:
@@ -47,6 +61,30 @@ def seal_round(context: Context, job: Job) -> None:
     job.sealed_round, job.open_round = job.open_round, create_round(context.state)
     revoke_unusable_leases(context, job)
     refresh_demand(context, job, changed=True)
+
+
+def delay_round(context: Context, command: DelayRound) -> None:
+    job = context.state.jobs[command.job]
+    job.open_round.delayed_end_time, job.open_round.due_time = command.end_time, None
+    context.observer.on_job_changed(job)
+
+
+def iterate_last_round_leases(state: ClusterState, job: Job) -> Iterator[Lease]:
+    """Yield the leases with an expected update that no round after the open one would accept."""
+    base_version = get_open_version(state, job) - 1 - get_open_limit(state, job, "max_staleness")
+    for box_name, lease_id in job.leases.items():
+        lease = state.boxes[box_name].leases[lease_id]
+        if get_base_version(lease) > base_version:
+            return  # The leases are in grant order.
+        if lease.train and _is_update_expected(state, job, box_name):
+            yield lease
+
+
+def _is_delayed(state: ClusterState, job: Job) -> bool:
+    """A delay ends early once it saves no update, so a vanished box never holds a seal."""
+    if state.time >= job.open_round.delayed_end_time or state.time >= get_end_time(job):
+        return False
+    return next(iterate_last_round_leases(state, job), None) is not None
 
 
 def _is_drained(context: Context, job: Job) -> bool:

@@ -169,6 +169,7 @@ class Round(Struct):
     integer_changes: dict[str, IntegerChanges] = {}  # The largest of each box.
     min_box_count: int = 0  # The most that a contributor's site requires.
     site_metrics: dict[str, dict[str, SiteMeans]] = {}  # By task, then site.
+    delayed_end_time: float = 0.0  # From the last DelayRound.
 
 
 class RoundSummary(Struct):

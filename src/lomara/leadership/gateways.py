@@ -10,6 +10,7 @@ from itertools import islice
 from msgspec.structs import replace
 
 from lomara.core.demand import can_publish, get_open_version
+from lomara.core.rounds import get_end_time
 from lomara.core.state import ClusterState, Job
 from lomara.protocol import link
 from lomara.protocol.errors import LomaraError
@@ -127,7 +128,7 @@ def _is_minimum_sent(state: ClusterState, job: Job) -> bool:
 
 def _create_deadline(state: ClusterState, job: Job) -> link.RoundDeadline:
     spec, current, task = job.spec, job.open_round, state.tasks[job.tasks[0]]
-    due_time = current.open_time + spec.round_seconds
+    due_time = get_end_time(job)
     # Every lease that no longer runs may be an update that a gateway holds.
     possible_count = len(current.boxes) + len(job.leases) - task.running_count
     is_waiting = (

@@ -7,6 +7,7 @@ from collections.abc import Hashable, Iterable, Iterator
 from lomara.core.blobs import get_blob
 from lomara.core.jobs import combine_specs, list_buffer_tensors, list_scalars
 from lomara.core.leases import get_lease_jobs
+from lomara.core.rounds import get_end_time
 from lomara.core.slices import list_changed_slices
 from lomara.core.state import ClusterState, Lease, Worker
 from lomara.core.task_records import list_lease_records
@@ -44,7 +45,7 @@ def _create_member(state: ClusterState, spec: TaskSpec, task_id: str) -> Member:
 
 def _get_due_time(state: ClusterState, lease: Lease) -> float:
     job = get_lease_jobs(state, lease)[0]
-    return 0.0 if job.spec.target_updates else job.open_round.open_time + job.spec.round_seconds
+    return 0.0 if job.spec.target_updates else get_end_time(job)
 
 
 def _list_markers(specs: list[TaskSpec]) -> tuple[str, ...]:

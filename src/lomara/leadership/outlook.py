@@ -4,6 +4,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from lomara.core.rounds import MAX_ROUND_FACTOR
 from lomara.leadership.obstacles import SNAPSHOT_TOLERANCE
 from lomara.protocol.api import Outlook, ShareStatus
 from lomara.protocol.tasks import TaskSpec
@@ -76,12 +77,17 @@ def get_outlook(
     return outlook
 
 
-def _get_duty(spec: TaskSpec, supply: Supply) -> float:
-    """Return the fraction of the time for which a slot can run the task."""
-    if spec.max_staleness or spec.target_updates:
+def _get_duty(spec: TaskSpec, supply: Supply, slot_count: float) -> float:
+    """Return the fraction of the time for which a slot can run a task that is owed `slot_count`."""
+    if spec.max_staleness:
         return 1.0
+    # A round can be delayed until the task has used all of its boxes.
+    seconds = supply.box_count * supply.slots_per_lease * supply.lease_seconds / (slot_count + 1e-9)
+    factor = min(max(seconds / spec.round_seconds, 1.0), MAX_ROUND_FACTOR)
+    if not spec.max_leases:  # Delayed rounds also differ in phase, so they fill each other's gaps.
+        factor *= factor
     fraction = supply.lease_seconds / spec.round_seconds  # No lease starts this close to a seal.
-    return max(min(fraction, 1.0), 1 - fraction / 2)
+    return max(min(fraction, 1.0), 1 - fraction / factor / 2)
 
 
 def _create_outlook(demand: Demand, others: Sequence[Demand], slot_count: float) -> Outlook:
@@ -92,13 +98,13 @@ def _create_outlook(demand: Demand, others: Sequence[Demand], slot_count: float)
     if entitled >= BINDING_FRACTION * min(supply.slot_count, limit):
         setting = "dataset" if supply.lease_seconds >= spec.round_seconds else "round_seconds"
         setting = "max_leases" if entitled >= BINDING_FRACTION * limit else setting
-    duty = _get_duty(spec, supply)
+    duty = _get_duty(spec, supply, entitled)
     if duty < 1 and entitled > 0:
         # Synchronous rounds leave the same idle time in all slots that no other task fills.
         peaks = {
-            s.name: count / _get_duty(s, item)
+            s.name: count / _get_duty(s, item, count)
             for s, item, count in others
-            if _get_duty(s, item) < 1
+            if _get_duty(s, item, count) < 1
         }
         shared = slot_count / (entitled / duty + sum(peaks.values()))
         share = min(1.0, shared, limit * duty / entitled)

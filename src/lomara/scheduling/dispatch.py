@@ -6,7 +6,7 @@ from operator import attrgetter
 
 import numpy as np
 
-from lomara.core.commands import ChangeSlices, GrantLease, PreemptLease
+from lomara.core.commands import ChangeSlices, DelayRound, GrantLease, PreemptLease
 from lomara.core.state import CAPACITY_TOLERANCE
 from lomara.scheduling import policy
 from lomara.scheduling.displacement import Displacement, get_value, is_excess
@@ -19,7 +19,7 @@ from lomara.scheduling.packing import Packing, divide_uplink, keep_slices
 from lomara.scheduling.preferences import Preferences
 from lomara.scheduling.work import Work, create_offer, create_remainder
 
-Decision = GrantLease | ChangeSlices | PreemptLease
+Decision = GrantLease | ChangeSlices | PreemptLease | DelayRound
 
 _SLACK = 1 + CAPACITY_TOLERANCE / 4
 # An offer of a job that is under its floor is worth at least this.
@@ -31,13 +31,14 @@ class Dispatcher:
 
     def __init__(self, jobs: Sequence[JobState]) -> None:
         self._jobs = jobs
+        self._jobs_by_name = {job.job.name: job for job in jobs}
         self.preferences = Preferences(jobs)
         self._priorities = np.zeros(len(jobs))  # 0 for a job that takes no lease now.
         self._slow_priorities = np.zeros(len(jobs))  # The same, for a slow box.
         self._compute_units = np.array([job.compute_units for job in jobs])
         self.upcoming_jobs: list[JobState] = []  # A box may keep a slot for their next versions.
         for index, job in enumerate(jobs):
-            job.index, job.is_open = index, False
+            job.index, job.is_open, job.is_alone = index, False, len(jobs) == 1
 
     def update_job(self, job: JobState, now: float) -> None:
         """Adopt a change in the job's leases, demand or target."""
@@ -69,16 +70,28 @@ class Dispatcher:
             packing, revoked = displacement.choose(challengers, offers)
             if revoked:
                 return _revoke_leases(box, revoked)
-        for job in self.upcoming_jobs if offers else ():
+        for job, time in self._list_awaited_jobs(box, now) if offers else ():
             is_lagging = job.projected_lag > policy.LAG_SCALE_SECONDS
             is_needed = is_lagging or not box.capacity.max_suspended_leases
             if is_needed and all(work in packing.works for work in held):
-                packing = keep_slot_idle(box, job, empty, packing, now)
+                packing = keep_slot_idle(box, job, abs(time - now), empty, packing, now)
         works, uplink_mbps = packing.works, empty.uplink_mbps / _SLACK
         slices = divide_uplink(works, uplink_mbps)
         if not box.capacity.max_suspended_leases and offers:
             self._limit_fixed_slices(box, works, slices)
         return _create_decisions(box, works, held, keep_slices(works, slices, uplink_mbps), now)
+
+    def _list_awaited_jobs(self, box: BoxState, now: float) -> list[tuple[JobState, float]]:
+        """Return the jobs that the box can start after a receipt or a version, and when."""
+        times = {}
+        for lease in box.box.leases.values():
+            job = None if lease.holding else self._jobs_by_name.get(lease.job)
+            is_next = job and job.is_open and lease.model_id != job.job.model_id
+            if job and is_next and now < (time := box.upload_time + 2 * job.commit_seconds):
+                times[job] = time
+        for job in self.upcoming_jobs:
+            times.setdefault(job, job.version_time)
+        return list(times.items())
 
     def _add_offers(
         self, box: BoxState, packing: Packing, challengers: list[Work], now: float

@@ -73,6 +73,7 @@ class BoxState(Struct, eq=False):
     slow_upload_count: int = 0  # In a row.
     limit_expiry_time: float = math.inf
     wake_time: float = math.inf  # When it needs a decision even if nothing happens.
+    upload_time: float = -math.inf  # When its last upload ended.
     retry_time: float = 0.0  # After an empty decision, only a starving job asks before this.
     is_revoking: bool = False  # It must confirm revocations before its next decision.
     is_idle: bool = False  # It is in the queue's list of boxes with a free slot.

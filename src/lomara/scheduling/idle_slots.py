@@ -15,9 +15,14 @@ _MAX_UPCOMING_COUNT = 4
 
 
 def list_upcoming_jobs(jobs: Sequence[JobState], now: float) -> list[JobState]:
-    """Return the jobs for whose next version a box may wait, by falling lag."""
+    """Return the jobs for whose next version a box may wait, by falling lag.
+
+    An overdue version is taken to need as long again.
+    """
     jobs = [job for job in jobs if _is_upcoming(job, now)]
-    return sorted(jobs, key=lambda job: -_compute_lag(job, now))[:_MAX_UPCOMING_COUNT]
+    return sorted(jobs, key=lambda job: -_compute_lag(job, abs(job.version_time - now)))[
+        :_MAX_UPCOMING_COUNT
+    ]
 
 
 def _is_upcoming(job: JobState, now: float) -> bool:
@@ -25,30 +30,27 @@ def _is_upcoming(job: JobState, now: float) -> bool:
     is_near = abs(job.version_time - now) < max(
         job.lease_seconds / 2, is_behind * spec.round_seconds
     )
-    return is_near and job.is_pending and job.can_publish and not spec.target_updates
+    return is_near and job.is_pending and job.can_publish and not job.may_seal_early
 
 
-def _compute_lag(job: JobState, now: float) -> float:
-    """Return the job's projected lag at its next version, less the cost of the idle time.
-
-    An overdue version is taken to need as long again.
-    """
+def _compute_lag(job: JobState, wait_seconds: float) -> float:
+    """Return the job's projected lag after `wait_seconds`, less the cost of the idle time."""
     slot_count = (len(job.waiting_boxes) + 0.5) * job.supply.slots_per_lease
     slot_count += 0.0 if job.is_synchronous else job.ledger.slot_count
     deficit = (job.target_slot_count - slot_count) / job.unit_slot_count
-    horizon, wait_seconds = policy.HORIZON_SECONDS, abs(job.version_time - now)
+    horizon = policy.HORIZON_SECONDS
     max_cost = policy.MAX_WAIT_COST_SECONDS + job.is_synchronous * horizon
     cost = min(horizon * wait_seconds / (job.lease_seconds / 2 + 1e-9), max_cost)
     return min(job.lag_seconds + horizon * deficit - cost, policy.MAX_LAG_SECONDS)
 
 
 def keep_slot_idle(
-    box: BoxState, job: JobState, empty: Packing, packing: Packing, now: float
+    box: BoxState, job: JobState, wait_seconds: float, empty: Packing, packing: Packing, now: float
 ) -> Packing:
     """Return `packing` without the offers that would block a more valuable lease of `job`."""
     name, core, works = box.box.name, job.job, packing.works
     job.waiting_boxes.discard(name)
-    value = math.exp(_compute_lag(job, now) / policy.LAG_SCALE_SECONDS)
+    value = math.exp(_compute_lag(job, wait_seconds) / policy.LAG_SCALE_SECONDS)
     if all(work.held or work.value > value for work in works):
         return packing
     size = (job.count_lease_slots(box.capacity), estimate_fixed_seconds(box, job, 1.0))
@@ -59,7 +61,7 @@ def keep_slot_idle(
     is_eligible = box.group.offered[job.index] and seconds <= job.requirements.time_limit
     if is_ready or not is_eligible or core.name in box.failures or any(w.job is job for w in works):
         return packing
-    wait_seconds, uplink = abs(job.version_time - now), empty.uplink_mbps / len(works)
+    uplink = empty.uplink_mbps / len(works)
     long_works = [
         work for work in works if work.estimate_seconds(uplink) > wait_seconds + seconds / 2
     ]

@@ -3,6 +3,7 @@
 import math
 from collections import Counter
 
+from lomara.core.rounds import get_end_time
 from lomara.core.state import ClusterState, Job
 from lomara.protocol.box import Capacity
 from lomara.scheduling import policy
@@ -31,10 +32,22 @@ class JobState:
         self.declared_uplink = spec.uplink_mbps or 0.0
         self.download_megabits = job.download_bytes * MEGABITS_PER_BYTE
         self.upload_megabits = job.upload_bytes * MEGABITS_PER_BYTE
-        self.is_synchronous = spec.max_staleness == 0 and spec.target_updates is None
+        self.is_synchronous = spec.max_staleness == 0
 
         # From the rounds.
         self.open_time = job.open_round.open_time
+        self.end_time = now  # When the open round is due, if it has min_updates.
+        self.commit_seconds = 0.0  # From the end of an upload to its acknowledgement.
+        self.overtime_seconds = 0.0  # A lease may end this long after finish_time.
+        self.wait_check_time = now  # When to look for leases that the open round must wait for.
+        self.revoked_seconds = 0.0  # Recent slot-seconds of its leases that were revoked.
+        self.lag_factor = 1.0  # Its entitlement over the mean of its window, if that is more.
+        self.round_seconds = spec.round_seconds  # Of the open round, with its delay.
+        self.window_lag = (
+            -math.inf
+        )  # The shortfall so far in the window that ends after HORIZON_SECONDS.
+        self.undelayed_seconds = 0.0  # started_seconds before the open round was extended.
+        self.opening_lag = 0.0  # lag_seconds at open_time.
         self.version_time = now  # When its next version is, or was, due.
         self.finish_time = now  # When a lease granted now must have ended.
         self.started_seconds = 0.0  # The device time of the leases granted since open_time.
@@ -50,6 +63,7 @@ class JobState:
         # From the plan.
         self.supply = Supply()
         self.can_publish = True  # At least min_updates online boxes can run it.
+        self.is_alone = True  # No other job can be leased.
         self.loss_fraction = 0.0  # Of its device time, with vanished boxes.
         self.drf_share = 0.0  # Its DRF allocation over its entitlement.
         self.period_seconds = spec.round_seconds  # Longer if its rounds wait for min_updates.
@@ -84,14 +98,17 @@ class JobState:
     def update_times(self, state: ClusterState) -> None:
         job, spec, now = self.job, self.job.spec, state.time
         if job.open_round.open_time != self.open_time:
+            self.wait_check_time = now
             self.open_time, self.started_seconds = job.open_round.open_time, 0.0
-            self.lag_seconds += min(self.lag_error, policy.MAX_LAG_SECONDS)
-            self.lag_error = 0.0
+            self.lag_seconds = min(self.lag_seconds + self.lag_error, policy.MAX_LAG_SECONDS)
+            self.opening_lag, self.lag_error = max(self.lag_seconds, 0.0), 0.0
+        self.end_time = get_end_time(job)
+        self.round_seconds = max(spec.round_seconds, self.end_time - self.open_time)
         if now > self.open_time + spec.round_seconds:  # A gateway may hold one for min_sum_size.
             boxes, uploads = job.open_round.boxes, self.uploaded_boxes.items()
             self.uploaded_boxes = {x: time for x, time in uploads if time > now and x not in boxes}
-        self.version_time = self.open_time + spec.round_seconds * (job.sealed_round is None)
-        due_time = max(now, self.open_time + spec.round_seconds)
+        self.version_time = self.open_time if job.sealed_round else self.end_time
+        due_time = max(now, self.end_time)
         later_round_count = spec.max_staleness - (job.sealed_round is not None)
         margin = min(policy.COMMIT_SECONDS, policy.COMMIT_FRACTION * spec.round_seconds)
         if state.gateway_sites:  # All gateways then send a last sum at once.
@@ -99,11 +116,17 @@ class JobState:
             max_seconds = policy.MAX_SUM_FRACTION * self.requirements.time_limit
             sum_seconds = min(state.clock.to_cluster_seconds(seconds), max_seconds)
             margin = max(policy.SAFE_MARGIN * margin, sum_seconds)
+        self.commit_seconds = margin
         self.finish_time = due_time + later_round_count * spec.round_seconds - margin
+
+    @property
+    def may_seal_early(self) -> bool:
+        """Whether a lease can become stale long before its deadline."""
+        return bool(self.job.spec.target_updates and not self.job.open_round.delayed_end_time)
 
     def is_round_late(self, now: float) -> bool:
         """Return whether the open round will wait for a lease that is granted now."""
-        if now + self.lease_seconds < self.open_time + self.job.spec.round_seconds:
+        if now + self.lease_seconds < self.end_time:
             return False
         return int(self.count_missing_updates() * policy.OVER_SELECTION) > self.lease_count
 

@@ -6,6 +6,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from lomara.core.rounds import MAX_ROUND_FACTOR
 from lomara.scheduling import policy
 from lomara.scheduling.drf import Claim, FloatArray, compute_drf_allocation
 from lomara.scheduling.jobs import JobState
@@ -26,7 +27,7 @@ def apply_drf(jobs: Sequence[JobState], claims: Sequence[Claim], capacity: Float
     entitled = np.array([job.ledger.entitled_slot_count for job in jobs])
     # A job that cannot publish uses each box only once, and leaves its part to the others.
     can_publish = np.array([job.is_pending and job.can_publish for job in jobs])
-    minimums = entitled * can_publish * [_get_least_share(job, job.loss_fraction) for job in jobs]
+    minimums = entitled * can_publish * [get_least_share(job, job.loss_fraction) for job in jobs]
     maximums = np.array([_count_usable_slots(job) for job in jobs]) * can_publish
     allocations = compute_drf_allocation(capacity, demands, claims, minimums, maximums)
     # A tenant's slots follow its weight, so `ratio` follows its dominant share over its weight.
@@ -48,13 +49,13 @@ def _count_usable_slots(job: JobState) -> float:
     return lease_count * job.supply.slots_per_lease
 
 
-def _get_least_share(job: JobState, loss_fraction: float) -> float:
+def get_least_share(job: JobState, loss_fraction: float) -> float:
     share = policy.TARGET_SHARE / (1 - loss_fraction)
     if job.is_synchronous:
         # Its slots fall to none before each seal, so a window that ends in mid-round has less.
         remainder = WINDOW_SECONDS % job.period_seconds
         share *= 1 + min(remainder, job.period_seconds - remainder) / 2 / WINDOW_SECONDS
-        if job.period_seconds > job.job.spec.round_seconds:  # The seal revokes the extra leases.
+        if job.period_seconds > job.round_seconds:  # The seal revokes the extra leases.
             share *= policy.OVER_SELECTION
     return share
 
@@ -62,7 +63,7 @@ def _get_least_share(job: JobState, loss_fraction: float) -> float:
 def get_target_share(job: JobState) -> float:
     """As a job's lag grows it stops asking for its DRF allocation, then for its lost time."""
     lag = job.lag_seconds / policy.LAG_SCALE_SECONDS
-    share = _get_least_share(job, job.loss_fraction * min(max(2 - lag, 0.0), 1.0))
+    share = get_least_share(job, job.loss_fraction * min(max(2 - lag, 0.0), 1.0))
     return share + max(job.drf_share - share, 0.0) * min(max(1 - 2 * lag, 0.0), 1.0)
 
 
@@ -84,15 +85,40 @@ def update_lag(job: JobState, elapsed: float, now: float) -> None:
         # Later submissions shrink its entitlement, in which an early shortfall is then far longer.
         received, owed = ledger.get_window_totals(now)
         lag = max(lag, (policy.TARGET_SHARE * owed - received) / unit - policy.LAG_SCALE_SECONDS)
+    if elapsed:
+        job.lag_factor = _compute_lag_factor(job, now)
+        job.window_lag = -math.inf if job.is_synchronous else _compute_window_lag(job, now)
     job.lag_seconds = min(lag, max(policy.MAX_LAG_SECONDS, credit))
+    if job.is_synchronous:  # The correction at the seal must not remove what the cap has removed.
+        job.lag_error += lag - job.lag_seconds
     job.target_slot_count = get_target_share(job) * ledger.entitled_slot_count
+
+
+def _compute_lag_factor(job: JobState, now: float) -> float:
+    """After an entitlement rises, a second of lag is a larger part of what the window is owed."""
+    seconds, unit = WINDOW_SECONDS + policy.HORIZON_SECONDS, job.unit_slot_count
+    future_seconds = seconds - min(now - job.ledger.get_start_time(), WINDOW_SECONDS)
+    owed = job.ledger.get_window_totals(now)[1] + future_seconds * unit
+    return max(1.0, seconds * unit / owed / policy.ESTIMATE_TOLERANCE)  # Dropouts are no rise.
+
+
+def _compute_window_lag(job: JobState, now: float) -> float:
+    """A job must replace a burst as it leaves the window, however far that exceeds the lag's cap.
+
+    A shortfall that has already broken the promise is left out.
+    """
+    lags = []
+    for seconds in (WINDOW_SECONDS - policy.HORIZON_SECONDS, WINDOW_SECONDS):
+        received, owed = job.ledger.get_window_totals(now, seconds)
+        lags.append((policy.TARGET_SHARE * owed - received) / job.unit_slot_count)
+    return lags[0] - max(lags[1] - policy.MAX_LAG_SECONDS, 0.0)
 
 
 def _update_quota(job: JobState, now: float) -> None:
     spec, age, seconds = job.job.spec, now - job.open_time, job.lease_seconds * job.duration_factor
     # A round lasts until the job's entitlement has paid for min_updates leases.
     needed = spec.min_updates * seconds * job.supply.slots_per_lease / job.unit_slot_count
-    quota = job.period_seconds = max(spec.round_seconds, min(needed, WINDOW_SECONDS))
+    quota = job.period_seconds = max(job.round_seconds, min(needed, WINDOW_SECONDS))
     if age > quota or job.count_missing_updates() > job.lease_count:
         quota = max(quota, age + seconds)
     left_seconds = max(policy.START_WINDOW_FRACTION * (quota - seconds) - age, 0.0)
@@ -117,7 +143,9 @@ def update_priority(job: JobState, now: float) -> None:
     horizon, unit = policy.HORIZON_SECONDS, job.unit_slot_count
     seconds = job.lease_seconds if job.lease_seconds < horizon else horizon
     deficit = job.target_slot_count - count_slots(job)
-    lag = job.lag_seconds + (deficit * horizon - job.supply.slots_per_lease * seconds / 2) / unit
+    lag = max(job.lag_seconds, job.window_lag)
+    lag += (deficit * horizon - job.supply.slots_per_lease * seconds / 2) / unit
+    lag *= job.lag_factor
     if not job.is_pending:  # Evaluations are few, so they go first. A paused job's leases go last.
         lag = WINDOW_SECONDS if job.job.demand == "evaluate" else -WINDOW_SECONDS
     job.projected_lag = lag
@@ -133,25 +161,54 @@ def update_limits(job: JobState, now: float) -> None:
     """Keep the job from using up max_leases on small boxes, or its boxes at a round's start."""
     spec, seconds = job.job.spec, job.lease_seconds * job.duration_factor
     # A stalled round takes any box, since the large ones may be fewer than min_updates.
-    is_stalled = now >= job.open_time + spec.round_seconds and job.is_round_late(now)
+    is_stalled = now >= job.end_time and job.is_round_late(now)
     max_leases = math.inf if is_stalled else spec.max_leases or math.inf
     job.least_slot_count = int(job.ledger.entitled_slot_count / max_leases + 0.25)
-    spread_seconds = compute_spread_seconds(spec.round_seconds)
-    least_count, job.paced_lease_count = 0, math.inf
-    is_new = now < job.pending_since + min(policy.INITIAL_SECONDS, spec.round_seconds / 2)
-    if is_new and seconds >= spread_seconds:
-        least_count, spread_seconds = policy.INITIAL_LEASE_COUNT, spec.round_seconds
-    if 0 < seconds < spread_seconds and spec.target_updates is None and job.is_pending:
+    job.overtime_seconds = _compute_overtime(job)
+    job.paced_lease_count = _compute_even_lease_count(job, now)
+    if job.paced_lease_count < math.inf:
         # It still reaches the boxes that are left before its last leases of the round must start.
         left_count = job.supply.box_count - len(job.job.excluded_boxes)
-        left_seconds = min(job.open_time + spec.round_seconds, job.finish_time - seconds) - now
-        needed = job.ledger.entitled_slot_count * (1 + job.lag_seconds / policy.HORIZON_SECONDS)
+        left_seconds = min(job.end_time, job.finish_time - seconds) - now
+        needed = job.ledger.entitled_slot_count * (
+            1 + max(job.lag_seconds, job.window_lag) / policy.HORIZON_SECONDS
+        )
         job.paced_lease_count = max(
-            job.supply.box_count * seconds / spread_seconds,
+            job.paced_lease_count,
             left_count / (1 + max(0.0, left_seconds) / seconds),
             needed / job.supply.slots_per_lease,
-            least_count,
         )
+
+
+def _compute_overtime(job: JobState) -> float:
+    """A job that is owed most of its boxes at once cannot let them wait for a fresher version."""
+    spec, supply = job.job.spec, job.supply
+    fraction = job.unit_slot_count / (supply.box_count * supply.slots_per_lease + 1e-9)
+    if job.is_synchronous or spec.target_updates or fraction < policy.OVERTIME_BOX_FRACTION:
+        return 0.0
+    lacks_boxes = job.can_publish and job.server_lease_count >= supply.box_count * fraction
+    if job.lag_seconds <= policy.LAG_SCALE_SECONDS or not lacks_boxes:
+        return 0.0
+    seconds = min(job.lease_seconds / fraction, MAX_ROUND_FACTOR * spec.round_seconds)
+    return max(seconds - spec.round_seconds, 0.0)
+
+
+def _compute_even_lease_count(job: JobState, now: float) -> float:
+    """Return the leases with which the job's boxes last for long enough in each round."""
+    spec, seconds = job.job.spec, job.lease_seconds * job.duration_factor
+    if spec.target_updates or not job.is_pending:
+        return math.inf
+    rules = [(compute_spread_seconds(spec.round_seconds), 0)]  # Seconds, and the fewest leases.
+    # Bursts shift with the load, and a window that misses one of a long round lacks too much.
+    if spec.round_seconds > policy.MAX_LAG_SECONDS and not (job.is_synchronous or job.is_alone):
+        rules.append(
+            (policy.MIN_SPREAD_FRACTION * spec.round_seconds, policy.MIN_PACED_LEASE_COUNT)
+        )
+    if now < job.pending_since + min(policy.INITIAL_SECONDS, spec.round_seconds / 2):
+        rules.append((spec.round_seconds, policy.INITIAL_LEASE_COUNT))
+    total = job.supply.box_count * seconds
+    counts = (max(total / spread, least) for spread, least in rules if 0 < seconds < spread)
+    return min(counts, default=math.inf)
 
 
 def compute_spread_seconds(round_seconds: float) -> float:

@@ -49,11 +49,15 @@ class Ledger:
         sample = np.array([[now], *([total] for total in self.get_totals(now))])
         self._samples = np.hstack([self._samples[:, 1 - SAMPLE_COUNT :], sample])
 
-    def get_window_totals(self, now: float) -> tuple[float, float]:
-        """Return the slot-seconds received and owed in the last window."""
+    def get_start_time(self) -> float:
+        """Return the time of the oldest sample."""
+        return float(self._samples[0, 0])
+
+    def get_window_totals(self, now: float, seconds: float = WINDOW_SECONDS) -> tuple[float, float]:
+        """Return the slot-seconds received and owed in the last `seconds`."""
         times, received, entitled = self._samples
         total_received, total_entitled = self.get_totals(now)
-        start_time = now - WINDOW_SECONDS
+        start_time = now - seconds
         owed = total_entitled - float(np.interp(start_time, times, entitled))
         held = total_received - float(np.interp(start_time, times, received))
         return max(0.0, held), max(0.0, owed)
@@ -71,10 +75,8 @@ class Ledger:
         deficits -= np.interp(times - WINDOW_SECONDS, times, deficits)
         owed = entitled - np.interp(times - WINDOW_SECONDS, times, entitled)
         owed += np.maximum(times[0] + WINDOW_SECONDS - times, 0.0) * self.entitled_slot_count
-        is_affected = times >= max(start_time, now - WINDOW_SECONDS)
-        if not is_pending:
-            is_affected &= times >= times[0] + WINDOW_SECONDS
-            is_affected[-1] = False
+        is_affected = times >= max(start_time, now - WINDOW_SECONDS, times[0] + WINDOW_SECONDS)
+        is_affected[-1] = is_pending
         return 1 - float(max((deficits / (owed + 1e-9))[is_affected], default=0.0))
 
     def save(self, now: float, fraction: float = 1.0) -> SavedLedger:

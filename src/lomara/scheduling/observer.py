@@ -27,6 +27,7 @@ class SchedulingObserver(StateObserver):
         self._queue = BoxQueue(self.fleet, state.time)
         self._removed_job: JobState | None = None  # The last one, which a split may replace.
         self._are_jobs_changed = True
+        self._are_delays_due = False
         self._vanished_slot_count = 0.0
 
     def divide_among_tasks(self, task_names: tuple[str, ...]) -> dict[str, float]:
@@ -142,15 +143,17 @@ class SchedulingObserver(StateObserver):
             planned = held.planned_seconds * job.duration_factor * lease.slot_count
             job.started_seconds += (seconds if reason == "uploaded" else 0.0) - planned
         if reason == "uploaded" and lease.decision == "open" and lease.job == job.job.name:
-            job.uploaded_boxes[lease.box] = lease.deadline
+            job.uploaded_boxes[lease.box], box.upload_time = lease.deadline, self.state.time
         elif reason == "vanished":
             self._vanished_slot_count += lease.slot_count
             if lease.decision == "open":
                 box.interrupted_leases[lease.id] = held
         for job, fraction in held.charges:
             job.lease_count -= 1
-            if is_void and job.is_pending:
+            if is_void:
                 job.ledger.erase(seconds * fraction, lease.start_time, time)
+                job.revoked_seconds += seconds * fraction
+            if is_void and job.is_pending:
                 update_lag(job, 0.0, self.state.time)
             self._dispatcher.update_job(job, self.state.time)
 
@@ -159,6 +162,7 @@ class SchedulingObserver(StateObserver):
         box.interrupted_leases.pop(lease.id, None)
         if job:
             job.uploaded_boxes.pop(lease.box, None)
+            job.waiting_boxes.discard(lease.box)
         if lease.decision == "acknowledged":
             if box.failures:
                 box.failures.pop(lease.job, None)
@@ -189,6 +193,7 @@ class SchedulingObserver(StateObserver):
             self._are_jobs_changed = True
         if (is_pending or job.demand != "none") != (state.index >= 0):
             self._are_jobs_changed = True
+        self._are_delays_due |= job.open_round.open_time != state.open_time
         state.update_times(self.state)
         state.search_count = -1
         if job.sealed_round is None:

@@ -90,9 +90,8 @@ def can_wait(
 
     They must meet their deadlines even if their uploads take `margin` times as long.
     """
-    # With target_updates, a lease can become stale long before its deadline.
     room, factor = box.capacity.max_suspended_leases, policy.ESTIMATE_TOLERANCE
-    if len(waiting) > room or any(work.job.job.spec.target_updates for work in waiting):
+    if len(waiting) > room or any(work.job.may_seal_early for work in waiting):
         return False
     factor = factor if box.is_speed_measured else policy.UNMEASURED_MARGIN
     rate_limit = min(empty.uplink_mbps, box.uplink_limit)

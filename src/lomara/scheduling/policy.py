@@ -1,6 +1,7 @@
 """Every policy constant of the scheduler. docs/scheduling.md gives the rules that use them."""
 
-# The promise is 0.90. A job's target is at least this share of its entitlement.
+PROMISED_SHARE = 0.9
+# A job's target is at least this share of its entitlement.
 TARGET_SHARE = 0.96
 # It rises by at most this fraction for the device time that is lost with vanished boxes.
 MAX_LOSS_FRACTION = 0.08
@@ -29,6 +30,9 @@ START_WINDOW_FRACTION = 0.8
 CATCH_UP_FACTOR = 1.5
 # Pacing keeps the worst window of a job that runs in bursts at this fraction of the mean.
 PACED_SHARE = 0.98
+# A buffered job's boxes last for this fraction of a long round, unless it has this few leases.
+MIN_SPREAD_FRACTION = 0.9
+MIN_PACED_LEASE_COUNT = 10
 # More tasks often follow a submission, so a job is paced for this long, beyond this many leases.
 INITIAL_SECONDS = 60.0
 INITIAL_LEASE_COUNT = 100
@@ -38,6 +42,11 @@ OVER_SELECTION = 1.1
 SLOW_BOX_PARTICIPATION = 0.7
 # Lacking this fraction of them multiplies its preference for slow boxes by e, up to RUNNING_FACTOR.
 SLOW_BOX_SCALE = 0.1
+
+# A synchronous round is extended if its job would otherwise end it with more lag than this.
+DELAY_LAG_SECONDS = 10.0
+# A job that lags and is owed this fraction of its boxes at once may have leases that delay a seal.
+OVERTIME_BOX_FRACTION = 0.5
 
 # An upload ends this long before its round is sealed, or this fraction of round_seconds if less.
 COMMIT_SECONDS = 4.0

@@ -52,6 +52,10 @@ class BoxQueue:
         if box.box.free_slot_count and not has_no_decision and box.wake_time < math.inf:
             box.wake_time = -math.inf  # A suspension left a slot free.
 
+    def list_idle_boxes(self) -> list[BoxState]:
+        """Return the boxes with a free slot, and some that had one."""
+        return [*self._idle, *(box for box in self.changed if not box.is_idle)]
+
     def iterate(self, all_jobs: Collection[JobState], now: float) -> Iterator[BoxState | None]:
         """Yield None for each step of a search, so that the caller can bound its time.
 

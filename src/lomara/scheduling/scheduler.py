@@ -8,6 +8,7 @@ import msgspec
 
 from lomara.core.state import ClusterState, Job
 from lomara.scheduling import lag, policy
+from lomara.scheduling.delays import plan_delays
 from lomara.scheduling.dispatch import Decision, Dispatcher
 from lomara.scheduling.idle_slots import list_upcoming_jobs
 from lomara.scheduling.jobs import JobState
@@ -97,6 +98,10 @@ class Scheduler(SchedulingObserver):
         if not planner.has_entitlements or (not any(j.lease_count for j in jobs) and any(waiting)):
             return
         self.has_pending_work = True
+        # When many leases end together, their successors' deadlines must include any delay.
+        if self._are_delays_due or 4 * len(queue.changed) > len(self.fleet.boxes):
+            self._are_delays_due = False
+            yield from plan_delays(self.state, self.fleet, queue)
         decide, idle_visit_count = self._dispatcher.decide, 0
         for box in queue.iterate(self.jobs.values(), now):
             decisions = decide(box, now) if box and box.is_online else ()
@@ -168,7 +173,7 @@ class Scheduler(SchedulingObserver):
         if is_plan_due:
             self._dispatcher.preferences = Preferences(jobs)
         self._dispatcher.upcoming_jobs = list_upcoming_jobs(jobs, now)
-        planner.has_changes = False
+        planner.has_changes, self._are_delays_due = False, True
 
     def _record_samples(self, now: float) -> None:
         self._next_sample_time = now + SAMPLE_SECONDS
@@ -179,6 +184,7 @@ class Scheduler(SchedulingObserver):
             # A lease that vanishes has run for half its time, and is more likely a long one.
             seconds = job.squared_seconds / (job.lease_seconds + 1e-9) * job.duration_factor
             job.loss_fraction = min(hazard * seconds / 2, policy.MAX_LOSS_FRACTION)
+            job.revoked_seconds *= 1 - SAMPLE_SECONDS / WINDOW_SECONDS
             job.conflicts = Counter({name: n // 2 for name, n in job.conflicts.items() if n > 1})
             if job.is_pending:
                 job.ledger.record_sample(now)

@@ -61,10 +61,14 @@ def create_offer(box: BoxState, job: JobState, now: float) -> Work | None:
         return Work(job, None, slot_count, fixed_seconds, 0.0, deadline, least, 0.0)
     largest = min(job.declared_uplink or capacity.uplink_mbps, box.uplink_limit)
     least = compute_least_uplink(fixed_seconds, megabits, deadline - now)
+    is_tight = least > largest / (1 if job.declared_uplink else box.group.lease_count)
+    if is_tight and job.overtime_seconds and job.job.name not in box.failures:
+        deadline += job.overtime_seconds
+        least = compute_least_uplink(fixed_seconds, megabits, deadline - now)
     if least > largest:
         fraction = _fit_work(box, job, largest, deadline - now)
         if fraction < spec.min_work_fraction:
-            if not (job.is_round_late(now) and _is_eligible(box, job)):
+            if not (job.is_round_late(now) and is_eligible(box, job)):
                 return None
             fraction = spec.min_work_fraction
             seconds = estimate_fixed_seconds(box, job, fraction) + megabits / largest
@@ -102,7 +106,7 @@ def _fit_work(box: BoxState, job: JobState, uplink_mbps: float, seconds: float) 
     return seconds / (job.train_seconds * box.slowdown * margin + 1e-9)
 
 
-def _is_eligible(box: BoxState, job: JobState) -> bool:
+def is_eligible(box: BoxState, job: JobState) -> bool:
     """Return whether the box can finish by the declared values, which no estimate vetoes."""
     spec = job.job.spec
     seconds = estimate_fixed_seconds(box, job, 0.0) + spec.train_seconds * spec.min_work_fraction

@@ -1,0 +1,90 @@
+"""Ordinary workloads in which the share depends on delayed seals, pacing or revocation."""
+
+from collections import Counter
+from itertools import pairwise
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+from support.scheduling import create_boxes, create_task, create_workload, start_simulation
+
+from lomara.core.commands import ChangeTask, UpdateTask
+from lomara.simulation.virtual.simulator import Simulator
+from lomara.simulation.workload import WorkloadEvent, load_workload
+from lomara.verification.history import LeaseEnd, VersionPublished
+from lomara.verification.report import create_report
+
+WORKLOAD_DIRECTORY = Path(__file__).parent / "workloads"
+
+
+def load_test_workload(name):
+    return load_workload(str(WORKLOAD_DIRECTORY / f"{name}.toml"))
+
+
+def assert_promises_kept(events):
+    report = create_report(events, include_bound=False)
+    assert report.worst_share >= 0.9
+    assert not report.is_broken
+
+
+def list_round_seconds(events, task):
+    times = [e.time for e in events if isinstance(e, VersionPublished) and e.task == task]
+    return [later - earlier for earlier, later in pairwise([0, *times])]
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        "synchronous-equal",
+        "small-task-among-arrivals",
+        "large-task-arrives",
+        "leases-fill-time-limit",
+    ],
+)
+def test_workload_keeps_every_promise(name):
+    assert_promises_kept(Simulator(load_test_workload(name)).run())
+
+
+@pytest.mark.parametrize("gateway_hold_seconds", [None, 60])
+def test_delayed_round_continues_through_a_failover(gateway_hold_seconds):
+    workload = replace(
+        load_test_workload("synchronous-equal"), events=(WorkloadEvent(178, "kill", "leader", 60),)
+    )
+    events = Simulator(workload, gateway_hold_seconds=gateway_hold_seconds).run()
+    assert_promises_kept(events)
+    assert {e.outcome for e in events if isinstance(e, LeaseEnd)} == {"uploaded"}
+
+
+def test_synchronous_task_that_has_its_share_is_not_delayed():
+    workload = load_test_workload("synchronous-equal")
+    events = Simulator(replace(workload, tasks=workload.tasks[:2])).run()
+    assert list_round_seconds(events, "task-a")[:6] == pytest.approx([180] * 6, abs=1)
+
+
+@pytest.mark.parametrize(("max_staleness", "train_seconds"), [(0, 20), (2, 20), (1, 90), (2, 90)])
+def test_task_with_target_updates_keeps_its_share(max_staleness, train_seconds):
+    keys = {"train_seconds": train_seconds, "round_seconds": 1.5 * train_seconds}
+    tasks = [create_task("early", max_staleness=max_staleness, **keys), create_task("b", **keys)]
+    workload = create_workload([create_boxes(60, 1)], tasks, 900, speed_sigma=0.1)
+    simulator = start_simulation(workload, 0)
+    simulator.controller.apply(UpdateTask("early", {"target_updates": 5}))
+    assert_promises_kept(simulator.run())
+
+
+def test_task_with_device_time_to_spare_publishes_at_target_updates():
+    task = create_task("a", train_seconds=20, round_seconds=600, max_staleness=0)
+    simulator = start_simulation(create_workload([create_boxes(10)], [task], speed_sigma=0.5), 0)
+    simulator.controller.apply(UpdateTask("a", {"target_updates": 5}))
+    counts = Counter(len(e.leases) for e in simulator.run() if isinstance(e, VersionPublished))
+    assert counts.total() > 20
+    assert max(counts) <= 7
+
+
+def test_revocations_together_keep_the_last_window_of_a_paused_task():
+    paused = create_task("paused", train_seconds=500, round_seconds=500)
+    boxes = replace(create_boxes(60, slot_count=1), max_suspended_leases=0)
+    tasks = [paused, create_task("late", start_seconds=710)]
+    simulator = start_simulation(create_workload([boxes], tasks, 800), 700)
+    simulator.controller.apply(ChangeTask("paused", "pause"))
+    count = sum(isinstance(e, LeaseEnd) and e.outcome == "revoked" for e in simulator.run())
+    assert 0 < count * 200 <= 0.1 * 60 * 600  # Each lease ran for 200 s of that window.
