@@ -7,6 +7,7 @@ from lomara.core.leases import (
     has_free_capacity,
     recompute_free_capacity,
     release_lease,
+    revoke_lease,
     start_lease,
     stop_lease,
 )
@@ -63,6 +64,7 @@ def join_box(context: Context, worker: Worker, report: BoxJoined) -> None:
         del state.workers[box.worker].boxes[box.name]
         box.worker = None
 
+    resumed = []
     for lease in list(box.leases.values()):
         if lease.id in hello.uploaded:
             release_lease(context, lease, Release(lease.id, "uploaded"))
@@ -74,6 +76,7 @@ def join_box(context: Context, worker: Worker, report: BoxJoined) -> None:
             _drop_lease(context, lease)
         elif lease.holding and not lease.running:
             start_lease(context, lease)
+            resumed.append(lease)
 
     box.site = hello.site
     set_declared_capacity(state, box, hello.capacity)
@@ -81,6 +84,8 @@ def join_box(context: Context, worker: Worker, report: BoxJoined) -> None:
     for lease in reversed(list(box.leases.values())):
         if lease.holding and _exceeds_declaration(box, lease):
             _drop_lease(context, lease)
+    for lease in resumed if state.format_version >= 3 else ():
+        _enforce_max_leases(context, lease)
     box.worker, box.connection = worker.info.name, report.connection
     worker.boxes[box.name] = None
     held_ids = {lease.id for lease in box.leases.values() if lease.holding}
@@ -89,6 +94,20 @@ def join_box(context: Context, worker: Worker, report: BoxJoined) -> None:
     if held_ids:
         context.resliced_boxes[box.name] = None
     context.observer.on_box_changed(box)
+
+
+def _enforce_max_leases(context: Context, resumed: Lease) -> None:
+    """Another lease may have replaced `resumed`. The youngest ends, since it loses least work."""
+    state = context.state
+    for job in get_lease_jobs(state, resumed):
+        limit, running_count = job.spec.max_leases, state.tasks[job.tasks[0]].running_count
+        if limit and running_count > limit and resumed.running:
+            leases = (state.boxes[box].leases[job.leases[box]] for box in reversed(job.leases))
+            youngest = next((x for x in leases if x.running and x.is_interruptible), None)
+            if youngest is resumed:
+                _drop_lease(context, resumed)
+            elif youngest:
+                revoke_lease(context, youngest)
 
 
 def _exceeds_declaration(box: Box, lease: Lease) -> bool:

@@ -1,0 +1,34 @@
+"""A lease that resumes after a reconnection never takes its task over max_leases."""
+
+import pytest
+from core.test_state_machine import Scenario
+
+from lomara.core.leases import find_lease
+from lomara.protocol import link
+
+
+@pytest.mark.parametrize(("max_leases", "expected_boxes"), [(2, "ab"), (3, "abc")])
+def test_resumed_lease_displaces_the_one_that_replaced_it(max_leases, expected_boxes):
+    scenario = Scenario()
+    scenario.submit(max_leases=max_leases)
+    leases = {box: scenario.grant(box) for box in "ab"}
+    scenario.report(link.BoxLeft("a", 1, 0.0))
+    leases["c"] = scenario.grant("c")
+    scenario.join("a", running=[leases["a"]], connection=2)
+
+    running = [box for box, lease in leases.items() if find_lease(scenario.state, lease).running]
+    assert running == list(expected_boxes)
+    assert scenario.state.tasks["task"].running_count == max_leases
+
+
+def test_replacement_that_reconnects_last_is_revoked_in_its_welcome():
+    scenario, leases = Scenario(), {}
+    scenario.submit(max_leases=1)
+    for box in "ab":
+        leases[box] = scenario.grant(box)
+        scenario.report(link.BoxLeft(box, 1, 0.0))
+    scenario.join("a", running=[leases["a"]], connection=2)
+    (welcome,) = scenario.join("b", running=[leases["b"]], connection=2)
+
+    assert welcome.revoked == [leases["b"]]
+    assert scenario.state.tasks["task"].running_count == 1
