@@ -24,6 +24,8 @@ DEFAULT_BASE_PORT = 7400
 CLUSTER_FILE_NAME = "cluster.toml"
 NODE_FILE_NAME = "node.toml"
 NODES_DIRECTORY_NAME = "nodes"  # In a cluster directory.
+# In a node directory: the default data_directory, and the only one that init and restore fill.
+DATA_DIRECTORY_NAME = "data"
 TICKET_SECRET_FILE_NAME = "ticket.secret"
 # In the data directory of a new cluster's coordinators: the only permission to bootstrap etcd.
 BOOTSTRAP_FILE_NAME = "bootstrap"
@@ -198,7 +200,7 @@ class NodeSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
     listen_base_port: Port | None = None  # None: the node's public base_port.
     # One more port, usually 443, through which gateways reach the coordinator and every worker.
     shared_port: Port | None = None
-    data_directory: str = "data"  # etcd's files and the blobs.
+    data_directory: str = DATA_DIRECTORY_NAME  # etcd's files and the blobs.
     spool_directory: str = "spool"  # Unacknowledged uploads; may be lost.
     # For the node, divided among its workers. None: a share of the disk's free space.
     spool_budget_mb: PositiveInt | None = None

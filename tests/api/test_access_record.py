@@ -1,14 +1,20 @@
 """A restore reads access.json from any majority of the coordinators."""
 
 import asyncio
+import threading
 
 import msgspec
 import pytest
 
 from api.cluster import COORDINATORS, wait_until
+from lomara.config import load_node_config
 from lomara.coordinator import access_recorder
+from lomara.coordinator.driver import Driver
 from lomara.core.access_record import ACCESS_RECORD_FILE_NAME, AccessRecord
-from lomara.protocol import routes
+from lomara.core.commands import SetRevoked, SetSiteRules
+from lomara.protocol import api, routes
+from lomara.protocol.errors import LomaraError
+from lomara.protocol.site_api import Approval, SiteRules
 
 
 @pytest.fixture(autouse=True)
@@ -69,3 +75,128 @@ async def test_record_is_saved_on_a_majority_before_a_snapshot_is_returned(
 
     assert reply.code == "ok"
     assert count_records(api_cluster, lambda _: True) >= 2
+
+
+def intercept_writes(monkeypatch, callback):
+    write_file = access_recorder.write_file_atomically
+
+    def write_after_callback(path, content):
+        callback(path.parent.name)
+        write_file(path, content)
+
+    monkeypatch.setattr(access_recorder, "write_file_atomically", write_after_callback)
+
+
+async def call_until_success(cluster, *arguments, **options):
+    async with asyncio.timeout(30):
+        while (await cluster.call(*arguments, **options)).code != "ok":
+            pass
+
+
+@pytest.mark.parametrize(
+    ("route", "body", "condition"),
+    [
+        (routes.SET_REVOCATION, {"kind": "site", "name": "north"}, lambda x: x.revoked["site"]),
+        (routes.DELETE_SITE_TOKENS, None, lambda rules: not rules.token_digests),
+        (routes.PAUSE_SITE, None, lambda rules: rules.site_rules),
+    ],
+    ids=["revocation", "token", "site rule"],
+)
+async def test_restriction_fails_until_a_majority_can_save_it(
+    api_cluster, monkeypatch, route, body, condition
+):
+    await api_cluster.call(routes.CREATE_SITE_TOKEN, {"site": "north"})
+    await wait_until(lambda: count_records(api_cluster, lambda rules: rules.token_digests) == 3)
+    full_nodes = set(COORDINATORS[:2])
+
+    def check_space(name):
+        if name in full_nodes:
+            raise OSError("No space left on device")
+
+    intercept_writes(monkeypatch, check_space)
+    monkeypatch.setattr(access_recorder, "REPLICATION_TIMEOUT_SECONDS", 0.2)
+    for key in ("first", "first", "second"):
+        headers = {api.IDEMPOTENCY_HEADER: key * 4}
+        reply = await api_cluster.call(route, body, headers=headers, site="north")
+        assert reply.code == "unavailable"
+        assert "a restore could undo it" in reply.json["message"]
+    assert (await api_cluster.call(routes.CREATE_SNAPSHOT)).code == "ok"
+
+    full_nodes.pop()
+    await call_until_success(api_cluster, route, body, headers=headers, site="north")
+    assert count_records(api_cluster, condition) == 2
+
+
+async def test_write_that_outlasts_an_attempt_confirms_the_next(
+    disable_periodic_saving, api_cluster, monkeypatch
+):
+    permits = threading.Semaphore(0)
+    intercept_writes(monkeypatch, lambda _: permits.acquire(timeout=60))
+    monkeypatch.setattr(access_recorder, "REPLICATION_TIMEOUT_SECONDS", 0.2)
+    arguments = (routes.SET_REVOCATION, {"kind": "user", "name": "maya", "force": True})
+    headers = {api.IDEMPOTENCY_HEADER: "a" * 32}
+    assert (await api_cluster.call(*arguments, headers=headers)).code == "unavailable"
+
+    permits.release(len(COORDINATORS))
+
+    await call_until_success(api_cluster, *arguments, headers=headers)
+
+
+def create_recorder(cluster, driver, name):
+    config = load_node_config(cluster.directory.get_node_directory(name))
+    return access_recorder.AccessRecorder(driver, config, None)
+
+
+async def test_restarted_coordinator_keeps_its_record_until_it_has_replayed_the_log(
+    disable_periodic_saving, api_cluster
+):
+    name, leader = api_cluster.follower, api_cluster.drivers[api_cluster.leader]
+    late_update = create_recorder(api_cluster, leader, name)._create_update()
+    await api_cluster.wait_for_replicas()
+    await api_cluster.call(routes.SET_REVOCATION, {"kind": "user", "name": "maya", "force": True})
+    await wait_until(lambda: count_records(api_cluster, lambda rules: rules.revoked["user"]) == 3)
+
+    class SlowLog:
+        load = api_cluster.logs[name].load
+
+        async def read(self, after_index):
+            if after_index:
+                await asyncio.Event().wait()
+            tail = await api_cluster.logs[name].read(0)
+            return tail._replace(batches=tail.batches[:1])
+
+    driver = Driver(load_node_config(api_cluster.directory.get_node_directory(name)), SlowLog())
+    recorder = create_recorder(api_cluster, driver, name)
+    tasks = [asyncio.create_task(item.run()) for item in (driver, recorder)]
+    await wait_until(lambda: driver.controller.state.epoch)
+    await asyncio.sleep(0.2)
+    for task in tasks:
+        task.cancel()
+
+    assert count_records(api_cluster, lambda rules: rules.revoked["user"]) == 3
+    with pytest.raises(LomaraError, match="is ahead of"):
+        await recorder.save_update(late_update)
+
+
+async def test_uncommitted_reinstatement_is_not_saved(api_cluster):
+    await api_cluster.call(routes.SET_REVOCATION, {"kind": "user", "name": "maya", "force": True})
+    await wait_until(lambda: count_records(api_cluster, lambda rules: rules.revoked["user"]) == 3)
+    term = api_cluster.drivers[api_cluster.leader].get_term()
+    for log in api_cluster.logs.values():
+        log.is_paused = True
+
+    term.submit(lambda controller: controller.apply(SetRevoked("user", "maya", False)))
+    await asyncio.sleep(20 * access_recorder.INTERVAL_SECONDS)
+
+    assert count_records(api_cluster, lambda rules: rules.revoked["user"]) == 3
+
+
+async def test_approval_of_a_lost_bundle_can_be_revoked(api_cluster):
+    digest = "a" * 64
+    rules = SiteRules(approvals={digest: Approval("sam", 1.0)})
+    await api_cluster.drivers[api_cluster.leader].execute(SetSiteRules("north", rules))
+
+    reply = await api_cluster.call(routes.REVOKE_APPROVAL, site="north", bundle=digest)
+
+    assert reply.code == "ok"
+    assert not api_cluster.state.site_rules["north"].approvals

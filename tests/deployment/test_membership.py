@@ -73,6 +73,8 @@ def test_destroyed_node_is_replaced_and_an_aggregator_comes_and_goes(
         cluster.kill_nodes(["node1"])
         shutil.rmtree(cluster.directory.get_node_directory("node1"))
         base_port = cluster.ports.allocate_range(get_port_count(worker_count=2))
+        with pytest.raises(LomaraError, match=r"node2 is running.*replace node1"):
+            run_command(cluster, "replace", "node2", "--host", "127.0.0.2")
         run_command(cluster, "replace", "node1", "--base-port", str(base_port), "--workers", "2")
         run_command(cluster, "add", "storage")
         cluster.start()

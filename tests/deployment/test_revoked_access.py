@@ -34,8 +34,6 @@ def test_restore_keeps_later_revocations_and_site_rules(tmp_path: Path) -> None:
     with LocalCluster.create(tmp_path / "cluster") as cluster, cluster.create_client() as client:
         directory = cluster.directory
         nodes = [cluster.get_node_directory(name) for name in cluster.node_names]
-        # A follower writes its first record up to an interval after the cluster is ready.
-        wait_until(lambda: all((node / ACCESS_RECORD_FILE_NAME).exists() for node in nodes))
         directory.create_profile(tmp_path / "maya", Identity("member", "maya", "radiology"))
         for site in ("north", "south"):
             client.admin.create_site_token(site)

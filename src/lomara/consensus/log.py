@@ -32,7 +32,7 @@ WRITE_TIMEOUT_SECONDS = 1.5
 CHUNK_BYTES = 32_768
 CHUNKS_PER_WRITE = 32
 CHUNKS_PER_READ = 100
-# A restore or a forced recovery skips this many epochs, more than the lost end of a log holds.
+# A restore or a forced recovery skips at least this many epochs, more than any history has.
 RECOVERY_EPOCH_INCREMENT = 1_000_000
 SEED_FILE_NAME = "seed"  # A Seed, in the data directory of a restored coordinator.
 _CHUNK_HEADER = struct.Struct("<I")  # The number of chunks in the batch.
@@ -194,6 +194,11 @@ class ReplicatedLog:
             if not result.succeeded and (actual := decode_head(result.get_value(0))) != new_head:
                 raise LeadershipLost(f"{actual.leader!r} leads epoch {actual.epoch}, not {epoch}")
         self._owned_head = new_head
+
+
+def get_first_epoch(history_number: int, last_epoch: int) -> int:
+    """Return the epoch that begins a history. It exceeds every epoch of the earlier histories."""
+    return max(history_number * RECOVERY_EPOCH_INCREMENT, last_epoch + RECOVERY_EPOCH_INCREMENT)
 
 
 def decode_head(stored_head: KeyValue | None) -> Head:

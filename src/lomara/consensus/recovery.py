@@ -14,7 +14,7 @@ import msgspec
 from lomara.consensus.client import EtcdClient
 from lomara.consensus.history import History
 from lomara.consensus.keys import GENERATION_KEY, HEAD_KEY, MEMBERSHIP_LOCK_KEY, PREFIX, Head
-from lomara.consensus.log import RECOVERY_EPOCH_INCREMENT, decode_head
+from lomara.consensus.log import decode_head, get_first_epoch
 from lomara.consensus.member import LocalMember
 from lomara.consensus.messages import get_range, put_key
 from lomara.consensus.wal import commit_all_entries
@@ -42,7 +42,7 @@ async def rebuild_as_sole_voter(
         values = await _read_all_keys(client)
     # These fence the replicas of the old log, which may be ahead of the recovered one.
     values[GENERATION_KEY] = b"%d" % history.generation
-    new_head = Head(epoch=head.epoch + RECOVERY_EPOCH_INCREMENT, index=head.index)
+    new_head = Head(epoch=get_first_epoch(history.id, head.epoch), index=head.index)
     values[HEAD_KEY] = msgspec.json.encode(new_head)
     values.pop(MEMBERSHIP_LOCK_KEY, None)
 

@@ -7,41 +7,53 @@ from collections.abc import Awaitable, Callable
 
 import aiohttp
 import msgspec
+from msgspec.structs import replace
 
 from lomara.config import NodeConfig
 from lomara.coordinator.driver import Driver
 from lomara.core.access_record import (
     ACCESS_RECORD_FILE_NAME,
     AccessRecord,
-    AccessRules,
+    LogPosition,
     copy_access_rules,
 )
-from lomara.core.commands import AddEnrolmentToken, Command, SetRevoked, SetSiteRules
+from lomara.protocol import routes
 from lomara.protocol.errors import LomaraError
 from lomara.runtime.concurrency import BackgroundTasks
 from lomara.runtime.files import write_file_atomically
 
 ACCESS_RECORD_PATH = "/v1/internal/access-record"
+# These succeed only once a majority has saved the record, also if they change nothing.
+RECORDED_OPERATIONS = frozenset(
+    route.name
+    for route in (
+        routes.SET_REVOCATION,
+        routes.DELETE_SITE_TOKENS,
+        routes.ENROL_BOX,
+        routes.PAUSE_SITE,
+        routes.RESUME_SITE,
+        routes.SET_SITE_HOURS,
+        routes.WITHDRAW_SITE,
+        routes.REJOIN_SITE,
+        routes.APPROVE_BUNDLE,
+        routes.REVOKE_APPROVAL,
+    )
+)
 # Real seconds.
 INTERVAL_SECONDS = 0.5
+START_INTERVAL_SECONDS = 0.05  # Until the replica has caught up.
 REPLICATION_TIMEOUT_SECONDS = 2.0  # Below the time for which a forwarding coordinator waits.
+SAVE_TIMEOUT_SECONDS = 30.0  # A slow replication continues, for the request's next attempt.
 
 logger = logging.getLogger(__name__)
 
 
 class AccessUpdate(msgspec.Struct):
-    """A record on its way to a coordinator's disk, from its replica or from the leader."""
+    """A record of committed state on its way to a disk, from the replica or from the leader."""
 
-    order: tuple[int, float, int]  # The epoch, the cluster time, and the leader's update count.
-    wall_time_origin: float  # A change of it misdates the saved record.
+    order: LogPosition
+    wall_time_origin: float  # A coordinator of an earlier release requires it.
     record: AccessRecord
-
-
-def restricts_access(command: Command) -> bool:
-    """Return whether a restore that misses the command could give access back."""
-    if isinstance(command, AddEnrolmentToken):
-        return not command.token.expiry_wall_time
-    return isinstance(command, SetRevoked | SetSiteRules)
 
 
 class AccessRecorder:
@@ -49,72 +61,135 @@ class AccessRecorder:
         self,
         driver: Driver,
         node: NodeConfig,
-        post_to_coordinator: Callable[[str, str, bytes], Awaitable[bytes]],
+        post_to_coordinator: Callable[[str, str, bytes, float], Awaitable[bytes]],
     ) -> None:
         self._driver = driver
         self._node = node
         self._post_to_coordinator = post_to_coordinator
         self._path = node.directory / ACCESS_RECORD_FILE_NAME
-        self._order = (0, 0.0, 0)
-        self._saved: tuple[AccessRules, float] | None = None
+        self._initial_position = self._read_position()
+        self._saved: AccessRecord | None = None  # The last one that this process wrote.
         self._update_count = 0
+        self._change_count = 0
+        self._replicated = (0, 0)  # The epoch and _change_count that a majority has saved.
+        self._replication: asyncio.Task[None] | None = None
+        self._errors: dict[str, str] = {}  # Of the coordinators that the replication waits for.
         self._has_failed = False
         self._lock = asyncio.Lock()
         self.background_tasks = BackgroundTasks()
 
     async def run(self) -> None:
         while True:
-            # Until it has a leader, a replica can be empty or far behind.
-            if self._driver.leader is not None and self._driver.controller.state.epoch:
-                with contextlib.suppress(LomaraError):
-                    await self.save_update(self._create_update(0))
-            await asyncio.sleep(INTERVAL_SECONDS)
+            with contextlib.suppress(LomaraError):
+                await self.save_replica()
+            is_current = self._driver.is_leader or self._driver.is_current_follower
+            await asyncio.sleep(INTERVAL_SECONDS if is_current else START_INTERVAL_SECONDS)
+
+    async def save_replica(self) -> None:
+        """Save the local state's rules if they have changed, unless the log is being replayed."""
+        if not (self._driver.is_leader or self._driver.is_current_follower):
+            return
+        update, saved = self._create_update(), self._saved
+        if (
+            saved is None
+            or saved.position.epoch != update.order.epoch
+            or saved.revoked_node_serials != (self._node.cluster.revoked_node_serials or ())
+            or saved.rules != update.record.rules
+        ):
+            if self._driver.is_leader:
+                await self._driver.get_term().wait_for_commit(is_urgent=False)
+            await self._save_if_later(update)
+
+    def mark_changed(self) -> None:
+        """Call this right before applying a command that replicate_record must cover."""
+        self._change_count += 1
 
     async def replicate_record(self) -> None:
-        """Save the leader's record on a majority, which every restore's majority overlaps.
+        """Return once a majority, which every restore's majority overlaps, has each marked change.
 
-        The change is already in force, so a failure is only logged.
+        Concurrent and repeated requests share a replication. Raises `unavailable` or `no_quorum`.
         """
-        self._update_count += 1
-        update = self._create_update(self._update_count)
-        body = msgspec.msgpack.encode(update)
-
-        async def save_on(name: str) -> bool:
-            try:
-                if name == self._node.name:
-                    await self.save_update(update)
-                else:
-                    await self._post_to_coordinator(name, ACCESS_RECORD_PATH, body)
-            except (aiohttp.ClientError, OSError, LomaraError):
-                return False
-            return True
-
-        coordinators = self._node.cluster.coordinators
-        tasks = [self.background_tasks.start(save_on(node.name)) for node in coordinators]
-        saved_count = 0
+        term = self._driver.get_term()
+        required = (self._driver.controller.state.epoch, self._change_count)
         with contextlib.suppress(TimeoutError):
-            for result in asyncio.as_completed(tasks, timeout=REPLICATION_TIMEOUT_SECONDS):
-                saved_count += await result
-                if saved_count > len(coordinators) // 2:
-                    return
-        logger.warning(
-            "only %d of %d coordinators saved %s", saved_count, len(tasks), ACCESS_RECORD_FILE_NAME
+            async with asyncio.timeout(REPLICATION_TIMEOUT_SECONDS):
+                while self._replicated < required:
+                    if not term.is_active:
+                        await term.wait_for_commit()  # Raises.
+                    if self._replication is None or self._replication.done():
+                        self._replication = self.background_tasks.start(self._save_on_majority())
+                    await asyncio.wait([self._replication])
+                return
+        errors = "; ".join(f"{name}: {error}" for name, error in self._errors.items())
+        raise LomaraError(
+            "unavailable",
+            "the change is in force, but a restore could undo it, because no majority of the "
+            f"coordinators has saved {ACCESS_RECORD_FILE_NAME} ({errors}). Repeat the command",
         )
 
-    async def save_update(self, update: AccessUpdate) -> None:
-        """Return once the file has this update's rules, or later ones."""
-        async with self._lock:
-            if update.order < self._order:
-                return
-            content = (update.record.rules, update.wall_time_origin)
-            if content != self._saved:
-                await self._write_record(update.record)
-            self._order, self._saved = update.order, content
+    async def _save_on_majority(self) -> None:
+        with contextlib.suppress(TimeoutError, LomaraError):
+            term = self._driver.get_term()
+            update, change_count = self._create_update(), self._change_count
+            names = [node.name for node in self._node.cluster.coordinators]
+            errors = self._errors = dict.fromkeys(names, "no answer")
+            await term.wait_for_commit()
+            body, finished = msgspec.msgpack.encode(update), asyncio.Event()
 
-    def _create_update(self, update_count: int) -> AccessUpdate:
+            async def save_on(name: str) -> None:
+                while name in errors and not finished.is_set():
+                    try:
+                        if name == self._node.name:
+                            await self._save_if_later(update)
+                        else:
+                            await self._post_to_coordinator(
+                                name, ACCESS_RECORD_PATH, body, SAVE_TIMEOUT_SECONDS
+                            )
+                        del errors[name]
+                    except (aiohttp.ClientError, OSError, LomaraError) as error:
+                        errors[name] = str(error)
+                        await asyncio.sleep(INTERVAL_SECONDS)
+
+            tasks = {self.background_tasks.start(save_on(name)) for name in names}
+            try:
+                async with asyncio.timeout(SAVE_TIMEOUT_SECONDS):
+                    while 2 * len(errors) >= len(names):
+                        _, tasks = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+                self._replicated = (update.order.epoch, change_count)
+            finally:
+                finished.set()
+
+    async def save_update(self, update: AccessUpdate) -> None:
+        """Return once the file has the rules of this update from a leader, or later ones."""
+        # Only a replica that has caught up can tell a late update from a file of a lost log.
+        if self._saved is None and update.order < self._initial_position:
+            raise LomaraError("unavailable", f"{self._path} is ahead of {update.order}")
+        await self._save_if_later(update)
+
+    async def _save_if_later(self, update: AccessUpdate) -> None:
+        async with self._lock:
+            if self._saved is None or update.order > self._saved.position:
+                record = replace(
+                    update.record,
+                    cluster_id=self._node.cluster.cluster_id,
+                    position=update.order,
+                    revoked_node_serials=self._node.cluster.revoked_node_serials or (),
+                )
+                await self._write_record(record)
+                self._saved = record
+
+    def _read_position(self) -> LogPosition:
+        with contextlib.suppress(OSError, msgspec.DecodeError):  # The next record replaces it.
+            return msgspec.json.decode(self._path.read_bytes(), type=AccessRecord).position
+        return LogPosition()
+
+    def _create_update(self) -> AccessUpdate:
         state = self._driver.controller.state
+        self._update_count += 1
+        update_count = self._update_count if self._driver.is_leader else 0
         record = AccessRecord(1, state.wall_time, copy_access_rules(state))
-        return AccessUpdate((state.epoch, state.time, update_count), state.wall_time_origin, record)
+        position = LogPosition(state.epoch, state.time, update_count)
+        return AccessUpdate(position, state.wall_time_origin, record)
 
     async def _write_record(self, record: AccessRecord) -> None:
         try:

@@ -57,6 +57,8 @@ class Driver:
         self._start_time = time.monotonic()
         self.controller = self._create_controller()
         self.leader: str | None = None  # None while there is no quorum.
+        # Whether the state is committed, and has reached the log's head since it was loaded.
+        self.is_current_follower = False
 
     def _create_controller(self) -> Controller:
         """Every replica starts from the same state. The first leader logs the copy count."""
@@ -109,6 +111,8 @@ class Driver:
                 epoch, clock_origin = await self._follow()
             except LogCompacted:
                 continue
+            finally:
+                self.is_current_follower = False
             logger.info("leading", extra={"epoch": epoch, "index": self._index})
             self._term = Term(
                 self._config, self._log, self.controller, self._snapshots, clock_origin
@@ -152,6 +156,7 @@ class Driver:
                 await self._apply_tail(tail)
                 if self._index < tail.head_index:
                     continue
+                self.is_current_follower = 0 < tail.epoch == self.controller.state.epoch
                 timeout = self._takeover.get_seconds(time.monotonic())
                 takeover_time = max(progress_time + timeout, quorum_time + QUORUM_RECOVERY_SECONDS)
                 if self._is_log_outdated:

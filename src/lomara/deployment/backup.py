@@ -4,8 +4,8 @@ A backup is a directory with a snapshot of the replicated state and every blob t
 The snapshot is written last, so a directory without one is an incomplete backup.
 """
 
+import secrets
 from concurrent.futures import ThreadPoolExecutor
-from datetime import datetime, timedelta
 from functools import partial
 from pathlib import Path
 
@@ -13,21 +13,30 @@ import msgspec
 
 from lomara.client import Client
 from lomara.client.session import Response
-from lomara.config import BOOTSTRAP_FILE_NAME, NodeConfig, load_node_config
+from lomara.config import (
+    BOOTSTRAP_FILE_NAME,
+    CLUSTER_FILE_NAME,
+    DATA_DIRECTORY_NAME,
+    NodeConfig,
+    load_node_config,
+)
 from lomara.consensus.history import ETCD_DIRECTORY_NAME, History, write_history
-from lomara.consensus.log import RECOVERY_EPOCH_INCREMENT, SEED_FILE_NAME
+from lomara.consensus.log import RECOVERY_EPOCH_INCREMENT, SEED_FILE_NAME, get_first_epoch
 from lomara.consensus.snapshots import Seed
-from lomara.core.access_record import ACCESS_RECORD_FILE_NAME, AccessRecord, apply_access_records
 from lomara.core.state import ClusterState, StoredBlob
 from lomara.deployment.initialize import ClusterDirectory
-from lomara.deployment.node import find_node_pid
+from lomara.deployment.node import LOCK_FILE_NAME, find_node_pid
+from lomara.deployment.restored_access import RestoredAccess
 from lomara.leadership.formats import decode_snapshot, encode_snapshot
 from lomara.protocol import routes
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tensors import compute_digest
 from lomara.protocol.values import Blob
 from lomara.runtime.files import write_file_atomically
-from lomara.security.certificates import CLOCK_SKEW_ALLOWANCE, load_certificate
+from lomara.runtime.toml import save_toml
+from lomara.security.certificates import USER_LIFETIME
+from lomara.security.credentials import Credentials
+from lomara.security.identity import OPERATOR, Identity
 from lomara.storage.blob_store import BLOB_DIRECTORY_NAME, BlobStore
 
 SNAPSHOT_BLOB_ID = "0-0"  # Stored as a blob, which gives it a checksum and a format version.
@@ -100,23 +109,23 @@ def restore_backup(
         bytes(BlobStore(backup_directory, durable=False).read(SNAPSHOT_BLOB_ID))
     )
     cluster = cluster_directory.load_config()
-    nodes = [load_node_config(cluster_directory.get_node_directory(n.name)) for n in cluster.nodes]
-    for node in nodes:
-        _check_empty(node)
-    coordinators = [node for node in nodes if node.spec.is_coordinator]
-    records = _load_access_records(coordinators)
-    if not accept_lost_revocations and _has_same_credentials(state, cluster_directory):
-        _check_majority(coordinators, records)
-    apply_access_records(state, list(records.values()))
+    data_directories = {}
+    for node in cluster.nodes:
+        node_directory = cluster_directory.get_node_directory(node.name)
+        _check_empty(load_node_config(node_directory))
+        data_directories[node.name] = node_directory / DATA_DIRECTORY_NAME
+    access = RestoredAccess(state, cluster_directory)
+    if not accept_lost_revocations:
+        access.check_records()
+    access.update_state()
     # An interrupted restore must leave nodes that cannot start as an empty cluster.
-    for node in coordinators:
-        (node.data_directory / BOOTSTRAP_FILE_NAME).unlink(missing_ok=True)
+    for node in cluster.coordinators:
+        (data_directories[node.name] / BOOTSTRAP_FILE_NAME).unlink(missing_ok=True)
 
     source = BlobStore(backup_directory / BLOB_DIRECTORY_NAME, durable=False)
     targets = [
-        (node.name, BlobStore(node.data_directory / BLOB_DIRECTORY_NAME))
-        for node in nodes
-        if node.spec.is_aggregator
+        (node.name, BlobStore(data_directories[node.name] / BLOB_DIRECTORY_NAME))
+        for node in cluster.aggregators
     ]
     for blob_index, blob in enumerate(state.blobs.values()):
         data = source.read(blob.id, blob.digest)
@@ -128,61 +137,46 @@ def restore_backup(
     state.time_scale = cluster.time_scale
     state.draining_nodes = []
 
-    # The skipped epochs make the first leader end the old cluster's sessions and leases.
-    seed = Seed(1, state.epoch + RECOVERY_EPOCH_INCREMENT, encode_snapshot(state, saved_scheduler))
     # A disk from before the restore then counts as an empty one.
-    history = History(cluster_directory.allocate_history_number())
-    for node in coordinators:
-        write_history(node.data_directory / ETCD_DIRECTORY_NAME, history)
-        write_file_atomically(node.data_directory / SEED_FILE_NAME, msgspec.msgpack.encode(seed))
-        write_file_atomically(node.data_directory / BOOTSTRAP_FILE_NAME, b"")
+    highest_number = access.max_epoch // RECOVERY_EPOCH_INCREMENT
+    history = History(cluster_directory.allocate_history_number(highest_number))
+    # The skipped epochs make the first leader end the old cluster's sessions and leases.
+    epoch = get_first_epoch(history.id, access.max_epoch)
+    seed = msgspec.msgpack.encode(Seed(1, epoch, encode_snapshot(state, saved_scheduler)))
+    for node in cluster.coordinators:
+        write_history(data_directories[node.name] / ETCD_DIRECTORY_NAME, history)
+        write_file_atomically(data_directories[node.name] / SEED_FILE_NAME, seed)
+    for data_directory in data_directories.values():
+        for directory in (data_directory, data_directory.parent):  # Either may be copied.
+            save_toml(directory / CLUSTER_FILE_NAME, cluster)
+    _replace_revoked_operator(state, cluster_directory, access)
+    access.save_restore(epoch)
+    for node in cluster.coordinators:
+        write_file_atomically(data_directories[node.name] / BOOTSTRAP_FILE_NAME, b"")
     return state
 
 
-def _load_access_records(coordinators: list[NodeConfig]) -> dict[str, AccessRecord]:
-    records = {}
-    for node in coordinators:
-        if (path := node.directory / ACCESS_RECORD_FILE_NAME).exists():
-            try:
-                records[node.name] = msgspec.json.decode(path.read_bytes(), type=AccessRecord)
-            except msgspec.DecodeError as error:
-                raise LomaraError(
-                    "invalid", f"{path}: {error}; copy it again, or delete it"
-                ) from error
-    return records
-
-
-def _has_same_credentials(state: ClusterState, cluster_directory: ClusterDirectory) -> bool:
-    """An authority that is newer than the backup, whose request is audited, accepts none."""
-    authority = load_certificate(cluster_directory.client_authority_path)
-    # A certificate's times are rounded down to seconds.
-    creation_time = authority.not_valid_before_utc + CLOCK_SKEW_ALLOWANCE + timedelta(seconds=1)
-    return not state.audit_log or creation_time < datetime.fromisoformat(
-        state.audit_log[-1].wall_time
-    )
-
-
-def _check_majority(coordinators: list[NodeConfig], records: dict[str, AccessRecord]) -> None:
-    """A minority can have been down or cut off at the last revocation."""
-    if len(records) <= len(coordinators) // 2:
-        missing = [node.name for node in coordinators if node.name not in records]
-        raise LomaraError(
-            "conflict",
-            f"the backup lacks later revocations and site rules. Copy {ACCESS_RECORD_FILE_NAME} "
-            f"from the node directory on each coordinator's machine to its copy in "
-            f"{coordinators[0].directory.parent}; a majority is needed, and it is missing for "
-            f"{', '.join(missing)}. If those files are lost, restore into a new cluster from "
-            "`lomara init`, or pass --accept-lost-revocations and repeat every later revocation",
-        )
+def _replace_revoked_operator(
+    state: ClusterState, directory: ClusterDirectory, access: RestoredAccess
+) -> None:
+    """Give operator/ another name if only the backup revokes its own. It may be the only one."""
+    credentials = Credentials(directory.operator_directory)
+    if not credentials.certificate_path.exists():
+        return
+    identity = credentials.load_identity()
+    if identity.is_revoked(state.revoked) and not access.is_revocation_in_force(identity):
+        name = f"{OPERATOR.name}-{secrets.token_hex(4)}"
+        directory.issue_credentials(credentials, Identity(OPERATOR.role, name), USER_LIFETIME)
 
 
 def _check_empty(node: NodeConfig) -> None:
     if pid := find_node_pid(node.directory):
         raise LomaraError("conflict", f"{node.name} is running as process {pid}; stop it first")
-    if any(
-        path.is_file() and path.name != BOOTSTRAP_FILE_NAME
-        for path in node.data_directory.rglob("*")
-    ):
-        raise LomaraError(
-            "conflict", f"{node.data_directory} holds data; move or delete it before a restore"
-        )
+    directories = {node.directory / DATA_DIRECTORY_NAME}
+    if (node.directory / LOCK_FILE_NAME).exists():  # Otherwise it names another machine's path.
+        directories.add(node.data_directory)
+    for directory in directories:
+        if any(x.is_file() and x.name != BOOTSTRAP_FILE_NAME for x in directory.rglob("*")):
+            raise LomaraError(
+                "conflict", f"{directory} holds data; move or delete it before a restore"
+            )

@@ -36,9 +36,11 @@ from lomara.security.certificates import (
     NODE_LIFETIME,
     USER_LIFETIME,
     Authority,
+    PrivateKey,
     create_private_key,
     encode_certificate,
     load_certificate,
+    load_private_key,
 )
 from lomara.security.credentials import Credentials
 from lomara.security.identity import (
@@ -152,9 +154,10 @@ class ClusterDirectory:
         identity: Identity,
         lifetime: timedelta,
         hosts: Collection[str] = (),
+        key: PrivateKey | None = None,
     ) -> None:
-        """Save a new key and its certificate."""
-        key = create_private_key()
+        """Save `key`, by default a new one, and its certificate."""
+        key = key or create_private_key()
         chain_pem = self.sign_public_key(identity, key.public_key(), lifetime, hosts)
         credentials.save(self.node_authority_path.read_text(), chain_pem, key)
 
@@ -172,7 +175,8 @@ class ClusterDirectory:
         credentials = Credentials(self.get_node_directory(name))
         hosts = {node.host, node.peer_host or node.host, "localhost", LOOPBACK_HOST, "::1"}
         hosts |= {settings.listen_host} - {"0.0.0.0", "::"}
-        self.issue_credentials(credentials, Identity("node", name), NODE_LIFETIME, hosts)
+        key = _find_unrevoked_key(credentials, cluster)
+        self.issue_credentials(credentials, Identity("node", name), NODE_LIFETIME, hosts, key)
         if node.is_coordinator:
             Authority.load(self.client_authority_path).save(credentials.client_authority_path)
         else:
@@ -192,6 +196,15 @@ class ClusterDirectory:
         self.issue_credentials(profile.credentials, identity, USER_LIFETIME)
         profile.save()
         return profile
+
+
+def _find_unrevoked_key(credentials: Credentials, cluster: ClusterConfig) -> PrivateKey | None:
+    """The node's machine may keep this key, which later certificates must then match."""
+    if not (credentials.key_path.exists() and credentials.certificate_path.exists()):
+        return None
+    if credentials.load_identity().serial in (cluster.revoked_node_serials or ()):
+        return None
+    return load_private_key(credentials.key_path)
 
 
 def plan_nodes(

@@ -21,6 +21,7 @@ from lomara.client import Client
 from lomara.config import (
     BOOTSTRAP_FILE_NAME,
     CLUSTER_FILE_NAME,
+    DATA_DIRECTORY_NAME,
     DEFAULT_BASE_PORT,
     NODE_FILE_NAME,
     SUPERVISOR_PORT,
@@ -42,7 +43,6 @@ from lomara.deployment.ports import PortAllocator
 from lomara.protocol.addresses import is_loopback
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.validation import convert_table
-from lomara.runtime.paths import expand_path
 from lomara.runtime.toml import load_toml, save_toml
 from lomara.security.credentials import Credentials
 from lomara.security.identity import Identity
@@ -162,7 +162,29 @@ class ClusterOperator:
         """Return a directory for the node's successor, which removes the old member as it joins."""
         membership = await self._read_membership(excluded_name=name)
         node = _change_node(membership.cluster.get_node(name), host, base_port, worker_count)
+        if node.is_coordinator and node not in membership.cluster.nodes:
+            await self._check_quorum_without(membership, name)
         return await self._admit_node(membership, node, listen_host)
+
+    async def _check_quorum_without(self, membership: Membership, name: str) -> None:
+        """A node exits when its entry changes, and its member stays a voter until it rejoins."""
+        others = [node for node in membership.cluster.coordinators if node.name != name]
+        for _ in range(QUORUM_CHECK_COUNT):
+            live_names = await self._list_live_voters(others)
+            if len(live_names) > membership.voter_count // 2:
+                return
+            await asyncio.sleep(0.3)
+        missing_names = [node.name for node in others if node.name not in live_names]
+        raise LomaraError(
+            "conflict",
+            f"{name} is running, and replacing it would leave {len(live_names)} of "
+            f"{membership.voter_count} voters, which is no quorum. First start or replace "
+            f"{', '.join(missing_names)}",
+        )
+
+    async def _list_live_voters(self, nodes: Sequence[NodeSpec]) -> list[str]:
+        checks = [self._etcd.check_quorum(x, QUORUM_CHECK_SECONDS) for x in _list_endpoints(nodes)]
+        return [node.name for node in itertools.compress(nodes, await asyncio.gather(*checks))]
 
     async def remove_node(
         self, name: str, drain_timeout: float, *, accept_data_loss: bool = False
@@ -217,11 +239,7 @@ class ClusterOperator:
         nodes = [other for other in membership.cluster.nodes if other.name != node.name]
         if node.is_coordinator:
             remaining = [other for other in nodes if other.is_coordinator]
-            checks = [
-                self._etcd.check_quorum(endpoint, QUORUM_CHECK_SECONDS)
-                for endpoint in _list_endpoints(remaining)
-            ]
-            voter_count = sum(await asyncio.gather(*checks))
+            voter_count = len(await self._list_live_voters(remaining))
             if len(remaining) < MIN_COORDINATOR_COUNT or voter_count <= len(remaining) // 2:
                 raise LomaraError(
                     "conflict",
@@ -249,8 +267,8 @@ class ClusterOperator:
         await membership.commit([_put_cluster(cluster)])
         self._save_cluster(cluster)
         node_directory = self._directory.create_node_directory(node.name, settings)
-        data_directory = expand_path(settings.data_directory, node_directory)
-        (data_directory / BOOTSTRAP_FILE_NAME).unlink(missing_ok=True)
+        for name in (BOOTSTRAP_FILE_NAME, CLUSTER_FILE_NAME):  # From `init` or a restore.
+            (node_directory / DATA_DIRECTORY_NAME / name).unlink(missing_ok=True)
         return node_directory
 
     def _choose_settings(

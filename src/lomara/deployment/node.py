@@ -17,6 +17,7 @@ from lomara.consensus.keys import CLUSTER_KEY, GENERATION_KEY
 from lomara.consensus.membership import decode_cluster
 from lomara.consensus.messages import get_key
 from lomara.consensus.peers import SupervisorClient
+from lomara.deployment.staged_data import install_staged_data
 from lomara.protocol.errors import LomaraError
 from lomara.runtime.children import stop_children
 from lomara.runtime.process import run_process
@@ -38,6 +39,8 @@ async def serve_node(directory: Path) -> None:
     """Run until cancelled, or until the node is removed from the cluster."""
     config = load_node_config(directory)
     with _lock_node_directory(config.directory):
+        install_staged_data(config)
+        config = load_node_config(directory)
         if listen_error := find_listen_error(config.listen_host, config.listen_ports):
             raise LomaraError("conflict", listen_error)
         config.credentials.create_client_context()  # Names an expired certificate at once.

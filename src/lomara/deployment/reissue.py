@@ -61,7 +61,9 @@ def _sign_again(directory: ClusterDirectory, path: Path) -> str:
         raise LomaraError("invalid", f"{path}: expected the identity.crt of a user or a node")
     hosts = []
     if identity.role == "node":
-        directory.load_config().get_node(identity.name)  # A removed node gets no certificate.
+        cluster = directory.load_config()
+        cluster.get_node(identity.name)  # A removed node gets no certificate.
+        cluster.check_certificate(identity)  # Neither does the key of a replaced machine.
         names = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
         hosts = [str(name.value) for name in names]
     lifetime = _LIFETIME_BY_ROLE.get(identity.role, USER_LIFETIME)

@@ -95,8 +95,9 @@ def download_blob(call: Call) -> BlobLocation:
 
 def create_snapshot(call: Call) -> Change:
     call.controller.hold_deletions(BACKUP_HOLD_SECONDS)
-    # A restore needs a majority's access records, which a new cluster may not have saved yet.
-    return Change([], "cluster", response=BackupStart(call.state.time), needs_access_record=True)
+    # A restore reads these from the snapshot's audit log.
+    detail = f"cluster_id={call.node.cluster.cluster_id} cluster_time={call.state.time!r}"
+    return Change([], "cluster", detail, BackupStart(call.state.time))
 
 
 def list_storage_targets(call: Call) -> StorageTargets:

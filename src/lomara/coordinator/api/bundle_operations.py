@@ -9,6 +9,7 @@ from lomara.core.commands import AddBundle, DeleteBundle
 from lomara.core.site_state import Bundle
 from lomara.core.sites import get_site_rules
 from lomara.protocol import site_api
+from lomara.protocol.eligibility import get_bundle_key
 from lomara.protocol.errors import LomaraError
 
 MAX_APPROVAL_COUNT = 100  # Of one site.
@@ -57,6 +58,7 @@ def pull_bundle(call: Call) -> BlobLocation:
 def push_bundle(call: Call) -> Change:
     command = call.decode_body(AddBundle)
     call.check_tenant(command.tenant)
+    _check_key_unapproved(call, command.digest)
     existing = call.state.bundles.get(command.digest)
     info = site_api.BundleInfo(
         command.digest,
@@ -69,6 +71,14 @@ def push_bundle(call: Call) -> Change:
     return Change(
         [command], command.digest, f"tenant={command.tenant}", info, is_response_stored=True
     )
+
+
+def _check_key_unapproved(call: Call, digest: str) -> None:
+    """An approval outlives a bundle that a restore has lost, and boxes know it by its key."""
+    key = get_bundle_key(digest)
+    for rules in call.state.site_rules.values():
+        if any(other != digest and get_bundle_key(other) == key for other in rules.approvals):
+            raise LomaraError("conflict", f"another digest starts with {key}; change any file")
 
 
 def delete_bundle(call: Call) -> Change:
@@ -89,7 +99,9 @@ def approve_bundle(call: Call) -> Change:
 
 
 def revoke_approval(call: Call) -> Change:
-    rules, (digest, _) = get_rules(call), _get_bundle(call)
+    rules, digest = get_rules(call), call.parameters["bundle"]
+    if digest not in rules.approvals:
+        _get_bundle(call)
     approvals = {key: value for key, value in rules.approvals.items() if key != digest}
     return change_rules(call, f"bundle={digest}", approvals=approvals)
 

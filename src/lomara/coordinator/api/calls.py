@@ -99,8 +99,6 @@ class Change:
     # Whether the audit entry keeps a response with content, for a repetition of the request.
     # Without that the repetition is executed, so it must be harmless.
     is_response_stored: bool = False
-    # True saves the access record on a majority first, even if no command restricts access.
-    needs_access_record: bool = False
     task_names: tuple[str, ...] = ()  # Those that the request names outside its path.
 
 

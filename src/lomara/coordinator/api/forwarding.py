@@ -1,6 +1,7 @@
 """Runs an operation on the leader, whichever coordinator received the request."""
 
 import asyncio
+import contextlib
 import logging
 import math
 import time
@@ -12,7 +13,7 @@ import msgspec
 from msgspec.structs import replace
 
 from lomara.config import COORDINATOR_PORT, NodeConfig
-from lomara.coordinator.access_recorder import AccessRecorder, restricts_access
+from lomara.coordinator.access_recorder import RECORDED_OPERATIONS, AccessRecorder
 from lomara.coordinator.api.access import check_revocation, get_role
 from lomara.coordinator.api.calls import Action, Call, Envelope, Query, TimeBounds
 from lomara.coordinator.api.repetitions import (
@@ -27,6 +28,7 @@ from lomara.core.state import AuditEntry
 from lomara.protocol import api
 from lomara.protocol.clock import get_cluster_clock
 from lomara.protocol.errors import RETRYABLE_CODES, LomaraError
+from lomara.protocol.routes import CREATE_SNAPSHOT
 
 FORWARDING_PATH = "/v1/internal/operations"
 # Real seconds.
@@ -214,10 +216,11 @@ class LeaderForwarder:
         term = self._driver.get_term()
         # Submitting also brings the cluster time up to date.
         call = term.submit(lambda _: self._create_call(envelope))
+        is_recorded = envelope.operation in RECORDED_OPERATIONS
         if (response := find_earlier_response(call.state, envelope)) is not None:
             await term.wait_for_commit()
-            # The first attempt's leader may have failed right after its commit.
-            await self.access_recorder.replicate_record()
+            if is_recorded:  # The first attempt may have failed after its commit.
+                await self.access_recorder.replicate_record()
             return response
         check_not_refused(call)
         change = action(call)
@@ -235,10 +238,17 @@ class LeaderForwarder:
         if change.is_response_stored or isinstance(change.response, api.Empty):
             entry.request_id, entry.response = envelope.request_id or "", response
         audit_commands = [RecordAudit(entry)] if change.is_audited else []
+        if is_recorded:
+            self.access_recorder.mark_changed()
         await self._driver.execute(*change.commands, *audit_commands)
-        if change.needs_access_record or any(map(restricts_access, change.commands)):
-            await self.access_recorder.replicate_record()
         fields = msgspec.structs.asdict(entry)
         del fields["response"]
         logger.info("audit", extra=fields)
+        if is_recorded:
+            await self.access_recorder.replicate_record()
+        elif envelope.operation == CREATE_SNAPSHOT.name:
+            # A new cluster may have no records yet. Full disks must not prevent a backup.
+            self.access_recorder.mark_changed()
+            with contextlib.suppress(LomaraError):
+                await self.access_recorder.replicate_record()
         return response

@@ -1,0 +1,81 @@
+"""What `lomara init` and `lomara restore` leave in a node directory's data/ for the node's start.
+
+They run on the operator's machine, where the node's data_directory may not exist, and a restore's
+data/ may be copied next to an outdated cluster.toml.
+"""
+
+from pathlib import Path
+
+from lomara.config import (
+    BOOTSTRAP_FILE_NAME,
+    CLUSTER_FILE_NAME,
+    DATA_DIRECTORY_NAME,
+    NodeConfig,
+    load_cluster_config,
+)
+from lomara.consensus.history import ETCD_DIRECTORY_NAME
+from lomara.consensus.log import SEED_FILE_NAME
+from lomara.consensus.peers import create_node_list
+from lomara.protocol.errors import LomaraError
+from lomara.runtime.files import sync_directory, write_file_atomically
+from lomara.runtime.toml import save_toml
+from lomara.storage.blob_store import BLOB_DIRECTORY_NAME
+
+_DATA_NAMES = (BLOB_DIRECTORY_NAME, ETCD_DIRECTORY_NAME, SEED_FILE_NAME)
+_UNFINISHED_MOVE_FILE_NAME = "unfinished-move"
+
+
+def install_staged_data(config: NodeConfig) -> None:
+    """Call this before the node's servers start. After a crash, the next call continues."""
+    source, target = config.directory / DATA_DIRECTORY_NAME, config.data_directory
+    cluster_path = source / CLUSTER_FILE_NAME
+    is_restored = cluster_path.exists()
+    if is_restored:
+        _install_node_list(config, source)
+    elif not (source / BOOTSTRAP_FILE_NAME).exists():
+        return
+    target.mkdir(parents=True, exist_ok=True)
+    marker_path = source / _UNFINISHED_MOVE_FILE_NAME
+    if not source.samefile(target):
+        if marker_path.exists() or not _list_data_files(target):
+            write_file_atomically(marker_path, b"")
+            _move_data(source, target)
+        elif is_restored:
+            raise LomaraError(
+                "conflict",
+                f"{source} holds a restored backup, but data_directory {target} holds data. Empty "
+                f"{target} to use the backup, or delete {source} to keep the data",
+            )
+        (source / BOOTSTRAP_FILE_NAME).unlink(missing_ok=True)
+    cluster_path.unlink(missing_ok=True)
+    marker_path.unlink(missing_ok=True)
+    sync_directory(source)
+
+
+def _install_node_list(config: NodeConfig, source: Path) -> None:
+    cluster = load_cluster_config(source)
+    if cluster.cluster_id != config.cluster.cluster_id:
+        raise LomaraError(
+            "conflict",
+            f"{source} was restored for cluster_id {cluster.cluster_id}, but {config.directory} "
+            f"has {config.cluster.cluster_id}; copy the whole node directory",
+        )
+    if create_node_list(cluster).version >= create_node_list(config.cluster).version:
+        save_toml(config.directory / CLUSTER_FILE_NAME, cluster)
+
+
+def _list_data_files(directory: Path) -> list[Path]:
+    roots = [directory / name for name in _DATA_NAMES]
+    return [path for root in roots for path in (root, *root.rglob("*")) if path.is_file()]
+
+
+def _move_data(source: Path, target: Path) -> None:
+    """They may be on different file systems, so a file is deleted once its copy is durable."""
+    for path in [*_list_data_files(source), *source.glob(BOOTSTRAP_FILE_NAME)]:
+        target_path = target / path.relative_to(source)
+        target_path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+        write_file_atomically(target_path, path.read_bytes(), mode=0o600)
+    sync_directory(target)
+    sync_directory(target.parent)
+    for path in _list_data_files(source):
+        path.unlink()
