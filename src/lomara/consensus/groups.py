@@ -49,7 +49,7 @@ def select_history(reports: Collection[DiskReport]) -> History:
 def list_diverged_nodes(reports: Mapping[str, DiskReport]) -> list[str]:
     """Return the nodes that may have confirmed writes in a history after it was discarded.
 
-    Clocks decide this, so it only defers the choice to the operator. One such disk is an old one.
+    Clocks decide this, so it only defers the choice to the operator. A minority confirms nothing.
     """
     if not reports:
         return []
@@ -59,7 +59,7 @@ def list_diverged_nodes(reports: Mapping[str, DiskReport]) -> list[str]:
         for name, report in sorted(reports.items())
         if not report.belongs_to(history) and int(report.write_time) > history.last_number
     ]
-    return names if len(names) > 1 else []
+    return names if len(names) > len(reports) // 2 else []
 
 
 def list_safe_groups(
