@@ -71,3 +71,5 @@ class MergedResult:
     sample_count: int
     scalars: Mapping[str, Scalars] = field(default_factory=dict)  # By task.
     affinity: Sequence[Sequence[SupportsFloat]] | None = None  # [recipient][source]
+    # By task, for those that were not trained on sample_count samples.
+    member_sample_counts: Mapping[str, int] = field(default_factory=dict)

@@ -39,7 +39,7 @@ def run_lease(directory: Path, entry, model, members=None, evaluate=False, **con
         dataset="data",
         data_path=None,
         data_options={},
-        scalar_names=["loss"],
+        scalar_names={member.task: ["loss"] for member in members},
         encoding="native",
         work_fraction=1.0,
         train=not evaluate,

@@ -83,7 +83,8 @@ class Scenario:
 
     def compose(self, task):
         job = self.get_job(task)
-        self.report(link.JobComposed(job.name, job.open_round.id, self.create_blob()))
+        round_id = (job.sealed_round or job.open_round).id
+        self.report(link.JobComposed(job.name, round_id, self.create_blob(), has_trunk=True))
 
     def create_aggregation_report(self, task="task"):
         job = self.get_job(task)

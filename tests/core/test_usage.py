@@ -174,6 +174,7 @@ def test_lease_that_a_split_shares_is_counted_once(scenario):
     scenario.compose("x")
     scenario.grant("a", "x")
     scenario.apply(commands.SplitJob([["x"], ["y"]]))
+    scenario.compose("y")
     scenario.grant("b", "y")
 
     assert count_running_leases(scenario.state) == 2

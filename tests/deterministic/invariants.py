@@ -75,7 +75,7 @@ def _validate_references(state: ClusterState) -> None:
         for version in task.kept_versions + task.versions:
             expected.update((version.model_id, version.manifest_id))
     for job in state.jobs.values():
-        expected.update((job.model_id, job.optimizer_state_id))
+        expected.update((job.model_id, job.optimizer_state_id, job.trunk_id))
         for current in filter(None, (job.open_round, job.sealed_round)):
             expected.update(item.blob_id for item in current.sums)
             expected.update(held.sum.blob_id for held in current.held_sums)

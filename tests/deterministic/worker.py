@@ -208,7 +208,8 @@ class Worker:
 
     async def _run_round_order(self, order):
         if isinstance(order, link.ComposeJob):
-            self._report(link.JobComposed(order.job, order.round_id, await self._store({})))
+            model = await self._store({})
+            self._report(link.JobComposed(order.job, order.round_id, model, has_trunk=True))
             return
         inputs, total = order.inputs, Counter()
         for item in inputs.sums:

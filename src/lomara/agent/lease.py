@@ -205,6 +205,7 @@ class Lease:
         if result.metrics is not None and result.metrics.sample_count > 0:
             scalars = select_scalars(result.metrics.scalars, add_non_finite_markers(grant.scalars))
             evaluation = Evaluation(grant.lease, result.metrics.sample_count, scalars)
+            evaluation.member_sample_counts = result.metrics.member_sample_counts
             await self._context.send_evaluation(evaluation)
         if result.update is None:
             return "evaluated"
@@ -261,6 +262,7 @@ class Lease:
         request = Upload(
             grant.ticket, size, update.digest, update.sample_count, update.scalars, update.affinity
         )
+        request.member_sample_counts = update.member_sample_counts
         context.host.record_upload_start(grant, update)
         self._upload_pacer = pacer = Pacer(
             context.uplink,

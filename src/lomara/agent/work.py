@@ -27,6 +27,7 @@ class Update:
     sample_count: int
     scalars: ScalarsByTask = field(default_factory=dict)
     affinity: list[list[float]] | None = None
+    member_sample_counts: dict[str, int] | None = None
 
     @property
     def size(self) -> int:
@@ -37,6 +38,7 @@ class Update:
 class HeldOutMetrics:
     sample_count: int
     scalars: ScalarsByTask
+    member_sample_counts: dict[str, int] | None = None
 
 
 @dataclass(slots=True)

@@ -8,6 +8,7 @@ from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
 
+from lomara.aggregation.composition import find_head_tasks
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tasks import Member
 from lomara.protocol.tensors import Array, Buffer, Layout, TensorEntry, project_name
@@ -40,6 +41,7 @@ class Block(NamedTuple):
     length: int
     scale_offset: int | None  # Of the first scale, if the components are quantized.
     is_integer: bool  # Whether the model tensor is.
+    task: str = ""  # As in find_head_tasks, if the plan separates the heads.
 
     @property
     def source_end(self) -> int:
@@ -72,6 +74,7 @@ def plan_blocks(
     source_layout: Layout,
     members: tuple[Member, ...] = (),
     source_members: tuple[Member, ...] = (),
+    separates_heads: bool = False,
 ) -> list[Block]:
     """Return blocks that cover the model's sum, in the order of the source, an update or a sum.
 
@@ -82,6 +85,7 @@ def plan_blocks(
     scales = source_layout.tensors.get(SCALES_TENSOR)
     if scales is not None and members != source_members:
         raise ValueError("a quantized update cannot be projected; accumulate it into a sum first")
+    head_tasks = find_head_tasks(model_layout) if separates_heads else {}
     spans = []
     for name, target in get_sum_layout(model_layout).tensors.items():
         source_name = project_name(name, members, source_members)
@@ -93,7 +97,8 @@ def plan_blocks(
         scale_offset = None
         if scales is not None and name in get_scale_ranges(model_layout):
             scale_offset = scales.start + 4 * get_scale_ranges(model_layout)[name].start
-        spans.append(_create_span(source, target, scale_offset, model_layout.tensors[name].dtype))
+        span = _create_span(source, target, scale_offset, model_layout.tensors[name].dtype)
+        spans.append(span._replace(task=head_tasks[name]) if name in head_tasks else span)
     spans.sort(key=lambda span: span.source_offset)
     return [block for span in _coalesce_spans(spans) for block in _split_span(span)]
 
@@ -130,6 +135,7 @@ def _is_contiguous(first: Block, second: Block) -> bool:
         and first.source_dtype == second.source_dtype
         and first.sum_dtype == second.sum_dtype
         and first.is_integer == second.is_integer
+        and first.task == second.task
         and first.scale_offset is None
         and second.scale_offset is None
     )

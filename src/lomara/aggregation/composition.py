@@ -7,7 +7,9 @@ import msgspec
 from lomara.protocol.tasks import Member
 from lomara.protocol.tensors import (
     Buffer,
+    Layout,
     combine_member_tensors,
+    parse_job_name,
     parse_layout,
     select_member_tensors,
     serialize_tensors,
@@ -15,20 +17,45 @@ from lomara.protocol.tensors import (
 )
 from lomara.protocol.tensors.naming import MEMBER_KEY_PREFIX, read_member_naming, read_naming
 
+# In a merged job's model: the trunk tensors whose names begin like a head's, with `task/`, as JSON.
+_PREFIXED_TRUNK_KEY = MEMBER_KEY_PREFIX + "/trunk"
 
-def compose_model(models: Sequence[Buffer], members: Sequence[Member]) -> memoryview:
-    """Return the trunk of models[0] with the head of each member's model.
+
+def compose_model(
+    models: Sequence[Buffer], members: Sequence[Member], trunk_model: Buffer | None = None
+) -> memoryview:
+    """Return the trunk of trunk_model, or else of models[0], with the head of each member's model.
 
     Only the metadata that all models have in common is kept, so that none passes between tenants.
     Each member's order and tied names are kept under its own key.
     """
     tensors = combine_member_tensors([view_tensors(model) for model in models], members)
     layouts = [parse_layout(model) for model in models]
+    trunk_names = [name for name in tensors if parse_job_name(name, members)[0] is None]
+    if trunk_model is not None:
+        trunk = view_tensors(trunk_model)
+        tensors |= {name: trunk[name] for name in trunk_names}
+    if len(members) == 1:
+        return serialize_tensors(tensors, layouts[0].metadata)
     metadata = dict(set.intersection(*(set(layout.metadata.items()) for layout in layouts)))
+    metadata.pop(_PREFIXED_TRUNK_KEY, None)
     for layout, member in zip(layouts, members, strict=True):
         if entries := read_naming(layout).metadata:
             metadata[MEMBER_KEY_PREFIX + member.task] = msgspec.json.encode(entries).decode()
+    prefixes = tuple(f"{member.task}/" for member in members)
+    if prefixed_names := [name for name in trunk_names if name.startswith(prefixes)]:
+        metadata[_PREFIXED_TRUNK_KEY] = msgspec.json.encode(prefixed_names).decode()
     return serialize_tensors(tensors, metadata)
+
+
+def find_head_tasks(layout: Layout) -> dict[str, str]:
+    """Map each head tensor of a merged job's model to its task, without the members' patterns.
+
+    A trunk tensor is absent, or maps to a name that no member has.
+    """
+    text = layout.metadata.get(_PREFIXED_TRUNK_KEY, "[]")
+    names = layout.tensors.keys() - msgspec.json.decode(text, type=set[str])
+    return {name: name.partition("/")[0] for name in names if "/" in name}
 
 
 def extract_member(model: Buffer, member: Member, members: Sequence[Member]) -> memoryview:

@@ -10,6 +10,7 @@ import ml_dtypes
 import numpy as np
 
 from lomara.aggregation.blocks import SUM_METADATA, check_format_version, map_ranges
+from lomara.protocol.link import HeadRules
 from lomara.protocol.tasks import Member, OptimizerSpec
 from lomara.protocol.tensors import (
     Array,
@@ -48,6 +49,7 @@ class _TensorStep(NamedTuple):
 
     current: Array
     total: Array
+    total_weight: float
     output: Array
     moments: list[Array | None]  # None stands for zeros.
     output_moments: list[Array]
@@ -67,6 +69,7 @@ def aggregate_round(
     optimizer_members: Sequence[Member] = (),
     integer_limits: IntegerChanges | None = None,
     variance_tensors: tuple[str, ...] = (),
+    head_rules: Mapping[str, HeadRules] | None = None,
     add_noise: _Noise | None = None,
     allocate: Callable[[int], memoryview] = allocate_buffer,
     thread_count: int = 1,
@@ -77,16 +80,19 @@ def aggregate_round(
     supplies the memory of the model and then of the state, given their sizes. variance_tensors
     has the patterns of the variances among the optimizer's buffer_tensors. add_noise maps each
     floating-point block of `total` to a noisy copy, and with it integer tensors do not change.
+    head_rules has every member's own divisor and patterns, which apply to its head.
     """
     if not 0 < total_weight < math.inf:
         raise ValueError(f"{total_weight=} must be positive and finite")
     layout = parse_layout(model)
     total_layout = parse_layout(total)
     check_format_version(total_layout, SUM_METADATA)
-    optimizers = {
-        name: _choose_optimizer(parse_job_name(name, members)[1], entry.dtype, optimizer)
-        for name, entry in layout.tensors.items()
-    }
+    trunk_rules = HeadRules(total_weight, optimizer.buffer_tensors, variance_tensors)
+    optimizers, rules = {}, {}
+    for name, entry in layout.tensors.items():
+        member, own_name = parse_job_name(name, members)
+        rules[name] = head_rules[member.task] if head_rules and member else trunk_rules
+        optimizers[name] = _choose_optimizer(own_name, entry.dtype, optimizer, rules[name])
     if add_noise:
         integer_limits = IntegerChanges(0, 0)
     output = allocate_file(layout, allocate)
@@ -96,32 +102,35 @@ def aggregate_round(
     moments = _view_moments(optimizer_state, optimizer)
     output_moments = _view_moments(output_state, optimizer)
 
-    variance_tensors += VARIANCE_TENSORS
     blocks: list[tuple[_TensorStep, slice]] = []
     for name, entry in layout.tensors.items():
         state_name = project_name(name, members, optimizer_members or members)
         moment_names = _get_moment_names(optimizers[name])
+        variance_patterns = rules[name].variance_tensors + VARIANCE_TENSORS
         step = _TensorStep(
             current=view_components(model, entry),
             total=view_components(total, total_layout.tensors[name]),
+            total_weight=rules[name].total_weight,
             output=view_components(output, entry),
             moments=[moments.get(f"{moment}/{state_name}") for moment in moment_names],
             output_moments=[output_moments[f"{moment}/{name}"] for moment in moment_names],
             optimizer=optimizers[name],
-            is_variance=matches_any(parse_job_name(name, members)[1], variance_tensors),
+            is_variance=matches_any(parse_job_name(name, members)[1], variance_patterns),
             max_integer_change=_get_integer_limit(integer_limits, entry.element_count),
         )
         starts = range(0, step.current.size, BLOCK_SIZE)
         blocks.extend((step, slice(start, start + BLOCK_SIZE)) for start in starts)
-    squares = map_ranges(partial(_aggregate_blocks, total_weight, add_noise), blocks, thread_count)
+    squares = map_ranges(partial(_aggregate_blocks, add_noise), blocks, thread_count)
     return AggregationResult(output, math.sqrt(min(sum(squares), sys.float_info.max)), output_state)
 
 
-def _choose_optimizer(name: str, dtype: str, optimizer: OptimizerSpec) -> OptimizerSpec | None:
+def _choose_optimizer(
+    name: str, dtype: str, optimizer: OptimizerSpec, rules: HeadRules
+) -> OptimizerSpec | None:
     if is_integer(dtype):
         return None
     # Momentum or a learning rate would carry an estimate past what the boxes measured.
-    return _PLAIN_AVERAGE if is_statistic(name, optimizer.buffer_tensors) else optimizer
+    return _PLAIN_AVERAGE if is_statistic(name, rules.buffer_tensors) else optimizer
 
 
 def _get_integer_limit(limits: IntegerChanges | None, element_count: int) -> float:
@@ -157,7 +166,7 @@ def _view_moments(state: Buffer | None, optimizer: OptimizerSpec) -> dict[str, A
 
 
 def _aggregate_blocks(
-    total_weight: float, add_noise: _Noise | None, blocks: Sequence[tuple[_TensorStep, slice]]
+    add_noise: _Noise | None, blocks: Sequence[tuple[_TensorStep, slice]]
 ) -> float:
     """Write the blocks, and return the sum of squares of the floating-point ones."""
     squares = 0.0
@@ -165,7 +174,7 @@ def _aggregate_blocks(
         for step, indices in blocks:
             current, output = step.current[indices], step.output[indices]
             if step.optimizer is None:
-                mean, limit = step.total[indices] / total_weight, step.max_integer_change
+                mean, limit = step.total[indices] / step.total_weight, step.max_integer_change
                 output[:] = _add_rounded(current, mean.clip(-limit, limit))
                 continue
             total = step.total[indices]
@@ -173,7 +182,7 @@ def _aggregate_blocks(
                 total = add_noise(total)
             change = _compute_change(
                 step.optimizer,
-                total * (1 / total_weight),
+                total * (1 / step.total_weight),
                 [None if moment is None else moment[indices] for moment in step.moments],
                 [moment[indices] for moment in step.output_moments],
             )

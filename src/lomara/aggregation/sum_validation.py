@@ -32,12 +32,12 @@ def validate_sum(
         raise LomaraError("corrupt", f"the sum's digest {digest} differs from the declared one")
     if bytes(total[: len(layout.header)]) != layout.header:
         raise LomaraError("invalid", "the sum does not have the model's tensors")
-    max_norm = math.fsum(item.weight * (item.norm + _ABSOLUTE_TOLERANCE) for item in updates)
+    max_norm = math.fsum(item.max_weight * (item.norm + _ABSOLUTE_TOLERANCE) for item in updates)
     if not norm <= max_norm * (1 + _RELATIVE_TOLERANCE):
         raise LomaraError(
             "invalid", f"the sum's norm {norm:.6g} exceeds the {max_norm:.6g} of its members"
         )
-    changes = [(item.weight, item.integer_changes or IntegerChanges(0, 0)) for item in updates]
+    changes = [(item.max_weight, item.integer_changes or IntegerChanges(0, 0)) for item in updates]
     for name in list_integer_tensors(model_layout):
         values = view_components(total, layout.tensors[name])
         max_change = math.fsum(

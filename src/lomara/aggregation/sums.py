@@ -1,6 +1,6 @@
 """Weighted sums of updates and of other sums."""
 
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import partial
 from itertools import groupby, pairwise
 from typing import NamedTuple
@@ -28,6 +28,7 @@ class Term(NamedTuple):
     data: Buffer
     factor: float
     members: Sequence[Member] = ()  # Whose tensor names data uses. Empty: those of the output.
+    head_factors: Mapping[str, float] | None = None  # By task, in place of `factor` in its head.
 
 
 def accumulate_terms(
@@ -90,12 +91,14 @@ def _plan_passes(
     """Prepare the output, and yield (blocks, terms, add) for each run of terms of one layout."""
     sum_layout = get_sum_layout(model_layout)
     write_header(output, sum_layout)
+    has_head_factors = any(term.head_factors for term in terms)
     if not terms and not add:
         np.frombuffer(output, np.uint8)[len(sum_layout.header) :] = 0
     for (layout, source_members), group in groupby(
         terms, key=lambda term: (parse_layout(term.data), tuple(term.members or members))
     ):
-        yield plan_blocks(model_layout, layout, tuple(members), source_members), list(group), add
+        blocks = plan_blocks(model_layout, layout, tuple(members), source_members, has_head_factors)
+        yield blocks, list(group), add
         add = True
 
 
@@ -150,6 +153,8 @@ def _generate_steps(
     for block in blocks:
         total = np.frombuffer(output, block.sum_dtype, block.length, block.sum_offset)
         for index, term in enumerate(terms):
+            if term.head_factors and block.task in term.head_factors:
+                term = Term(term.data, term.head_factors[block.task])
             if add or index:
                 add_block(total, term, block)
             elif (values := decode_block(term.data, block, term.factor, total)) is not total:

@@ -28,6 +28,7 @@ def create_grant(
         trainer=terms.trainer,
         configs=terms.configs,
         scalars=ticket.scalars,
+        member_scalars=terms.member_scalars,
         encoding=terms.encoding,
         slot_count=lease.slot_count,
         compute_units=lease.compute_units,

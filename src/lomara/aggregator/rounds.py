@@ -115,9 +115,13 @@ class RoundAggregator:
                 self._announce_model(aggregated.model, order.inputs)
             case ComposeJob():
                 models = [await self._load_model(blob, order.job) for blob in order.models]
-                model = await context.compute_threads.run(compose_model, models, order.members)
+                trunk = await self._load_model(order.trunk, order.job) if order.trunk else None
+                model = await context.compute_threads.run(
+                    compose_model, models, order.members, trunk
+                )
                 blob = await self._store(model, order.job)
-                context.link.send_report(JobComposed(order.job, order.round_id, blob))
+                composed = JobComposed(order.job, order.round_id, blob, trunk is not None)
+                context.link.send_report(composed)
 
     def prefetch_model(self, model: Blob, job_name: str) -> None:
         """Start loading the model into the cache, if memory is spare."""
@@ -166,6 +170,7 @@ class RoundAggregator:
             optimizer_members=order.optimizer_members,
             integer_limits=order.integer_limits,
             variance_tensors=order.variance_tensors,
+            head_rules=order.head_rules,
             add_noise=partial(add_gaussian_noise, deviation=deviation) if deviation else None,
             allocate=context.buffers.allocate,
             thread_count=THREADS_PER_OPERATION,
@@ -182,6 +187,7 @@ class RoundAggregator:
             await self._store_member_model(result.model, member, inputs)
             for member in (inputs.members if len(inputs.members) > 1 else ())
         ]
+        other_manifests = [await self._store(item, inputs.job) for item in order.other_manifests]
         phase_times.append(time.monotonic())
         if phase_times[-1] - phase_times[0] > SLOW_AGGREGATION_SECONDS:
             logger.info(
@@ -198,6 +204,8 @@ class RoundAggregator:
             manifest=manifest,
             optimizer_state=states[0] if states else None,
             has_noise=deviation > 0,
+            has_head_rules=order.head_rules is not None,
+            other_manifests=tuple(other_manifests),
         )
 
     async def _store_member_model(self, model: Buffer, member: Member, inputs: RoundInputs) -> Blob:

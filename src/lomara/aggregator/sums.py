@@ -197,23 +197,28 @@ class SumWriter:
 
     async def _compute_sum(self, batch: Batch[SumKey]) -> memoryview:
         """Add the updates in memory in one pass, and files one at a time to bound the memory."""
-        members = [(self._members[update.lease], update.weight) for update in batch.updates]
+        members = [(self._members[update.lease], update) for update in batch.updates]
         total = self._context.buffers.allocate(get_sum_layout(members[0][0].layout).size)
         terms = [
-            Term(item.slot.map_data(), weight) for item, weight in members if not item.slot.is_file
+            Term(item.slot.map_data(), update.weight, (), update.head_weights)
+            for item, update in members
+            if not item.slot.is_file
         ]
         if add := bool(terms):
             await self._steps.run(accumulate_terms_in_steps(total, members[0][0].layout, terms))
-        for member, weight in members:
+        for member, update in members:
             if member.slot.is_file:
-                await self._add_file(total, member, weight, add)
+                await self._add_file(total, member, update, add)
                 add = True
         return total
 
-    async def _add_file(self, total: memoryview, member: _Member, weight: float, add: bool) -> None:
+    async def _add_file(
+        self, total: memoryview, member: _Member, update: Update, add: bool
+    ) -> None:
         """A disk can change a file after its validation, so the digest is checked again."""
         try:
-            term = Term(await self._context.compute_threads.run(member.slot.map_data), weight)
+            data = await self._context.compute_threads.run(member.slot.map_data)
+            term = Term(data, update.weight, (), update.head_weights)
             await self._steps.run(
                 accumulate_checked_term(total, member.layout, term, member.digest, add=add)
             )

@@ -7,10 +7,10 @@ from functools import lru_cache
 import msgspec
 from cryptography.hazmat.primitives.hashes import SHA256
 from cryptography.hazmat.primitives.hmac import HMAC
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.link import LeaseOrder, LeaseTerms, SumStored
+from lomara.protocol.link import LeaseOrder, LeaseTerms, SumStored, Update
 from lomara.protocol.tasks import STANDARD_SCALARS, Encoding
 from lomara.protocol.values import Blob, Record
 
@@ -21,6 +21,7 @@ _SUM_DOMAIN = b"U"
 _SEPARATOR = "."
 _SIGNATURE_BYTES = 32
 _CACHE_SIZE = 4096  # Of keys, and of lists of scalars.
+_FORMAT_2_UPDATE_FIELD_COUNT = 7
 
 # Updates with equal keys can share a sum: (model ID, tasks).
 SumKey = tuple[str, tuple[str, ...]]
@@ -45,6 +46,7 @@ class Ticket(Record):
     due_time: float = 0.0
     base_version: int = 0
     text: str = ""  # The signed form that it was decoded from.
+    max_sample_counts: tuple[int, ...] = ()  # One per task, if they differ.
 
     @property
     def sum_key(self) -> SumKey:
@@ -61,7 +63,7 @@ def _add_standard_scalars(scalars: tuple[str, ...]) -> tuple[str, ...]:
 
 def create_ticket(terms: LeaseTerms, lease: LeaseOrder, site: str) -> Ticket:
     # With more keyword arguments, CPython would pass them all through a temporary dictionary.
-    return Ticket(
+    ticket = Ticket(
         lease.lease,
         site,
         lease.deadline,
@@ -80,6 +82,8 @@ def create_ticket(terms: LeaseTerms, lease: LeaseOrder, site: str) -> Ticket:
         due_time=terms.due_time,
         base_version=terms.base_versions[0],
     )
+    ticket.max_sample_counts = terms.max_sample_counts
+    return ticket
 
 
 @lru_cache(_CACHE_SIZE)
@@ -120,6 +124,12 @@ def _decode_payload(signed: bytes, text: str) -> Ticket:
     return ticket
 
 
+def _list_signed_fields(update: Update) -> tuple[object, ...]:
+    """Omit later fields if none is set, so that a node of an earlier release signs the same."""
+    fields, count = astuple(update), _FORMAT_2_UPDATE_FIELD_COUNT
+    return fields if any(fields[count:]) else fields[:count]
+
+
 class TicketSigner:
     """HMAC-SHA-256 under the secret that all nodes share.
 
@@ -149,7 +159,8 @@ class TicketSigner:
 
     def sign_sum(self, report: SumStored) -> bytes:
         """Attest to a report that a gateway will pass on to the leader."""
-        payload = msgspec.msgpack.encode(replace(report, signature=b""))
+        updates = list(map(_list_signed_fields, report.updates))
+        payload = msgspec.msgpack.encode(replace(report, updates=updates, signature=b""))
         return _compute_signature(self._secret, _SUM_DOMAIN, payload)
 
     def is_sum_signed(self, report: SumStored) -> bool:

@@ -14,7 +14,7 @@ from lomara.aggregator.sums import SumWriter
 from lomara.aggregator.tickets import Ticket
 from lomara.protocol.box import NoAnswer, Rejection
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.link import Update, UpdateRejected
+from lomara.protocol.link import MemberWeight, Update, UpdateRejected
 from lomara.protocol.tensors import Layout
 from lomara.protocol.values import BYTES_PER_MEGABIT, IntegerChanges
 from lomara.storage.spool import Slot, Spool, SpoolError
@@ -55,6 +55,15 @@ def check_declared_values(ticket: Ticket, request: Upload | SumMember) -> None:
         raise LomaraError("invalid", "the lease is for evaluation only and takes no update")
     if request.sample_count == 0:
         raise LomaraError("invalid", "the update has sample_count=0; expected at least 1")
+    if (counts := request.member_sample_counts) and (
+        not counts.keys() <= set(ticket.tasks)
+        or max(counts.get(x, request.sample_count) for x in ticket.tasks) != request.sample_count
+    ):
+        raise LomaraError(
+            "invalid",
+            f"member_sample_counts may name only {ticket.tasks}, and the largest count of any "
+            f"member must be sample_count={request.sample_count}",
+        )
     if not request.scalars.keys() <= set(ticket.tasks):
         raise LomaraError("invalid", f"the update has scalars of a task other than {ticket.tasks}")
     if any(not names.keys() <= set(ticket.scalars) for names in request.scalars.values()):
@@ -76,9 +85,25 @@ def create_update(
 ) -> Update:
     count = request.sample_count
     weight = float(min(count, ticket.max_sample_count))
-    return Update(
+    update = Update(
         ticket.lease, count, weight, norm, request.scalars, request.affinity, integer_changes
     )
+    # A gateway's sum is already weighted, and one of an earlier release ignores max_sample_counts.
+    if request.member_sample_counts or (ticket.max_sample_counts and isinstance(request, Upload)):
+        update.members = _compute_member_weights(ticket, update, request.member_sample_counts or {})
+    return update
+
+
+def _compute_member_weights(
+    ticket: Ticket, update: Update, counts: dict[str, int]
+) -> dict[str, MemberWeight] | None:
+    limits = ticket.max_sample_counts or (ticket.max_sample_count,) * len(ticket.tasks)
+    members = {}
+    for task, limit in zip(ticket.tasks, limits, strict=True):
+        count = counts.get(task, update.sample_count)
+        if (count, min(count, limit)) != (update.sample_count, update.weight):
+            members[task] = MemberWeight(count, float(min(count, limit)))
+    return members or None
 
 
 def _validate_upload(upload: _Upload, layout: Layout) -> float:

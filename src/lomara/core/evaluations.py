@@ -15,6 +15,7 @@ from lomara.core.metrics import (
     add_site_scalars,
     count_non_finite,
     has_scalar,
+    select_declared_scalars,
 )
 from lomara.core.state import ClusterState, Job, Lease, Task, Version
 from lomara.protocol.box import Evaluation
@@ -83,7 +84,9 @@ def add_evaluation(
     incomplete_tasks = []
     for job in jobs:
         for task, version in _find_versions(state, lease, job):
-            spec, scalars = task.spec, evaluation.scalars.get(task.spec.name, {})
+            spec, weight = task.spec, evaluation.get_sample_count(task.spec.name)
+            reported = evaluation.scalars.get(spec.name, {}) if weight else {}
+            scalars = select_declared_scalars(spec, reported)
             names = [name for name in job.scalars if has_scalar(scalars, name)]
             if spec.evaluation_box_count and (not names or spec.best_metric not in (None, *names)):
                 incomplete_tasks.append(task)
@@ -93,7 +96,6 @@ def add_evaluation(
             exclude_evaluators(state, lease, job, box_names)
             if not version.evaluated_boxes.isdisjoint(box_names):
                 continue
-            weight = evaluation.sample_count
             if spec.max_sample_count:
                 weight = min(weight, spec.max_sample_count * len(box_names))
             add_evaluation_ranges(job, version, scalars, len(box_names))

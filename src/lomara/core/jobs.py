@@ -14,7 +14,7 @@ from lomara.core.leases import get_job_leases
 from lomara.core.rounds import advance_round, create_round, list_sum_ids, revoke_unusable_leases
 from lomara.core.state import ClusterState, Job, Round, Task
 from lomara.protocol.link import JobComposed
-from lomara.protocol.tasks import STANDARD_SCALARS, Member, OptimizerSpec, TaskSpec
+from lomara.protocol.tasks import STANDARD_SCALARS, Member, TaskSpec
 
 Limit = TypeVar("Limit", int, float)
 
@@ -94,20 +94,6 @@ def create_job(state: ClusterState, task_names: Sequence[str]) -> Job:
     return job
 
 
-def list_buffer_tensors(spec: TaskSpec, tasks: Sequence[Task]) -> tuple[str, ...]:
-    """Return the patterns of every normalization statistic, declared or found in the models."""
-    means = chain.from_iterable(task.info.mean_tensors for task in tasks)
-    variances = chain.from_iterable(task.info.variance_tensors for task in tasks)
-    return (*spec.optimizer.buffer_tensors, *means, *variances)
-
-
-def get_optimizer(state: ClusterState, job: Job) -> tuple[OptimizerSpec, tuple[str, ...]]:
-    """Return the optimizer with every statistic in buffer_tensors, and the variances among them."""
-    tasks = [state.tasks[name] for name in job.tasks]
-    optimizer = replace(job.spec.optimizer, buffer_tensors=list_buffer_tensors(job.spec, tasks))
-    return optimizer, tuple(chain.from_iterable(task.info.variance_tensors for task in tasks))
-
-
 def remove_job(context: Context, job: Job) -> None:
     sealed_ids = list_sum_ids(job.sealed_round) if job.sealed_round else []
     del context.state.jobs[job.name]
@@ -115,6 +101,7 @@ def remove_job(context: Context, job: Job) -> None:
     for blob_id in (
         job.model_id,
         job.optimizer_state_id,
+        job.trunk_id,
         *sealed_ids,
         *list_sum_ids(job.open_round),
     ):
@@ -128,6 +115,7 @@ def set_composed_model(context: Context, report: JobComposed) -> None:
         job is None
         or job.model_id is not None
         or (job.sealed_round or job.open_round).id != report.round_id
+        or (job.trunk_id is not None and not report.has_trunk)
         or not is_referenceable(context.state, report.model)
     ):
         discard_blobs(context, [report.model])
@@ -156,12 +144,27 @@ def split_job(context: Context, job: Job, groups: list[list[str]]) -> None:
 def replace_job(context: Context, job: Job, groups: list[list[str]]) -> None:
     """Split the job now. Each group aggregates its own copy of a sealed round."""
     children = [_create_child(context.state, job, group) for group in groups]
+    for child in children if context.state.format_version >= 3 else ():
+        _inherit_trunk(context, job, child)
     remove_job(context, job)
     for child in children:
         refresh_demand(context, child, changed=True)
     for child in children:
         revoke_unusable_leases(context, child)
         advance_round(context, child)
+
+
+def _inherit_trunk(context: Context, parent: Job, child: Job) -> None:
+    """The inherited deltas are those of the parent's trunk, which a member's version 0 may lack."""
+    state = context.state
+    source = state.tasks[parent.tasks[0]].versions[-1]
+    trunk_id = parent.trunk_id or source.model_id
+    is_started = parent.trunk_id or parent.sealed_round or parent.open_round.entries or child.leases
+    has_trunk = source.number > 0 or trunk_id == state.tasks[child.tasks[0]].versions[-1].model_id
+    if is_started and not has_trunk:
+        retain_blob(state, trunk_id)
+        release_blob(context, child.model_id)
+        child.trunk_id, child.model_id = trunk_id, None
 
 
 def _inherit_round(state: ClusterState, inherited: Round, round_id: int, group: list[str]) -> Round:
@@ -173,6 +176,7 @@ def _inherit_round(state: ClusterState, inherited: Round, round_id: int, group: 
         sums=list(inherited.sums),
         entries=list(inherited.entries),
         boxes=set(inherited.boxes),
+        empty_boxes={x: set(boxes) for x, boxes in inherited.empty_boxes.items() if x in group},
         held_sums=list(inherited.held_sums),
         integer_changes=dict(inherited.integer_changes),
         metrics={name: copy.deepcopy(inherited.metrics.get(name, {})) for name in group},

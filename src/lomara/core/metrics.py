@@ -4,7 +4,15 @@ import math
 from collections.abc import Iterable
 
 from lomara.core.state import Box, Job, Mean, SiteMeans, ValueRange, Version
+from lomara.protocol.tasks import STANDARD_SCALARS, TaskSpec
 from lomara.protocol.values import get_non_finite_marker
+
+
+def select_declared_scalars(spec: TaskSpec, scalars: dict[str, float]) -> dict[str, float]:
+    """An agent of an earlier release also reports the scalars that only other members declare."""
+    names = {*STANDARD_SCALARS, *spec.scalars}
+    names |= set(map(get_non_finite_marker, names))
+    return {name: value for name, value in scalars.items() if name in names}
 
 
 def add_scalars(job: Job, means: dict[str, Mean], scalars: dict[str, float], weight: float) -> None:

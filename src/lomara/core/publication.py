@@ -6,6 +6,7 @@ from lomara.core.context import Context
 from lomara.core.demand import finish_if_complete, refresh_demand
 from lomara.core.evaluations import forget_evaluated_boxes
 from lomara.core.jobs import split_job
+from lomara.core.members import create_head_rules
 from lomara.core.retention import apply_retention
 from lomara.core.rounds import advance_round
 from lomara.core.state import ClusterState, Family, Job, Round, RoundSummary, Version
@@ -19,7 +20,7 @@ def publish_round(context: Context, report: RoundAggregated) -> None:
     state = context.state
     job = state.jobs.get(report.job)
     sealed = job.sealed_round if job else None
-    blobs = [report.model, report.manifest, *report.member_models]
+    blobs = [report.model, report.manifest, *report.member_models, *report.other_manifests]
     if report.optimizer_state:
         blobs.append(report.optimizer_state)
     if (
@@ -27,20 +28,30 @@ def publish_round(context: Context, report: RoundAggregated) -> None:
         or sealed is None
         or sealed.id != report.round_id
         or (job.spec.privacy is not None and not report.has_noise)
+        or (
+            state.format_version >= 3
+            and not report.has_head_rules
+            and create_head_rules(state, job, sealed) is not None
+        )
         or not all(is_referenceable(state, blob) for blob in blobs)
     ):
         discard_blobs(context, blobs)
         return
 
     assert sealed.due_time is not None
-    for name, model in zip(job.tasks, report.member_models or [report.model], strict=True):
+    models = report.member_models or [report.model]
+    manifests = (
+        report.manifest,
+        *(report.other_manifests or [report.manifest] * (len(models) - 1)),
+    )
+    for name, model, manifest in zip(job.tasks, models, manifests, strict=True):
         task = state.tasks[name]
         version = Version(
             number=task.versions[-1].number + 1,
             digest=model.digest,
             size=model.size,
             model_id=add_blob(state, model),
-            manifest_id=add_blob(state, report.manifest),
+            manifest_id=add_blob(state, manifest),
             update_count=len(sealed.entries),
             due_time=sealed.due_time,
             publish_time=state.time,
@@ -63,7 +74,8 @@ def publish_round(context: Context, report: RoundAggregated) -> None:
     job.optimizer_members = job.members
     for blob_id in replaced_ids:
         release_blob(context, blob_id)
-    job.sealed_round = None
+    release_blob(context, job.trunk_id)
+    job.sealed_round = job.trunk_id = None
     job.contributors, job.evaluators = set(), set()
     job.evaluation_count = 0
     if job.measure_affinity and len(job.tasks) > 1:

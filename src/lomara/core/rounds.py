@@ -7,6 +7,7 @@ from lomara.core.commands import DelayRound
 from lomara.core.context import Context
 from lomara.core.demand import can_publish, get_open_limit, get_open_version, refresh_demand
 from lomara.core.leases import get_base_version, get_job_leases, get_lease_jobs, revoke_lease
+from lomara.core.members import find_member_below_minimum
 from lomara.core.outliers import is_witness_expected, settle_held_sums
 from lomara.core.state import ClusterState, Job, Lease, Round, Sum
 from lomara.protocol.link import SumsCompacted
@@ -35,7 +36,11 @@ def advance_round(context: Context, job: Job) -> None:
     """Seal the open round if it is due, or abort it after abort_seconds under min_updates."""
     state, spec, current = context.state, job.spec, job.open_round
     box_count = len(current.boxes)
-    if box_count < spec.min_updates or box_count < current.min_box_count:
+    if (
+        box_count < spec.min_updates
+        or box_count < current.min_box_count
+        or find_member_below_minimum(state, job)
+    ):
         if spec.abort_seconds and state.time >= current.open_time + spec.abort_seconds:
             _abort_round(context, job)
         return

@@ -12,7 +12,7 @@ from lomara.protocol.box import Capacity
 from lomara.protocol.clock import ClusterClock, get_cluster_clock
 from lomara.protocol.errors import ErrorCode
 from lomara.protocol.identifiers import FIRST_HISTORY_ID, UNASSIGNED_TASK_ID
-from lomara.protocol.link import WorkerInfo
+from lomara.protocol.link import MemberWeight, WorkerInfo
 from lomara.protocol.site_api import SiteRules
 from lomara.protocol.tasks import Member, ModelInfo, TaskSpec, TaskStatus
 from lomara.protocol.values import IntegerChanges, Record
@@ -60,6 +60,8 @@ class Lease(Record):
     sum_id: str = ""  # Of the sum for which a gateway has reserved its update.
     active_seconds: float = 0.0  # From its start to its last stop, without suspensions.
     is_forfeited: bool = False  # That stop makes its time count as revoked.
+    # After a split: the tasks that take no result from it, while it continues for the others.
+    detached_tasks: tuple[str, ...] = ()
 
     @property
     def is_interruptible(self) -> bool:
@@ -99,6 +101,8 @@ class ManifestEntry(Struct, gc=False, omit_defaults=True):
     weight: float
     is_outlier: bool = False  # Its weight is reduced.
     bundle: str | None = None  # The digest of the code that trained it.
+    members: dict[str, MemberWeight] | None = None  # As in its Update.
+    undiscounted_weight: float = 0.0  # The Update's weight, if `members` is set.
 
 
 class Sum(Record):
@@ -169,6 +173,8 @@ class Round(Struct):
     integer_changes: dict[str, IntegerChanges] = {}  # The largest of each box.
     min_box_count: int = 0  # The most that a contributor's site requires.
     site_metrics: dict[str, dict[str, SiteMeans]] = {}  # By task, then site.
+    # By task: those of `boxes` that had no sample of it. The sets are never iterated.
+    empty_boxes: dict[str, set[str]] = {}
     delayed_end_time: float = 0.0  # From the last DelayRound.
 
 
@@ -210,6 +216,8 @@ class Job(Struct):
     task_ids: tuple[str, ...] = ()  # One per task. Empty in a job stored without them.
     demand_time: float = 0.0  # When `demand` last changed.
     evaluators: set[str] = set()  # Boxes that evaluate the latest model no more. Never iterated.
+    # After a split before version 1, until that version: the model whose trunk boxes have trained.
+    trunk_id: str | None = None
 
     @property
     def excluded_boxes(self) -> set[str]:

@@ -15,7 +15,13 @@ from lomara.core.leases import (
     get_lease_jobs,
     revoke_lease,
 )
-from lomara.core.metrics import add_scalars, add_site_scalars, count_non_finite
+from lomara.core.members import STALENESS_EXPONENT, record_empty_members
+from lomara.core.metrics import (
+    add_scalars,
+    add_site_scalars,
+    count_non_finite,
+    select_declared_scalars,
+)
 from lomara.core.outliers import add_sum
 from lomara.core.rounds import advance_round
 from lomara.core.state import ClusterState, Job, Lease, ManifestEntry, Round, Sum
@@ -34,8 +40,6 @@ from lomara.protocol.link import (
 )
 from lomara.protocol.tasks import Member
 
-# The discount is not normalized away, so a round of stale updates takes a shorter step.
-STALENESS_EXPONENT = 0.5
 # Cluster seconds past its deadline for which an update waits for its gateway to return, at most.
 GATEWAY_RESTART_SECONDS = 120.0
 
@@ -108,6 +112,8 @@ def _add_sum(state: ClusterState, job: Job, report: SumStored, leases: list[Leas
     may_hold = report.origin is not None and job.spec.privacy is None
     add_sum(state, job, item, base_version, report.updates, may_hold=may_hold)
     box_names = [lease.box for lease in leases]
+    for update, box_name in zip(report.updates, box_names, strict=True):
+        record_empty_members(job, box_name, update)
     current.boxes.update(box_names)
     if base_version == get_latest_version(state, job):
         job.contributors.update(box_names)
@@ -120,6 +126,8 @@ def _add_sum(state: ClusterState, job: Job, report: SumStored, leases: list[Leas
         sample_count = 1 if job.spec.privacy else update.sample_count
         entry = ManifestEntry(update.lease, sample_count, staleness, update.weight * scale)
         entry.bundle = get_lease_record(state, lease, first_task).spec.bundle
+        if update.members:
+            entry.members, entry.undiscounted_weight = update.members, update.weight
         current.entries.append(entry)
         if update.integer_changes is not None and job.spec.privacy is None:
             record_integer_changes(current, box_name, update.integer_changes)
@@ -133,13 +141,16 @@ def _add_sum(state: ClusterState, job: Job, report: SumStored, leases: list[Leas
             record_update(get_lease_record(state, lease, task), site)
             task.site_update_counts[site] = task.site_update_counts.get(site, 0) + 1
         for update, box_name in zip(report.updates, box_names, strict=True):
-            if scalars := update.scalars.get(name):
+            scalars, weight = update.scalars.get(name), update.get_member_weight(name)
+            if scalars and len(job.tasks) > 1 and state.format_version >= 3:
+                scalars = select_declared_scalars(task.spec, scalars)
+            if scalars and weight:
                 means, best_metric = current.metrics.setdefault(name, {}), task.spec.best_metric
-                add_scalars(job, means, scalars, update.weight)
+                add_scalars(job, means, scalars, weight)
                 if best_metric and count_non_finite([best_metric], means, scalars):
                     record_error(task, state.boxes[box_name], "not_finite", state.time)
                 by_site = current.site_metrics.setdefault(name, {})
-                add_site_scalars(job, by_site, state.boxes[box_name], scalars, update.weight)
+                add_site_scalars(job, by_site, state.boxes[box_name], scalars, weight)
 
 
 def _get_source_members(job: Job, lease: Lease) -> list[Member]:

@@ -5,7 +5,7 @@ site, its members are sent in exactly that sum again or never.
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 
 import numpy as np
 from msgspec.structs import replace
@@ -55,33 +55,33 @@ class SumGroups:
         ]
 
 
-def _pool_scalars(reports: Sequence[tuple[ScalarsByTask, float]]) -> ScalarsByTask:
-    """Return the weighted mean of each scalar that all reports have."""
-    weights = [weight for _, weight in reports]
-    return {
-        task: {
+def _pool_scalars(reports: Sequence[tuple[ScalarsByTask, Callable[[str], float]]]) -> ScalarsByTask:
+    """Return the weighted mean of each scalar that all reports have. Weights are by task."""
+    pooled = {}
+    for task, names in reports[0][0].items():
+        weights = [get_weight(task) for _, get_weight in reports]
+        pooled[task] = {
             name: float(
                 np.average([scalars[task][name] for scalars, _ in reports], weights=weights)
             )
             for name in names
-            if all(name in scalars.get(task, ()) for scalars, _ in reports)
+            if all(weights) and all(name in scalars.get(task, ()) for scalars, _ in reports)
         }
-        for task, names in reports[0][0].items()
-    }
+    return pooled
 
 
 def pool_updates(updates: Sequence[Update]) -> list[Update]:
-    """Give every member the sum's mean of each value. Only its sample count stays its own.
+    """Give every member the sum's mean of each value. Only its sample counts stay its own.
 
     The cluster's weighted means, and its bound on the sum, are the same as for the true values.
     """
-    weights = [update.weight for update in updates]
+    weights = [update.max_weight for update in updates]
     matrices = [update.affinity for update in updates if update.affinity is not None]
     changes = [update.integer_changes for update in updates if update.integer_changes is not None]
     pooled = replace(
         updates[0],
         norm=float(np.average([update.norm for update in updates], weights=weights)),
-        scalars=_pool_scalars([(update.scalars, update.weight) for update in updates]),
+        scalars=_pool_scalars([(update.scalars, update.get_member_weight) for update in updates]),
         affinity=None,
     )
     if len(matrices) == len(updates):
@@ -91,9 +91,26 @@ def pool_updates(updates: Sequence[Update]) -> list[Update]:
             max(item.counter for item in changes), max(item.table for item in changes)
         )
     return [
-        replace(pooled, lease=update.lease, sample_count=update.sample_count, weight=update.weight)
+        replace(
+            pooled,
+            lease=update.lease,
+            sample_count=update.sample_count,
+            weight=update.weight,
+            members=update.members,
+        )
         for update in updates
     ]
+
+
+def _pool_evaluations(lease_id: str, evaluations: Sequence[Evaluation]) -> Evaluation:
+    scalars = _pool_scalars([(item.scalars, item.get_sample_count) for item in evaluations])
+    sample_count = min(sum(item.sample_count for item in evaluations), 10**15)
+    member_counts = {
+        task: count
+        for task in scalars
+        if (count := sum(item.get_sample_count(task) for item in evaluations)) < sample_count
+    }
+    return Evaluation(lease_id, sample_count, scalars, member_counts or None)
 
 
 class EvaluationPool:
@@ -118,9 +135,7 @@ class EvaluationPool:
         if len(by_box) < self._min_sum_size:
             self._waiting[model_id] = (deadline, by_box)
             return None
-        reports = [(item.scalars, item.sample_count) for item in by_box.values()]
-        sample_count = min(sum(count for _, count in reports), 10**15)
-        return Evaluation(evaluation.lease, sample_count, _pool_scalars(reports))
+        return _pool_evaluations(evaluation.lease, list(by_box.values()))
 
     def forget_expired(self, min_deadline: float) -> None:
         self._leases = {key: item for key, item in self._leases.items() if item[1] >= min_deadline}

@@ -40,6 +40,7 @@ def _describe_member(ticket: Ticket, update: link.Update) -> SumMember:
         update.scalars,
         update.affinity,
         update.integer_changes,
+        update.member_sample_counts,
     )
 
 
@@ -116,6 +117,7 @@ class GatewaySumWriter(SumWriter):
         upload = Upload(
             ticket.text, slot.size, digest, update.sample_count, update.scalars, update.affinity
         )
+        upload.member_sample_counts = update.member_sample_counts
         try:
             await self._threads.run(
                 self._held.save_update, UpdateRecord(1, lease_id, upload, layout.header), slot

@@ -5,14 +5,13 @@ from collections import Counter, defaultdict
 from collections.abc import Collection, Set
 from dataclasses import dataclass, field
 
-import msgspec
-
 from lomara.core.blobs import get_blob
 from lomara.core.bounds import compute_integer_limits
-from lomara.core.jobs import get_optimizer
+from lomara.core.members import create_head_rules, get_optimizer
 from lomara.core.privacy import compute_noise_deviation
 from lomara.core.state import ClusterState, Job, Round, Worker
 from lomara.leadership.credits import CreditLedger
+from lomara.leadership.manifests import encode_manifests
 from lomara.leadership.routing import assign_reducers
 from lomara.protocol.link import (
     AccumulateSums,
@@ -280,13 +279,16 @@ class AggregationDispatcher:
             manifest["integer_limits"] = integer_limits
         if noise_deviation := compute_noise_deviation(self._state, job, sealed):
             manifest["noise_deviation"] = noise_deviation
+        first_manifest, *other_manifests = encode_manifests(job, sealed, manifest)
         return AggregateRound(
             inputs=self._create_inputs(job, sealed),
             total_weight=sealed.total_weight,
             optimizer=optimizer,
             optimizer_state=get_blob(self._state, state_id) if state_id else None,
             optimizer_members=job.optimizer_members,
-            manifest=msgspec.json.encode(manifest),
+            manifest=first_manifest,
+            other_manifests=tuple(other_manifests),
+            head_rules=create_head_rules(self._state, job, sealed),
             integer_limits=integer_limits,
             variance_tensors=variance_tensors,
             noise_deviation=noise_deviation,
@@ -295,4 +297,6 @@ class AggregationDispatcher:
     def _create_composition(self, job: Job) -> ComposeJob:
         model_ids = [self._state.tasks[task].versions[-1].model_id for task in job.tasks]
         models = [get_blob(self._state, model_id) for model_id in model_ids if model_id]
-        return ComposeJob(job.name, (job.sealed_round or job.open_round).id, job.members, models)
+        trunk = get_blob(self._state, job.trunk_id) if job.trunk_id else None
+        round_id = (job.sealed_round or job.open_round).id
+        return ComposeJob(job.name, round_id, job.members, models, trunk)

@@ -5,8 +5,9 @@ from collections import defaultdict
 from collections.abc import Hashable, Iterable, Iterator
 
 from lomara.core.blobs import get_blob
-from lomara.core.jobs import combine_specs, list_buffer_tensors, list_scalars
+from lomara.core.jobs import combine_specs, list_scalars
 from lomara.core.leases import get_lease_jobs
+from lomara.core.members import list_buffer_tensors
 from lomara.core.rounds import get_end_time
 from lomara.core.slices import list_changed_slices
 from lomara.core.state import ClusterState, Lease, Worker
@@ -63,6 +64,7 @@ def _create_terms(state: ClusterState, lease: Lease) -> LeaseTerms:
     specs = [record.spec for record in list_lease_records(state, lease)]
     task_ids = tuple(task_id for _, task_id in lease.task_keys)
     spec, privacy = combine_specs(specs), specs[0].privacy
+    limits = tuple(member.max_sample_count or MAX_BOUND for member in specs)
     return LeaseTerms(
         job=lease.job,
         members=[_create_member(state, *pair) for pair in zip(specs, task_ids, strict=True)],
@@ -86,6 +88,8 @@ def _create_terms(state: ClusterState, lease: Lease) -> LeaseTerms:
         due_time=_get_due_time(state, lease),
         privacy=privacy,
         min_updates=spec.min_updates,
+        member_scalars={x.name: list_scalars([x]) for x in specs} if len(specs) > 1 else None,
+        max_sample_counts=limits if len(set(limits)) > 1 else (),
     )
 
 

@@ -416,6 +416,7 @@ class ManifestUpdate(Struct):
     weight: float
     is_outlier: bool = False  # Its weight is reduced: no other box sent a comparable update.
     bundle: str | None = None  # The digest of the code that trained it.
+    trunk_weight: float | None = None  # If set, `weight` applies only to the task's head_tensors.
 
 
 class Manifest(Struct):
@@ -424,6 +425,7 @@ class Manifest(Struct):
     updates: list[ManifestUpdate]
     integer_limits: IntegerChanges | None = None  # On the mean delta, if one box was an outlier.
     noise_deviation: float = 0.0  # Of the noise on each element of that sum, in a private task.
+    trunk_total_weight: float | None = None  # If set, total_weight applies only to head_tensors.
 
 
 # Credentials.

@@ -12,6 +12,7 @@ from lomara.protocol.errors import ErrorCode
 from lomara.protocol.tasks import BUNDLE_PREFIX, Encoding, Member, PrivacySpec, TrainerConfig
 from lomara.protocol.values import (
     LeaseId,
+    MemberSampleCounts,
     Name,
     NonNegativeFloat,
     PositiveFloat,
@@ -119,12 +120,16 @@ class Release(Message, tag="release", forbid_unknown_fields=True):
     upload_seconds: NonNegativeFloat = 0.0
 
 
-class Evaluation(Message, tag="evaluation", forbid_unknown_fields=True):
+class Evaluation(Message, tag="evaluation", forbid_unknown_fields=True, omit_defaults=True):
     """Scalars of the lease's base version on held-out data. Sent before the Release."""
 
     lease: LeaseId
     sample_count: PositiveInt
     scalars: TaskScalars
+    member_sample_counts: MemberSampleCounts | None = None
+
+    def get_sample_count(self, task: str) -> int:
+        return (self.member_sample_counts or {}).get(task, self.sample_count)
 
 
 class Resolve(Message, tag="resolve", forbid_unknown_fields=True):
@@ -181,6 +186,9 @@ class Grant(Message, tag="grant"):
     commit_wall_time: float | None = None
     privacy: PrivacySpec | None = None  # The box clips its update, and reports no sample count.
     min_updates: int = 1
+    # Each member's part of `scalars`, in a merged job. Only a cluster that sends this accepts
+    # member_sample_counts.
+    member_scalars: dict[str, tuple[str, ...]] | None = None
 
     @property
     def bundle(self) -> str | None:

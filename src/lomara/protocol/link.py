@@ -79,6 +79,13 @@ class BoxSent(Tagged):
     message: Release | Evaluation | Resolve
 
 
+class MemberWeight(Record):
+    """One member's part of a merged update."""
+
+    sample_count: int
+    weight: float  # min(sample_count, its own max_sample_count): the factor of its head's delta.
+
+
 class Update(Record):
     """One validated update inside a sum."""
 
@@ -89,6 +96,24 @@ class Update(Record):
     scalars: dict[str, dict[str, float]]
     affinity: list[list[float]] | None = None  # [recipient][source], in member order.
     integer_changes: IntegerChanges | None = None  # None: the model has no integer tensor.
+    # By task, for the members whose sample count or weight is not that of the trunk, above.
+    members: dict[str, MemberWeight] | None = None
+
+    @property
+    def head_weights(self) -> dict[str, float] | None:
+        return {task: item.weight for task, item in self.members.items()} if self.members else None
+
+    @property
+    def member_sample_counts(self) -> dict[str, int] | None:
+        return {task: x.sample_count for task, x in self.members.items()} if self.members else None
+
+    @property
+    def max_weight(self) -> float:
+        """The largest factor of any of its tensors in the sum."""
+        return max([self.weight, *(self.head_weights or {}).values()])
+
+    def get_member_weight(self, task: str) -> float:
+        return self.members[task].weight if self.members and task in self.members else self.weight
 
 
 class SumOrigin(Record):
@@ -138,12 +163,15 @@ class RoundAggregated(Tagged, tag="RoundMerged"):
     manifest: Blob
     optimizer_state: Blob | None
     has_noise: bool = False  # A worker of an earlier release ignores noise_deviation.
+    has_head_rules: bool = False  # Likewise head_rules.
+    other_manifests: tuple[Blob, ...] = ()
 
 
 class JobComposed(Tagged):
     job: str
     round_id: int
     model: Blob
+    has_trunk: bool = False  # A worker of an earlier release ignores ComposeJob.trunk.
 
 
 class OrderFailed(Tagged):
@@ -247,6 +275,8 @@ class LeaseTerms(Record):
     due_time: float = 0.0  # Of the open round, in cluster time. 0: it can be due at any time.
     privacy: PrivacySpec | None = None
     min_updates: int = 1
+    member_scalars: dict[str, tuple[str, ...]] | None = None  # In a merged job.
+    max_sample_counts: tuple[int, ...] = ()  # One per member, if they differ.
 
 
 class LeaseOrder(Record):
@@ -374,6 +404,14 @@ class CompactSums(Tagged):
     inputs: RoundInputs
 
 
+class HeadRules(Record):
+    """What replaces an AggregateRound's fields of the same names in one member's head."""
+
+    total_weight: float
+    buffer_tensors: tuple[str, ...]
+    variance_tensors: tuple[str, ...]
+
+
 class AggregateRound(Tagged, tag="MergeRound"):
     """Store the next model, optimizer state and manifest on f+1 nodes; report RoundAggregated."""
 
@@ -386,6 +424,9 @@ class AggregateRound(Tagged, tag="MergeRound"):
     integer_limits: IntegerChanges | None = None  # The mean delta is clipped to them.
     variance_tensors: tuple[str, ...] = ()  # Patterns, among the optimizer's buffer_tensors.
     noise_deviation: float = 0.0  # Of the Gaussian noise to add to each element of the total.
+    head_rules: dict[str, HeadRules] | None = None  # By task.
+    # If the members' manifests differ, `manifest` is the first member's and these follow it.
+    other_manifests: tuple[bytes, ...] = ()
 
 
 class ComposeJob(Tagged):
@@ -395,6 +436,7 @@ class ComposeJob(Tagged):
     round_id: int
     members: list[Member]
     models: list[Blob]  # One per member.
+    trunk: Blob | None = None  # A model whose trunk replaces that of the first.
 
 
 class CopyBlob(Tagged):

@@ -24,6 +24,8 @@ NonNegativeInt = Annotated[int, Meta(ge=0, le=10**15)]
 Scalars = Annotated[dict[Name, FiniteFloat], Meta(max_length=32)]
 # Scalars by task name. A merged lease reports one entry per member task.
 TaskScalars = Annotated[dict[Name, Scalars], Meta(max_length=64)]
+# By task name, for the members of a merged lease that have fewer samples than its sample_count.
+MemberSampleCounts = Annotated[dict[Name, NonNegativeInt], Meta(max_length=64)]
 Affinity = Annotated[list[Annotated[list[FiniteFloat], Meta(max_length=64)]], Meta(max_length=64)]
 
 

@@ -17,6 +17,7 @@ from lomara.protocol.values import (
     Blob,
     Digest,
     IntegerChanges,
+    MemberSampleCounts,
     NonNegativeFloat,
     NonNegativeInt,
     PositiveInt,
@@ -56,6 +57,7 @@ class Upload(Request, tag="upload", omit_defaults=True):
     affinity: Affinity | None = None  # [recipient][source], in member order.
     # The request ends with Received, and the answer comes on this worker's control connection.
     answer_on_control: bool = False
+    member_sample_counts: MemberSampleCounts | None = None
 
 
 class Query(Request, tag="query"):
@@ -64,7 +66,7 @@ class Query(Request, tag="query"):
     ticket: str
 
 
-class SumMember(Struct, forbid_unknown_fields=True, gc=False):
+class SumMember(Struct, forbid_unknown_fields=True, omit_defaults=True, gc=False):
     """What a gateway declares about one update of its sum."""
 
     ticket: str
@@ -73,6 +75,8 @@ class SumMember(Struct, forbid_unknown_fields=True, gc=False):
     scalars: TaskScalars
     affinity: Affinity | None
     integer_changes: IntegerChanges | None
+    # None: every head has the weight of the trunk in the sum.
+    member_sample_counts: MemberSampleCounts | None = None
 
 
 class PutSum(Request, tag="put_sum"):

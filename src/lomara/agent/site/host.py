@@ -114,6 +114,7 @@ class SiteHost(BoxHost):
             size=update.size,
             digest=update.digest,
             sample_count=update.sample_count,
+            member_sample_counts=update.member_sample_counts,
             scalars=update.scalars,
             affinity=update.affinity,
         )

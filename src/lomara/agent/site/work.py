@@ -15,6 +15,7 @@ from lomara.agent.site.timing import LeaseTimer, TaskHistory, compute_evaluation
 from lomara.agent.training.messages import (
     MODEL_FILE_NAME,
     UPDATE_FILE_NAME,
+    EvaluationSummary,
     UpdateSummary,
     WorkReply,
     WorkRequest,
@@ -52,7 +53,11 @@ class TrainerWork:
         self._policy = policy
         self._programs = programs
         self._pool = pool
-        self._scalar_names = [name for name in grant.scalars if name in policy.scalars]
+        member_scalars = grant.member_scalars or {x.task: grant.scalars for x in grant.members}
+        self._scalar_names = {
+            task: [name for name in names if name in policy.scalars]
+            for task, names in member_scalars.items()
+        }
         self._measure_affinity = grant.measure_affinity and AFFINITY_SCALAR in policy.scalars
         self._is_suspended = False
         self._cpus: list[int] | None = None  # Not None during a request; empty while suspended.
@@ -177,7 +182,8 @@ class TrainerWork:
             return None
         if summary.sample_count == 0:
             raise WorkError("evaluate.no_samples")
-        return HeldOutMetrics(summary.sample_count, self._select_scalars(summary.scalars))
+        scalars = self._select_scalars(summary.scalars)
+        return HeldOutMetrics(summary.sample_count, scalars, self._select_sample_counts(summary))
 
     async def _run_trainer(self, train: bool) -> WorkReply:
         try:
@@ -233,7 +239,8 @@ class TrainerWork:
         if affinity is not None and list(map(len, affinity)) != [member_count] * member_count:
             raise WorkError("invalid_affinity")
         scalars = self._select_scalars(summary.scalars)
-        return Update([content], summary.digest, summary.sample_count, scalars, affinity)
+        counts = self._select_sample_counts(summary)
+        return Update([content], summary.digest, summary.sample_count, scalars, affinity, counts)
 
     def _clip_update(self, summary: UpdateSummary, clip_norm: float) -> Update:
         """The agent clips, because the trainer may be the tenant's code. Nothing else is sent."""
@@ -246,5 +253,15 @@ class TrainerWork:
         return Update([content], compute_digest(content), 1, {}, None)
 
     def _select_scalars(self, scalars: ScalarsByTask) -> ScalarsByTask:
-        by_task = {member.task: scalars.get(member.task, {}) for member in self._grant.members}
-        return select_scalars(by_task, add_non_finite_markers(self._scalar_names))
+        selected: ScalarsByTask = {}
+        for task, names in self._scalar_names.items():
+            selected |= select_scalars({task: scalars.get(task, {})}, add_non_finite_markers(names))
+        return selected
+
+    def _select_sample_counts(
+        self, summary: UpdateSummary | EvaluationSummary
+    ) -> dict[str, int] | None:
+        """Return the members' counts below sample_count, if the cluster accepts them."""
+        tasks, counts = self._grant.member_scalars or (), summary.member_sample_counts
+        largest = summary.sample_count
+        return {task: counts[task] for task in tasks if counts.get(task, largest) < largest} or None

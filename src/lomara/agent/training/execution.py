@@ -114,50 +114,64 @@ class Execution:
     def _evaluate_models(self) -> EvaluationSummary | None:
         if self._trainer.evaluate is None:
             return None
-        results = {}
-        for task, context in self._contexts.items():
-            if (result := self._trainer.evaluate(self._load_models()[task], context)) is None:
-                return None
-            results[task] = _require_type(result, EvaluationResult)
-        scalars = {task: result.scalars for task, result in results.items() if result.sample_count}
-        return EvaluationSummary(
-            max(operator.index(result.sample_count) for result in results.values()),
-            self._select_scalars(scalars),
-        )
+        results = {
+            task: _require_type(result, EvaluationResult)
+            for task, context in self._contexts.items()
+            if (result := self._trainer.evaluate(self._load_models()[task], context)) is not None
+        }
+        if not results:
+            return None
+        counts = self._convert_counts({task: x.sample_count for task, x in results.items()}, 0)
+        scalars = {task: result.scalars for task, result in results.items() if counts[task]}
+        return EvaluationSummary(max(counts.values()), self._select_scalars(scalars), counts)
+
+    def _convert_counts(self, counts: Mapping[str, int], default: int) -> dict[str, int]:
+        return {task: operator.index(counts.get(task, default)) for task in self._contexts}
 
     def _train_models(self) -> MergedResult:
         if len(self._contexts) > 1 and self._trainer.train_merged is not None:
             result = self._trainer.train_merged(self._load_models(), self._contexts)
             return _require_type(result, MergedResult)
-        models, scalars, sample_count = {}, {}, 0
+        models, scalars, counts = {}, {}, {}
+        is_merged = len(self._contexts) > 1
         work_fraction = self._request.work_fraction / len(self._contexts)
         for task, context in self._contexts.items():
             context = dataclasses.replace(context, work_fraction=work_fraction)
             trained = self._trainer.train(self._load_models()[task], context)
             trained = _require_type(trained, TrainResult)
-            models[task] = self._convert_model(task, trained.model)
-            if len(self._contexts) > 1:  # The trainer may reuse its tensors for the next member.
+            is_unused = is_merged and trained.sample_count == 0  # Its tensors may not be finite.
+            tensors = self._load_models()[task] if is_unused else trained.model
+            models[task] = self._convert_model(task, tensors)
+            if is_merged:  # The trainer may reuse its tensors for the next member.
                 models[task] = {name: array.copy() for name, array in models[task].items()}
-            scalars[task] = trained.scalars
-            sample_count = max(sample_count, trained.sample_count)
-        affinity = self._average_trunks(list(models.values())) if len(models) > 1 else None
-        return MergedResult(models, sample_count, scalars, affinity)
+            scalars[task], counts[task] = trained.scalars, trained.sample_count
+        affinity = self._average_trunks(models, counts) if is_merged else None
+        return MergedResult(models, max(counts.values()), scalars, affinity, counts)
 
-    def _average_trunks(self, models: list[dict[str, Array]]) -> list[list[float]]:
-        """Put the mean of separately trained trunks in models[0]; return their deltas' cosines."""
+    def _average_trunks(
+        self, models: dict[str, dict[str, Array]], counts: Mapping[str, int]
+    ) -> list[list[float]]:
+        """Give each model the mean trunk of those with samples; return their deltas' cosines."""
         base = view_tensors(self._base)
-        deltas: list[list[Array]] = [[] for _ in models]
+        trained_tasks = [task for task in models if counts[task]] or list(models)
+        deltas: dict[str, list[Array]] = {task: [] for task in models}
         for name in self._trunk_names:
-            if base[name].dtype.kind in "biuc":
-                continue  # Counters, masks and complex tensors keep the first member's values.
-            dtype = np.float64 if base[name].dtype == np.float64 else np.float32
-            tensors: list[Array] = [model[name].astype(dtype) for model in models]
-            models[0][name] = np.asarray(np.mean(tensors, axis=0))
-            if is_statistic(name, self._request.buffer_tensors):
-                continue  # They follow the shared inputs, and would pull every cosine toward 1.
-            for member_deltas, tensor in zip(deltas, tensors, strict=True):
-                member_deltas.append(tensor - base[name].astype(dtype))
-        return measure_cosine_affinity(deltas)
+            if any(model[name].shape != base[name].shape for model in models.values()):
+                raise WorkError("invalid_tensors")
+            if base[name].dtype.kind in "biu":
+                mean = _average_integers(base[name], [models[x][name] for x in trained_tasks])
+            else:
+                is_wide = base[name].dtype in (np.float64, np.complex64)
+                dtype = base[name].dtype if is_wide else np.dtype(np.float32)
+                tensors = {task: model[name].astype(dtype) for task, model in models.items()}
+                mean = np.asarray(np.mean([tensors[task] for task in trained_tasks], axis=0))
+                # Statistics follow the shared inputs, and would pull every cosine toward 1.
+                for task in () if is_statistic(name, self._request.buffer_tensors) else models:
+                    delta = tensors[task] - base[name].astype(dtype)
+                    deltas[task] += [delta.real, delta.imag] if dtype.kind == "c" else [delta]
+            for model in models.values():
+                model[name] = mean
+        return measure_cosine_affinity(list(deltas.values()))
 
     def _save_update(self, result: MergedResult) -> UpdateSummary:
         request = self._request
@@ -173,11 +187,13 @@ class Execution:
         if update.residual:
             next_residual = serialize_tensors(update.residual)
             write_file_atomically(self._directory / RESIDUAL_FILE_NAME, next_residual)
+        counts = self._convert_counts(result.member_sample_counts, result.sample_count)
         return UpdateSummary(
             compute_digest(update.data),
-            operator.index(result.sample_count),
-            self._select_scalars(result.scalars),
+            max(counts.values()),
+            self._select_scalars({x: item for x, item in result.scalars.items() if counts.get(x)}),
             self._convert_affinity(result) if request.measure_affinity else None,
+            counts,
         )
 
     def _convert_affinity(self, result: MergedResult) -> list[list[float]] | None:
@@ -190,7 +206,7 @@ class Execution:
         selected: dict[str, dict[str, float]] = {task: {} for task in self._contexts}
         for task, values in selected.items():
             for name, value in scalars.get(task, {}).items():
-                if name not in self._request.scalar_names:
+                if name not in self._request.scalar_names[task]:
                     logger.warning("withheld scalar %r: the task or the policy omits it", name)
                 elif abs(float(value)) <= MAX_SCALAR_MAGNITUDE:
                     values[name] = float(value)
@@ -198,6 +214,15 @@ class Execution:
                     logger.warning("scalar %r is %r; reported as not finite", name, float(value))
                     values[get_non_finite_marker(name)] = 1.0
         return selected
+
+
+def _average_integers(base: Array, tensors: list[Array]) -> Array:
+    """Return `base` plus the tensors' mean delta, rounded half to even as in an aggregation."""
+    if any(tensor.dtype != base.dtype for tensor in tensors):
+        raise WorkError("invalid_tensors")
+    wide_base = base.astype(np.int64)
+    mean = np.mean([tensor.astype(np.int64) - wide_base for tensor in tensors], axis=0)
+    return np.asarray(wide_base + np.rint(mean).astype(np.int64)).astype(base.dtype)
 
 
 def _require_type(result: object, expected_type: type[_Result]) -> _Result:

@@ -3,7 +3,14 @@
 from msgspec import Struct
 
 from lomara.protocol.tasks import Encoding, Member, TrainerConfig
-from lomara.protocol.values import Affinity, Digest, Name, NonNegativeInt, TaskScalars
+from lomara.protocol.values import (
+    Affinity,
+    Digest,
+    MemberSampleCounts,
+    Name,
+    NonNegativeInt,
+    TaskScalars,
+)
 
 MODEL_FILE_NAME = "model.safetensors"
 UPDATE_FILE_NAME = "update.safetensors"
@@ -20,7 +27,7 @@ class WorkRequest(Struct, kw_only=True):
     dataset: str
     data_path: str | None
     data_options: TrainerConfig
-    scalar_names: list[str]
+    scalar_names: dict[str, list[str]]  # By task.
     encoding: Encoding
     work_fraction: float
     train: bool  # False: evaluate.
@@ -34,11 +41,13 @@ class UpdateSummary(Struct):
     sample_count: NonNegativeInt
     scalars: TaskScalars
     affinity: Affinity | None
+    member_sample_counts: MemberSampleCounts = {}
 
 
 class EvaluationSummary(Struct):
     sample_count: NonNegativeInt
     scalars: TaskScalars
+    member_sample_counts: MemberSampleCounts = {}
 
 
 class WorkReply(Struct):

@@ -1,6 +1,7 @@
 """Why a running task publishes no version, whatever share it holds."""
 
 from lomara.core.demand import get_latest_version
+from lomara.core.members import count_member_boxes, find_member_below_minimum
 from lomara.core.rounds import list_sum_ids
 from lomara.core.state import ClusterState, Job, Task
 from lomara.protocol.api import ShareStatus
@@ -16,6 +17,7 @@ def _count_lost_inputs(state: ClusterState, job: Job) -> int:
         blob_ids.update(list_sum_ids(job.sealed_round))
     if job.model_id is None:
         blob_ids.update(state.tasks[name].versions[-1].model_id for name in job.tasks)
+        blob_ids.add(job.trunk_id)
     return sum(not state.blobs[blob_id].copies for blob_id in blob_ids if blob_id)
 
 
@@ -55,13 +57,19 @@ def describe_stall(state: ClusterState, task: Task, share: ShareStatus) -> str:
     if spec.max_versions == 0:
         return _describe_evaluation_stall(state, task, job, share)
     required_count = max(spec.min_updates, current.min_box_count)
-    if job.demand != "train" or len(current.boxes) >= required_count:
+    member = find_member_below_minimum(state, job)
+    if job.demand != "train" or (len(current.boxes) >= required_count and member is None):
         return ""
     if share.eligible_box_count < required_count:
         return f"a version needs {required_count} boxes, and {share.eligible_box_count} can run it"
     # A round's own clock restarts when it is aborted, and a lease may last for several rounds.
     idle_seconds = state.time - max(task.versions[-1].publish_time, job.demand_time)
     if idle_seconds > (spec.max_staleness + 2) * spec.round_seconds:
+        if member is not None and len(current.boxes) >= required_count:
+            return (
+                f"only {count_member_boxes(current, member)} of the round's boxes have samples of "
+                f"task {member}, fewer than it needs; the other members continue after a split"
+            )
         return (
             f"after {idle_seconds:.0f} s of training, the round has {len(current.boxes)} of the "
             f"{required_count} boxes that it needs"

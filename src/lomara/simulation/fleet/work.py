@@ -89,7 +89,7 @@ class SimulatedWork:
                 box.sample_count,
                 update.scalars,
                 update.affinity,
-                update.sketches,
+                sketches=update.sketches,
             )
         await self._countdown.wait()
         return result

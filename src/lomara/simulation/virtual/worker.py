@@ -97,7 +97,8 @@ class VirtualWorker:
         self.reports.append(SumsCompacted(inputs.round_id, inputs.sums[-1].end_index, blob))
 
     def compose_job(self, order: ComposeJob, size: int) -> None:
-        self.reports.append(JobComposed(order.job, order.round_id, self.create_blob(size)))
+        model = self.create_blob(size)
+        self.reports.append(JobComposed(order.job, order.round_id, model, order.trunk is not None))
 
     def aggregate_round(self, order: AggregateRound) -> None:
         self._timeline.schedule(

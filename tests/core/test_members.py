@@ -1,0 +1,134 @@
+"""Each member's own weights, tensor rules and trunk, from the state machine's orders to tensors."""
+
+import msgspec
+import numpy as np
+import pytest
+from core.test_lease_states import apply_actions, plan_orders
+from core.test_state_machine import FAMILY, Scenario
+from msgspec.structs import replace
+
+from lomara.aggregation import (
+    Term,
+    accumulate_terms,
+    aggregate_round,
+    compose_model,
+    get_sum_layout,
+)
+from lomara.core import commands
+from lomara.core.metrics import compute_means
+from lomara.protocol import api, link
+from lomara.protocol.box import Evaluation, Release
+from lomara.protocol.tensors import encode_update, parse_layout, serialize_tensors, view_tensors
+
+
+def create_family(names="xy", **keys_by_task):
+    scenario = Scenario()
+    for name in names:
+        scenario.submit(name, **FAMILY, **keys_by_task.get(name, {}))
+    scenario.compose(names[0])
+    return scenario
+
+
+def upload_update(scenario, lease, sample_count=10, scalars=None, **member_counts):
+    update = link.Update(lease, sample_count, sample_count, 1.0, scalars or {})
+    if member_counts:
+        update.members = {task: link.MemberWeight(x, x) for task, x in member_counts.items()}
+    scenario.report(link.BoxSent(Release(lease, "uploaded")))
+    scenario.report(link.SumStored(scenario.create_blob(), [update]))
+
+
+def test_head_keeps_its_weights_in_the_round_that_a_split_passes_on():
+    scenario = create_family()
+    first, second = scenario.grant("a", "x"), scenario.grant("b", "x")
+    upload_update(scenario, first, 1000, x=990)
+    scenario.apply(commands.SplitJob([["x"], ["y"]]))
+    upload_update(scenario, second, 1000, x=10)
+    upload_update(scenario, scenario.grant("c", "x"), 50)
+    scenario.advance(60)
+
+    order = next(item for item in plan_orders(scenario) if item.inputs.job == "x")
+    assert (order.total_weight, order.head_rules["x"].total_weight) == (2050, 1050)
+    manifest = msgspec.json.decode(order.manifest, type=api.Manifest)
+    weights = [(item.weight, item.trunk_weight) for item in manifest.updates]
+    assert weights == [(990, 1000), (10, 1000), (50, None)]
+    # A worker of an earlier release would divide the head by 2050.
+    for has_head_rules in (False, True):
+        report = scenario.create_aggregation_report("x")
+        scenario.report(replace(report, has_head_rules=has_head_rules))
+        assert scenario.state.tasks["x"].versions[-1].number == has_head_rules
+
+
+def test_box_without_samples_of_a_member_does_not_count_for_its_minimum():
+    scenario = create_family(y={"min_updates": 2})
+    upload_update(scenario, scenario.grant("a", "x"))
+    upload_update(scenario, scenario.grant("b", "x"), y=0)
+    scenario.advance(60)
+    assert scenario.get_job("y").sealed_round is None
+
+    upload_update(scenario, scenario.grant("c", "x"), y=1)
+    assert len(scenario.get_job("y").sealed_round.entries) == 3
+
+
+def test_variance_of_one_head_is_no_rule_for_another():
+    scenario = create_family()
+    task = scenario.state.tasks["x"]
+    task.info = replace(task.info, variance_tensors=("head.5",))
+    scenario.upload(scenario.grant("a", "x"))
+    scenario.advance(60)
+    [order] = plan_orders(scenario)
+    tensors = {name: np.zeros(1, np.float32) for name in ("x/head.5", "y/head.5")}
+    model = serialize_tensors(tensors)
+    update = encode_update(model, {name: tensor - 1 for name, tensor in tensors.items()}).data
+    total = memoryview(bytearray(get_sum_layout(parse_layout(model)).size))
+    accumulate_terms(total, parse_layout(model), [Term(update, order.total_weight)])
+
+    result = aggregate_round(
+        model,
+        total,
+        order.total_weight,
+        order.optimizer,
+        members=order.inputs.members,
+        variance_tensors=order.variance_tensors,
+        head_rules=order.head_rules,
+    )
+
+    assert view_tensors(result.model) == {"x/head.5": 0, "y/head.5": -1}
+
+
+def test_member_publishes_only_the_scalars_that_it_declares():
+    scenario = create_family(x={"scalars": ("prevalence",), "evaluation_box_count": 1})
+    lease = scenario.grant("a", "x")
+    scalars = {name: {"loss": 1.0, "prevalence": 0.5} for name in "xy"}
+    scenario.report(link.BoxSent(Evaluation(lease, 10, scalars)))
+    upload_update(scenario, lease, scalars=scalars)
+    scenario.publish("x")
+
+    for name, expected in (("x", scalars["x"]), ("y", {"loss": 1.0})):
+        initial, trained = scenario.state.tasks[name].versions
+        assert compute_means(initial.evaluation) == compute_means(trained.metrics) == expected
+
+
+@pytest.mark.parametrize("others", ["y", "yz"])
+def test_groups_continue_from_the_merged_trunk_before_version_1(others):
+    scenario = create_family("x" + others)
+    models = {
+        task.versions[0].model_id: serialize_tensors(
+            {"trunk": np.full(1, index, np.float32), "head.0": np.full(1, index, np.float32)}
+        )
+        for index, task in enumerate(scenario.state.tasks.values(), 1)
+    }
+    lease = scenario.grant("a", "x")
+    apply_actions(scenario, "cancel", "delete", task="x")
+    if "z" in others:
+        apply_actions(scenario, "cancel", "delete", task="z")
+    scenario.upload(lease)
+
+    [order] = plan_orders(scenario)
+    assert isinstance(order, link.ComposeJob)
+    composed = compose_model([models[order.models[0].id]], order.members, models[order.trunk.id])
+    assert view_tensors(composed) == {"trunk": 1, "head.0": 2}
+    for has_trunk in (False, True):
+        scenario.report(link.JobComposed("y", order.round_id, scenario.create_blob(), has_trunk))
+        assert (scenario.get_job("y").model_id is not None) == has_trunk
+    assert scenario.publish("y") == [lease]
+    assert order.trunk.id not in scenario.state.blobs
