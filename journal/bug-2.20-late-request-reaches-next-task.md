@@ -13,6 +13,10 @@ an action's first attempt and sends it as `Lomara-Start-Time`. For other clients
 with the leader's clock before it forwards anything. The leader refuses the action if any task or bundle that it names was
 deleted since then.
 
+**Failed attempt.** `/readyz` first returned the time of its answer. If that read itself waited in a paused follower, the
+action began after the deletion, and two tests of `tests/deployment/test_identity.py` failed. It now returns the time at
+which the SDK's call began.
+
 **Rejected.** The follower's last applied cluster time needs no round trip, but it lags by up to 0.2 s. It would refuse
 a submission that follows a deletion at once, which is bug 2.22.
 

@@ -215,3 +215,12 @@ async def test_extreme_but_valid_specs_leave_the_leader_running(api_cluster):
         if index % 3:
             await api_cluster.call(routes.CANCEL_TASK, task=name)
     assert (api_cluster.leader, api_cluster.state.epoch) == (leader, 1)
+
+
+async def test_change_warns_of_a_task_key_that_it_adds_to_the_config(api_cluster):
+    await api_cluster.submit()
+    body = {"changes": {"config": {"max_versions": 5}}}
+
+    reply = await api_cluster.call(routes.UPDATE_TASK, body, task="xray")
+
+    assert any("config.max_versions goes to the trainer" in x for x in reply.json["warnings"])

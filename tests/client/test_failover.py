@@ -25,7 +25,7 @@ Script = Callable[["Handler"], None]
 
 class Handler(BaseHTTPRequestHandler):
     def handle_request(self) -> None:
-        if self.path == routes.GET_READINESS.path:
+        if self.path.startswith(routes.GET_READINESS.path):
             health = api.Health("node0", "node0", time.monotonic())
             return create_reply(200, msgspec.json.encode(health))(self)
         self.server.start_times.append(self.headers[api.START_TIME_HEADER])

@@ -170,11 +170,12 @@ def withdraw_from_task(
 @app.command("rejoin")
 def rejoin_task(
     task: TaskArgument,
+    tenant: Annotated[str | None, typer.Option(help="Whose task, if several had the name.")] = None,
     site: SiteOption = None,
     profile: ProfileOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """End a withdrawal."""
-    (target := create_client(profile).get_site(site)).rejoin_task(task)
+    (target := create_client(profile).get_site(site)).rejoin_task(task, tenant)
     result = {"site": target.name, "task": task, "is_withdrawn": False}
     print_result(as_json, result, f"{target.name} takes part in {task} again.")

@@ -30,6 +30,7 @@ READ_TIMEOUT_SECONDS = 5.0
 # A coordinator answers a submission only after it has validated and replicated the model.
 TRANSFER_TIMEOUT_SECONDS = 120.0
 _RETRY_INTERVAL_SECONDS = 0.2
+_MAX_CLOCK_READ_SECONDS = 0.1  # A slower read is repeated once.
 _MAX_IDLE_CONNECTIONS = 16
 _CHUNK_BYTES = 1 << 14
 _TIMEOUT_ERRORS = (TimeoutError, urllib3.exceptions.TimeoutError)  # The second is via a proxy.
@@ -90,7 +91,8 @@ class Session:
         read_seconds = TRANSFER_TIMEOUT_SECONDS if is_transfer else READ_TIMEOUT_SECONDS
         # The connect timeout also limits each write of a body, which may be slow in a transfer.
         is_searching = not self._has_answer and not (is_transfer and body)
-        deadline = time.monotonic() + self._retry_seconds
+        call_time = time.monotonic()
+        deadline = call_time + self._retry_seconds
         while True:
             errors: dict[str, LomaraError] = {}
             first_index, count = self._preferred_index, len(self._pools)
@@ -102,7 +104,7 @@ class Session:
                 timeout = urllib3.Timeout(connect=connect_seconds, read=read_seconds)
                 try:
                     if needs_start_time:
-                        headers |= self._fetch_start_headers(index, connect_seconds)
+                        headers |= self._fetch_start_headers(index, connect_seconds, call_time)
                         needs_start_time = False
                     result = self._send_once(index, method, path, headers, body, timeout, read)
                 except LomaraError as error:
@@ -121,12 +123,18 @@ class Session:
                 raise _combine_errors(errors)
             time.sleep(_RETRY_INTERVAL_SECONDS)
 
-    def _fetch_start_headers(self, index: int, connect_seconds: float) -> dict[str, str]:
-        route = GET_READINESS
+    def _fetch_start_headers(
+        self, index: int, connect_seconds: float, call_time: float
+    ) -> dict[str, str]:
+        """Convert the monotonic call_time to a cluster time, which is late by at most one read."""
+        route, read = GET_READINESS, partial(decode_reply, route=GET_READINESS)
         timeout = urllib3.Timeout(connect=connect_seconds, read=READ_TIMEOUT_SECONDS)
-        start_time = self._send_once(
-            index, route.method, route.path, {}, (), timeout, partial(decode_reply, route=route)
-        ).cluster_time
+        for _ in range(2):
+            send_time = time.monotonic()
+            path = f"{route.path}?age_seconds={send_time - call_time:.6f}"
+            start_time = self._send_once(index, "GET", path, {}, (), timeout, read).cluster_time
+            if time.monotonic() < send_time + _MAX_CLOCK_READ_SECONDS:
+                break
         return {} if start_time is None else {api.START_TIME_HEADER: repr(start_time)}
 
     def _send_once(

@@ -37,8 +37,10 @@ class Site:
     def withdraw_from_task(self, task: str) -> None:
         self._session.call(routes.WITHDRAW_SITE, site=self.name, task=task)
 
-    def rejoin_task(self, task: str) -> None:
-        self._session.call(routes.REJOIN_SITE, site=self.name, task=task)
+    def rejoin_task(self, task: str, tenant: str | None = None) -> None:
+        self._session.call(
+            routes.REJOIN_SITE, site_api.RejoinRequest(tenant), site=self.name, task=task
+        )
 
     def approve_bundle(self, digest: str) -> None:
         """Let the site's boxes fetch and run the bundle. `digest` has all 64 digits."""

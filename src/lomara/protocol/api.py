@@ -10,7 +10,14 @@ from msgspec import Meta, Struct
 from lomara.protocol.box import SiteGateways
 from lomara.protocol.errors import ErrorCode
 from lomara.protocol.tasks import TaskSpec, TaskStatus
-from lomara.protocol.values import Digest, IntegerChanges, Name, NonNegativeInt, PositiveFloat
+from lomara.protocol.values import (
+    Digest,
+    IntegerChanges,
+    Name,
+    NonNegativeFloat,
+    NonNegativeInt,
+    PositiveFloat,
+)
 
 MAX_JSON_BYTES = 256 * 1024  # A JSON request body, or the first line of a submission.
 MAX_PAGE_SIZE = 1000
@@ -62,6 +69,10 @@ class ErrorResponse(Struct):
 
 
 # Cluster.
+
+
+class ReadinessQuery(Struct):
+    age_seconds: NonNegativeFloat = 0.0  # The answer has the cluster time of that long ago.
 
 
 class Health(Struct, omit_defaults=True):

@@ -44,7 +44,8 @@ GET_HEALTH = Route(
     "Answer while the coordinator process runs.")
 GET_READINESS = Route(
     "get_readiness", "GET", "/readyz", EVERYONE, api.Health,
-    "Answer 200 if the coordinator reaches a leader with a quorum, and 503 otherwise.")
+    "Answer 200 if the coordinator reaches a leader with a quorum, and 503 otherwise.",
+    api.ReadinessQuery)
 GET_METRICS = Route(
     "get_metrics", "GET", "/metrics", MONITORS, str,
     "Get this coordinator's Prometheus metrics.")
@@ -178,7 +179,7 @@ WITHDRAW_SITE = Route(
     "Withdraw a site from a task, and from its tenant's later tasks of that name.")
 REJOIN_SITE = Route(
     "rejoin_site", "DELETE", "/v1/sites/{site}/withdrawals/{task}", SITE_ADMINS, api.Empty,
-    "End a withdrawal.")
+    "End a withdrawal.", site_api.RejoinRequest)
 APPROVE_BUNDLE = Route(
     "approve_bundle", "PUT", "/v1/sites/{site}/approvals/{bundle}", SITE_ADMINS - OPERATORS,
     api.Empty, "Let a site's boxes fetch and run a bundle.")

@@ -5,6 +5,7 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from lomara.protocol.tasks import TaskSpec
+from lomara.protocol.values import Name
 
 _ShortText = Annotated[str, Meta(max_length=100)]
 
@@ -31,6 +32,10 @@ class SiteRules(Struct, frozen=True):
     withdrawals: tuple[str, ...] = ()  # Each is tenant/task.
     approvals: dict[str, Approval] = {}  # By bundle digest.
     revoked_boxes: tuple[str, ...] = ()  # Those that the site revoked itself, and may reinstate.
+
+
+class RejoinRequest(Struct, forbid_unknown_fields=True):
+    tenant: Name | None = None  # None: that of the existing task, or else of the only withdrawal.
 
 
 class BoxStatus(Struct):

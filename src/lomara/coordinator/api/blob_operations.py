@@ -5,7 +5,7 @@ import time
 import msgspec
 
 from lomara.coordinator.api.calls import Action, Call, Change, Query
-from lomara.coordinator.api.task_operations import hide_other_tenants
+from lomara.coordinator.api.task_operations import describe_misplaced_keys, hide_other_tenants
 from lomara.coordinator.api.version_operations import select_version
 from lomara.core.blobs import get_blob
 from lomara.core.commands import SubmitTask
@@ -19,18 +19,9 @@ from lomara.protocol.errors import LomaraError
 from lomara.protocol.identifiers import create_task_id
 from lomara.protocol.link import WorkerInfo
 from lomara.protocol.placement import select_storage_workers
-from lomara.protocol.tasks import TaskSpec
 from lomara.protocol.values import Blob
 
 BACKUP_HOLD_SECONDS = 120.0  # Real seconds.
-# A key appended to a task file lands in [config]. Trainers commonly have the excluded settings.
-_DISTINCTIVE_TASK_KEYS = frozenset(TaskSpec.__struct_fields__) - {
-    "name",
-    "dataset",
-    "trainer",
-    "optimizer",
-    "weight",
-}
 
 
 class _TenantRequest(msgspec.Struct):
@@ -119,11 +110,7 @@ def submit_task(call: Call) -> Change:
     check_submission_limits(call.state, spec, command.info)
     scheduler = call.controller.scheduler
     warnings = check_feasibility(scheduler, spec, model.size, command.info.update_bytes)
-    warnings += [
-        f"config.{key} goes to the trainer; to set the task's {key}, move it above [config]"
-        for key in spec.config
-        if key in _DISTINCTIVE_TASK_KEYS
-    ]
+    warnings += describe_misplaced_keys(spec.config)
     budget = command.info.privacy
     if budget and budget.last_version < (spec.max_versions or 0):
         warnings.append(f"the privacy budget ends the task at version {budget.last_version}")

@@ -76,7 +76,7 @@ class LeaderForwarder:
             )
         return self._driver.leader
 
-    async def read_leader_clock(self) -> LeaderClock | None:
+    async def _read_leader_clock(self) -> LeaderClock | None:
         """Return None during a rolling upgrade, while the leader lacks the operation."""
         try:
             encoded = await self.call_leader(Envelope(_READ_CLOCK_OPERATION, identity=None))
@@ -86,13 +86,13 @@ class LeaderForwarder:
             return None
         return msgspec.json.decode(encoded, type=LeaderClock)
 
-    async def _convert_arrival_time(self, arrival_time: TimeBounds) -> TimeBounds | None:
+    async def convert_arrival_time(self, arrival_time: TimeBounds) -> TimeBounds | None:
         """Return it as a cluster time, which no later delay on the way to the leader changes."""
         convert = get_cluster_clock(self._node.cluster.time_scale).to_cluster_seconds
         estimate, max_round_trip_seconds = math.inf, CLOCK_ROUND_TRIP_SECONDS
         while True:
             send_time = asyncio.get_running_loop().time()
-            if (clock := await self.read_leader_clock()) is None:
+            if (clock := await self._read_leader_clock()) is None:
                 return None
             # This is late by at most the round trip, so a slow one is repeated.
             estimate = min(estimate, clock.time - convert(send_time - arrival_time.latest))
@@ -112,7 +112,7 @@ class LeaderForwarder:
         the start of an action whose caller has stated none.
         """
         if arrival_time and envelope.start_time is None and envelope.operation in self._actions:
-            envelope = replace(envelope, start_time=await self._convert_arrival_time(arrival_time))
+            envelope = replace(envelope, start_time=await self.convert_arrival_time(arrival_time))
         try:
             async with asyncio.timeout(LEADER_TIMEOUT_SECONDS):
                 while True:

@@ -12,7 +12,8 @@ from lomara.config import NodeConfig
 from lomara.consensus.peers import read_advice
 from lomara.coordinator.api import cluster_operations, task_operations
 from lomara.coordinator.api.access import can_access_site, can_access_tenant, check_revocation
-from lomara.coordinator.api.calls import Envelope, list_accessible_tasks
+from lomara.coordinator.api.arrivals import ARRIVAL_TIME_KEY
+from lomara.coordinator.api.calls import Envelope, TimeBounds, list_accessible_tasks
 from lomara.coordinator.api.forwarding import LeaderForwarder
 from lomara.coordinator.api.gateway_operations import list_shared_addresses
 from lomara.coordinator.api.requests import decode_query
@@ -100,8 +101,10 @@ class LocalHandlers:
 
     async def get_readiness(self, request: web.Request, identity: Identity | None) -> api.Health:
         await self._confirm_access(identity)
-        clock = await self._forwarder.read_leader_clock()
-        return api.Health(self._node.name, self._driver.leader, clock.time if clock else None)
+        age_seconds = decode_query(request, api.ReadinessQuery).age_seconds
+        bounds = TimeBounds(*(time - age_seconds for time in request[ARRIVAL_TIME_KEY]))
+        start = await self._forwarder.convert_arrival_time(bounds)
+        return api.Health(self._node.name, self._driver.leader, start.latest if start else None)
 
     async def get_endpoints(self, request: web.Request, identity: Identity | None) -> api.Endpoints:
         self._forwarder.get_leader()  # Without a quorum, the box must ask another coordinator.

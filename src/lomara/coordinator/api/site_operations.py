@@ -78,9 +78,20 @@ def withdraw_site(call: Call) -> Change:
 
 def rejoin_site(call: Call) -> Change:
     rules, name = get_rules(call), call.parameters["task"]
-    withdrawals = tuple(key for key in rules.withdrawals if key.partition("/")[2] != name)
-    if withdrawals == rules.withdrawals:
-        get_task(call.state, name)
+    tenant, task = call.decode_body(site_api.RejoinRequest).tenant, call.state.tasks.get(name)
+    keys = [key for key in rules.withdrawals if key.partition("/")[2] == name]
+    if task and tenant in (None, task.spec.tenant):
+        keys = [get_withdrawal_key(task.spec.tenant, name)]
+    elif tenant:
+        keys = [key for key in keys if key == get_withdrawal_key(tenant, name)]
+    if not keys:
+        owner = f" of tenant {tenant!r}" if tenant else ""
+        raise LomaraError("not_found", f"task {name!r}{owner} does not exist")
+    if len(keys) > 1:
+        raise LomaraError(
+            "conflict", f"the site has withdrawn from {', '.join(keys)}; choose one with --tenant"
+        )
+    withdrawals = tuple(key for key in rules.withdrawals if key not in keys)
     return change_rules(call, f"task={name}", withdrawals=withdrawals)
 
 

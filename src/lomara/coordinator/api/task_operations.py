@@ -1,6 +1,7 @@
 """Operations on tasks and merge families."""
 
 from collections import defaultdict
+from collections.abc import Iterable
 from typing import Literal
 
 from msgspec.structs import asdict, replace
@@ -20,6 +21,24 @@ from lomara.leadership.obstacles import check_feasibility
 from lomara.protocol import api
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.spec_encoding import convert_to_table
+from lomara.protocol.tasks import TaskSpec
+
+# A key appended to a task file lands in [config]. Trainers commonly have the excluded settings.
+_DISTINCTIVE_TASK_KEYS = frozenset(TaskSpec.__struct_fields__) - {
+    "name",
+    "dataset",
+    "trainer",
+    "optimizer",
+    "weight",
+}
+
+
+def describe_misplaced_keys(config_keys: Iterable[str]) -> list[str]:
+    return [
+        f"config.{key} goes to the trainer; to set the task's {key}, move it above [config]"
+        for key in config_keys
+        if key in _DISTINCTIVE_TASK_KEYS
+    ]
 
 
 def hide_other_tenants(call: Call, outlook: api.Outlook | None) -> api.Outlook | None:
@@ -129,6 +148,9 @@ def update_task(call: Call) -> Change:
     check_change_limits(call.state, task, plan)
     scheduler = call.controller.scheduler
     warnings = check_feasibility(scheduler, plan.spec, job.download_bytes, job.upload_bytes)
+    warnings += describe_misplaced_keys(
+        key for key in plan.spec.config if key not in task.spec.config
+    )
     if others:
         warnings.append(f"the keys that merged tasks share also change in {', '.join(others)}")
     if plan.earlier_update_count:
