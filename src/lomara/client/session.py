@@ -13,9 +13,10 @@ from urllib.parse import urlencode
 import msgspec
 import urllib3
 
+from lomara.client.stalls import ExtendedTimeoutSocket, handle_stalls
 from lomara.protocol import api
 from lomara.protocol.errors import RETRYABLE_CODES, ErrorCode, LomaraError
-from lomara.protocol.routes import GET_READINESS, Route
+from lomara.protocol.routes import GET_HEALTH, GET_READINESS, Route
 from lomara.security.credentials import Credentials, describe_tls_error
 from lomara.transport.proxies import find_environment_proxy
 
@@ -27,7 +28,7 @@ CONNECT_TIMEOUT_SECONDS = 2.0
 # that is down does not cost every command the full timeout. That follows if none is so quick.
 QUICK_CONNECT_SECONDS = 0.4
 READ_TIMEOUT_SECONDS = 5.0
-# A coordinator answers a submission only after it has validated and replicated the model.
+# Without progress. A submission is answered only after its model is validated and replicated.
 TRANSFER_TIMEOUT_SECONDS = 120.0
 _RETRY_INTERVAL_SECONDS = 0.2
 _MAX_CLOCK_READ_SECONDS = 0.1  # A slower read is repeated once.
@@ -45,6 +46,7 @@ class Session:
         self._retry_seconds = retry_seconds
         self._addresses = tuple(coordinators)
         context = credentials.create_client_context()
+        context.sslsocket_class = ExtendedTimeoutSocket
         self._pools = [_create_pool(address, context) for address in coordinators]
         self._preferred_index = 0
         self._has_answer = False
@@ -88,9 +90,7 @@ class Session:
                 "Content-Length": str(sum(map(len, body))),
                 "Content-Type": "application/octet-stream" if is_transfer else "application/json",
             }
-        read_seconds = TRANSFER_TIMEOUT_SECONDS if is_transfer else READ_TIMEOUT_SECONDS
-        # The connect timeout also limits each write of a body, which may be slow in a transfer.
-        is_searching = not self._has_answer and not (is_transfer and body)
+        is_searching = not self._has_answer
         call_time = time.monotonic()
         deadline = call_time + self._retry_seconds
         while True:
@@ -101,12 +101,13 @@ class Session:
             while attempts:
                 index, is_quick = attempts.popleft()
                 connect_seconds = QUICK_CONNECT_SECONDS if is_quick else CONNECT_TIMEOUT_SECONDS
-                timeout = urllib3.Timeout(connect=connect_seconds, read=read_seconds)
+                timeout = urllib3.Timeout(connect=connect_seconds, read=READ_TIMEOUT_SECONDS)
                 try:
                     if needs_start_time:
                         headers |= self._fetch_start_headers(index, connect_seconds, call_time)
                         needs_start_time = False
-                    result = self._send_once(index, method, path, headers, body, timeout, read)
+                    with handle_stalls(partial(self._should_wait, index) if is_transfer else None):
+                        result = self._send_once(index, method, path, headers, body, timeout, read)
                 except LomaraError as error:
                     if error.code not in RETRYABLE_CODES and error.code != "corrupt":
                         raise
@@ -122,6 +123,23 @@ class Session:
             if is_permanent or time.monotonic() >= deadline:
                 raise _combine_errors(errors)
             time.sleep(_RETRY_INTERVAL_SECONDS)
+
+    def _should_wait(self, index: int, stalled_seconds: float) -> bool:
+        """A transfer leaves a coordinator only if that is silent while another one answers."""
+        if not READ_TIMEOUT_SECONDS <= stalled_seconds < TRANSFER_TIMEOUT_SECONDS:
+            return stalled_seconds < TRANSFER_TIMEOUT_SECONDS
+        others = (other for other in range(len(self._pools)) if other != index)
+        # In the other order, a network stall that ends between the probes would restart it.
+        return not any(map(self._is_responsive, others)) or self._is_responsive(index)
+
+    def _is_responsive(self, index: int) -> bool:
+        timeout = urllib3.Timeout(connect=CONNECT_TIMEOUT_SECONDS, read=CONNECT_TIMEOUT_SECONDS)
+        try:
+            with handle_stalls(None), contextlib.suppress(LomaraError):  # A refusal is an answer.
+                self._send_once(index, "GET", GET_HEALTH.path, {}, (), timeout, lambda x: x.read())
+        except urllib3.exceptions.HTTPError:
+            return False
+        return True
 
     def _fetch_start_headers(
         self, index: int, connect_seconds: float, call_time: float
