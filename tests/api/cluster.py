@@ -32,7 +32,7 @@ from lomara.security.credentials import Credentials, create_anonymous_context
 from lomara.security.identity import Identity
 from lomara.storage.peers import create_blob
 from lomara.transport import messages
-from lomara.transport.server import BulkServer
+from lomara.transport.server import BulkServer, send_pending_frames
 
 COORDINATORS = ("node0", "node1", "node2")
 AGGREGATORS = ("store0", "store1", "store2")
@@ -115,8 +115,12 @@ class MemoryWorker:
     def __init__(self):
         self.blobs = {}
         self.max_sent_bytes = None  # The connection is cut after this many bytes of a body.
+        self.is_stalled = False
 
     async def handle_request(self, connection, request):
+        if self.is_stalled:
+            with send_pending_frames(connection):
+                await asyncio.Event().wait()
         if isinstance(request, messages.PutBlob):
             connection.send_header(messages.Continue(0))
             data = bytearray(request.size)

@@ -217,7 +217,7 @@ class SumWriter:
     ) -> None:
         """A disk can change a file after its validation, so the digest is checked again."""
         try:
-            data = await self._context.compute_threads.run(member.slot.map_data)
+            data = await member.slot.load_data()
             term = Term(data, update.weight, (), update.head_weights)
             await self._steps.run(
                 accumulate_checked_term(total, member.layout, term, member.digest, add=add)

@@ -8,7 +8,7 @@ from functools import partial
 
 from lomara.aggregation import UpdateScanner, get_max_update_size, validate_update
 from lomara.aggregation.integers import list_integer_tensors, measure_integer_changes
-from lomara.aggregator.context import IngestContext
+from lomara.aggregator.context import COMPUTE_THREAD_COUNT, IngestContext
 from lomara.aggregator.recent_answers import Answer, RecentAnswers
 from lomara.aggregator.sums import SumWriter
 from lomara.aggregator.tickets import Ticket
@@ -106,10 +106,10 @@ def _compute_member_weights(
     return members or None
 
 
-def _validate_upload(upload: _Upload, layout: Layout) -> float:
+def _validate_upload(upload: _Upload, data: memoryview, layout: Layout) -> float:
     """Return the update's norm."""
     return validate_update(
-        upload.slot.map_data(),
+        data,
         layout,
         upload.ticket.encoding,
         max_norm=upload.ticket.max_update_norm,
@@ -134,6 +134,8 @@ class UploadReceiver:
         self._sums = sums
         self._uploads: dict[str, _Upload] = {}  # By lease ID.
         self._recent_answers = RecentAnswers()
+        # Bounds the spool files that are in memory at once.
+        self._validations = asyncio.Semaphore(COMPUTE_THREAD_COUNT)
 
     async def handle_upload(self, connection: Connection, ticket: Ticket, request: Upload) -> None:
         if await self._send_known_outcome(connection, ticket, request.answer_on_control):
@@ -248,11 +250,14 @@ class UploadReceiver:
         try:
             norm = upload.scanner.compute_accepted_norm(upload.digest, ticket.max_update_norm)
             if norm is None:
-                norm = await context.compute_threads.run(_validate_upload, upload, layout)
+                async with self._validations:
+                    norm = await context.compute_threads.run(
+                        _validate_upload, upload, await upload.slot.load_data(), layout
+                    )
             integer_changes = None
             if list_integer_tensors(layout):
-                integer_changes = await context.compute_threads.run(
-                    lambda: measure_integer_changes(upload.slot.map_data(is_sparse=True), layout)
+                integer_changes = await upload.slot.read_sparsely(
+                    lambda data: measure_integer_changes(data, layout)
                 )
             update = create_update(ticket, request, norm, integer_changes)
             answer = await self._sums.commit_update(

@@ -7,8 +7,9 @@ from pathlib import Path
 
 from lomara.aggregator.tickets import Ticket
 from lomara.gateway.central import CentralClient
-from lomara.runtime.concurrency import SingleFlight, ThreadPool
+from lomara.runtime.concurrency import SingleFlight
 from lomara.storage.buffers import BufferPool
+from lomara.storage.disk_threads import DiskThreads
 from lomara.storage.memory_cache import MemoryCache
 from lomara.storage.shared_cache import SharedCache
 
@@ -24,7 +25,7 @@ class ModelCache:
         self._buffers = buffers
         self._memory_cache = memory_cache
         self._client = client
-        self._threads = ThreadPool("models", _THREAD_COUNT)
+        self._threads = DiskThreads("models", _THREAD_COUNT)
         self._files = SharedCache(directory, buffers, self._threads)
         self._loads: SingleFlight[memoryview] = SingleFlight()
         self._use_times: dict[str, float] = {}  # Until when each is needed, as a Unix time.

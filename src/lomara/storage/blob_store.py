@@ -19,6 +19,7 @@ from lomara.protocol.errors import LomaraError
 from lomara.protocol.tensors import allocate_buffer, compute_digest
 from lomara.protocol.values import Blob
 from lomara.runtime.files import sync_directory
+from lomara.storage.disk_threads import start_disk_step
 from lomara.storage.file_io import transfer_directly, transfer_range
 
 logger = logging.getLogger(__name__)
@@ -70,6 +71,7 @@ class BlobStore:
             transfer_directly(os.pwritev, descriptor, data, 0)
             transfer_range(os.pwritev, descriptor, memoryview(trailer), blob.size)
             if self._durable:
+                start_disk_step(blob.size)  # Without direct I/O, nothing is on the disk yet.
                 os.fsync(descriptor)
             os.replace(temporary_path, path)
         except BaseException:
@@ -142,6 +144,7 @@ class BlobStore:
 
 
 def _has_age(entry: os.DirEntry[str], min_age_seconds: float) -> bool:
+    start_disk_step()
     try:
         # The absolute value keeps a backward clock jump from making files young forever.
         return abs(time.time() - entry.stat().st_mtime) >= min_age_seconds
@@ -151,6 +154,7 @@ def _has_age(entry: os.DirEntry[str], min_age_seconds: float) -> bool:
 
 def _delete_file(path: Path) -> None:
     """Log a failure, so that one damaged file does not keep the others."""
+    start_disk_step()
     try:
         path.unlink(missing_ok=True)
     except OSError as error:

@@ -8,6 +8,9 @@ from collections.abc import Callable
 
 import numpy as np
 
+from lomara.storage.disk_threads import start_disk_step
+
+_MAX_STEP_BYTES = 16 * 1024 * 1024  # So that a slow disk shows progress.
 _MIN_DIRECT_BYTES = 128 * 1024
 _O_DIRECT: int = getattr(os, "O_DIRECT", 0)
 
@@ -17,7 +20,8 @@ Transfer = Callable[[int, list[memoryview], int], int]  # os.preadv or os.pwrite
 def transfer_range(transfer: Transfer, descriptor: int, data: memoryview, offset: int) -> None:
     """Repeat `transfer` until all of `data` is transferred."""
     while data:
-        byte_count = transfer(descriptor, [data], offset)
+        start_disk_step(len(part := data[:_MAX_STEP_BYTES]))
+        byte_count = transfer(descriptor, [part], offset)
         if byte_count == 0:
             raise OSError(errno.EIO, "unexpected end of file")
         data, offset = data[byte_count:], offset + byte_count

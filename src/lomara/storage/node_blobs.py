@@ -4,11 +4,12 @@ import asyncio
 import contextlib
 import logging
 import time
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterator
 from functools import partial
 
 from lomara.config import NodeConfig
 from lomara.protocol.errors import LomaraError
+from lomara.protocol.health import WorkerHealth
 from lomara.protocol.link import (
     CopyLost,
     CopyProgress,
@@ -26,8 +27,10 @@ from lomara.runtime.concurrency import BackgroundTasks, SingleFlight, ThreadPool
 from lomara.runtime.files import sync_directory
 from lomara.storage.blob_store import BLOB_DIRECTORY_NAME, BlobStore
 from lomara.storage.buffers import BufferPool
+from lomara.storage.disk_threads import DiskThreads
+from lomara.storage.health import SLOW_STEP_SECONDS, FailureDetector, SlownessDetector
 from lomara.storage.memory_cache import MemoryCache
-from lomara.storage.peers import BlobPeers, create_blob, get_response_timeout
+from lomara.storage.peers import BlobPeers, create_blob, get_response_timeout, get_transfer_timeout
 from lomara.storage.shared_cache import SharedCache
 
 logger = logging.getLogger(__name__)
@@ -39,11 +42,13 @@ MAX_CONCURRENT_REPAIR_COUNT = 4
 # Real seconds. Most sums are deleted before they are old enough to be scrubbed.
 SCRUB_INTERVAL_SECONDS = 15.0
 DIRECTORY_CHECK_SECONDS = 0.5
+PROBE_INTERVAL_SECONDS = 1.0
 _MIN_SCRUB_PAUSE_SECONDS = 0.02
 _ABANDONED_FILE_SECONDS = 3600.0
 _MIN_RELAY_TIMEOUT_SECONDS = 2.0
 _MIN_RELAY_BYTES_PER_SECOND = 20e6
 _MAX_INLINE_DIGEST_BYTES = 4 << 20  # Hashed in less time than the handover to a thread takes.
+_STALLED_DISK_PROBLEM = "its disk does not answer"
 
 
 class NodeBlobs:
@@ -62,7 +67,10 @@ class NodeBlobs:
         self._buffers = buffers
         self._get_directory = get_directory
         self._send_report = send_report
-        self._threads = ThreadPool("disk", DISK_THREAD_COUNT)
+        self._threads = DiskThreads("disk", DISK_THREAD_COUNT)
+        self._failures = FailureDetector()
+        self._slowness = SlownessDetector()
+        self._unreported_times: list[float] = []  # Cluster times.
         self._store = BlobStore(config.data_directory / BLOB_DIRECTORY_NAME)
         self._shared_cache = None
         if config.spec.worker_count > 1:
@@ -87,10 +95,55 @@ class NodeBlobs:
         self._threads.close()
         self._inventory_thread.close()
 
+    def get_health(self) -> WorkerHealth:
+        is_slow = self._slowness.is_slow or self._threads.max_step_seconds > SLOW_STEP_SECONDS
+        return WorkerHealth(
+            _STALLED_DISK_PROBLEM if self._threads.is_stalled else self._failures.message,
+            "it stores blobs slowly; check its disk and its network" if is_slow else "",
+            min(self._unreported_times, default=None),
+        )
+
+    @contextlib.contextmanager
+    def hold_horizon(self, cluster_time: float) -> Iterator[None]:
+        """Keep the blobs created since cluster_time referenceable, however long the block takes."""
+        self._unreported_times.append(cluster_time)
+        try:
+            yield
+        finally:
+            self._unreported_times.remove(cluster_time)
+
+    async def run_probes(self, get_cluster_time: Callable[[], float]) -> None:
+        """A failing worker gets no work that shows its recovery. A probe's blob is an orphan."""
+        while True:
+            await asyncio.sleep(PROBE_INTERVAL_SECONDS)
+            if self._failures.is_probe_due:
+                with contextlib.suppress(LomaraError):
+                    await self._store_copies(memoryview(b"probe"), get_cluster_time(), self._node)
+                    self._failures.record_success(is_probe=True)
+
     async def store(
         self, data: memoryview, cluster_time: float, key: str, *, is_urgent: bool = False
     ) -> Blob:
         """Fsync `data`, which must never change again, on f+1 nodes; or raise "unavailable"."""
+        timer = asyncio.get_running_loop().call_later(
+            get_transfer_timeout(len(data)), self._slowness.record_slow_operation
+        )
+        try:
+            with self.hold_horizon(cluster_time):
+                blob = await self._store_copies(data, cluster_time, key, is_urgent)
+        except LomaraError as error:
+            directory = self._get_directory()
+            if len({worker.node for worker in directory.workers}) >= directory.copy_count:
+                self._failures.record_failure(error.message)
+            raise
+        finally:
+            timer.cancel()
+        self._failures.record_success()
+        return blob
+
+    async def _store_copies(
+        self, data: memoryview, cluster_time: float, key: str, is_urgent: bool = False
+    ) -> Blob:
         if len(data) <= _MAX_INLINE_DIGEST_BYTES:
             digest = compute_digest(data)
         else:
@@ -153,7 +206,8 @@ class NodeBlobs:
     async def delete(self, blob_ids: Collection[str]) -> None:
         for blob_id in blob_ids:
             self.memory_cache.remove(blob_id)
-        await self._threads.run(self._delete_files, blob_ids)
+        with contextlib.suppress(TimeoutError):  # A later inventory finds the files again.
+            await self._threads.run(self._delete_files, blob_ids)
 
     async def report_inventory(self, order: ListBlobs) -> None:
         """A failure needs no report, because the leader counts no copy without an inventory."""
@@ -162,7 +216,9 @@ class NodeBlobs:
             if order is not self._inventory_order:
                 return
             try:
-                blob_ids, problem = await self._inventory_thread.run(self._store.list_ids), ""
+                blob_ids = await self._inventory_thread.run(self._store.list_ids)
+                # The kernel can list a directory from its cache.
+                problem = _STALLED_DISK_PROBLEM if self._threads.is_stalled else ""
             except OSError as error:
                 logger.error("cannot list the blobs: %s", error)
                 if not isinstance(error, FileNotFoundError):
@@ -173,13 +229,14 @@ class NodeBlobs:
             self._send_report(Inventory(order.requested_time, blob_ids, problem))
 
     async def watch_directory(self) -> None:
-        """Report a lost or exchanged disk ahead of the leader's next request."""
-        previous_inode = None
+        """Report a lost, exchanged or stalled disk ahead of the leader's next request."""
+        previous_status: tuple[object, bool] = (None, False)
         while True:
             inode = await self._inventory_thread.run(self._store.find_directory_inode)
-            if inode != previous_inode and self._inventory_order:
+            status = (inode, self._threads.is_stalled)
+            if status != previous_status and self._inventory_order:
                 await self.report_inventory(self._inventory_order)
-            previous_inode = inode
+            previous_status = status
             await asyncio.sleep(DIRECTORY_CHECK_SECONDS)
 
     async def run_scrub(self) -> None:
@@ -196,6 +253,8 @@ class NodeBlobs:
 
     async def scrub_blobs(self, min_age_seconds: float) -> None:
         for blob_id in await self._threads.run(self._store.list_ids, min_age_seconds):
+            if self._threads.is_stalled:  # Another blocked thread would delay the other calls.
+                return
             size, digests = 0, self._inventory_order.digests if self._inventory_order else {}
             with contextlib.suppress(LomaraError):
                 size = len(await self._read_copy(blob_id, digests.get(blob_id)))

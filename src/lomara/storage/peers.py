@@ -5,6 +5,7 @@ import math
 import random
 import secrets
 import time
+from collections import Counter
 from collections.abc import Awaitable, Callable, Collection, Sequence
 
 from msgspec.structs import replace
@@ -29,13 +30,14 @@ HEDGE_FACTOR = 4.0
 # this many bytes. Under load, connections differ fivefold in speed. See journal/scale.md.
 STRIPE_BYTES = 16 * 10**6
 MAX_STRIPE_COUNT = 8
-# Transfers slower than this, beyond MIN_TRANSFER_TIMEOUT_SECONDS, fail. `fetch` has exceptions.
+# A transfer slower than this, beyond MIN_TRANSFER_TIMEOUT_SECONDS, should use another node.
 MIN_BYTES_PER_SECOND = 2e6
 MIN_READ_BYTES_PER_SECOND = 100e6
 # The fixed cost of a copy, as the number of bytes that take equally long.
 _COPY_OVERHEAD_BYTES = 2e6
 _INITIAL_SECONDS_PER_BYTE = 1 / 400e6
 _SMOOTHING = 0.2
+_TIMER_RESOLUTION_SECONDS = 0.1  # The event loop's clock can lag by an iteration.
 
 LocalWriter = Callable[[Blob, memoryview], Awaitable[None]]
 
@@ -48,6 +50,37 @@ def create_blob(cluster_time: float, digest: str, size: int) -> Blob:
 def get_response_timeout(blob: Blob) -> float:
     """Return the real seconds after which a reader prefers another copy to a slow disk."""
     return MIN_RESPONSE_SECONDS + blob.size / MIN_READ_BYTES_PER_SECOND
+
+
+class ResponseTimeouts:
+    """One reader's waits for the first byte of a blob, which double for each worker's attempts.
+
+    A holder keeps reading after its reader has left, so a slow disk is asked again after the
+    others, and a stalled one delays the reader by about the time of the slow one.
+    """
+
+    def __init__(self, blob: Blob, peer_timeout_seconds: float) -> None:
+        # While the leader finds some workers slow, all get as much more time.
+        extra_seconds = peer_timeout_seconds - MIN_PEER_TIMEOUT_SECONDS
+        self._initial_seconds = get_response_timeout(blob) + extra_seconds
+        self._max_seconds = get_transfer_timeout(blob.size)
+        self._attempt_counts: Counter[str] = Counter()  # By worker name.
+        self._retry_time = math.inf
+
+    @property
+    def should_retry(self) -> bool:
+        """Whether the last attempt has lasted until a timeout that was below the maximum."""
+        return time.monotonic() >= self._retry_time
+
+    def start_attempt(self, worker: WorkerInfo, has_alternative: bool) -> float:
+        """Return the attempt's timeout in real seconds."""
+        seconds = self._initial_seconds * 2.0 ** self._attempt_counts[worker.name]
+        self._attempt_counts[worker.name] += 1
+        if has_alternative and seconds < self._max_seconds:
+            self._retry_time = time.monotonic() + seconds - _TIMER_RESOLUTION_SECONDS
+            return seconds
+        self._retry_time = math.inf
+        return max(self._initial_seconds, self._max_seconds)
 
 
 async def receive_blob(
@@ -206,29 +239,27 @@ class BlobPeers:
         """Fill `destination` with the checked bytes from the first of `workers` that has them.
 
         Raises "not_found" if every node in blob.nodes denied having it, else "unavailable".
-        A transfer that advances is abandoned only for another node, and never if the caller
+        A transfer that advances is abandoned only for an untried node, and never if the caller
         follows it with record_progress.
         """
         nodes_without_copy = {self._config.name}
         errors = []
         candidates = self.order_workers(key, workers, get_cost=lambda node: random.random())
+        timeouts = ResponseTimeouts(blob, self.client.timeout_seconds)
         for index, worker in enumerate(candidates, 1):
             if worker.node in nodes_without_copy:
                 continue
-            has_alternative = any(
-                other.node != worker.node and other.node not in nodes_without_copy
-                for other in candidates[index:]
+            other_nodes = {x.node for x in candidates[index:]} - {worker.node, *nodes_without_copy}
+            response_seconds = timeouts.start_attempt(worker, bool(other_nodes))
+            source = None
+            untried_nodes = other_nodes - {other.node for other in candidates[:index]}
+            is_limited = untried_nodes and record_progress is None
+            transfer_timeout = asyncio.timeout(
+                get_transfer_timeout(blob.size) if is_limited else None
             )
-            # While the leader finds some workers slow, all get as much more time.
-            extra_seconds = self.client.timeout_seconds - MIN_PEER_TIMEOUT_SECONDS
-            transfer_seconds = get_transfer_timeout(blob.size)
-            response_seconds = (
-                get_response_timeout(blob) + extra_seconds if has_alternative else transfer_seconds
-            )
-            is_limited = has_alternative and record_progress is None
             try:
                 async with (
-                    asyncio.timeout(transfer_seconds if is_limited else None),
+                    transfer_timeout,
                     self.client.open_blob(
                         self.get_address(worker), blob, fetch_nodes, response_seconds
                     ) as source,
@@ -241,6 +272,8 @@ class BlobPeers:
                     nodes_without_copy.add(worker.node)
                 else:
                     self.record_failure(worker)
+                    if transfer_timeout.expired() or (source is None and timeouts.should_retry):
+                        candidates.append(worker)
         raise LomaraError(
             "not_found" if nodes_without_copy.issuperset(blob.nodes) else "unavailable",
             f"cannot fetch blob {blob.id}: " + ("; ".join(errors) or "no other live node has it"),
@@ -254,12 +287,12 @@ class BlobPeers:
         write_local: LocalWriter | None,
         stripe_count: int,
     ) -> None:
+        """The connection and the disk each fail without progress, and spares cover a slow node."""
+        if write_local is not None and worker.node == self._config.name:
+            await write_local(blob, data)
+            return
         start_time = time.monotonic()
-        async with asyncio.timeout(get_transfer_timeout(blob.size)):
-            if write_local is not None and worker.node == self._config.name:
-                await write_local(blob, data)
-                return
-            await self.client.put_blob(self.get_address(worker), blob, data, stripe_count)
+        await self.client.put_blob(self.get_address(worker), blob, data, stripe_count)
         seconds_per_byte = (time.monotonic() - start_time) / (blob.size + _COPY_OVERHEAD_BYTES)
         if blob.size >= STRIPE_BYTES:
             self._last_seconds_per_byte[worker.node] = seconds_per_byte

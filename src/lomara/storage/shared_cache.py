@@ -7,9 +7,9 @@ from pathlib import Path
 
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.values import Blob
-from lomara.runtime.concurrency import ThreadPool
 from lomara.storage.blob_store import BlobStore
 from lomara.storage.buffers import BufferPool
+from lomara.storage.disk_threads import DiskThreads
 from lomara.storage.peers import get_response_timeout
 
 logger = logging.getLogger(__name__)
@@ -22,7 +22,7 @@ _RETENTION_SECONDS = 120.0
 class SharedCache:
     """A marker file elects the one worker that fetches. Every failure only costs another fetch."""
 
-    def __init__(self, directory: Path, buffers: BufferPool, threads: ThreadPool) -> None:
+    def __init__(self, directory: Path, buffers: BufferPool, threads: DiskThreads) -> None:
         self.store = BlobStore(directory, durable=False)
         self._buffers = buffers
         self._threads = threads

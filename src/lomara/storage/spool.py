@@ -1,5 +1,6 @@
 """Bounded space for unacknowledged uploads: memory first, then reused files."""
 
+import asyncio
 import contextlib
 import errno
 import logging
@@ -9,14 +10,19 @@ import shutil
 import time
 from abc import ABC, abstractmethod
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from itertools import count
 from pathlib import Path
+from typing import TypeVar
 
-from lomara.runtime.concurrency import BackgroundTasks, ThreadPool
+from lomara.protocol.health import WorkerHealth
+from lomara.runtime.concurrency import BackgroundTasks
 from lomara.storage.blob_store import get_usable_disk_bytes
 from lomara.storage.buffers import BufferPool, round_to_size_class
+from lomara.storage.disk_threads import DiskThreads, start_disk_step
 from lomara.storage.file_io import transfer_directly, transfer_range
+from lomara.storage.health import SLOW_STEP_SECONDS, SlownessDetector
+from lomara.storage.peers import MIN_BYTES_PER_SECOND
 from lomara.transport.connection import Connection, Consumer
 
 logger = logging.getLogger(__name__)
@@ -35,9 +41,13 @@ _SPARE_MEMORY_DIVISOR = 32
 _WRITEBACK_SECONDS = 30.0
 _FAILURE_PAUSE_SECONDS = 5.0
 _IDLE_FILE_SECONDS = 60.0
+# The disk is slow if an upload's writes take longer than this, and than the upload itself should.
+MIN_SLOW_WRITE_SECONDS = 3.0
 # Size classes round up by at most this factor.
 _ROUNDING_FACTOR = 17 / 16
 _MAP_POPULATE: int = getattr(mmap, "MAP_POPULATE", 0)
+
+_Result = TypeVar("_Result")
 
 
 class Slot(ABC):
@@ -62,6 +72,14 @@ class Slot(ABC):
 
         is_sparse says that the caller reads only a small part of it.
         """
+
+    async def load_data(self) -> memoryview:
+        """Like map_data, without blocking. A stalled disk raises TimeoutError."""
+        return self.map_data()
+
+    async def read_sparsely(self, function: Callable[[memoryview], _Result]) -> _Result:
+        """Return function(data) from a thread. It may read only a small part of the data."""
+        return await asyncio.to_thread(function, self.map_data())
 
     @abstractmethod
     def save(self, path: Path) -> None:
@@ -100,7 +118,8 @@ class Spool:
         self.written_bytes = 0  # To files.
         self._directory = directory
         self._buffers = buffers
-        self._threads = ThreadPool("spool", _THREAD_COUNT)
+        self._threads = DiskThreads("spool", _THREAD_COUNT)
+        self._slowness = SlownessDetector()
         self._tasks = BackgroundTasks()
         self._memory_budget_bytes = memory_bytes
         self._memory_bytes = 0
@@ -126,6 +145,13 @@ class Spool:
         usable_bytes = max(self._file_limit_bytes, self._memory_budget_bytes)
         return int(usable_bytes / _ROUNDING_FACTOR)
 
+    def get_health(self) -> WorkerHealth:
+        is_slow = self._slowness.is_slow or self._threads.max_step_seconds > SLOW_STEP_SECONDS
+        return WorkerHealth(
+            "its spool's disk does not answer" if self._threads.is_stalled else "",
+            "its spool's disk is slower than the uploads" if is_slow else "",
+        )
+
     def allocate(self, size: int, upload_seconds: float = 0.0) -> Slot | None:
         """upload_seconds is the real time that the upload is expected to take."""
         capacity = round_to_size_class(size)
@@ -150,7 +176,7 @@ class Spool:
             self._delete_free_files(idle_before=0.0)
             path = self._directory / str(next(self._file_numbers))
         is_direct = upload_seconds + self._hold_seconds > _WRITEBACK_SECONDS
-        return _FileSlot(self, size, path, is_direct)
+        return _FileSlot(self, size, path, is_direct, upload_seconds)
 
     def adopt_file(self, path: Path, size: int) -> Slot:
         """Return a complete upload that Slot.save wrote, even if the spool has no space."""
@@ -168,7 +194,7 @@ class Spool:
         except OSError as error:
             self._record_failure(error)
         else:
-            if time.monotonic() >= self._failure_end_time:
+            if time.monotonic() >= self._failure_end_time and not self._threads.is_stalled:
                 self._file_limit_bytes = self._compute_file_limit(usable_bytes)
 
     async def close(self) -> None:
@@ -208,7 +234,8 @@ class Spool:
         self._buffers.retained_bytes += byte_count
 
     def _record_failure(self, error: OSError) -> None:
-        logger.warning("the spool directory %s failed: %s", self._directory, error)
+        if time.monotonic() >= self._failure_end_time:
+            logger.warning("the spool directory %s failed: %s", self._directory, error)
         self._file_limit_bytes = 0
         self._failure_end_time = time.monotonic() + _FAILURE_PAUSE_SECONDS
 
@@ -219,9 +246,16 @@ class Spool:
                 or self._used_file_bytes + self._free_file_bytes > self._file_limit_bytes
             ):
                 self._free_file_bytes -= capacity
-                path, _ = files.pop(0)
-                self._file_sizes.pop(path, None)
-                self._tasks.start(self._threads.run(path.unlink, missing_ok=True))
+                self._delete_file(files.pop(0)[0])
+
+    def _delete_file(self, path: Path) -> None:
+        async def unlink_file() -> None:
+            while True:  # Until the disk answers again, or the file would never be freed.
+                with contextlib.suppress(TimeoutError):
+                    return await self._threads.run(path.unlink, missing_ok=True)
+
+        self._file_sizes.pop(path, None)
+        self._tasks.start(unlink_file())
 
 
 class _MemorySlot(Slot):
@@ -254,11 +288,17 @@ class _FileSlot(Slot):
 
     is_file = True
 
-    def __init__(self, spool: Spool, size: int, path: Path, is_direct: bool) -> None:
+    def __init__(
+        self, spool: Spool, size: int, path: Path, is_direct: bool, upload_seconds: float = 0.0
+    ) -> None:
         super().__init__(size)
         self._spool = spool
         self._path = path
         self._is_direct = is_direct
+        self._spare_write_seconds = max(
+            MIN_SLOW_WRITE_SECONDS, upload_seconds or size / MIN_BYTES_PER_SECOND
+        )
+        self._has_unfinished_write = False
 
     async def receive(self, connection: Connection, consume: Consumer) -> None:
         while (offset := self.received_bytes) < self.size:
@@ -282,8 +322,15 @@ class _FileSlot(Slot):
                 data = self._spool._buffers.allocate(self.size)
                 transfer_directly(os.preadv, file.fileno(), data, 0)
                 return data
+            start_disk_step(self.size)
             flags = mmap.MAP_SHARED | (0 if is_sparse else _MAP_POPULATE)
             return memoryview(mmap.mmap(file.fileno(), self.size, flags, mmap.PROT_READ))
+
+    async def load_data(self) -> memoryview:
+        return await self._spool._threads.run(self.map_data)
+
+    async def read_sparsely(self, function: Callable[[memoryview], _Result]) -> _Result:
+        return await self._spool._threads.run(lambda: function(self.map_data(is_sparse=True)))
 
     def save(self, path: Path) -> None:
         os.link(self._path, path)
@@ -291,16 +338,24 @@ class _FileSlot(Slot):
     def release(self) -> None:
         spool, capacity = self._spool, round_to_size_class(self.size)
         spool._used_file_bytes -= capacity
+        if self._has_unfinished_write:  # It could still overwrite the file's next upload.
+            spool._delete_file(self._path)
+            return
         spool._free_file_bytes += capacity
         spool._free_files[capacity].append((self._path, time.monotonic()))
 
     async def _store_chunk(self, chunk: memoryview, offset: int) -> None:
-        spool = self._spool
+        spool, start_time = self._spool, time.monotonic()
+        self._has_unfinished_write = True
         try:
             await spool._threads.run(self._write_chunk, chunk, offset)
         except OSError as error:
             spool._record_failure(error)
             raise SpoolError(f"cannot write to the spool: {error.strerror}") from error
+        self._has_unfinished_write = False
+        self._spare_write_seconds -= time.monotonic() - start_time
+        if self._spare_write_seconds < 0:
+            spool._slowness.record_slow_operation()
         spool.written_bytes += len(chunk)
         sizes = spool._file_sizes
         sizes[self._path] = max(sizes.get(self._path, 0), offset + len(chunk))

@@ -41,12 +41,14 @@ from lomara.protocol.tasks import TaskSpec
 from lomara.protocol.tensors import MAX_MODEL_BYTES, compute_digest, create_hasher, describe_model
 from lomara.protocol.values import Blob
 from lomara.security.identity import Identity
-from lomara.storage.peers import BlobPeers, create_blob
+from lomara.storage.disk_threads import DiskThreads
+from lomara.storage.peers import BlobPeers, ResponseTimeouts, create_blob
 
 CHUNK_BYTES = 1 << 20
 # Concurrent transfers of one tenant, or of all operators, on one coordinator.
 MAX_SUBMISSION_COUNT = 16
 MAX_DOWNLOAD_COUNT = 64
+_DISK_THREAD_COUNT = 4
 
 logger = logging.getLogger(__name__)
 
@@ -74,11 +76,13 @@ class BlobTransfers:
         self._forwarder = forwarder
         self._node = node
         self._peers = BlobPeers(node)
+        self._threads = DiskThreads("spool", _DISK_THREAD_COUNT)
         self._submissions = _ConcurrencyLimit("submissions", MAX_SUBMISSION_COUNT)
         self._downloads = _ConcurrencyLimit("downloads", MAX_DOWNLOAD_COUNT)
 
     def close(self) -> None:
         self._peers.close()
+        self._threads.close()
 
     async def submit_task(self, request: web.Request, identity: Identity | None) -> bytes:
         get_body_size(request, api.MAX_JSON_BYTES + MAX_MODEL_BYTES)
@@ -91,8 +95,8 @@ class BlobTransfers:
                 command = await self._store_model(identity, spec, model)
             finally:
                 # Freeing the file can wait for the disk. If a view remains, its release does that.
-                with suppress(BufferError):
-                    await asyncio.to_thread(model.close)
+                with suppress(BufferError, TimeoutError):
+                    await self._threads.run(model.close)
         operation = blob_operations.submit_task.__name__
         body = msgspec.json.encode(msgspec.structs.replace(command, spec=convert_to_table(spec)))
         # Each attempt stores the model under another blob ID, so the body does not identify it.
@@ -148,16 +152,19 @@ class BlobTransfers:
 
     async def _receive_model(self, request: web.Request) -> mmap.mmap:
         """Spool the rest of the body to an unnamed file, which lasts as long as the mapping."""
-        file = await asyncio.to_thread(_create_spool_file, self._node.spool_directory)
+        with _report_disk_errors():
+            file = await self._threads.run(_create_spool_file, self._node.spool_directory)
         try:
             while chunk := await _read_chunk(request):
-                await asyncio.to_thread(_write_chunk, file, chunk)
+                with _report_disk_errors():
+                    await self._threads.run(_write_chunk, file, chunk)
             if file.tell() == 0:
                 raise LomaraError("invalid", "the body has no model after the spec's line")
             return mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
         finally:
-            with _report_disk_errors():
-                await asyncio.to_thread(file.close)
+            if not self._threads.is_stalled:  # Otherwise the blocked write's thread frees it.
+                with _report_disk_errors():
+                    await self._threads.run(file.close)
 
     async def send_blob(
         self, route: Route[object], request: web.Request, identity: Identity | None
@@ -191,11 +198,13 @@ class BlobTransfers:
         """Yield the blob from any of its copies, the last chunk only if the digest matches."""
         blob, hasher, offset, errors = location.blob, create_hasher(), 0, []
         workers = self._peers.order_workers(blob.id, location.workers)
+        timeouts = ResponseTimeouts(blob, self._peers.client.timeout_seconds)
         while workers:
-            worker, start_offset = workers.pop(0), offset
+            worker, start_offset, source = workers.pop(0), offset, None
+            seconds = timeouts.start_attempt(worker, any(x.node != worker.node for x in workers))
             try:
                 address = self._peers.get_address(worker)
-                async with self._peers.client.open_blob(address, blob) as source:
+                async with self._peers.client.open_blob(address, blob, (), seconds) as source:
                     if offset:
                         await source.receive_stream(offset, lambda _: None)
                     while True:
@@ -212,6 +221,8 @@ class BlobTransfers:
                     self._peers.record_failure(worker)
                 if offset > start_offset:
                     workers.append(worker)  # It may only have timed out on a slow client.
+                elif source is None and timeouts.should_retry:
+                    workers.append(worker)
                 continue
             if hasher.hexdigest() != blob.digest:
                 raise LomaraError("corrupt", f"blob {blob.id} does not match its digest")
@@ -230,15 +241,13 @@ def _report_disk_errors() -> Iterator[None]:
 
 
 def _create_spool_file(directory: Path) -> IO[bytes]:
-    with _report_disk_errors():
-        directory.mkdir(parents=True, exist_ok=True)
-        return tempfile.TemporaryFile(dir=directory)
+    directory.mkdir(parents=True, exist_ok=True)
+    return tempfile.TemporaryFile(dir=directory)
 
 
 def _write_chunk(file: IO[bytes], chunk: bytes) -> None:
-    with _report_disk_errors():
-        file.write(chunk)
-        file.flush()
+    file.write(chunk)
+    file.flush()
 
 
 async def _read_chunk(request: web.Request) -> bytes:

@@ -1,0 +1,9 @@
+"""What a worker tells the leader about the progress of its work."""
+
+from lomara.protocol.values import Record
+
+
+class WorkerHealth(Record):
+    failure: str = ""  # Why it cannot take uploads or store blobs.
+    slowness: str = ""  # Why it does so too slowly.
+    oldest_blob_time: float | None = None  # Cluster time, of the blobs that it has yet to report.

@@ -1,0 +1,61 @@
+"""Deciding from the outcomes of its operations whether a worker is slow or failing."""
+
+import math
+import time
+
+from lomara.runtime.backoff import Backoff
+
+# Real seconds.
+SLOW_STEP_SECONDS = 5.0  # Of a disk call.
+MIN_SLOW_SECONDS = 20.0
+MAX_SLOW_SECONDS = 320.0
+MIN_FAILURE_SECONDS = 1.5  # Between the first and the latest of consecutive failures.
+MIN_PROBE_DELAY_SECONDS = 2.0
+MAX_PROBE_DELAY_SECONDS = 120.0
+
+
+class SlownessDetector:
+    """Only real work shows whether the cause remains, so the state expires, later each time."""
+
+    def __init__(self) -> None:
+        self._backoff = Backoff(MIN_SLOW_SECONDS, MAX_SLOW_SECONDS)
+        self._end_time = -math.inf
+
+    @property
+    def is_slow(self) -> bool:
+        return time.monotonic() < self._end_time
+
+    def record_slow_operation(self) -> None:
+        now = time.monotonic()
+        if now > self._end_time + MAX_SLOW_SECONDS:
+            self._backoff.reset()
+        if now >= self._end_time:
+            self._end_time = now + self._backoff.advance()
+
+
+class FailureDetector:
+    """Repeated failures count until an operation or a probe succeeds."""
+
+    def __init__(self) -> None:
+        self.message = ""  # Of the latest failure, once they count.
+        self._first_failure_time = math.inf
+        self._probe_time = math.inf
+        # A small probe can succeed where real operations fail, so only those reset its delay.
+        self._backoff = Backoff(MIN_PROBE_DELAY_SECONDS, MAX_PROBE_DELAY_SECONDS)
+
+    @property
+    def is_probe_due(self) -> bool:
+        return time.monotonic() >= self._probe_time
+
+    def record_failure(self, message: str) -> None:
+        now = time.monotonic()
+        self._first_failure_time = min(self._first_failure_time, now)
+        if now >= self._first_failure_time + MIN_FAILURE_SECONDS:
+            if not self.message:
+                self._probe_time = now + self._backoff.advance()
+            self.message = message
+
+    def record_success(self, *, is_probe: bool = False) -> None:
+        self.message, self._first_failure_time, self._probe_time = "", math.inf, math.inf
+        if not is_probe:
+            self._backoff.reset()
