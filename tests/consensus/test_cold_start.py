@@ -87,3 +87,16 @@ async def test_timeout_grows_until_a_slow_disk_reports() -> None:
     supervisors.get_statuses.return_value = {"a": SupervisorStatus("voter")}
     cold_start, start_timeout = ColdStart(supervisors, create_nodes("abc"), "abc"), Backoff(4, 120)
     assert [await cold_start.restart(start_timeout) for _ in range(5)] == [False] * 4 + [True]
+
+
+@pytest.mark.xfail(strict=True, reason="a and the absent b may be a majority of the first voters")
+def test_four_of_five_restart_during_growth_with_a_disk_from_three_voters() -> None:
+    nodes = create_nodes("abcd")
+    members = tuple(RaftMember(index, get_peer_url(node)) for index, node in enumerate(nodes, 1))
+    reports = {
+        "a": DiskReport(0, LogRank(1, 5, 1), False, 0, 1, (members[:3],)),
+        "c": DiskReport(0, LogRank(1, 9, 1), False, 0, 3, (members,)),
+        "d": DiskReport(0, LogRank(1, 9, 1), False, 0, 4, (members,)),
+        "e": EMPTY,
+    }
+    assert list_group_names(reports, "abcde")
