@@ -9,7 +9,7 @@ import pytest
 from lomara.aggregator.rounds import RoundAggregator
 from lomara.protocol.clock import REAL_TIME_CLOCK
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.link import AggregateRound, ComposeJob
+from lomara.protocol.link import AggregateRound, ComposeJob, RoundInputs, SumInput
 from lomara.protocol.values import Blob
 from lomara.runtime.concurrency import BackgroundTasks
 from lomara.transport.messages import PrefetchModel
@@ -45,12 +45,13 @@ async def test_only_a_short_rounds_model_is_announced(round_seconds, expected_na
     peers = context.blobs.peers
     peers.get_address = lambda worker: worker.name
     peers.client.send_request = mock.AsyncMock(side_effect=LomaraError("invalid", "unknown type"))
-    inputs = SimpleNamespace(job="job", round_id=1, model=Blob("100-old", "", 1, []))
+    inputs = RoundInputs("job", 1, [], Blob("100-old", "", 1, []), [])
+    context.get_memory_share.return_value = 10**9
     report = SimpleNamespace(model=Blob("102-new", "", 1, []))
     aggregator = RoundAggregator(context, mock.Mock(worker_name="a/0"))
 
     with mock.patch.object(aggregator, "_aggregate_round", return_value=report):
-        aggregator.start_order(mock.Mock(AggregateRound, inputs=inputs))
+        aggregator.start_order(mock.Mock(AggregateRound, inputs=inputs, optimizer_state=None))
         for _ in range(5):
             await asyncio.sleep(0)
 
@@ -59,3 +60,23 @@ async def test_only_a_short_rounds_model_is_announced(round_seconds, expected_na
     assert peers.client.send_request.call_args_list == expected_calls
     context.link.send_report.assert_called_once_with(report)
     assert not caplog.records
+
+
+@pytest.mark.parametrize(("model_bytes", "expected_count"), [(200 * 10**6, 1), (2 * 10**6, 14)])
+async def test_concurrent_aggregations_fit_the_memory_budget(model_bytes, expected_count):
+    context = mock.MagicMock(tasks=BackgroundTasks())
+    context.get_memory_share = lambda share: int(share * 2 * 10**9)
+    aggregator, model = RoundAggregator(context, mock.Mock()), Blob("0-model", "", model_bytes, [])
+
+    async def wait_forever(_):
+        await asyncio.Event().wait()
+
+    with mock.patch.object(aggregator, "_aggregate_round", side_effect=wait_forever) as aggregate:
+        for index in range(14):
+            inputs = RoundInputs(f"job{index}", index, [], model, [SumInput(model, 0, 1, 1.0, [])])
+            aggregator.start_order(mock.Mock(AggregateRound, inputs=inputs, optimizer_state=model))
+        await asyncio.sleep(0)
+
+    assert aggregate.call_count == expected_count
+    assert len(aggregator.get_aggregating_round_ids()) == 14
+    await context.tasks.close()

@@ -18,10 +18,11 @@ from lomara.storage.buffers import BufferPool
 from lomara.storage.memory_cache import MemoryCache
 from lomara.storage.node_blobs import NodeBlobs
 
-# Shares of a worker's memory budget. The rest is for aggregations and for transfer buffers.
+# Shares of a worker's memory budget.
 UPLOAD_MEMORY_SHARE = 0.5
 CACHE_MEMORY_SHARE = 0.2
 SUM_MEMORY_SHARE = 0.1  # Once for sums being stored, and once for copies being received.
+AGGREGATION_MEMORY_SHARE = 0.5  # While it is in use, the uploads and the cache get less.
 # Threads of one large accumulation or aggregation.
 THREADS_PER_OPERATION = 2
 COMPUTE_THREAD_COUNT = 3

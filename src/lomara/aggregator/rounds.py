@@ -4,12 +4,13 @@ import asyncio
 import contextlib
 import logging
 import time
+from collections.abc import AsyncIterator
 from dataclasses import dataclass
 from functools import partial
 from itertools import pairwise
 
 from lomara.aggregation import aggregate_round, compose_model, extract_member
-from lomara.aggregator.context import THREADS_PER_OPERATION, WorkerContext
+from lomara.aggregator.context import AGGREGATION_MEMORY_SHARE, THREADS_PER_OPERATION, WorkerContext
 from lomara.aggregator.noise import add_gaussian_noise
 from lomara.aggregator.reduction import RoundReducer
 from lomara.aggregator.subtotals import SubtotalStore
@@ -28,6 +29,7 @@ from lomara.protocol.link import (
 from lomara.protocol.tasks import Member
 from lomara.protocol.tensors import Buffer
 from lomara.protocol.values import Blob, get_blob_creation_time
+from lomara.runtime.concurrency import ByteLimiter
 from lomara.transport.messages import PrefetchModel
 
 logger = logging.getLogger(__name__)
@@ -52,6 +54,15 @@ def _get_round_id(order: RoundOrder) -> int:
     return order.round_id if isinstance(order, ComposeJob) else order.inputs.round_id
 
 
+def _estimate_memory(order: AggregateRound) -> int:
+    """Return the bytes of the total, and of the old and the new model and optimizer state."""
+    sum_bytes = max((item.blob.size for item in order.inputs.sums), default=0)
+    state_bytes = order.optimizer_state.size if order.optimizer_state else 0
+    if not order.optimizer_state and order.optimizer.name != "fedavg":
+        state_bytes = sum_bytes  # The first state has up to two moments, and no predecessor.
+    return sum_bytes + 2 * (order.inputs.model.size + state_bytes)
+
+
 class RoundAggregator:
     """A job's orders run one at a time."""
 
@@ -60,6 +71,7 @@ class RoundAggregator:
         self._worker_name = subtotals.worker_name
         self._reducer = RoundReducer(context, subtotals)
         self._running: dict[str, _RunningOrder] = {}  # By job name.
+        self._limiter = ByteLimiter(context.get_memory_share(AGGREGATION_MEMORY_SHARE))
 
     def get_aggregating_round_ids(self) -> tuple[int, ...]:
         orders = [running.order for running in self._running.values()]
@@ -111,7 +123,9 @@ class RoundAggregator:
                 report = SumsCompacted(inputs.round_id, inputs.sums[-1].end_index, blob)
                 context.link.send_report(report)
             case AggregateRound():
-                context.link.send_report(aggregated := await self._aggregate_round(order))
+                async with self._reserve_memory(_estimate_memory(order)):
+                    with context.blobs.hold_horizon(context.link.get_cluster_time()):
+                        context.link.send_report(aggregated := await self._aggregate_round(order))
                 self._announce_model(aggregated.model, order.inputs)
             case ComposeJob():
                 models = [await self._load_model(blob, order.job) for blob in order.models]
@@ -122,6 +136,15 @@ class RoundAggregator:
                 blob = await self._store(model, order.job)
                 composed = JobComposed(order.job, order.round_id, blob, trunk is not None)
                 context.link.send_report(composed)
+
+    @contextlib.asynccontextmanager
+    async def _reserve_memory(self, size: int) -> AsyncIterator[None]:
+        async with self._limiter.reserve(size):
+            self._context.buffers.retained_bytes += size
+            try:
+                yield
+            finally:
+                self._context.buffers.retained_bytes -= size
 
     def prefetch_model(self, model: Blob, job_name: str) -> None:
         """Start loading the model into the cache, if memory is spare."""
