@@ -11,7 +11,7 @@ from typing import TypeVar
 from lomara.config import NodeConfig
 from lomara.consensus.log import LeadershipLost, LogCompacted, LogTail, ReplicatedLog
 from lomara.coordinator.snapshots import SnapshotWriter
-from lomara.coordinator.takeover import TakeoverTimeout
+from lomara.coordinator.takeover import MAX_TAKEOVER_SECONDS, TakeoverTimeout
 from lomara.coordinator.term import Term
 from lomara.core.commands import Command
 from lomara.core.state import FORMAT_VERSION, ClusterState
@@ -33,6 +33,11 @@ FAILOVER_TIMEOUT_COUNT = 2
 # leads, they get this long to take over first, and to be upgraded before such a snapshot exists.
 UPGRADE_TAKEOVER_DELAY_SECONDS = 1.5
 UPGRADE_SNAPSHOT_DELAY_SECONDS = 600.0
+# For RESIGNATION_SECONDS after it resigned, a coordinator lets the others take over first.
+RESIGNATION_SECONDS = 60.0
+RESIGNED_TAKEOVER_DELAY_SECONDS = MAX_TAKEOVER_SECONDS + 1
+# A worker without a leader asks every coordinator more often than this.
+LINK_REQUEST_SECONDS = 2.0
 
 Result = TypeVar("Result")
 logger = logging.getLogger(__name__)
@@ -55,6 +60,8 @@ class Driver:
         self._term: Term | None = None
         self._failover_end_time = -math.inf
         self._start_time = time.monotonic()
+        self._resignation_time = -math.inf
+        self._link_request_times: dict[str, float] = {}  # Of the refused ones, by node.
         self.controller = self._create_controller()
         self.leader: str | None = None  # None while there is no quorum.
         # Whether the state is committed, and has reached the log's head since it was loaded.
@@ -81,6 +88,19 @@ class Driver:
         if self._term is None or not self._term.is_active:
             raise LomaraError("no_quorum", f"no quorum: {self._config.name} does not lead")
         return self._term
+
+    def record_link_request(self, node: str) -> None:
+        self._link_request_times[node] = time.monotonic()
+
+    def list_unlinked_nodes(self) -> list[str]:
+        """Return the nodes whose workers reach this follower, but no leader."""
+        min_time = time.monotonic() - LINK_REQUEST_SECONDS
+        return [node for node, x in self._link_request_times.items() if x >= min_time]
+
+    def resign(self, reason: str) -> None:
+        if self._term is not None:
+            self._resignation_time = time.monotonic()
+            self._term.resign(reason)
 
     async def execute(self, *commands: Command) -> None:
         """Commit the commands in one batch, up to the first one that is refused."""
@@ -161,6 +181,8 @@ class Driver:
                 takeover_time = max(progress_time + timeout, quorum_time + QUORUM_RECOVERY_SECONDS)
                 if self._is_log_outdated:
                     takeover_time += UPGRADE_TAKEOVER_DELAY_SECONDS
+                if time.monotonic() < self._resignation_time + RESIGNATION_SECONDS:
+                    takeover_time += RESIGNED_TAKEOVER_DELAY_SECONDS
                 if read_time > progress_time + STALLED_LOG_SECONDS:
                     self._failover_end_time = read_time + FAILOVER_TIMEOUT_COUNT * timeout
                 if progress_time >= read_time:

@@ -37,6 +37,8 @@ async def handle_link(
     except LomaraError as error:
         raise web.HTTPUnauthorized(text=error.message) from error
     if not driver.is_leader:
+        if identity.role == "node":
+            driver.record_link_request(identity.name)
         headers = {FAILOVER_HEADER: "1"} if driver.is_failover_in_progress else None
         # Workers probe many times a second, and a raised response would be a reference cycle.
         return web.Response(status=503, text="this coordinator does not lead", headers=headers)

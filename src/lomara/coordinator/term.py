@@ -10,7 +10,7 @@ from functools import cache
 from typing import TypeVar
 
 from lomara.config import NodeConfig
-from lomara.consensus.log import RECOVERY_EPOCH_INCREMENT, ReplicatedLog
+from lomara.consensus.log import RECOVERY_EPOCH_INCREMENT, LeadershipLost, ReplicatedLog
 from lomara.coordinator.hours import list_clock_commands
 from lomara.coordinator.links import WorkerLink
 from lomara.coordinator.snapshots import SnapshotWriter
@@ -118,6 +118,12 @@ class Term:
         finally:
             if wake or not self.is_active:
                 self._wakeup.set()
+
+    def resign(self, reason: str) -> None:
+        """End the term after the append in progress."""
+        if self.is_active:
+            self._failure, self.is_active = LeadershipLost(reason), False
+            self._request_batch()
 
     async def wait_for_commit(self, *, is_urgent: bool = True) -> None:
         """Return once everything that the controller has applied so far is committed.

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from collections.abc import Collection
 from typing import Literal
 
 import aiohttp
@@ -46,6 +47,7 @@ class Probe(msgspec.Struct):
     role: Literal["leader", "follower", "no_quorum"]
     advice: str
     certificate_expiry_time: float | None = None
+    unlinked_nodes: tuple[str, ...] = ()  # Whose workers reach this follower, but no leader.
 
 
 class LocalHandlers:
@@ -215,7 +217,14 @@ class LocalHandlers:
         advice, expiry_time = read_advice(self._node), self._certificate_expiry_time
         if self._driver.leader is None:
             return Probe("no_quorum", advice, expiry_time)
-        return Probe("leader" if self._driver.is_leader else "follower", advice, expiry_time)
+        if self._driver.is_leader:
+            return Probe("leader", advice, expiry_time)
+        return Probe("follower", advice, expiry_time, tuple(self._driver.list_unlinked_nodes()))
+
+    async def list_unlinked_nodes(self) -> list[Collection[str]]:
+        names = [node.name for node in self._node.cluster.coordinators]
+        probes = await asyncio.gather(*map(self._probe_coordinator, names))
+        return [probe.unlinked_nodes for probe in probes if probe]
 
     async def _probe_coordinator(self, name: str) -> Probe | None:
         if name == self._node.name:

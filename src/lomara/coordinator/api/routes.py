@@ -38,6 +38,7 @@ from lomara.coordinator.dashboard.assets import (
     create_asset_response,
 )
 from lomara.coordinator.driver import Driver
+from lomara.coordinator.isolation import resign_when_isolated
 from lomara.coordinator.responses import create_error_response
 from lomara.protocol import api, routes
 from lomara.protocol.errors import LomaraError
@@ -158,7 +159,11 @@ class _ApiServer:
         recording = asyncio.create_task(self._local.record_shares())
         ticking = asyncio.create_task(self._arrivals.run())
         saving = asyncio.create_task(self._forwarder.access_recorder.run())
+        watching = asyncio.create_task(
+            resign_when_isolated(self._driver, self._local.list_unlinked_nodes)
+        )
         yield
+        watching.cancel()
         saving.cancel()
         recording.cancel()
         ticking.cancel()
