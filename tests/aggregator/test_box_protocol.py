@@ -178,10 +178,11 @@ async def test_one_box_corrupts_no_tensor_of_the_first_version(scenario: Scenari
         return serialize_tensors(tensors)
 
     scenario.submit_task(update_count=3, model=create_tensors(0.0, 0, 7), max_norm=None)
-    *correct_boxes, faulty_box = [await scenario.join_box() for _ in range(3)]
-    for box in correct_boxes:
+    *correct_boxes, faulty_box = [await scenario.join_box() for _ in range(4)]
+    for box in correct_boxes[:2]:
         await box.upload(create_tensors(0.01, 2, 0), sample_count=10)
     answer = await faulty_box.upload(create_tensors(90.0, 2**32, 2**32), sample_count=100_000)
+    await correct_boxes[2].upload(create_tensors(0.01, 2, 0), sample_count=10)
 
     assert isinstance(answer, control.Receipt)
     assert await scenario.pull_published_values() == [pytest.approx(0.01, rel=1e-3)]
@@ -189,7 +190,7 @@ async def test_one_box_corrupts_no_tensor_of_the_first_version(scenario: Scenari
     assert (tensors["step_count"], tensors["indices"].tolist()) == (2, [7] * 4)
     manifest = scenario.client.get_manifest(scenario.task, 1)
     assert manifest.integer_limits == IntegerChanges(2000, 0)
-    assert [update.is_outlier for update in manifest.updates] == [False, False, True]
+    assert [update.is_outlier for update in manifest.updates] == [False, False, True, False]
 
 
 async def test_sum_with_an_abandoned_member_is_rebuilt_without_it(scenario: Scenario) -> None:

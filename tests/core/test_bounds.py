@@ -30,14 +30,17 @@ def test_integers_of_a_large_hospital_are_not_limited(sample_counts, counters, t
         ([("a", 5, 0), ("b", 4000, 0), ("c", 7, 0)], None),
         ([("a", 5, 0), ("b", 5, 9), ("c", 7, 1)], None),
         ([("a", 5, 0), ("b", 2**32, 9)], None),
-        ([("a", 5, 0), ("b", 2**32, 0), ("c", 7, 0)], IntegerChanges(7000, 0)),
+        ([("a", 5, 0), ("b", 2**32, 0), ("c", 7, 0)], IntegerChanges(7, 0)),
+        ([(box, 5, 10**9 * (box in "ab")) for box in "abcde"], IntegerChanges(5000, 0)),
+        ([(box, 5, 40 * (box in "ab")) for box in "abcde"], None),
+        ([(box, 5, 10**9 * (box in "abc")) for box in "abcde"], None),
         (
             [("a", 5, 0), ("b", 5, 1), ("c", 7, 0), ("b", 5, 1), ("b", 5, 0)],
             IntegerChanges(5000, 0),
         ),
     ],
 )
-def test_integer_limits_apply_only_to_a_single_outlier(updates, expected):
+def test_integer_limits_apply_only_to_a_minority(updates, expected):
     sealed = Round(id=1, open_time=0.0, boxes={box for box, _, _ in updates})
     for box, counter, table in updates:
         weight = 1 / sum(box == other for other, _, _ in updates)

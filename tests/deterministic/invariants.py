@@ -64,7 +64,11 @@ def _validate_jobs(state: ClusterState) -> None:
             ends = [0, *(item.end_index for item in current.sums)]
             assert [item.start_index for item in current.sums] == ends[:-1]
         if job.sealed_round:
-            assert len(job.sealed_round.boxes) >= job.spec.min_updates
+            counted = [x for x in job.sealed_round.entries if not x.is_outlier]
+            boxes = {entry.lease.partition(":")[0] for entry in counted}
+            assert job.sealed_round.box_count >= job.spec.min_updates
+            # A round that format 2 sealed has no outlier_boxes.
+            assert len(boxes) == job.sealed_round.box_count or not job.sealed_round.outlier_boxes
 
 
 def _validate_references(state: ClusterState) -> None:

@@ -41,9 +41,16 @@ class SumCommitter(Generic[Key]):
         self,
         max_batch_size: int = MAX_BATCH_SIZE,
         partition: Callable[[Sequence[Update]], list[list[Update]]] = partition_updates,
+        *,
+        is_divisible: bool = True,
     ) -> None:
-        """`partition` divides updates into sums. Those that it leaves out keep waiting."""
-        self._partition = partition
+        """`partition` divides updates into sums. Those that it leaves out keep waiting.
+
+        With is_divisible, the leader may demand a sum of its own for an update.
+        """
+        self._partition_shared = partition
+        self._is_divisible = is_divisible
+        self._separated_leases: set[str] = set()
         self._max_batch_size = max_batch_size
         self._queues: dict[Key, _Queue] = {}
         self._storing_counts: Counter[Key] = Counter()
@@ -85,6 +92,7 @@ class SumCommitter(Generic[Key]):
         queue = self._queues.get(key)
         if queue is None or queue.updates.pop(lease_id, None) is None:
             return False
+        self._separated_leases.discard(lease_id)
         if not queue.updates:
             del self._queues[key]
         return True
@@ -128,6 +136,7 @@ class SumCommitter(Generic[Key]):
     def record_stored(self, batch: Batch[Key], report: SumStored) -> None:
         """The batch's sum is fsynced on report.blob.nodes, and the caller sends the report."""
         self._finish_storing(batch)
+        report.is_divisible = self._is_divisible
         self._unanswered[report.blob.id] = (batch, report)
 
     def record_failure(self, batch: Batch[Key], now: float) -> None:
@@ -142,14 +151,22 @@ class SumCommitter(Generic[Key]):
         answers: list[Receipt | Rejection] = [*map(Receipt, verdict.acknowledged)]
         answers += verdict.rejected
         decided = {answer.lease for answer in answers}
+        self._separated_leases.update(verdict.separated)
+        self._separated_leases -= decided
         if undecided := [update for update in batch.updates if update.lease not in decided]:
-            # Without a decided member the blob itself was refused, which could happen again.
-            self._return_updates(batch.key, undecided, now if answers else now + RETRY_SECONDS)
+            # Without a changed member the blob itself was refused, which could happen again.
+            retry_time = now if answers or verdict.separated else now + RETRY_SECONDS
+            self._return_updates(batch.key, undecided, retry_time)
         return answers
 
     def list_unanswered_reports(self) -> list[SumStored]:
         """Return the reports to repeat on a new link, because verdicts may have been lost."""
         return [report for _, report in self._unanswered.values()]
+
+    def _partition(self, updates: Sequence[Update]) -> list[list[Update]]:
+        shared = [update for update in updates if update.lease not in self._separated_leases]
+        groups = self._partition_shared(shared) if shared else []
+        return groups + [[update] for update in updates if update.lease in self._separated_leases]
 
     def _take_batches(self, key: Key, queue: _Queue) -> list[Batch[Key]]:
         groups = self._partition(list(islice(queue.updates.values(), self._max_batch_size)))

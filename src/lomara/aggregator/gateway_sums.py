@@ -14,6 +14,7 @@ from lomara.aggregator.context import SUM_MEMORY_SHARE, WorkerContext
 from lomara.aggregator.sums import ReplicatedSumStore
 from lomara.aggregator.tickets import Ticket
 from lomara.aggregator.uploads import check_declared_values, create_update
+from lomara.core.magnitudes import NORM_TOLERANCE
 from lomara.core.outliers import partition_updates
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import SumStored, Update
@@ -24,8 +25,6 @@ from lomara.transport.connection import Connection
 from lomara.transport.messages import Continue, PutSum, SumAccepted
 from lomara.transport.server import send_pending_frames
 
-# A mean of norms that are each within a bound can exceed it by this relative rounding error.
-_NORM_TOLERANCE = 1e-9
 MAX_ADMITTED_BYTES_PER_JOB = 400 * 10**6  # And two sums, however large.
 
 
@@ -95,7 +94,7 @@ class GatewaySumReceiver:
             if ticket.sum_key != tickets[0].sum_key:
                 raise LomaraError("invalid", "the members of the sum have different base models")
             limit = min(ticket.max_update_norm, MAX_UPDATE_NORM)
-            if member.norm > limit * (1 + _NORM_TOLERANCE):
+            if member.norm > limit * (1 + NORM_TOLERANCE):
                 raise LomaraError(
                     "invalid",
                     f"a member's norm {member.norm:.6g} exceeds max_update_norm={limit:.6g}",
@@ -104,7 +103,7 @@ class GatewaySumReceiver:
         counts = Counter(update.lease for update in updates)
         if repeated := [lease_id for lease_id, count in counts.items() if count > 1]:
             raise LomaraError("invalid", f"the sum lists a lease twice: {repeated[0]}")
-        # The leader judges whether a sum is an outlier by its smallest member.
+        # A sum that its gateway cannot divide gets one verdict.
         if len(partition_updates(updates)) > 1:
             raise LomaraError("invalid", "the members of the sum differ too much in size")
         return updates

@@ -49,4 +49,5 @@ def create_grant(
         is_uplink_fixed=terms.is_uplink_fixed,
         task_ids=terms.task_ids,
         history_id=terms.history_id,
+        discard_residual=lease.discard_residual,
     )

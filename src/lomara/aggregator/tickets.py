@@ -7,7 +7,7 @@ from functools import lru_cache
 import msgspec
 from cryptography.hazmat.primitives.hashes import SHA256
 from cryptography.hazmat.primitives.hmac import HMAC
-from msgspec.structs import astuple, replace
+from msgspec.structs import astuple
 
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import LeaseOrder, LeaseTerms, SumStored, Update
@@ -160,7 +160,7 @@ class TicketSigner:
     def sign_sum(self, report: SumStored) -> bytes:
         """Attest to a report that a gateway will pass on to the leader."""
         updates = list(map(_list_signed_fields, report.updates))
-        payload = msgspec.msgpack.encode(replace(report, updates=updates, signature=b""))
+        payload = msgspec.msgpack.encode(("SumStored", report.blob, updates, report.origin, b""))
         return _compute_signature(self._secret, _SUM_DOMAIN, payload)
 
     def is_sum_signed(self, report: SumStored) -> bool:

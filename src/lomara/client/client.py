@@ -325,6 +325,8 @@ def _has_ended(detail: api.TaskDetail) -> bool:
     # A cancelled task still publishes its uploaded updates if they meet the minimum.
     open_round, spec = detail.open_round, detail.spec
     max_box_count = open_round.box_count + open_round.open_update_count
+    if open_round.open_update_count:
+        max_box_count += open_round.outlier_box_count
     last_versions = (spec.max_versions, detail.privacy and detail.privacy.last_version)
     return (
         detail.status == "cancelled"

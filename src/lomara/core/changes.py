@@ -93,7 +93,7 @@ def _check_last_version(state: ClusterState, job: Job, spec: TaskSpec) -> int:
     if spec.max_versions is None or spec.max_versions >= number or not can_publish(state, job):
         return 0
     min_updates = min(job.spec.min_updates, spec.min_updates)
-    if len(current.boxes) >= max(min_updates, current.min_box_count):
+    if current.box_count >= max(min_updates, current.min_box_count):
         raise LomaraError(
             "conflict",
             f"version {number} of task {spec.name!r} already has {len(current.entries)} "
@@ -188,7 +188,7 @@ def apply_due_changes(context: Context, job: Job) -> None:
     job.spec = replace(create_job_spec(tasks), merge_size=job.spec.merge_size)
     job.scalars = list_scalars([task.spec for task in tasks])
     job.open_round.due_time = None
-    if len(job.open_round.boxes) < job.spec.min_updates:
+    if job.open_round.box_count < job.spec.min_updates:
         job.open_round.minimum_time = None
     for previous, task in zip(previous_specs, tasks, strict=True):
         is_extended = job.spec.max_versions != latest_version

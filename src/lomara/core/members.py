@@ -77,7 +77,7 @@ def record_empty_members(job: Job, box_name: str, update: Update) -> None:
 
 
 def count_member_boxes(current: Round, task: str) -> int:
-    return len(current.boxes) - len(current.empty_boxes.get(task, ()))
+    return len(current.boxes) - len(current.outlier_boxes.union(current.empty_boxes.get(task, ())))
 
 
 def find_member_below_minimum(state: ClusterState, job: Job) -> str | None:

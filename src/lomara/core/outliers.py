@@ -1,42 +1,33 @@
-"""The default limit on one box's influence: comparison with what other boxes recently sent.
+"""The default limit on one box's influence: which sums enter a round with their full weight.
 
 No update is refused. A sum that other boxes have not corroborated is held outside its round's
 total. It enters with its full weight once they do, and otherwise with a negligible one at the seal.
 journal/outliers.md has the alternatives.
 """
 
-import math
-from collections.abc import Sequence
-from statistics import median_low
+from collections.abc import Iterator, Sequence
+from itertools import chain
 
 from msgspec.structs import replace
 
-from lomara.core.demand import get_latest_version
+from lomara.core.bounds import list_integer_jump_boxes
 from lomara.core.error_counts import record_error
-from lomara.core.state import BoxMagnitude, ClusterState, HeldSum, Job, Round, Sum
+from lomara.core.format_2_outliers import Format2Comparison
+from lomara.core.magnitudes import (
+    BOXES_PER_SKIPPED_NORM,
+    MAX_UNCHECKED_SAMPLE_COUNT,
+    MIN_WITNESS_COUNT,
+    NORM_FACTOR,
+    MagnitudeComparison,
+    merge_magnitudes,
+)
+from lomara.core.state import ClusterState, HeldSum, Job, Round, Sum
 from lomara.protocol.link import Update
 from lomara.protocol.values import parse_lease_id
 
-# An outlier's norm exceeds the reference, which other boxes set, by this factor.
-NORM_FACTOR = 30.0
-# A box with more samples takes more local steps, so its limit is up to this many times higher.
-MAX_STEP_COUNT_FACTOR = 25.0
-# A step below this fraction of the model's norm is never an outlier, as others near convergence.
-MODEL_NORM_FRACTION = 0.5
-# Without a reference, the limit is this multiple of the model's scale.
-MODEL_SCALE_FACTOR = 10.0
-# An outlier's sample count exceeds this, and SAMPLE_COUNT_FACTOR times that of every other box.
-MAX_UNCHECKED_SAMPLE_COUNT = 10**8
-SAMPLE_COUNT_FACTOR = 10**6
-# One other box alone never lowers a limit: it could be the faulty one.
-MIN_WITNESS_COUNT = 2
-MAX_MAGNITUDE_COUNT = 16
-# The reference skips one of the largest norms for this many boxes, so several may be faulty.
-BOXES_PER_SKIPPED_NORM = 7
-
 
 def partition_updates(updates: Sequence[Update]) -> list[list[Update]]:
-    """Return groups that may share a sum: no outlier is in a group with an ordinary update."""
+    """Return groups of similar size, whose sums the leader seldom needs to divide."""
     groups: list[list[Update]] = []
     for is_large in (False, True):
         remaining = [
@@ -51,6 +42,19 @@ def partition_updates(updates: Sequence[Update]) -> list[list[Update]]:
     return groups
 
 
+def list_doubtful_leases(
+    state: ClusterState, job: Job, base_version: int, updates: Sequence[Update]
+) -> list[str]:
+    """Return the leases of `updates` that may become outliers, and so need a sum each."""
+    if len(updates) == 1 or job.spec.privacy:
+        return []
+    magnitudes = merge_magnitudes(state, job, base_version, updates)
+    comparison = MagnitudeComparison(state, job, magnitudes)
+    members = _describe_members(state, job, Sum("", 0, 0, 1.0, []), updates)
+    pairs = zip(updates, members, strict=True)
+    return [update.lease for update, member in pairs if not comparison.is_ordinary(member)]
+
+
 def add_sum(
     state: ClusterState,
     job: Job,
@@ -61,166 +65,200 @@ def add_sum(
     may_hold: bool,
 ) -> None:
     """Add or hold the sum of `updates`, whose entries the caller then appends to the open round."""
-    current = job.open_round
-    smallest = min(updates, key=lambda update: update.norm)
-    held = HeldSum(
-        sum=item,
-        weight=sum(update.weight for update in updates),
-        first_entry=len(current.entries),
-        entry_count=len(updates),
-        commit_time=state.time,
-        box=parse_lease_id(smallest.lease)[0],
-        norm=smallest.norm,
-        sample_count=smallest.sample_count,
-    )
-    if not may_hold or (job.spec.max_update_norm and job.spec.max_sample_count):
-        _admit_sum(job, held)
-        return
-    _record_magnitudes(state, job, base_version, updates)
-    candidates, current.held_sums = [*current.held_sums, held], []
-    for held in candidates:
-        witnesses = _list_witnesses(state, job, held)
-        if len(witnesses) < MIN_WITNESS_COUNT or _compute_excess(state, job, held, witnesses):
-            current.held_sums.append(held)
-        else:
-            _admit_sum(job, held)
+    members = _describe_members(state, job, item, updates)
+    job.discounted_boxes.difference_update(member.box for member in members)
+    if state.format_version >= 3:
+        held = max(members, key=lambda member: member.norm * member.sample_count)
+    else:
+        held = min(members, key=lambda member: member.norm)
+        may_hold = may_hold and not (job.spec.max_update_norm and job.spec.max_sample_count)
+    if may_hold:
+        job.magnitudes = merge_magnitudes(state, job, base_version, updates)
+    comparison = _create_comparison(state, job)
+    if not may_hold:
+        _admit_sum(job, comparison, [held])
+    elif state.format_version < 3:
+        job.open_round.held_sums.append(held)
+        _admit_ordinary_sums(job, comparison)
+    elif all(map(comparison.is_ordinary, members)):
+        _admit_sum(job, comparison, members)
+    else:
+        job.open_round.held_sums.append(held)
 
 
-def _record_magnitudes(
-    state: ClusterState, job: Job, base_version: int, updates: Sequence[Update]
-) -> None:
-    """Keep the largest recent update of the boxes with the largest ones."""
-    magnitudes, oldest_version = job.magnitudes, _get_oldest_version(state, job)
+def _describe_members(
+    state: ClusterState, job: Job, item: Sum, updates: Sequence[Update]
+) -> list[HeldSum]:
+    """Return the sum as each of its updates would represent it."""
+    weight, members = sum(update.weight for update in updates), []
     for update in updates:
         box_name = parse_lease_id(update.lease)[0]
-        previous = magnitudes.get(box_name)
-        if previous and previous.base_version >= oldest_version and previous.norm > update.norm:
-            continue
-        accepted_norm = previous.accepted_norm if previous else 0.0
-        magnitudes[box_name] = BoxMagnitude(
-            base_version, update.norm, update.sample_count, accepted_norm
+        member = HeldSum(
+            sum=item,
+            weight=weight,
+            first_entry=len(job.open_round.entries),
+            entry_count=len(updates),
+            commit_time=state.time,
+            box=box_name,
+            norm=update.norm,
+            sample_count=update.sample_count,
         )
-    if len(magnitudes) > MAX_MAGNITUDE_COUNT:
-        ranking = sorted(
-            (item.base_version >= oldest_version, item.norm, name)
-            for name, item in magnitudes.items()
-        )
-        for _, _, name in ranking[:-MAX_MAGNITUDE_COUNT]:
-            del magnitudes[name]
+        if state.format_version >= 3:
+            previous = job.magnitudes.get(box_name)
+            member.previous_sample_count = previous.sample_count if previous else 0
+            member.had_other_boxes = _has_other_boxes(job, box_name)
+        members.append(member)
+    return members
+
+
+def _has_other_boxes(job: Job, box_name: str) -> bool:
+    return any(name != box_name for name in chain(job.magnitudes, job.leases))
+
+
+def _create_comparison(state: ClusterState, job: Job) -> MagnitudeComparison:
+    comparison_type = MagnitudeComparison if state.format_version >= 3 else Format2Comparison
+    return comparison_type(state, job, job.magnitudes)
+
+
+def review_held_sums(state: ClusterState, job: Job) -> None:
+    """Admit the corroborated sums, and record which boxes a seal would discount now."""
+    current = job.open_round
+    if not current.held_sums or state.format_version < 3:
+        return
+    prefixes = tuple(f"{box}:" for held in current.held_sums for box in _list_boxes(current, held))
+    _admit_ordinary_sums(job, _create_comparison(state, job))
+    outlier_indexes = {
+        index for held, excess in _judge_sums(state, job) if excess for index in held.entry_indexes
+    }
+    is_counted: dict[str, bool] = {}
+    for index, entry in enumerate(current.entries):
+        if entry.lease.startswith(prefixes):
+            box_name = parse_lease_id(entry.lease)[0]
+            if index in outlier_indexes:
+                is_counted.setdefault(box_name, False)
+                job.discounted_boxes.add(box_name)
+            else:
+                is_counted[box_name] = True
+                job.discounted_boxes.discard(box_name)
+    current.outlier_boxes = frozenset(name for name in is_counted if not is_counted[name])
+
+
+def _admit_ordinary_sums(job: Job, comparison: MagnitudeComparison) -> None:
+    current = job.open_round
+    candidates, current.held_sums = current.held_sums, []
+    for held in candidates:
+        if comparison.is_ordinary(held):
+            _admit_sum(job, comparison, [held])
+        else:
+            current.held_sums.append(held)
+
+
+def _judge_sums(state: ClusterState, job: Job) -> Iterator[tuple[HeldSum, float | None]]:
+    """Yield each held sum with its excess, which is None unless it is an outlier."""
+    comparison, held_sums = _create_comparison(state, job), job.open_round.held_sums
+    if state.format_version >= 3:
+        held_sums = sorted(held_sums, key=lambda held: -held.norm)
+    outlier_boxes: set[str] = set()
+    for held in held_sums:
+        # A box that is alone in its job is the majority.
+        is_alone = not held.had_other_boxes and not _has_other_boxes(job, held.box)
+        excess = None if is_alone else comparison.compute_excess(held, outlier_boxes)
+        if excess:
+            outlier_boxes.update(_list_boxes(job.open_round, held))
+        yield held, excess
 
 
 def is_witness_expected(state: ClusterState, job: Job) -> bool:
-    """Whether the open round has an outlier that the update of another box may soon corroborate.
+    """Whether the open round has an unusual update that another box may soon corroborate.
 
     A jump in the learning rate makes the first update on a version look like an outlier.
     """
     current, spec = job.open_round, job.spec
     if job.demand != "train":
         return False
-    for held in current.held_sums:
-        if state.time >= held.commit_time + (spec.max_staleness + 1) * spec.round_seconds:
-            continue
-        witnesses = _list_witnesses(state, job, held)
-        if _compute_excess(state, job, held, witnesses) is None:
-            continue
-        expected_count = max(MIN_WITNESS_COUNT, 1 + len(witnesses) // BOXES_PER_SKIPPED_NORM)
-        staleness = current.entries[held.first_entry].staleness
-        reported = {held.box}
-        for entry in current.entries:
-            if entry.staleness <= staleness and len(reported) <= expected_count:
-                reported.add(parse_lease_id(entry.lease)[0])
-        if len(reported) <= expected_count and any(
-            name not in reported and name in state.boxes and state.boxes[name].worker
-            for name in (*job.magnitudes, *job.leases)
-        ):
-            return True
-    return False
+    timeout_seconds = (spec.max_staleness + 1) * spec.round_seconds
+    comparison = _create_comparison(state, job)
+    for held, excess in _judge_sums(state, job):
+        if excess and state.time < held.commit_time + timeout_seconds:
+            skipped_count = len(comparison.list_witnesses(held.box)) // BOXES_PER_SKIPPED_NORM
+            staleness = current.entries[held.first_entry].staleness
+            if _is_box_expected(state, job, staleness, max(MIN_WITNESS_COUNT, 1 + skipped_count)):
+                return True
+    if state.format_version < 3 or state.time >= (current.due_time or 0.0) + timeout_seconds:
+        return False
+    if not (jump_boxes := list_integer_jump_boxes(current)):
+        return False
+    entries = (entry for entry in current.entries if parse_lease_id(entry.lease)[0] in jump_boxes)
+    return _is_box_expected(state, job, min(x.staleness for x in entries), MIN_WITNESS_COUNT)
+
+
+def _is_box_expected(state: ClusterState, job: Job, staleness: int, witness_count: int) -> bool:
+    """Whether an update lacks witness_count others within `staleness`, and a box may send one."""
+    reported: set[str] = set()
+    for entry in job.open_round.entries:
+        if entry.staleness <= staleness:
+            reported.add(parse_lease_id(entry.lease)[0])
+            if len(reported) > witness_count:
+                return False
+    return any(
+        name not in reported and name in state.boxes and state.boxes[name].worker
+        for name in chain(job.magnitudes, job.leases)
+    )
 
 
 def settle_held_sums(state: ClusterState, job: Job) -> None:
     """Add every held sum to the open round, which is about to be sealed."""
-    current = job.open_round
+    current, comparison = job.open_round, _create_comparison(state, job)
     outliers: list[tuple[HeldSum, float]] = []
-    for held in current.held_sums:
-        # A box that is alone in its job is the majority.
-        is_alone = all(name == held.box for name in (*job.magnitudes, *job.leases))
-        excess = _compute_excess(state, job, held, _list_witnesses(state, job, held))
-        if excess is None or is_alone:
-            _admit_sum(job, held)
+    verdicts = _judge_sums(state, job)
+    # In format 2, each admission affects the later verdicts.
+    for held, excess in list(verdicts) if state.format_version >= 3 else verdicts:
+        if excess is None:
+            _admit_sum(job, comparison, [held])
         else:
             outliers.append((held, excess))
     current.held_sums = []
     current.total_weight = current.total_weight or sum(held.weight for held, _ in outliers)
     for held, excess in outliers:
-        # The square makes the outlier's term far smaller than that of an ordinary update.
-        factor = min(1.0, current.total_weight / held.weight) / min(excess, 1e100) ** 2
-        _append_sum(current, held, factor)
-        for index in range(held.first_entry, held.first_entry + held.entry_count):
-            entry = current.entries[index]  # The jobs of a split share it.
-            current.entries[index] = replace(entry, weight=entry.weight * factor, is_outlier=True)
-        for task in job.tasks if held.box in state.boxes else ():
-            record_error(
-                state.tasks[task],
-                state.boxes[held.box],
-                "outlier",
-                state.time,
-                f"the update with norm {held.norm:.6g} and sample_count={held.sample_count} is far "
-                "beyond those of the other boxes, and has a negligible weight; if it is correct, "
-                "set max_update_norm and max_sample_count",
+        _discount_sum(state, job, held, excess)
+
+
+def _discount_sum(state: ClusterState, job: Job, held: HeldSum, excess: float) -> None:
+    current = job.open_round
+    # The square makes the outlier's term far smaller than that of an ordinary update.
+    factor = min(1.0, current.total_weight / held.weight) / min(excess, 1e100) ** 2
+    _append_sum(current, held, factor)
+    for index in held.entry_indexes:
+        entry = current.entries[index]  # The jobs of a split share it.
+        current.entries[index] = replace(entry, weight=entry.weight * factor, is_outlier=True)
+    for box_name in _list_boxes(current, held) if state.format_version >= 3 else ():
+        if magnitude := job.magnitudes.get(box_name):
+            job.magnitudes[box_name] = replace(magnitude, is_outlier=True)
+    for task in job.tasks if held.box in state.boxes else ():
+        record_error(
+            state.tasks[task],
+            state.boxes[held.box],
+            "outlier",
+            state.time,
+            f"the update with norm {held.norm:.6g} and sample_count={held.sample_count} is far "
+            "beyond those of the other boxes, and has a negligible weight; if it is correct, "
+            "set max_update_norm and max_sample_count",
+        )
+
+
+def _list_boxes(current: Round, held: HeldSum) -> list[str]:
+    return [parse_lease_id(current.entries[index].lease)[0] for index in held.entry_indexes]
+
+
+def _admit_sum(job: Job, comparison: MagnitudeComparison, members: Sequence[HeldSum]) -> None:
+    _append_sum(job.open_round, members[0], 1.0)
+    job.open_round.total_weight += members[0].weight
+    for member in members:
+        if magnitude := job.magnitudes.get(member.box):
+            ratio = max(magnitude.max_per_sample_ratio, comparison.compute_per_sample_ratio(member))
+            job.magnitudes[member.box] = replace(
+                magnitude, accepted_norm=member.norm, max_per_sample_ratio=ratio
             )
-
-
-def _get_oldest_version(state: ClusterState, job: Job) -> int:
-    """Return the oldest base version whose updates count as recent."""
-    return get_latest_version(state, job) - job.spec.max_staleness - 1
-
-
-def _list_witnesses(state: ClusterState, job: Job, held: HeldSum) -> list[BoxMagnitude]:
-    """Return the other boxes' updates. One that changes nothing is no evidence of a scale."""
-    oldest_version = _get_oldest_version(state, job)
-    others = [item for name, item in job.magnitudes.items() if name != held.box and item.norm > 0]
-    recent = [item for item in others if item.base_version >= oldest_version]
-    return recent if len(recent) >= MIN_WITNESS_COUNT else others
-
-
-def _compute_excess(
-    state: ClusterState, job: Job, held: HeldSum, witnesses: list[BoxMagnitude]
-) -> float | None:
-    """Return an outlier's ratio to the reference, or None if the sum is no outlier."""
-    counts = [item.sample_count for item in witnesses] or [held.sample_count]
-    count_ratio = max(1.0, held.sample_count / median_low(counts))
-    norms = sorted((item.norm for item in witnesses), reverse=True) or [0.0]
-    reference = norms[len(witnesses) // BOXES_PER_SKIPPED_NORM]
-    if len(witnesses) < MIN_WITNESS_COUNT:
-        own = job.magnitudes.get(held.box)
-        own_norm = own.accepted_norm if own and witnesses else 0.0
-        reference = max(reference, own_norm or _compute_scale_limit(state, job) / NORM_FACTOR)
-    max_norm = max(
-        NORM_FACTOR * reference * min(count_ratio, MAX_STEP_COUNT_FACTOR),
-        MODEL_NORM_FRACTION * job.model_norm,
-    )
-    is_norm_outlier = job.spec.max_update_norm is None and held.norm > max_norm
-    is_count_outlier = (
-        job.spec.max_sample_count is None
-        and len(witnesses) >= MIN_WITNESS_COUNT
-        and held.sample_count > max(MAX_UNCHECKED_SAMPLE_COUNT, SAMPLE_COUNT_FACTOR * max(counts))
-    )
-    if not (is_norm_outlier or is_count_outlier):
-        return None
-    return max(1.0, held.norm / reference) * count_ratio
-
-
-def _compute_scale_limit(state: ClusterState, job: Job) -> float:
-    """The square root covers a model that is initialized to zero."""
-    parameter_count = sum(state.tasks[name].info.parameter_count for name in job.tasks)
-    return MODEL_SCALE_FACTOR * max(job.model_norm, math.sqrt(parameter_count))
-
-
-def _admit_sum(job: Job, held: HeldSum) -> None:
-    _append_sum(job.open_round, held, 1.0)
-    job.open_round.total_weight += held.weight
-    if magnitude := job.magnitudes.get(held.box):
-        job.magnitudes[held.box] = replace(magnitude, accepted_norm=held.norm)
 
 
 def _append_sum(current: Round, held: HeldSum, factor: float) -> None:

@@ -3,12 +3,13 @@
 from collections.abc import Iterator
 
 from lomara.core.blobs import add_blob, discard_blobs, is_referenceable, release_blob
+from lomara.core.bounds import compute_accepted_changes
 from lomara.core.commands import DelayRound
 from lomara.core.context import Context
 from lomara.core.demand import can_publish, get_open_limit, get_open_version, refresh_demand
 from lomara.core.leases import get_base_version, get_job_leases, get_lease_jobs, revoke_lease
 from lomara.core.members import find_member_below_minimum
-from lomara.core.outliers import is_witness_expected, settle_held_sums
+from lomara.core.outliers import is_witness_expected, review_held_sums, settle_held_sums
 from lomara.core.state import ClusterState, Job, Lease, Round, Sum
 from lomara.protocol.link import SumsCompacted
 
@@ -35,12 +36,15 @@ def get_end_time(job: Job) -> float:
 def advance_round(context: Context, job: Job) -> None:
     """Seal the open round if it is due, or abort it after abort_seconds under min_updates."""
     state, spec, current = context.state, job.spec, job.open_round
-    box_count = len(current.boxes)
+    review_held_sums(state, job)
+    box_count = current.box_count
     if (
         box_count < spec.min_updates
         or box_count < current.min_box_count
         or find_member_below_minimum(state, job)
     ):
+        if current.outlier_boxes:  # A later update can make an outlier of one that counted.
+            current.minimum_time = current.due_time = None
         if spec.abort_seconds and state.time >= current.open_time + spec.abort_seconds:
             _abort_round(context, job)
         return
@@ -51,7 +55,7 @@ def advance_round(context: Context, job: Job) -> None:
             return
         if state.time >= current.open_time + spec.round_seconds:
             current.due_time = max(min(get_end_time(job), state.time), current.minimum_time)
-        elif 0 < (spec.target_updates or 0) <= box_count or _is_drained(context, job):
+        elif 0 < (spec.target_updates or 0) <= len(current.boxes) or _is_drained(context, job):
             current.due_time = state.time
         else:
             return
@@ -64,6 +68,8 @@ def advance_round(context: Context, job: Job) -> None:
 def seal_round(context: Context, job: Job) -> None:
     settle_held_sums(context.state, job)
     job.sealed_round, job.open_round = job.open_round, create_round(context.state)
+    if context.state.format_version >= 3:
+        job.open_round.earlier_integer_changes = compute_accepted_changes(job.sealed_round)
     revoke_unusable_leases(context, job)
     refresh_demand(context, job, changed=True)
 

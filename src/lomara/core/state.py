@@ -114,7 +114,10 @@ class Sum(Record):
 
 
 class HeldSum(Record):
-    """An acknowledged sum whose factor is undecided. Its smallest update represents it."""
+    """An acknowledged sum whose factor is undecided.
+
+    It has one update, unless its worker could not divide it. Then the largest term represents it.
+    """
 
     sum: Sum  # Its indices are assigned when it enters the round's total.
     weight: float  # Of its updates, before their staleness discount.
@@ -124,15 +127,25 @@ class HeldSum(Record):
     box: str
     norm: float
     sample_count: int
+    previous_sample_count: int = 0  # Of the box's update before this one. 0: unknown.
+    had_other_boxes: bool = False  # In its job, at the commit.
+
+    @property
+    def entry_indexes(self) -> range:
+        return range(self.first_entry, self.first_entry + self.entry_count)
 
 
 class BoxMagnitude(Record):
-    """The largest recent update of one box."""
+    """The largest recent update of one box, and its latest sample count."""
 
     base_version: int
     norm: float
     sample_count: int
     accepted_norm: float  # Of its last update that was no outlier, or 0.
+    is_outlier: bool = False  # A seal has discounted it, so it corroborates no other update.
+    max_per_sample_ratio: float = (
+        0.0  # Of its accepted norms per sample to the others'. 0: unknown.
+    )
 
 
 class Mean(Record):
@@ -176,6 +189,13 @@ class Round(Struct):
     # By task: those of `boxes` that had no sample of it. The sets are never iterated.
     empty_boxes: dict[str, set[str]] = {}
     delayed_end_time: float = 0.0  # From the last DelayRound.
+    outlier_boxes: frozenset[str] = frozenset()  # Those of `boxes` that have only outliers.
+    earlier_integer_changes: IntegerChanges | None = None  # The largest that its job has accepted.
+
+    @property
+    def box_count(self) -> int:
+        """The number of boxes that count toward min_updates and min_boxes."""
+        return len(self.boxes) - len(self.outlier_boxes)
 
 
 class RoundSummary(Struct):
@@ -218,6 +238,7 @@ class Job(Struct):
     evaluators: set[str] = set()  # Boxes that evaluate the latest model no more. Never iterated.
     # After a split before version 1, until that version: the model whose trunk boxes have trained.
     trunk_id: str | None = None
+    discounted_boxes: set[str] = set()  # Those whose last update is an outlier. Never iterated.
 
     @property
     def excluded_boxes(self) -> set[str]:

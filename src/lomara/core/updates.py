@@ -22,7 +22,7 @@ from lomara.core.metrics import (
     count_non_finite,
     select_declared_scalars,
 )
-from lomara.core.outliers import add_sum
+from lomara.core.outliers import add_sum, list_doubtful_leases
 from lomara.core.rounds import advance_round
 from lomara.core.state import ClusterState, Job, Lease, ManifestEntry, Round, Sum
 from lomara.core.task_records import get_lease_record, record_update
@@ -76,7 +76,13 @@ def commit_sum(context: Context, report: SumStored) -> SumVerdict:
         discard_blobs(context, [report.blob])
         return verdict
 
-    jobs = get_lease_jobs(state, leases[0])
+    jobs, base_version = get_lease_jobs(state, leases[0]), get_base_version(leases[0])
+    for job in jobs if report.is_divisible and state.format_version >= 3 else ():
+        verdict.separated += tuple(list_doubtful_leases(state, job, base_version, report.updates))
+    if verdict.separated:
+        discard_blobs(context, [report.blob])
+        return verdict
+
     for job in jobs:
         _add_sum(state, job, report, leases)
     for lease in leases:

@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterable, Sequence
 import numpy as np
 from msgspec.structs import replace
 
+from lomara.core.bounds import INTEGER_CHANGE_FACTOR
 from lomara.core.outliers import partition_updates
 from lomara.protocol.box import Evaluation
 from lomara.protocol.link import Update
@@ -70,6 +71,36 @@ def _pool_scalars(reports: Sequence[tuple[ScalarsByTask, Callable[[str], float]]
     return pooled
 
 
+def _pool_changes(changes: dict[str, int], weights: dict[str, float]) -> dict[str, int]:
+    """Replace each change with the largest of its tier. A 1,000-fold gap separates two tiers.
+
+    The leader thus learns how many members corroborate a change. The heaviest members get the
+    largest values, which hides their owners and keeps the bound on the sum. A member with most of
+    the weight has a limit of its own, so it keeps its tier.
+    """
+    pooled: dict[str, int] = {}
+    previous = tier = max(changes.values())
+    for lease_id in sorted(changes, key=changes.__getitem__, reverse=True):
+        if previous > INTEGER_CHANGE_FACTOR * changes[lease_id]:
+            tier = changes[lease_id]
+        pooled[lease_id], previous = tier, changes[lease_id]
+    total_weight = sum(weights.values())
+    minority = [lease_id for lease_id in pooled if 2 * weights[lease_id] <= total_weight]
+    by_weight = sorted(minority, key=lambda lease_id: (-weights[lease_id], lease_id))
+    return pooled | dict(zip(by_weight, map(pooled.__getitem__, minority), strict=True))
+
+
+def _pool_integer_changes(updates: Sequence[Update]) -> dict[str, IntegerChanges]:
+    """Return the values to report, by lease ID."""
+    changes = {x.lease: x.integer_changes for x in updates if x.integer_changes is not None}
+    if not changes:
+        return {}
+    weights = {update.lease: update.max_weight for update in updates}
+    counters = _pool_changes({key: item.counter for key, item in changes.items()}, weights)
+    tables = _pool_changes({key: item.table for key, item in changes.items()}, weights)
+    return {key: IntegerChanges(counters[key], tables[key]) for key in changes}
+
+
 def pool_updates(updates: Sequence[Update]) -> list[Update]:
     """Give every member the sum's mean of each value. Only its sample counts stay its own.
 
@@ -77,7 +108,6 @@ def pool_updates(updates: Sequence[Update]) -> list[Update]:
     """
     weights = [update.max_weight for update in updates]
     matrices = [update.affinity for update in updates if update.affinity is not None]
-    changes = [update.integer_changes for update in updates if update.integer_changes is not None]
     pooled = replace(
         updates[0],
         norm=float(np.average([update.norm for update in updates], weights=weights)),
@@ -86,16 +116,14 @@ def pool_updates(updates: Sequence[Update]) -> list[Update]:
     )
     if len(matrices) == len(updates):
         pooled.affinity = np.clip(matrices, -1.0, 1.0).mean(axis=0).tolist()
-    if changes:
-        pooled.integer_changes = IntegerChanges(
-            max(item.counter for item in changes), max(item.table for item in changes)
-        )
+    integer_changes = _pool_integer_changes(updates)
     return [
         replace(
             pooled,
             lease=update.lease,
             sample_count=update.sample_count,
             weight=update.weight,
+            integer_changes=integer_changes.get(update.lease),
             members=update.members,
         )
         for update in updates

@@ -84,7 +84,9 @@ class GatewaySumWriter(SumWriter):
             context,
             self._gateway_rule,
             CentralSumStore(context, egress_log),
-            SumCommitter(MAX_SUM_SIZE, self._partition_updates),
+            SumCommitter(
+                MAX_SUM_SIZE, self._partition_updates, is_divisible=policy.min_sum_size == 1
+            ),
             context.get_memory_share(SUM_MEMORY_SHARE),
         )
         self.groups = SumGroups(policy.min_sum_size)

@@ -115,7 +115,7 @@ def create_round_deadlines(state: ClusterState) -> link.RoundDeadlines:
 def _is_minimum_sent(state: ClusterState, job: Job) -> bool:
     """Whether the open round lacks updates, and live gateways are already sending enough."""
     current = job.open_round
-    missing_count = max(job.spec.min_updates, current.min_box_count) - len(current.boxes)
+    missing_count = max(job.spec.min_updates, current.min_box_count) - current.box_count
     if missing_count <= 0:
         return False
     # Every batch asks this of every overdue round, so a large fleet's leases are sampled.
@@ -130,7 +130,7 @@ def _create_deadline(state: ClusterState, job: Job) -> link.RoundDeadline:
     spec, current, task = job.spec, job.open_round, state.tasks[job.tasks[0]]
     due_time = get_end_time(job)
     # Every lease that no longer runs may be an update that a gateway holds.
-    possible_count = len(current.boxes) + len(job.leases) - task.running_count
+    possible_count = current.box_count + len(job.leases) - task.running_count
     is_waiting = (
         (
             state.time >= due_time
@@ -138,7 +138,7 @@ def _create_deadline(state: ClusterState, job: Job) -> link.RoundDeadline:
             and not _is_minimum_sent(state, job)
         )
         or task.status == "cancelled"
-        or possible_count >= (spec.target_updates or math.inf)
+        or possible_count + len(current.outlier_boxes) >= (spec.target_updates or math.inf)
     )
     if state.time >= due_time:  # Further sums cannot help the round, so they keep their schedule.
         due_time += spec.round_seconds * (1 + (state.time - due_time) // spec.round_seconds)

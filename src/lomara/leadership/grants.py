@@ -119,6 +119,7 @@ class GrantWriter:
                     continue
                 order = orders[key] = GrantLeases(state.leader, terms, [])
             unsent_boxes.pop(box.name, None)
+            job = state.jobs.get(lease.job)
             order.leases.append(
                 LeaseOrder(
                     lease.id,
@@ -133,6 +134,7 @@ class GrantWriter:
                     lease.measure_affinity,
                     lease.upload_worker,
                     slices=list_changed_slices(box) or None,
+                    discard_residual=job is not None and box.name in job.discounted_boxes,
                 )
             )
         for (worker_name, _), order in orders.items():

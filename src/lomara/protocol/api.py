@@ -200,11 +200,12 @@ class RoundStatus(Struct):
     open_time: float
     due_time: float | None
     update_count: int
-    box_count: int  # Distinct contributors, which min_updates counts.
+    box_count: int  # Distinct boxes with an update that is no outlier. min_updates counts them.
     merging: bool  # The previous round is being aggregated. Clients depend on this name.
     abort_count: int
     min_box_count: int = 0  # The task's min_updates, or more if a contributor's site requires it.
     open_update_count: int = 0  # Leased or uploaded, with neither a receipt nor a rejection yet.
+    outlier_box_count: int = 0  # Not in box_count, unless a further update corroborates theirs.
 
 
 class VersionInfo(Struct):

@@ -130,6 +130,7 @@ class SumStored(Tagged):
     updates: list[Update]
     origin: SumOrigin | None = None  # None in a log that was written without it.
     signature: bytes = b""  # In a gateway's report: by the worker that checked and stored the sum.
+    is_divisible: bool = False  # The sender obeys SumVerdict.separated. It is not signed.
 
 
 class ReserveMembers(Tagged):
@@ -293,6 +294,7 @@ class LeaseOrder(Record):
     upload_worker: str
     slices: Slices | None = None  # The box's changed slices.
     ticket: str = ""  # For a gateway, which cannot sign one.
+    discard_residual: bool = False
 
 
 class GrantLeases(Tagged):
@@ -340,6 +342,7 @@ class SumVerdict(Tagged):
     blob_id: str
     acknowledged: list[str]
     rejected: list[Rejection]
+    separated: tuple[str, ...] = ()  # Undecided leases that may be outliers: one sum for each.
 
 
 class MembersReserved(Tagged):

@@ -208,9 +208,12 @@ class TrainerWork:
     def _create_request(self, train: bool, cpus: list[int]) -> WorkRequest:
         grant = self._grant
         dataset = self._policy.datasets[grant.dataset]
+        residual_path = self._files.residual_path
+        if grant.discard_residual:  # A late receipt could restore a file that is deleted now.
+            residual_path = self._files.directory / "nonexistent-residual"
         return WorkRequest(
             lease_directory=str(self._files.directory),
-            residual_path=str(self._files.residual_path),
+            residual_path=str(residual_path),
             state_directories=list(map(str, self._state_directories)),
             members=grant.members,
             base_versions=grant.base_versions,

@@ -58,20 +58,27 @@ def describe_stall(state: ClusterState, task: Task, share: ShareStatus) -> str:
         return _describe_evaluation_stall(state, task, job, share)
     required_count = max(spec.min_updates, current.min_box_count)
     member = find_member_below_minimum(state, job)
-    if job.demand != "train" or (len(current.boxes) >= required_count and member is None):
+    if job.demand != "train" or (current.box_count >= required_count and member is None):
         return ""
     if share.eligible_box_count < required_count:
         return f"a version needs {required_count} boxes, and {share.eligible_box_count} can run it"
+    if not job.leases and current.box_count < required_count <= len(current.boxes):
+        return (
+            f"the round has {current.box_count} of the {required_count} boxes that it needs, and "
+            f"{len(current.outlier_boxes)} with outliers, such as {min(current.outlier_boxes)}; "
+            "add a box or lower min_updates, or if the outliers are correct, set max_update_norm "
+            "and max_sample_count"
+        )
     # A round's own clock restarts when it is aborted, and a lease may last for several rounds.
     idle_seconds = state.time - max(task.versions[-1].publish_time, job.demand_time)
     if idle_seconds > (spec.max_staleness + 2) * spec.round_seconds:
-        if member is not None and len(current.boxes) >= required_count:
+        if member is not None and current.box_count >= required_count:
             return (
                 f"only {count_member_boxes(current, member)} of the round's boxes have samples of "
                 f"task {member}, fewer than it needs; the other members continue after a split"
             )
         return (
-            f"after {idle_seconds:.0f} s of training, the round has {len(current.boxes)} of the "
+            f"after {idle_seconds:.0f} s of training, the round has {current.box_count} of the "
             f"{required_count} boxes that it needs"
         )
     return ""
