@@ -69,3 +69,6 @@ at once would cost one honest update per jump, so its round waits for two other 
 
 The integer limit had the same fault: a counter advances with the sample count. It now grows with
 the box's weight.
+
+Later changes to these rules are in `bug-2.9-*` to `bug-2.12-*`, `bug-2.30-*`, `bug-K5-*`, `bug-K7-*`
+and `bug-K24-*`. `core/format_2_outliers.py` keeps the rule above for stored logs.

@@ -4,6 +4,7 @@ import random
 
 import pytest
 from core.test_state_machine import Scenario
+from msgspec.structs import replace
 
 from lomara.aggregator.commit import SumCommitter
 from lomara.core import commands
@@ -326,3 +327,28 @@ def test_earlier_rounds_decide_between_the_integers_of_two_boxes():
 
         assert compute_integer_limits(scenario.get_job().sealed_round) == IntegerChanges(5, 0)
         scenario.report(scenario.create_aggregation_report())
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_extreme_reports_seal_no_thin_round(seed):
+    generator = random.Random(seed)
+    min_updates = generator.randint(1, 2)
+    scenario = OutlierScenario(generator.choice([2, 3, 5, 20]), min_updates=min_updates)
+    job, task = scenario.get_job(), scenario.state.tasks["task"]
+    if seed % 3 == 0:
+        job.model_norm, task.info = 0.0, replace(task.info, parameter_count=0)
+    counts, norms = [1, 10, 10**5, 10**15], [0.0, 5e-324, 1.0, 1.0, 50.0, 1e15]
+    changes = [-1, 0, 1, 2**32, 2**62]  # A gateway may declare any integer.
+    for _ in range(40):
+        if boxes := [box for box in scenario.boxes if box not in job.contributors]:
+            boxes = generator.sample(boxes, generator.randint(1, len(boxes)))
+            sizes = [tuple(map(generator.choice, (counts, norms, changes, changes))) for _ in boxes]
+            scenario.upload_norms([scenario.grant(box) for box in boxes], sizes)
+        scenario.advance(generator.choice([0, 60]))
+        if sealed := job.sealed_round:
+            counted = [entry for entry in sealed.entries if not entry.is_outlier]
+            assert len(counted) >= min_updates
+            assert sealed.total_weight == pytest.approx(sum(x.sample_count for x in counted))
+            limits = compute_integer_limits(sealed)
+            assert limits is None or min(limits.counter, limits.table) >= 0
+            scenario.report(scenario.create_aggregation_report())

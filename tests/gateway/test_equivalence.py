@@ -129,3 +129,12 @@ def test_correct_change_of_a_table_by_one_box_enters_the_mean():
     uploads = [(10, {"histogram": change}) for change in (0, 0, 30)]
 
     assert compute_version(uploads)["histogram"].tolist() == [10] * 4
+
+
+@pytest.mark.xfail(strict=True, reason="min_sum_size forbids dividing the sum")
+def test_outlier_in_a_pooled_sum_gets_its_own_verdict():
+    uploads = [(100, {"weight": 0.1})] * 6 + [(100, {"weight": step}) for step in (0.5, 0.5, 14)]
+    uploads[:0] = [(100, {"weight": 0.1})] * 9
+
+    expected = compute_version(uploads)["weight"]
+    assert compute_version(uploads, SITE_SIZE)["weight"] == pytest.approx(expected, rel=1e-3)

@@ -6,6 +6,7 @@ from statistics import median_high, median_low
 from lomara.core.state import Round
 from lomara.protocol.values import IntegerChanges, parse_lease_id
 
+MAX_INTEGER_CHANGE = 2**32
 INTEGER_CHANGE_FACTOR = 1000
 # Several boxes do not corroborate each other beyond this multiple of the majority's changes.
 MINORITY_CHANGE_FACTOR = 10**6
@@ -63,14 +64,19 @@ def _compare_changes(sealed: Round) -> tuple[IntegerChanges, IntegerChanges]:
     weights: defaultdict[str, float] = defaultdict(float)
     for entry in sealed.entries:
         weights[parse_lease_id(entry.lease)[0]] += entry.weight
-    counters = {name: change.counter for name, change in sealed.integer_changes.items()}
-    tables = {name: change.table for name, change in sealed.integer_changes.items()}
+    counters = {name: _clamp_change(x.counter) for name, x in sealed.integer_changes.items()}
+    tables = {name: _clamp_change(x.table) for name, x in sealed.integer_changes.items()}
     earlier = sealed.earlier_integer_changes or IntegerChanges(0, 0)
     # A box with fewer samples than a batch may advance no counter, whereas a table is constant.
     counter_limit, counter = _compute_limit(sealed, counters, weights, earlier.counter, 1)
     table_limit, table = _compute_limit(sealed, tables, weights, earlier.table, 0)
     accepted = IntegerChanges(max(counter, earlier.counter), max(table, earlier.table))
     return IntegerChanges(counter_limit, table_limit), accepted
+
+
+def _clamp_change(change: int) -> int:
+    """A gateway may declare any value, but its sum is validated against this range."""
+    return min(max(change, 0), MAX_INTEGER_CHANGE)
 
 
 def _compute_limit(
@@ -93,7 +99,7 @@ def _compute_limit(
     accepted = [
         name for name in ranking if changes[name] <= max_change * compute_weight_ratio(name)
     ]
-    limit = 2**32
+    limit = MAX_INTEGER_CHANGE
     if len(ranking) + (sealed.earlier_integer_changes is not None) >= MIN_COMPARED_BOX_COUNT:
         largest_box = ranking[-1] if len(accepted) == len(ranking) - 1 else accepted[-1]
         others = [name for name in accepted if name != largest_box]

@@ -129,7 +129,7 @@ class MagnitudeComparison:
             if not (own_norm and witnesses):
                 scale_limit = compute_scale_limit(self._state, self._job)
                 reference = max(reference, scale_limit / NORM_FACTOR)
-        norm_ratio = held.norm / reference
+        norm_ratio = held.norm / reference if reference else 0.0  # 0: the model has no parameter.
         if (len(witnesses) >= MIN_WITNESS_COUNT and self._is_count_excessive(held, witnesses)) or (
             not self._is_norm_exempt(held) and self._is_norm_excessive(held, norm_ratio, witnesses)
         ):
