@@ -83,6 +83,14 @@ def test_destroyed_node_is_replaced_and_an_aggregator_comes_and_goes(
 
         run_command(cluster, "remove", "storage")
         wait_until(lambda: cluster.get_node_pid("storage") is None)
+        with cluster.create_client() as client:
+
+            def list_changes() -> list[str]:
+                entries = client.admin.get_audit_log()
+                return [f"{x.action} {x.target}" for x in entries if "cluster-directory" in x.actor]
+
+            expected = ["replace_node node1", "add_node storage", "remove_node storage"]
+            wait_until(lambda: list(dict.fromkeys(list_changes())) == expected)
         cluster.kill_nodes(["node0"])  # The replacement must now vote and store.
         assert digests.items() <= wait_for_new_version(cluster).items()
 

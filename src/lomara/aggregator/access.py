@@ -77,7 +77,10 @@ class AccessPolicy:
             raise LomaraError("forbidden", f"certificate {peer.identity.serial} is revoked")
         if peer.identity.role == "gateway" and peer.identity.name in self._revoked_boxes:
             raise LomaraError("forbidden", f"gateway {peer.identity.name} is revoked")
-        if peer.identity.role == "fleet" and peer.identity.name in self._revoked_users:
+        if (
+            peer.identity.role in ("fleet", "operator")
+            and peer.identity.name in self._revoked_users
+        ):
             raise LomaraError("forbidden", f"user {peer.identity.name} is revoked")
         if time.time() > peer.expiry_time:
             raise LomaraError("unauthenticated", f"certificate {peer.identity.serial} has expired")

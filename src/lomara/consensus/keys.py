@@ -9,6 +9,7 @@ GENERATION_KEY = PREFIX + b"generation"
 SNAPSHOT_KEY = PREFIX + b"snapshot"  # Names the chunks of the current snapshot.
 CLUSTER_KEY = PREFIX + b"cluster"  # The ClusterConfig, once nodes have been added or removed.
 MEMBERSHIP_LOCK_KEY = PREFIX + b"membership-lock"
+AUDIT_PREFIX = PREFIX + b"audit/"  # The AuditEntry of each node change, until a leader logs it.
 
 
 class Head(Struct, frozen=True):

@@ -12,7 +12,9 @@ from lomara.consensus.log import ReplicatedLog
 from lomara.coordinator.api.routes import add_routes
 from lomara.coordinator.driver import Driver
 from lomara.coordinator.link_handler import handle_link
+from lomara.coordinator.node_audit import collect_node_changes
 from lomara.protocol.link import LINK_PATH
+from lomara.runtime.concurrency import BackgroundTasks
 from lomara.runtime.http import serve_application
 from lomara.runtime.huge_pages import use_huge_pages
 from lomara.runtime.memory import reclaim_memory
@@ -28,6 +30,8 @@ async def serve_coordinator(node_directory: Path) -> None:
     app = web.Application()
     app.router.add_get(LINK_PATH, partial(handle_link, driver, config))
     add_routes(app, driver, config)
+    tasks = BackgroundTasks()
+    tasks.start(collect_node_changes(driver, config))
     try:
         async with serve_application(
             app,
@@ -41,6 +45,7 @@ async def serve_coordinator(node_directory: Path) -> None:
             with use_huge_pages():
                 await driver.run()
     finally:
+        await tasks.close()
         await log.close()
 
 

@@ -30,6 +30,18 @@ def enrol_box(state: ClusterState, command: EnrolBox) -> None:
         raise LomaraError("conflict", f"{kind} name {name!r} belongs to another site")
 
 
+def reject_revoked_updates(context: Context, kind: str, name: str) -> None:
+    """Revoke the open leases of a revoked box or site.
+
+    A box stays in a sum that its gateway has reserved: a second sum without it would reveal it.
+    """
+    for box in context.state.boxes.values():
+        if (kind, name) in (("box", box.name), ("site", box.site)):
+            for lease in list(box.leases.values()):
+                if lease.decision == "open" and (kind == "site" or not lease.sum_id):
+                    revoke_lease(context, lease)
+
+
 def start_session(context: Context, info: WorkerInfo, session: str) -> None:
     end_session(context, info.name)
     reserved_bytes = context.state.offline_reserved_bytes.pop(info.name, 0)

@@ -8,11 +8,13 @@ import asyncio
 import contextlib
 import dataclasses
 import itertools
+import secrets
 import ssl
 import tempfile
 import time
-from collections.abc import AsyncIterator, Sequence
-from datetime import timedelta
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from datetime import UTC, datetime, timedelta
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -34,10 +36,11 @@ from lomara.config import (
 from lomara.consensus.client import EtcdClient, EtcdError
 from lomara.consensus.cold_start import ColdStart
 from lomara.consensus.endpoints import get_advertised_client_url
-from lomara.consensus.keys import CLUSTER_KEY
+from lomara.consensus.keys import AUDIT_PREFIX, CLUSTER_KEY
 from lomara.consensus.membership import Membership, read_membership
 from lomara.consensus.messages import Operation, put_key
 from lomara.consensus.peers import SupervisorClient, SupervisorStatus
+from lomara.core.state import AuditEntry
 from lomara.deployment.initialize import ClusterDirectory
 from lomara.deployment.ports import PortAllocator
 from lomara.protocol.addresses import is_loopback
@@ -58,6 +61,8 @@ REMOVAL_RETRY_SECONDS = 30.0
 LAST_COPY_TIMEOUT_SECONDS = 30.0
 # Every drain, also a repeated one, first waits for a new inventory of each node.
 MIN_DRAIN_TIMEOUT_SECONDS = 5.0
+AUDIT_TIMEOUT_SECONDS = 3.0
+AUDIT_ACTOR = "operator:cluster-directory"  # These commands use no user's certificate.
 MIN_COORDINATOR_COUNT = 3
 CERTIFICATE_LIFETIME = timedelta(days=1)
 
@@ -107,6 +112,7 @@ class ClusterOperator:
         self._directory = directory
         self._etcd = etcd
         self._supervisors = supervisors
+        self._audit_key = AUDIT_PREFIX
 
     async def get_member_statuses(self) -> dict[str, SupervisorStatus | None]:
         nodes = self._directory.load_config().coordinators
@@ -201,7 +207,8 @@ class ClusterOperator:
         deadline = time.monotonic() + REMOVAL_RETRY_SECONDS
         while True:
             try:
-                return await self._commit_removal(node)
+                await self._commit_removal(node)
+                return await self._wait_for_audit()
             except (EtcdError, LomaraError):
                 if time.monotonic() > deadline:
                     raise
@@ -228,11 +235,39 @@ class ClusterOperator:
 
     async def _commit_removal(self, node: NodeSpec) -> None:
         membership, cluster = await self._plan_removal(node)
-        if node.is_coordinator:
-            await membership.remove_member(node, [_put_cluster(cluster)])
-        else:
-            await membership.commit([_put_cluster(cluster)])
+        commit = (
+            partial(membership.remove_member, node) if node.is_coordinator else membership.commit
+        )
+        await self._commit_change(commit, cluster, "remove_node", node)
+
+    async def _commit_change(
+        self,
+        commit: Callable[[Sequence[Operation]], Awaitable[None]],
+        cluster: ClusterConfig,
+        action: str,
+        node: NodeSpec,
+    ) -> None:
+        entry = AuditEntry(
+            wall_time=datetime.now(UTC).isoformat(timespec="milliseconds"),
+            actor=AUDIT_ACTOR,
+            action=action,
+            target=node.name,
+            detail=f"address={node.get_public_address(0)} roles={','.join(node.roles)} "
+            f"worker_count={len(node.worker_indexes)}",
+            request_id=secrets.token_hex(16),
+        )
+        self._audit_key = AUDIT_PREFIX + entry.request_id.encode()
+        await commit([_put_cluster(cluster), put_key(self._audit_key, msgspec.json.encode(entry))])
         self._save_cluster(cluster)
+
+    async def _wait_for_audit(self) -> None:
+        """Without a leader, the last change's entry stays in etcd for the next one."""
+        with contextlib.suppress(TimeoutError, LomaraError):
+            async with asyncio.timeout(AUDIT_TIMEOUT_SECONDS):
+                while True:
+                    await asyncio.sleep(0.1)
+                    if not await self._etcd.get(self._audit_key, AUDIT_TIMEOUT_SECONDS):
+                        return
 
     async def _plan_removal(self, node: NodeSpec) -> tuple[Membership, ClusterConfig]:
         membership = await self._read_membership(excluded_name=node.name)
@@ -264,11 +299,12 @@ class ClusterOperator:
         cluster = _change_nodes(membership.cluster, list(nodes.values()))
         if any(old.name == node.name and old.host != node.host for old in membership.cluster.nodes):
             cluster = self._revoke_node(cluster, node.name)
-        await membership.commit([_put_cluster(cluster)])
-        self._save_cluster(cluster)
+        action = "add_node" if len(nodes) > len(membership.cluster.nodes) else "replace_node"
+        await self._commit_change(membership.commit, cluster, action, node)
         node_directory = self._directory.create_node_directory(node.name, settings)
         for name in (BOOTSTRAP_FILE_NAME, CLUSTER_FILE_NAME):  # From `init` or a restore.
             (node_directory / DATA_DIRECTORY_NAME / name).unlink(missing_ok=True)
+        await self._wait_for_audit()
         return node_directory
 
     def _choose_settings(

@@ -83,8 +83,9 @@ def delete_site_tokens(call: Call) -> Change:
     call.check_site(site)
     check_site_exists(call.state, site, "no token was deleted")
     expired = EnrolmentToken(site, expiry_wall_time=0.0)
+    # An expired token is valid again if the clock is set back.
     commands: list[Command] = [
-        AddEnrolmentToken(digest, expired, now) for digest in _list_token_digests(call, site, now)
+        AddEnrolmentToken(digest, expired, now) for digest in _list_token_digests(call, site, 0.0)
     ]
     return Change(commands, site, f"token_count={len(commands)}")
 

@@ -41,6 +41,12 @@ _READ_CLOCK_OPERATION = "read_clock"
 logger = logging.getLogger(__name__)
 
 
+def log_audit_entry(entry: AuditEntry) -> None:
+    fields = msgspec.structs.asdict(entry)
+    del fields["response"]
+    logger.info("audit", extra=fields)
+
+
 class LeaderClock(msgspec.Struct):
     time: float
     term_start_time: float
@@ -241,9 +247,7 @@ class LeaderForwarder:
         if is_recorded:
             self.access_recorder.mark_changed()
         await self._driver.execute(*change.commands, *audit_commands)
-        fields = msgspec.structs.asdict(entry)
-        del fields["response"]
-        logger.info("audit", extra=fields)
+        log_audit_entry(entry)
         if is_recorded:
             await self.access_recorder.replicate_record()
         elif envelope.operation == CREATE_SNAPSHOT.name:
