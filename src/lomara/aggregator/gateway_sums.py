@@ -113,14 +113,14 @@ class GatewaySumReceiver:
     ) -> SumStored:
         context = self._context
 
-        def load_sum(total: memoryview) -> None:
-            total[:] = slot.map_data()
+        def load_sum(total: memoryview, data: memoryview) -> None:
+            total[:] = data
             validate_sum(total, layout, digest, updates)
 
         async with self._limiter.reserve(slot.size, context.load.measure_commit_wait):
             total = context.buffers.allocate(slot.size)
             try:
-                await context.compute_threads.run(load_sum, total)
+                await context.compute_threads.run(load_sum, total, await slot.load_data())
             except OSError as error:
                 raise LomaraError("unavailable", f"cannot read the spool: {error}") from error
             return await self._store.store_sum(total, tickets, updates)

@@ -22,6 +22,7 @@ from lomara.aggregator.transfers import TransferService
 from lomara.aggregator.uploads import UploadReceiver
 from lomara.protocol import link
 from lomara.protocol.errors import LomaraError
+from lomara.protocol.health import WorkerHealth
 from lomara.storage.spool import Spool
 from lomara.transport.connection import Connection
 from lomara.transport.listener import Listener
@@ -122,7 +123,10 @@ class IngestWorker(ABC, Generic[_Context, _Sums]):
         return ()
 
     def get_credits(self) -> link.Credits:
-        return self._context.load.get_credits()
+        return msgspec.structs.replace(self._context.load.get_credits(), health=self.get_health())
+
+    def get_health(self) -> WorkerHealth:
+        return self._spool.get_health()
 
     def on_order(self, order: link.Order) -> None:
         context = self._context

@@ -65,7 +65,13 @@ class ReplicatedSumStore:
         context, ticket = self._context, tickets[0]
         # The job's name places the second copy on its reducer, and the lease ID spreads them.
         key = ticket.job if is_reducer_sole_adder(context.directory.workers) else ticket.lease
-        blob = await context.blobs.store(total, context.link.get_cluster_time(), key)
+        try:
+            blob = await context.blobs.store(total, context.link.get_cluster_time(), key)
+        except LomaraError as error:
+            if context.node in context.directory.excluded_nodes:
+                # Their boxes would wait here, while other workers could take their next updates.
+                raise UnusableUpdatesError([x.lease for x in updates], error.message) from error
+            raise
         return SumStored(blob, updates, SumOrigin(ticket.model.id, ticket.task_ids))
 
 

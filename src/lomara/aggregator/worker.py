@@ -26,6 +26,7 @@ from lomara.config import (
     load_node_config,
 )
 from lomara.protocol import link
+from lomara.protocol.health import WorkerHealth
 from lomara.runtime.process import run_process
 from lomara.security.expiry import read_expiry_time
 from lomara.storage.blob_service import BlobService
@@ -84,6 +85,9 @@ class Worker(IngestWorker[WorkerContext, SumWriter]):
 
     async def start(self, stack: AsyncExitStack) -> None:
         stack.push_async_callback(self._context.blobs.close)
+        self._context.tasks.start(
+            self._context.blobs.run_probes(self._context.link.get_cluster_time)
+        )
         if self._index == 0:
             self._context.tasks.start(self._context.blobs.run_scrub())
             self._context.tasks.start(self._context.blobs.watch_directory())
@@ -110,6 +114,12 @@ class Worker(IngestWorker[WorkerContext, SumWriter]):
 
     def get_aggregating_round_ids(self) -> tuple[int, ...]:
         return self._rounds.get_aggregating_round_ids()
+
+    def get_health(self) -> WorkerHealth:
+        spool, blobs = super().get_health(), self._context.blobs.get_health()
+        return WorkerHealth(
+            blobs.failure or spool.failure, blobs.slowness or spool.slowness, blobs.oldest_blob_time
+        )
 
     def get_statistics(self) -> WorkerStatistics:
         statistics = super().get_statistics()

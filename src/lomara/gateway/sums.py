@@ -21,7 +21,7 @@ from lomara.protocol.box import Receipt, Rejection
 from lomara.protocol.errors import RETRYABLE_CODES, LomaraError
 from lomara.protocol.gateways import MAX_SUM_SIZE
 from lomara.protocol.tensors import Layout, compute_digest
-from lomara.runtime.concurrency import ThreadPool
+from lomara.storage.disk_threads import DiskThreads
 from lomara.storage.spool import Slot
 from lomara.transport.messages import MAX_HEADER_BYTES, PutSum, SumMember, Upload
 
@@ -92,7 +92,7 @@ class GatewaySumWriter(SumWriter):
         self.groups = SumGroups(policy.min_sum_size)
         self._min_sum_size = policy.min_sum_size
         self._held = held
-        self._threads = ThreadPool("held", _DISK_THREAD_COUNT)
+        self._threads = DiskThreads("held", _DISK_THREAD_COUNT)
         self._has_deadlines = asyncio.Event()
         self._held_lease_ids: set[str] = set()
         self._reservations: dict[str, tuple[link.ReserveMembers, asyncio.Future[list[str]]]] = {}
@@ -131,6 +131,7 @@ class GatewaySumWriter(SumWriter):
         self._held_lease_ids.discard(lease_id)
         with contextlib.suppress(OSError):
             await self._threads.run(self._held.delete_update, lease_id)
+        with contextlib.suppress(OSError):
             await self._release_group(lease_id, is_acknowledged=isinstance(answer, Receipt))
         return answer
 

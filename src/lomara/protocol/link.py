@@ -13,6 +13,7 @@ from msgspec import Meta, field
 from lomara.protocol.box import Evaluation, Hello, Receipt, Rejection, Release, Resolve, Slices
 from lomara.protocol.errors import ErrorCode
 from lomara.protocol.gateways import MAX_SUM_SIZE
+from lomara.protocol.health import WorkerHealth
 from lomara.protocol.tasks import Encoding, Member, OptimizerSpec, PrivacySpec, TrainerConfig
 from lomara.protocol.values import Blob, Digest, IntegerChanges, LeaseId, Record
 
@@ -57,6 +58,7 @@ class Credits(Record):
     aggregation_count: int  # At once.
     queue_seconds: float = 0.0  # How long new transfers and sums have recently waited.
     download_count: int | None = None  # Started since the worker did.
+    health: WorkerHealth | None = None
 
 
 # Reports, from a worker to the leader.
@@ -206,7 +208,7 @@ class Inventory(Tagged):
 
     requested_time: float
     blob_ids: list[str]
-    problem: str = ""  # Why the node has no store at all.
+    problem: str = ""  # Why none of the node's copies can be read.
 
 
 class SpoolChanged(Tagged):
@@ -251,6 +253,7 @@ class Directory(Tagged):
     gateways: tuple[WorkerInfo, ...] = ()  # The live workers of gateways.
     gateway_sites: dict[str, int] = field(default_factory=dict)  # As in the replicated state.
     other_gateway_count: int = 0  # The workers that are left out of a gateway's copy.
+    excluded_nodes: tuple[str, ...] = ()  # Slow or failing, so that the others get their work.
 
 
 class LeaseTerms(Record):
