@@ -43,6 +43,11 @@ AGGREGATION_FAULTS = [
     for action in ("kill", "pause", "short_pause", "wipe", "partition_inbound")
     for target in AGGREGATION_BREAKPOINTS
 ]
+PARTIAL_FAULTS = [
+    (action, target)
+    for action in ("stalled_disk", "stalled_reads", "cut_link", "cut_aggregator_links")
+    for target in ("aggregator", "leader")
+]
 OPERATOR_FAULTS = [
     *((action, "rejoining") for action in ("kill", "pause", "partition")),
     *((action, "leader") for action in NODE_ACTIONS),
@@ -80,6 +85,21 @@ def create_scenarios(seed: int) -> dict[str, Scenario]:
     }
     return {
         "operations": Scenario([*shuffle_faults(OPERATOR_FAULTS), *RESTORES], **learning),
+        # The faults outlast the updates that were in progress, and the timeout of a disk call.
+        "partial": Scenario(
+            shuffle_faults(PARTIAL_FAULTS),
+            fault_seconds=(17.0, 20.0),
+            aggregator_count=3,
+            has_separate_coordinators=True,
+            memory_budget_mb=2,
+            min_element_count=250_000,
+            box_count=6,
+            specs=[
+                create_spec("buffered", "radiology", 2.0),
+                create_spec("synchronous", "pathology", 1.5, max_staleness=0, round_seconds=4),
+            ],
+            seed=seed,
+        ),
         "rejoin": Scenario(
             [
                 ("interrupt_rejoin", action)

@@ -15,7 +15,7 @@ from lomara.deployment.membership import connect_operator
 from lomara.simulation.faults.injector import FaultInjector
 
 HOST_FAULTS_DIRECTORY = Path(__file__).parent / "host_faults"
-MARKER_ACTIONS = ("slow_disk", "clock_forward", "clock_backward")
+MARKER_ACTIONS = ("slow_disk", "stalled_disk", "stalled_reads", "clock_forward", "clock_backward")
 ONE_WAY_DIRECTIONS = {"partition_inbound": "inbound", "partition_outbound": "outbound"}
 ROLLBACK_AGE_SECONDS = 3.0
 # On both sides of the 2 s after which a worker gives up on a peer.
@@ -96,6 +96,14 @@ async def inject_fault(
         for directory in directories:
             await asyncio.to_thread(_corrupt_files, directory / "data" / "blobs")
         yield
+    elif action in ("cut_link", "cut_aggregator_links"):
+        peers = [x.name for x in injector.cluster.config.aggregators if x.name not in nodes]
+        if action == "cut_link":  # To the busiest aggregator, or from it to another.
+            busiest = await injector.select_nodes("aggregator")
+            peers = [max(peers, key=busiest.__contains__)]
+        await injector.start_fault("partition", nodes, peers=peers)
+        yield
+        injector.end_fault("partition", nodes)
     elif action == "short_pause":
         await injector.start_fault("pause", nodes)
         await asyncio.sleep(random.uniform(*SHORT_PAUSE_SECONDS))

@@ -5,6 +5,7 @@ import contextlib
 import json
 import logging
 import random
+import re
 import time
 from collections.abc import Sequence
 from dataclasses import dataclass, field
@@ -126,13 +127,16 @@ def create_agent_specs() -> list[Json]:
 @dataclass
 class Scenario:
     # (action, target). A target is "leader", "follower", "minority" (with the leader), "all",
-    # "rejoining", "gateway" (each site's busiest), "gateways", or one of AGGREGATION_BREAKPOINTS:
-    # the node that next reaches it. The target of one of OPERATIONS is its argument.
+    # "rejoining", "aggregator" (the busiest), "gateway" (each site's busiest), "gateways", or one
+    # of AGGREGATION_BREAKPOINTS: the node that next reaches it.
+    # The target of one of OPERATIONS is its argument.
     faults: Sequence[tuple[str, str]]
     fault_seconds: tuple[float, float] = (1.0, 7.0)
     min_interval_seconds: float = 0.0  # From the start of one fault to the start of the next.
     coordinator_count: int = 3
     aggregator_count: int | None = None  # None: only the coordinators.
+    has_separate_coordinators: bool = False
+    memory_budget_mb: int | None = None  # A small one makes uploads use the spool's files.
     box_count: int = 12  # At the site without a gateway.
     gateways: dict[str, SitePlan] = field(default_factory=dict)  # By site.
     agents: dict[str, int] = field(default_factory=dict)  # Real ones, in place of boxes, by site.
@@ -152,8 +156,12 @@ def run_scenario(scenario: Scenario, directory: Path) -> Record:
             scenario.gateways,
             coordinator_count=scenario.coordinator_count,
             aggregator_count=scenario.aggregator_count,
+            separate_aggregators=scenario.has_separate_coordinators,
+            proxy_aggregators=True,
         ) as injector,
     ):
+        if scenario.memory_budget_mb:
+            _restart_with_memory_budget(injector, scenario.memory_budget_mb)
         record = _create_record(scenario)
         if scenario.agents:
             with run_agents(injector.cluster, scenario.agents, record):
@@ -167,6 +175,16 @@ def run_scenario(scenario: Scenario, directory: Path) -> Record:
             log = injector.cluster.get_log_path(name).read_text(errors="replace")
             assert "the scheduler failed" not in log, f"the scheduler of {name} raised an exception"
         return record
+
+
+def _restart_with_memory_budget(injector: FaultInjector, memory_budget_mb: int) -> None:
+    cluster = injector.cluster
+    for name in (node.name for node in cluster.config.aggregators):
+        cluster.kill_nodes([name])
+        path = cluster.get_node_directory(name) / "node.toml"
+        settings = re.sub(r"(?m)^memory_budget_mb.*", "", path.read_text())
+        path.write_text(f"{memory_budget_mb = }\n{settings}")
+        cluster.start_node(name)
 
 
 def _create_record(scenario: Scenario) -> Record:

@@ -51,15 +51,16 @@ class LocalCluster(ProcessGroups):
         *,
         separate_peer_ports: bool = False,
         separate_aggregators: bool = False,
+        proxy_aggregators: bool = False,
         aggregator_cores: Collection[int] = (),
         **options: Any,
     ) -> Self:
         """Create a cluster on free ports. `options` go to create_cluster.
 
         With separate_peer_ports, nodes reach each other only through a PartitionProxy. With
-        separate_aggregators, no node has both roles, and the aggregators are reached directly,
-        because a proxy cannot carry the connections of many workers. Every node with the
-        aggregator role runs only on aggregator_cores, unless that is empty.
+        separate_aggregators, no node has both roles, and the aggregators are reached directly
+        unless proxy_aggregators is set, because a proxy cannot carry the connections of many
+        workers. Every node with the aggregator role runs only on aggregator_cores, if any.
         """
         ports = PortAllocator()
         nodes = [
@@ -67,7 +68,8 @@ class LocalCluster(ProcessGroups):
                 node,
                 base_port=ports.allocate_range(node.port_count),
                 peer_base_port=ports.allocate_range(node.port_count)
-                if separate_peer_ports and (node.is_coordinator or not separate_aggregators)
+                if separate_peer_ports
+                and (node.is_coordinator or proxy_aggregators or not separate_aggregators)
                 else None,
             )
             for node in plan_nodes(

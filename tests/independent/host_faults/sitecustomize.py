@@ -1,4 +1,4 @@
-"""Slows fsync and moves the wall clock in a node or an agent, as marker files say."""
+"""Slows or stalls the disk and moves the wall clock of a node or an agent, as marker files say."""
 
 import json
 import os
@@ -20,11 +20,22 @@ def install_faults(directory: Path) -> None:
 
         return call
 
+    def stall_call(function, *marker_names):
+        def call(*arguments):
+            while any(os.path.exists(directory / name) for name in marker_names):
+                time.sleep(0.1)
+            return function(*arguments)
+
+        return call
+
     def get_time(get_real_time=time.time) -> float:
         active = [name for name in CLOCK_OFFSETS if os.path.exists(directory / name)]
         return get_real_time() + sum(CLOCK_OFFSETS[name] for name in active)
 
     os.fsync, os.fdatasync = delay_sync(os.fsync), delay_sync(os.fdatasync)
+    os.fsync = stall_call(os.fsync, "stalled_disk")
+    os.pwritev = stall_call(os.pwritev, "stalled_disk")
+    os.preadv = stall_call(os.preadv, "stalled_disk", "stalled_reads")
     time.time = get_time
 
 

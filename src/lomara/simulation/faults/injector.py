@@ -155,17 +155,26 @@ class FaultInjector:
         nodes: Sequence[str],
         *,
         direction: Direction = "both",
+        peers: Sequence[str] = (),
         images: Path | None = None,
     ) -> None:
-        """`direction` applies to a partition, and `images`, from copy_disks, to a rollback."""
+        """`direction` applies to a partition, and `images`, from copy_disks, to a rollback.
+
+        A partition with `peers` cuts only the links to them.
+        """
         self._faulty_nodes += nodes
         groups = self.get_groups(nodes[0]) if nodes else self.cluster
         if action == "pause":
             for name in nodes:
                 groups.pause_node(name)
         elif action == "partition":
-            pids = tuple(pid for name in nodes if (pid := groups.get_node_pid(name)))
-            self._set_partitions([*self._partitions, Partition(tuple(nodes), pids, direction)])
+
+            def list_pids(names: Sequence[str]) -> tuple[int, ...]:
+                return tuple(filter(None, (self.get_groups(x).get_node_pid(x) for x in names)))
+
+            other_side = Partition(tuple(peers), list_pids(peers)) if peers else None
+            partition = Partition(tuple(nodes), list_pids(nodes), direction, other_side)
+            self._set_partitions([*self._partitions, partition])
         else:
             await asyncio.to_thread(groups.kill_nodes, nodes)
         for name in nodes:

@@ -36,6 +36,7 @@ class Partition(msgspec.Struct, frozen=True):
     nodes: tuple[str, ...]  # They still reach each other.
     pids: tuple[int, ...]  # Their parent processes.
     direction: Direction = "both"
+    peers: "Partition | None" = None  # If given, only the links to its nodes are cut.
 
 
 class PartitionProxy:
@@ -86,11 +87,14 @@ class _Filter:
 
     def __init__(self, partition: Partition) -> None:
         self._partition = partition
+        self._peers = _Filter(partition.peers) if partition.peers else None
         self._lock = threading.Lock()
         self._scan_time = 0.0
         self._inodes: set[int] = set()
 
     def is_blocked(self, connection: "_Connection", is_reply: bool) -> bool:
+        if self._peers and not self._peers.is_blocked(connection, is_reply):
+            return False
         dialer_is_isolated = self._is_dialer_isolated(connection)
         if dialer_is_isolated == (connection.node in self._partition.nodes):
             return False
