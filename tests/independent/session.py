@@ -106,12 +106,14 @@ class Session:
                 and status["under_replicated_blob_count"] == 0
                 and status["online_box_count"] == self.record.box_count
                 and all(
-                    node["role"] in ("leader", "follower", "aggregator") and node["worker_count"]
+                    node["role"] in ("leader", "follower", "aggregator")
+                    and (node["worker_count"] or node["name"] not in aggregators)
                     for node in status["nodes"]
                 )
                 and sum(gateway["worker_count"] for gateway in gateways) == expected
             )
 
+        aggregators = {node.name for node in self.injector.cluster.config.aggregators}
         expected = len(self.injector.gateways.node_names)
         await wait_until("every node and box is back and every blob has its copies", is_repaired)
 
