@@ -2,8 +2,9 @@
 
 import math
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from operator import attrgetter
+from typing import NamedTuple
 
 from lomara.core.commands import DelayRound
 from lomara.core.rounds import MAX_ROUND_FACTOR, iterate_last_round_leases
@@ -21,6 +22,16 @@ from lomara.scheduling.work import create_remainder, is_eligible
 _MAX_PAIR_COUNT = 4_000
 
 
+class LateLease(NamedTuple):
+    """A lease that an idle box could start if only the job's round ended later."""
+
+    job: JobState
+    box: BoxState
+    slot_count: int
+    seconds: float
+    end_time: float  # Of a round that accepts its update.
+
+
 def plan_delays(state: ClusterState, fleet: Fleet, queue: BoxQueue) -> Iterator[DelayRound]:
     now = state.time
     jobs = [job for job in fleet.jobs if job.is_pending and job.can_publish]
@@ -33,10 +44,12 @@ def plan_delays(state: ClusterState, fleet: Fleet, queue: BoxQueue) -> Iterator[
     boxes = queue.list_idle_boxes() if jobs else []
     step = 1 + len(jobs) * len(boxes) // _MAX_PAIR_COUNT
     boxes = boxes[::step]
-    free_slot_counts = Counter({box: box.box.free_slot_count for box in boxes if box.is_online})
-    for job in sorted(jobs, key=attrgetter("priority"), reverse=True):
-        if seconds := _compute_extension(job, free_slot_counts, step, now):
-            yield DelayRound(job.job.name, job.end_time + seconds)
+    free_slot_counts = +Counter({box: box.box.free_slot_count for box in boxes if box.is_online})
+    jobs.sort(key=attrgetter("priority"), reverse=True)
+    while jobs:
+        group = [job for job in jobs if _are_in_phase(jobs[0], job)]
+        jobs = [job for job in jobs if job not in group]
+        yield from _extend_rounds(group, free_slot_counts, step, now)
 
 
 def _compute_wait_time(state: ClusterState, fleet: Fleet, job: JobState) -> float | None:
@@ -79,46 +92,82 @@ def _count_missing_seconds(job: JobState, now: float) -> float:
     return seconds * job.unit_slot_count - job.started_seconds
 
 
-def _compute_extension(
-    job: JobState, free_slot_counts: Counter[BoxState], step: int, now: float
-) -> float:
-    """Return the delay that gains the most device time in idle slots, net of the time it adds.
+def _are_in_phase(job: JobState, other: JobState) -> bool:
+    if not (job.runs_in_waves and other.runs_in_waves):
+        return job is other
+    is_near = abs(job.end_time - other.end_time) <= policy.PHASE_TOLERANCE * job.lease_seconds
+    return is_near and job.job.spec.round_seconds == other.job.spec.round_seconds
+
+
+def _extend_rounds(
+    jobs: list[JobState], free_slot_counts: Counter[BoxState], step: int, now: float
+) -> list[DelayRound]:
+    """Choose the common end that gains the most device time in idle slots, net of what it adds.
 
     Subtract those slots from `free_slot_counts`, in which each box stands for `step` boxes.
     """
-    spec, missing = job.job.spec, _count_missing_seconds(job, now)
-    leases = [
-        (seconds, box)
-        for box, slot_count in free_slot_counts.most_common()
-        if slot_count >= job.count_lease_slots(box.capacity)
-        and (seconds := _estimate_late_lease(box, job, now))
-    ]
+    leases = _assign_idle_slots(jobs, free_slot_counts.copy(), step, now)
+    users = {lease.job for lease in leases}
+    jobs = [job for job in jobs if job in users or job.is_delayed]
+    gain, rates = 0.0, {job: policy.PROMISED_SHARE * job.unit_slot_count for job in jobs}
+    for job in jobs:  # Other jobs may have taken the slots for which a round was extended so far.
+        if not job.is_delayed:
+            job.undelayed_seconds = job.started_seconds
+        delay = job.round_seconds - job.job.spec.round_seconds
+        gain += job.started_seconds - job.undelayed_seconds - rates[job] * delay
+    rate = sum(rates.values()) + 1e-9
+    missing = sum(_count_missing_seconds(job, now) for job in jobs)
+    old_time = now + sum(rates[job] * (job.end_time - now) for job in jobs) / rate
+    gain, best_gain, best_count = min(gain, 0.0), 0.0, 0
+    for count, lease in enumerate(leases, 1):
+        gain += step * lease.seconds * lease.slot_count
+        if (net_gain := gain - rate * (lease.end_time - old_time)) > best_gain:
+            best_gain, best_count = net_gain, count
+            if net_gain > missing:
+                break
+    if best_count == 0:
+        return []
+    for lease in leases[:best_count]:
+        free_slot_counts[lease.box] -= lease.slot_count
+    users, end_time = {lease.job for lease in leases[:best_count]}, leases[best_count - 1].end_time
+    jobs = [job for job in jobs if (job in users or job.is_delayed) and end_time > job.end_time]
+    return [DelayRound(job.job.name, end_time) for job in jobs]
+
+
+def _assign_idle_slots(
+    jobs: list[JobState], free_slot_counts: Counter[BoxState], step: int, now: float
+) -> list[LateLease]:
+    """Return leases that fit the free slots together, by rising end_time."""
+    leases, counts = [], Counter[JobState]()
+    candidates = [x for job in jobs for x in _list_late_leases(job, free_slot_counts, step, now)]
+    for lease in sorted(candidates, key=attrgetter("end_time")):
+        job = lease.job
+        max_count = min(job.job.spec.max_leases or math.inf, job.server_lease_count)
+        has_room = free_slot_counts[lease.box] >= lease.slot_count
+        if has_room and job.lease_count + counts[job] < max_count:
+            free_slot_counts[lease.box] -= lease.slot_count
+            counts[job] += step
+            leases.append(lease)
+    return leases
+
+
+def _list_late_leases(
+    job: JobState, boxes: Iterable[BoxState], step: int, now: float
+) -> list[LateLease]:
+    # In a round longer than a window, the first leases would not make up for the sparse last ones.
+    max_time = job.open_time + min(MAX_ROUND_FACTOR * job.job.spec.round_seconds, WINDOW_SECONDS)
+    leases = []
+    for box in boxes:
+        if seconds := _estimate_late_lease(box, job, now):
+            end_time = now + seconds * policy.EXTENSION_MARGIN + job.commit_seconds
+            slot_count = job.count_lease_slots(box.capacity)
+            leases.append(LateLease(job, box, slot_count, seconds, end_time))
     if now + job.lease_seconds < job.finish_time:  # Its other boxes may yet suffice.
         used_count = len(job.job.excluded_boxes) + len(job.job.leases) + step * len(leases)
         left_seconds = (job.supply.box_count - used_count) * job.lease_seconds
-        if left_seconds * job.supply.slots_per_lease > missing:
-            return 0.0
-    leases.sort(key=lambda lease: lease[0])
-    max_count = min(spec.max_leases or math.inf, job.server_lease_count) - job.lease_count
-    # In a round longer than a window, the first leases would not make up for the sparse last ones.
-    max_delay = min(MAX_ROUND_FACTOR * spec.round_seconds, WINDOW_SECONDS) - job.round_seconds
-    # Other jobs may have taken the slots for which the round was extended so far.
-    rate = policy.PROMISED_SHARE * job.unit_slot_count
-    if job.end_time == job.open_time + spec.round_seconds:
-        job.undelayed_seconds = job.started_seconds
-    gain = job.started_seconds - job.undelayed_seconds
-    gain, best = min(gain - rate * (job.round_seconds - spec.round_seconds), 0.0), (0.0, 0.0, 0)
-    for count, (seconds, box) in enumerate(leases, 1):
-        delay = now + seconds * policy.TIME_MARGIN**2 - job.finish_time
-        if delay > max_delay or count * step > max_count or best[0] > missing:
-            break
-        gain += step * seconds * job.count_lease_slots(box.capacity)
-        best = max(best, (gain - rate * delay, delay, count))
-    _, delay, count = best
-    free_slot_counts.subtract(
-        {box: job.count_lease_slots(box.capacity) for _, box in leases[:count]}
-    )
-    return delay
+        if left_seconds * job.supply.slots_per_lease > _count_missing_seconds(job, now):
+            return []
+    return [lease for lease in leases if lease.end_time <= max_time]
 
 
 def _estimate_late_lease(box: BoxState, job: JobState, now: float) -> float | None:

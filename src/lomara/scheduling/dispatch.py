@@ -38,7 +38,7 @@ class Dispatcher:
         self._compute_units = np.array([job.compute_units for job in jobs])
         self.upcoming_jobs: list[JobState] = []  # A box may keep a slot for their next versions.
         for index, job in enumerate(jobs):
-            job.index, job.is_open, job.is_alone = index, False, len(jobs) == 1
+            job.index, job.is_open = index, False
 
     def update_job(self, job: JobState, now: float) -> None:
         """Adopt a change in the job's leases, demand or target."""

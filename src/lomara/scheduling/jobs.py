@@ -36,7 +36,7 @@ class JobState:
 
         # From the rounds.
         self.open_time = job.open_round.open_time
-        self.end_time = now  # When the open round is due, if it has min_updates.
+        self.end_time = get_end_time(job)  # When the open round is due, if it has min_updates.
         self.commit_seconds = 0.0  # From the end of an upload to its acknowledgement.
         self.overtime_seconds = 0.0  # A lease may end this long after finish_time.
         self.wait_check_time = now  # When to look for leases that the open round must wait for.
@@ -47,6 +47,8 @@ class JobState:
             -math.inf
         )  # The shortfall so far in the window that ends after HORIZON_SECONDS.
         self.undelayed_seconds = 0.0  # started_seconds before the open round was extended.
+        self.was_delayed = False  # Its previous round was.
+        self.peer_wait_seconds = math.inf  # Until another delayed synchronous job's next version.
         self.opening_lag = 0.0  # lag_seconds at open_time.
         self.version_time = now  # When its next version is, or was, due.
         self.finish_time = now  # When a lease granted now must have ended.
@@ -63,7 +65,6 @@ class JobState:
         # From the plan.
         self.supply = Supply()
         self.can_publish = True  # At least min_updates online boxes can run it.
-        self.is_alone = True  # No other job can be leased.
         self.loss_fraction = 0.0  # Of its device time, with vanished boxes.
         self.drf_share = 0.0  # Its DRF allocation over its entitlement.
         self.period_seconds = spec.round_seconds  # Longer if its rounds wait for min_updates.
@@ -99,6 +100,7 @@ class JobState:
         job, spec, now = self.job, self.job.spec, state.time
         if job.open_round.open_time != self.open_time:
             self.wait_check_time = now
+            self.was_delayed = self.is_delayed
             self.open_time, self.started_seconds = job.open_round.open_time, 0.0
             self.lag_seconds = min(self.lag_seconds + self.lag_error, policy.MAX_LAG_SECONDS)
             self.opening_lag, self.lag_error = max(self.lag_seconds, 0.0), 0.0
@@ -118,6 +120,18 @@ class JobState:
             margin = max(policy.SAFE_MARGIN * margin, sum_seconds)
         self.commit_seconds = margin
         self.finish_time = due_time + later_round_count * spec.round_seconds - margin
+
+    @property
+    def runs_in_waves(self) -> bool:
+        """Whether leases that start together also end together."""
+        return (
+            self.squared_seconds
+            <= (1 + policy.MAX_WAVE_DEVIATION**2) * self.lease_seconds * self.lease_seconds
+        )
+
+    @property
+    def is_delayed(self) -> bool:
+        return self.end_time > self.open_time + self.job.spec.round_seconds
 
     @property
     def may_seal_early(self) -> bool:

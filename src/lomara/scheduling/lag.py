@@ -130,10 +130,11 @@ def count_slots(job: JobState) -> float:
     """Return the slots by which the job is judged.
 
     A synchronous job must start its round's device time early enough. It has enough once it has
-    started all of it, and too little whenever it has started less than is due.
+    started all of it, and too little whenever it has started less than is due. Jobs whose rounds
+    are extended together will have more time than that, so their slots themselves count.
     """
     slot_count, started = job.ledger.slot_count, job.started_seconds
-    if job.is_synchronous:
+    if job.is_synchronous and job.peer_wait_seconds == math.inf:
         return max(started / job.quota_seconds, min(slot_count, started / job.due_seconds))
     return slot_count
 
@@ -178,6 +179,26 @@ def update_limits(job: JobState, now: float) -> None:
             left_count / (1 + max(0.0, left_seconds) / seconds),
             needed / job.supply.slots_per_lease,
         )
+    if job.peer_wait_seconds < min(
+        policy.PHASE_TOLERANCE * seconds, job.finish_time - now - seconds * policy.EXTENSION_MARGIN
+    ):
+        # Otherwise the first of the jobs to publish would take the slots that all have just freed.
+        entitled_count = job.unit_slot_count / job.supply.slots_per_lease
+        job.paced_lease_count = min(job.paced_lease_count, entitled_count)
+
+
+def update_peer_waits(jobs: Sequence[JobState], now: float) -> None:
+    """Set peer_wait_seconds. An overdue version is taken to need as long again."""
+    groups: defaultdict[float, list[JobState]] = defaultdict(list)
+    for job in sorted(jobs, key=lambda job: abs(job.version_time - now)):
+        job.peer_wait_seconds = math.inf
+        is_extended = job.is_synchronous and (job.is_delayed or job.was_delayed)
+        if is_extended and job.is_pending and job.runs_in_waves:
+            groups[job.job.spec.round_seconds].append(job)
+    for group in groups.values():
+        for job in group if len(group) > 1 else ():
+            if job.was_delayed:
+                job.peer_wait_seconds = abs(group[job is group[0]].version_time - now)
 
 
 def _compute_overtime(job: JobState) -> float:
@@ -200,7 +221,7 @@ def _compute_even_lease_count(job: JobState, now: float) -> float:
         return math.inf
     rules = [(compute_spread_seconds(spec.round_seconds), 0)]  # Seconds, and the fewest leases.
     # Bursts shift with the load, and a window that misses one of a long round lacks too much.
-    if spec.round_seconds > policy.MAX_LAG_SECONDS and not (job.is_synchronous or job.is_alone):
+    if spec.round_seconds > policy.MAX_UNPACED_ROUND_SECONDS and not job.is_synchronous:
         rules.append(
             (policy.MIN_SPREAD_FRACTION * spec.round_seconds, policy.MIN_PACED_LEASE_COUNT)
         )

@@ -30,7 +30,8 @@ START_WINDOW_FRACTION = 0.8
 CATCH_UP_FACTOR = 1.5
 # Pacing keeps the worst window of a job that runs in bursts at this fraction of the mean.
 PACED_SHARE = 0.98
-# A buffered job's boxes last for this fraction of a long round, unless it has this few leases.
+# A buffered job's boxes last for this fraction of a longer round, beyond this many leases.
+MAX_UNPACED_ROUND_SECONDS = 150.0
 MIN_SPREAD_FRACTION = 0.9
 MIN_PACED_LEASE_COUNT = 10
 # More tasks often follow a submission, so a job is paced for this long, beyond this many leases.
@@ -45,6 +46,12 @@ SLOW_BOX_SCALE = 0.1
 
 # A synchronous round is extended if its job would otherwise end it with more lag than this.
 DELAY_LAG_SECONDS = 10.0
+# Rounds whose ends differ by less than this fraction of a lease are extended and opened together.
+PHASE_TOLERANCE = 0.4
+# That holds for jobs whose lease times deviate by less than this fraction, and so end in waves.
+MAX_WAVE_DEVIATION = 0.08
+# An extension leaves time for leases that take this many times as long as estimated.
+EXTENSION_MARGIN = 1.06
 # A job that lags and is owed this fraction of its boxes at once may have leases that delay a seal.
 OVERTIME_BOX_FRACTION = 0.5
 

@@ -167,6 +167,8 @@ class Scheduler(SchedulingObserver):
             lag.apply_drf(jobs, claims, planner.capacity)
         for job in jobs:
             job.update_times(self.state)
+        lag.update_peer_waits(jobs, now)
+        for job in jobs:
             lag.update_lag(job, elapsed, now)
             lag.update_limits(job, now)
             self._dispatcher.update_job(job, now)
