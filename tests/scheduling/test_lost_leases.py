@@ -1,4 +1,4 @@
-"""Limits on lost leases. journal/scheduling-by-lag.md says why the scheduler misses one.
+"""Limits on lost leases. journal/bug-K27-revoked-leases.md says why one is missed.
 
 That failure is strict, so a scheduler that meets the limit must remove its marker.
 """

@@ -168,16 +168,15 @@ def test_task_that_is_hard_to_place_keeps_its_share_from_the_first_window(seed):
     assert report.worst_share >= 0.9
 
 
-@pytest.mark.parametrize(("room", "least", "most"), [(1, 0, 0), (0, 20, 32)])
+@pytest.mark.parametrize(("room", "least", "most"), [(1, 0, 0), (0, 25, 32)])
 def test_late_task_revokes_leases_only_on_boxes_that_cannot_suspend_them(room, least, most):
     keys = {"train_seconds": 500, "round_seconds": 500}
     tasks = [create_task("early", **keys), create_task("late", start_seconds=30, **keys)]
     boxes = replace(create_boxes(60, slot_count=1), max_suspended_leases=room)
     events, report = simulate(create_workload([boxes], tasks, 1200))
     assert report.worst_share >= 0.9
-    first_round = [event for event in events if event.time < 500]
-    assert least <= count_outcomes(first_round)["early", "revoked"] <= most
-    assert count_outcomes(first_round)["late", "revoked"] == 0
+    assert least <= count_outcomes(events)["early", "revoked"] <= most
+    assert {outcome for _, outcome in count_outcomes(events, since=30)} == {"uploaded"}
     if room:
         assert {outcome for _, outcome in count_outcomes(events)} == {"uploaded"}
 
@@ -186,8 +185,10 @@ def test_cancelled_task_keeps_its_last_window_and_the_other_takes_its_boxes():
     keys = {"train_seconds": 150, "round_seconds": 150, "stop_seconds": 1500}
     tasks = [create_task("cancelled", **keys), create_task("other")]
     boxes = [create_boxes(200, slot_count=1)]
-    _, report = simulate(create_workload(boxes, tasks, 2000, speed_sigma=0.3))
+    events, report = simulate(create_workload(boxes, tasks, 2000, speed_sigma=0.3))
     assert report.worst_share >= 0.9
+    assert count_outcomes(events)["cancelled", "revoked"] > 0
+    assert count_outcomes(events, since=1350)["cancelled", "uploaded"] > 0
 
 
 def test_late_task_that_holds_some_boxes_revokes_the_leases_of_a_paused_task():
@@ -278,6 +279,7 @@ def test_box_with_a_slow_real_uplink_stops_getting_leases_that_it_cannot_finish(
     outcomes = count_outcomes(events)
     assert outcomes["a", "uploaded"] == 50
     assert outcomes["a", "expired"] + outcomes["a", "revoked"] <= 20
+    assert outcomes["a", "revoked"] <= 5
 
 
 @pytest.mark.parametrize(("min_work_fraction", "expected_count"), [(1.0, 10), (0.3, 20)])
@@ -307,6 +309,12 @@ def test_drf_gives_the_surplus_to_the_task_with_the_least_dominant_share():
     assert heavy.entitled_slot_count == pytest.approx(light.entitled_slot_count)
     assert 0.93 <= heavy.window_share < 1.05
     assert light.window_share > 1.4
+    totals = Counter()  # With so few leases, single instants vary by over 20%.
+    for time in range(1200, 1500, 20):
+        simulator.run_until(time)
+        for name in ("heavy", "light-0"):
+            totals[name] += simulator.controller.explain_share(name).dominant_share
+    assert totals["heavy"] == pytest.approx(totals["light-0"], rel=0.1)
 
 
 def test_trainer_that_always_fails_is_retried_ever_more_slowly(monkeypatch):

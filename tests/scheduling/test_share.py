@@ -55,6 +55,33 @@ def test_delayed_round_continues_through_a_failover(gateway_hold_seconds):
     assert {e.outcome for e in events if isinstance(e, LeaseEnd)} == {"uploaded"}
 
 
+def test_equal_synchronous_tasks_stay_in_phase_despite_jitter():
+    workload = load_test_workload("synchronous-equal")
+    fleet = replace(workload.fleet, speed_sigma=0.01)
+    workload = replace(workload, fleet=fleet, duration_seconds=1800)
+    assert_promises_kept(Simulator(workload).run())
+
+
+def test_small_task_keeps_its_share_if_it_is_submitted_first():
+    workload = load_test_workload("small-task-among-arrivals")
+    *others, small = workload.tasks
+    tasks = (small, *(replace(task, start_seconds=task.start_seconds + 2) for task in others))
+    events = (WorkloadEvent(599, "kill", "leader", 60),)  # It delays the third round's leases.
+    workload = replace(workload, tasks=tasks, events=events, duration_seconds=800)
+    assert_promises_kept(Simulator(workload).run())
+
+
+def test_box_without_room_keeps_a_slot_until_the_receipt():
+    tasks = [create_task("everywhere", train_seconds=130, round_seconds=60, max_staleness=4)]
+    tasks += [create_task(name, train_seconds=200, round_seconds=100) for name in "abc"]
+    boxes = replace(create_boxes(60), max_suspended_leases=0)
+    workload = create_workload([boxes], tasks, 900, {"everywhere": 9}, speed_sigma=0.1)
+    events = Simulator(workload).run()
+    assert_promises_kept(events)
+    # Without the wait, the task regains its slots by 142 revocations.
+    assert sum(isinstance(e, LeaseEnd) and e.outcome == "revoked" for e in events) <= 100
+
+
 def test_synchronous_task_that_has_its_share_is_not_delayed():
     workload = load_test_workload("synchronous-equal")
     events = Simulator(replace(workload, tasks=workload.tasks[:2])).run()

@@ -145,7 +145,7 @@ class JobState:
         return int(self.count_missing_updates() * policy.OVER_SELECTION) > self.lease_count
 
     def count_missing_updates(self) -> int:
-        return self.job.spec.min_updates - len(self.job.open_round.boxes) - len(self.uploaded_boxes)
+        return self.job.spec.min_updates - self.job.open_round.box_count - len(self.uploaded_boxes)
 
     def count_lease_slots(self, capacity: Capacity) -> int:
         """A lease holds every slot of a box whose compute or uplink its declared slice fills."""

@@ -1,0 +1,66 @@
+"""One small workload for each kind that still misses the share. See docs/scheduling.md, Limits.
+
+The failures are strict, so a scheduler that keeps the share must move the case to test_share.py.
+"""
+
+import pytest
+from msgspec.structs import replace
+from support.scheduling import create_boxes, create_task, create_workload
+
+from lomara.simulation.virtual.generator import generate_workload
+from lomara.simulation.virtual.simulator import Simulator
+from lomara.simulation.workload import Scale, load_workload
+from lomara.verification.report import create_report
+
+
+def create_synchronous_workload(task_count, speed_sigma, dropout_probability=0.0, **keys):
+    tasks = [create_task(f"t{index}", max_staleness=0, **keys) for index in range(task_count)]
+    return create_workload(
+        [create_boxes(100)],
+        tasks,
+        1000,
+        speed_sigma=speed_sigma,
+        dropout_probability=dropout_probability,
+    )
+
+
+def create_generated_workload(seed, seconds, **box_keys):
+    workload = generate_workload(seed)
+    classes = tuple(replace(item, **box_keys) for item in workload.fleet.classes)
+    return replace(
+        workload, fleet=replace(workload.fleet, classes=classes), duration_seconds=seconds
+    )
+
+
+WORKLOADS = {
+    "synchronous-on-unequal-boxes": create_synchronous_workload(
+        4, 0.2, update_mb=20, train_seconds=80, round_seconds=180
+    ),
+    "synchronous-needing-every-box": create_synchronous_workload(
+        3, 0.0, train_seconds=80, round_seconds=120
+    ),
+    "synchronous-round-not-dividing-window": create_synchronous_workload(
+        1, 0.3, 0.1, train_seconds=155, round_seconds=240
+    ),
+    "synchronous-at-max-leases": create_synchronous_workload(
+        1, 0.2, train_seconds=55, round_seconds=100, max_leases=10
+    ),
+    "short-leases-at-max-leases": create_workload(
+        [create_boxes(20)],
+        [create_task("a", update_mb=0.01, train_seconds=0.6, round_seconds=2, max_leases=2)],
+        610,
+    ),
+    "boxes-slower-than-declared": replace(
+        load_workload("unreliable-declarations", Scale(0.2)), duration_seconds=1200
+    ),
+    "whole-boxes-without-room": create_generated_workload(24, 900, max_suspended_leases=0),
+    "unequal-slices": create_generated_workload(40, 1350),
+    "throttled-links": create_generated_workload(67, 1300),
+    "raised-weight": create_generated_workload(74, 1250),
+}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+@pytest.mark.parametrize("name", WORKLOADS)
+def test_workload_keeps_the_share(name):
+    assert create_report(Simulator(WORKLOADS[name]).run(), include_bound=False).worst_share >= 0.9
