@@ -154,6 +154,22 @@ async def test_family_shows_its_affinity_and_splits_on_request(api_cluster):
     assert (family["groups"], family["measuring"]) == (body["groups"], False)
 
 
+async def test_unrelated_tenants_keep_their_own_affinities_under_one_family_name(api_cluster):
+    api_cluster.join_boxes({"north-1": "north"})
+    expected = []
+    for tenant, value in (("radiology", 0.5), ("cardiology", -0.5)):
+        names, affinity = [f"{tenant}-{index}" for index in "ab"], [[1, value], [value, 1]]
+        keys = {"merge_family": "chest", "head_tensors": ("head",), "merge_size": 2}
+        for name in names:
+            await api_cluster.submit(create_spec(name, tenant=tenant, max_versions=1, **keys))
+        await api_cluster.publish_version(names[0], affinity=affinity)
+        expected.append((names, affinity))
+
+    families = (await api_cluster.call(routes.LIST_FAMILIES)).json["families"]
+    assert [(item["affinity_tasks"], item["affinity"]) for item in families] == expected
+    assert [item["tenants"] for item in families] == [["radiology"], ["cardiology"]]
+
+
 async def test_backup_reads_a_blob_that_was_released_after_the_snapshot(api_cluster):
     await api_cluster.submit()
     state = Controller.load((await api_cluster.call(routes.CREATE_SNAPSHOT)).body).state

@@ -35,6 +35,18 @@ def test_pending_change_that_repeats_the_weight_survives_a_weight_change(from_ve
     assert (spec.weight, spec.config) == (3.0, {"x": 1, "y": 2})
 
 
+def test_task_file_reverts_a_change_that_waits_for_an_aggregation():
+    scenario = Scenario()
+    scenario.submit(config={"rate": 1.0})
+    scenario.upload(scenario.grant("a"))
+    scenario.advance(60)
+    scenario.apply(commands.UpdateTask("task", {"config": {"rate": 10.0}}))
+    detail = get_task(create_call(scenario, "task"))
+    detail = msgspec.json.decode(msgspec.json.encode(detail), type=TaskDetail)
+
+    assert compare_specs(detail, detail.spec, from_version=None) == {"config": {"rate": 1.0}}
+
+
 def test_task_file_is_compared_with_a_pending_change_that_has_an_outdated_weight():
     scenario = Scenario()
     scenario.submit(weight=2.0)

@@ -166,6 +166,15 @@ def test_second_lease_of_a_box_does_not_evaluate_again(scenario):
     assert get_result(scenario.state.tasks["task"].versions[0]) == (2.5, 2)
 
 
+def test_resumption_finishes_a_task_whose_evaluation_box_count_was_lowered(scenario):
+    scenario.submit(max_versions=0, evaluation_box_count=5)
+    run_evaluation_lease(scenario, "a", 1.0)
+    apply_actions(scenario, "cancel")
+    change_task(scenario, evaluation_box_count=1)
+    apply_actions(scenario, "resume")
+    assert scenario.state.tasks["task"].status == "finished"
+
+
 def test_resumption_repeats_no_evaluation_and_finishes_a_complete_task(scenario):
     scenario.submit(max_versions=0, evaluation_box_count=2)
     run_evaluation_lease(scenario, "a", 1.0)

@@ -323,12 +323,12 @@ def test_split_gives_each_member_every_merged_update_once(scenario):
     scenario.advance(60)
     scenario.upload(waiting)
     scenario.apply(commands.SplitJob([["x"], ["y"]]))
-    scenario.report(scenario.create_aggregation_report("x"))
+    scenario.compose("y")
     scenario.upload(running)
 
     assert list(scenario.state.jobs) == ["x", "y"]
     for name in ("x", "y"):
-        assert scenario.publish(name) == [waiting, running]
+        assert [scenario.publish(name) for _ in range(2)] == [[published], [waiting, running]]
         assert [version.number for version in scenario.state.tasks[name].versions] == [0, 1, 2]
 
 

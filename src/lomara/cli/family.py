@@ -6,6 +6,7 @@ import typer
 
 from lomara.cli.options import JsonOption, ProfileOption
 from lomara.cli.output import create_client, format_wall_time, print_json, print_table
+from lomara.protocol.api import Split
 from lomara.protocol.errors import LomaraError
 
 app = typer.Typer(no_args_is_help=True, help="Inspect merge families.")
@@ -34,7 +35,9 @@ def list_families(profile: ProfileOption = None, as_json: JsonOption = False) ->
 @app.command("splits")
 def list_splits(profile: ProfileOption = None, as_json: JsonOption = False) -> None:
     """List when and why each family was split, or stayed merged."""
-    splits = {family.name: family.splits for family in create_client(profile).list_families()}
+    splits: dict[str, list[Split]] = {}
+    for family in create_client(profile).list_families():
+        splits.setdefault(family.name, []).extend(family.splits)
     if as_json:
         print_json(splits)
         return
@@ -57,14 +60,22 @@ def list_splits(profile: ProfileOption = None, as_json: JsonOption = False) -> N
 @app.command("matrix")
 def show_matrix(
     name: Annotated[str, typer.Argument(metavar="FAMILY")],
+    tenant: Annotated[
+        str | None, typer.Option(help="Whose family, if several tenants have one of this name.")
+    ] = None,
     profile: ProfileOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Show the affinity matrix: how much each column's task helps each row's task."""
-    families = {family.name: family for family in create_client(profile).list_families()}
-    if name not in families:
-        raise LomaraError("not_found", f"no family {name!r}; the families are {sorted(families)}")
-    family = families[name]
+    families = [x for x in create_client(profile).list_families() if tenant in (None, *x.tenants)]
+    matches = [family for family in families if family.name == name]
+    if not matches:
+        names = sorted({family.name for family in families})
+        raise LomaraError("not_found", f"no family {name!r}; the families are {names}")
+    if len(matches) > 1:
+        tenants = [family.tenants[0] for family in matches]
+        raise LomaraError("invalid", f"tenants {tenants} each have a family {name!r}; add --tenant")
+    family = matches[0]
     if as_json:
         print_json(family)
     elif not family.affinity:

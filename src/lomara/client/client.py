@@ -160,7 +160,7 @@ class Client:
         else:
             spec, detail = load_spec(changes), self.get_task(task)
             if not (patch := compare_specs(detail, spec, from_version)):
-                number = from_version or detail.latest.number + 1
+                number = from_version or detail.latest.number + 1 + detail.open_round.merging
                 return api.UpdateResponse(task, number, ["the task already has this spec"])
         request = api.UpdateRequest(patch, from_version)
         return self.session.call(routes.UPDATE_TASK, request, task=task)

@@ -22,7 +22,15 @@ from lomara.core.demand import (
 from lomara.core.evaluations import end_evaluation, readmit_failed_evaluators
 from lomara.core.families import SHARED_KEYS
 from lomara.core.jobs import create_job_spec, get_last_version, list_scalars
-from lomara.core.leases import get_base_version, get_job_leases, get_lease_jobs, revoke_lease
+from lomara.core.leases import (
+    detach_lease,
+    get_base_version,
+    get_job_leases,
+    get_lease_jobs,
+    is_detached,
+    list_sibling_jobs,
+    revoke_lease,
+)
 from lomara.core.ranking import record_ranking
 from lomara.core.retention import apply_retention
 from lomara.core.rounds import advance_round, revoke_unusable_leases
@@ -222,7 +230,10 @@ def _revoke_latest_leases(context: Context, job: Job) -> None:
     """Accept no further update or evaluation of the latest version from the previous settings."""
     state = context.state
     for lease in get_job_leases(state, job):
-        if get_base_version(lease) != get_latest_version(state, job):
+        if get_base_version(lease) != get_latest_version(state, job) or is_detached(lease, job):
+            continue
+        if list_sibling_jobs(state, lease, job):
+            detach_lease(context, lease, job)
             continue
         if state.format_version >= 3:
             end_evaluation(context, lease, get_lease_jobs(state, lease))

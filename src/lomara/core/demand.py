@@ -75,6 +75,10 @@ def needs_evaluation(state: ClusterState, job: Job) -> bool:
     return False
 
 
+def is_waiting_for_members(job: Job) -> bool:
+    return job.measure_affinity and len(job.tasks) < job.spec.merge_size
+
+
 def compute_demand(state: ClusterState, job: Job) -> JobDemand:
     statuses = {state.tasks[task].status for task in job.tasks}
     if job.model_id is None:
@@ -83,7 +87,7 @@ def compute_demand(state: ClusterState, job: Job) -> JobDemand:
         return "evaluate" if needs_evaluation(state, job) else "none"
     if statuses != {"running"} or not can_publish(state, job):
         return "none"
-    if job.measure_affinity and len(job.tasks) < job.spec.merge_size:
+    if is_waiting_for_members(job):
         return "none"
     # The latest model is already one version behind the open round while a round is sealed.
     is_stale = job.sealed_round is not None and get_open_limit(state, job, "max_staleness") == 0

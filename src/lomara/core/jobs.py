@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from lomara.core.blobs import add_blob, discard_blobs, is_referenceable, release_blob, retain_blob
 from lomara.core.context import Context
-from lomara.core.demand import refresh_demand
+from lomara.core.demand import is_waiting_for_members, refresh_demand
 from lomara.core.leases import get_job_leases
 from lomara.core.rounds import advance_round, create_round, list_sum_ids, revoke_unusable_leases
 from lomara.core.state import ClusterState, Job, Round, Task
@@ -129,12 +129,12 @@ def set_composed_model(context: Context, report: JobComposed) -> None:
 
 
 def split_job(context: Context, job: Job, groups: list[list[str]]) -> None:
-    """Replace the job with one job per group, now or when its sealed round publishes.
+    """Replace the job with one job per group. Format 2 first waits for its sealed round.
 
     Each group inherits the open round and the running leases, and takes the trunk and its own
     heads from their updates. No acknowledged update and no work in progress is lost.
     """
-    if job.sealed_round is not None:
+    if job.sealed_round is not None and context.state.format_version < 3:
         job.pending_split = groups
         refresh_demand(context, job)
     else:
@@ -204,6 +204,9 @@ def _create_child(state: ClusterState, parent: Job, group: list[str]) -> Job:
     child.optimizer_state_id = parent.optimizer_state_id
     child.optimizer_members = parent.optimizer_members
     retain_blob(state, child.optimizer_state_id)
+    if state.format_version >= 3 and is_waiting_for_members(parent):
+        child.measure_affinity = True
+        return child
     # A group that only lost a paused or cancelled member still has its split ahead of it.
     child.measure_affinity = parent.measure_affinity and len(group) > 1
     child.spec = replace(child.spec, merge_size=1)

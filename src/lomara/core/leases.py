@@ -13,7 +13,12 @@ from lomara.core.commands import GrantLease
 from lomara.core.context import Context
 from lomara.core.demand import get_latest_version, needs_evaluation, refresh_demand
 from lomara.core.error_counts import record_error
-from lomara.core.evaluations import end_evaluation, exclude_evaluators, start_evaluation
+from lomara.core.evaluations import (
+    end_evaluation,
+    exclude_evaluators,
+    remove_evaluating_box,
+    start_evaluation,
+)
 from lomara.core.observer import StopReason
 from lomara.core.state import CAPACITY_TOLERANCE, Box, ClusterState, Job, Lease, Task
 from lomara.core.task_records import record_lease
@@ -41,6 +46,28 @@ def get_lease_jobs(state: ClusterState, lease: Lease) -> list[Job]:
     names = dict.fromkeys(state.tasks[task].job for task in lease.tasks if task in state.tasks)
     jobs = (state.jobs[name] for name in names)
     return [job for job in jobs if job.leases.get(lease.box) == lease.id]
+
+
+def is_detached(lease: Lease, job: Job) -> bool:
+    return bool(lease.detached_tasks) and any(name in lease.detached_tasks for name in job.tasks)
+
+
+def get_receiving_jobs(state: ClusterState, lease: Lease) -> list[Job]:
+    """Return the jobs that take the lease's update and evaluation."""
+    jobs = get_lease_jobs(state, lease)
+    return [job for job in jobs if not is_detached(lease, job)] if lease.detached_tasks else jobs
+
+
+def list_sibling_jobs(state: ClusterState, lease: Lease, job: Job) -> list[Job]:
+    """Return the other groups of a split that still expect the lease's result."""
+    if state.format_version < 3:
+        return []
+    return [
+        other
+        for other in get_receiving_jobs(state, lease)
+        if other is not job
+        and not (lease.is_interruptible and state.tasks[other.tasks[0]].status == "cancelled")
+    ]
 
 
 def get_job_leases(state: ClusterState, job: Job) -> Iterator[Lease]:
@@ -191,7 +218,7 @@ def stop_lease(
 
 def _exclude_failed_evaluator(state: ClusterState, lease: Lease) -> None:
     """A finished task cannot be stopped, so only one with max_versions=0 repeats a failed lease."""
-    for job in get_lease_jobs(state, lease):
+    for job in get_receiving_jobs(state, lease):
         if state.format_version >= 3 and 0 < get_base_version(lease) == job.spec.max_versions:
             exclude_evaluators(state, lease, job, [lease.box])
 
@@ -294,6 +321,13 @@ def revoke_lease(
         decide_lease(context, lease, code)
 
 
+def detach_lease(context: Context, lease: Lease, job: Job) -> None:
+    """Give `job` no result of the lease. It stays in job.leases, since its box still trains."""
+    if lease.evaluate:
+        remove_evaluating_box(context, lease, job)
+    lease.detached_tasks += job.tasks
+
+
 def expire_lease(context: Context, lease: Lease) -> None:
     """End a lease that is past its deadline. Each call escalates by one step."""
     box = context.state.boxes[lease.box]
@@ -332,7 +366,7 @@ def _end_format_2_evaluation(context: Context, lease: Lease, job: Job) -> None:
 
 
 def get_lease_tasks(state: ClusterState, lease: Lease) -> list[Task]:
-    return [state.tasks[task] for job in get_lease_jobs(state, lease) for task in job.tasks]
+    return [state.tasks[task] for job in get_receiving_jobs(state, lease) for task in job.tasks]
 
 
 def count_error(state: ClusterState, lease: Lease, error_type: str, rejection: str = "") -> None:

@@ -3,8 +3,14 @@
 from lomara.core.changes import recompute_contributors
 from lomara.core.commands import ChangeTask
 from lomara.core.context import Context
-from lomara.core.demand import finish_if_complete, get_latest_version, refresh_demand
+from lomara.core.demand import (
+    finish_if_complete,
+    get_latest_version,
+    is_waiting_for_members,
+    refresh_demand,
+)
 from lomara.core.evaluations import start_evaluation
+from lomara.core.jobs import split_job
 from lomara.core.leases import get_base_version, get_job_leases
 from lomara.core.lost_versions import release_placeholders
 from lomara.core.retention import list_versions
@@ -12,7 +18,7 @@ from lomara.core.rounds import revoke_unusable_leases
 from lomara.core.site_state import SiteUse, TaskRecord, get_record_key
 from lomara.core.spec_limits import MAX_SETTINGS_BYTES, measure_job_settings
 from lomara.core.state import ClusterState, Job
-from lomara.core.tasks import change_task
+from lomara.core.tasks import change_task, start_complete_family
 
 
 def upgrade_state(context: Context, format_version: int) -> None:
@@ -34,6 +40,11 @@ def upgrade_state(context: Context, format_version: int) -> None:
         if state.log_gap:
             state.log_gap = None
             release_placeholders(context)
+        for job in list(state.jobs.values()):
+            if job.pending_split:
+                split_job(context, job, job.pending_split)
+            elif job.spec.merge_family and is_waiting_for_members(job):
+                start_complete_family(context, job.spec.merge_family)
         _pause_oversized_tasks(context)
 
 

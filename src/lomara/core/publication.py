@@ -5,11 +5,12 @@ from lomara.core.changes import apply_due_changes
 from lomara.core.context import Context
 from lomara.core.demand import finish_if_complete, refresh_demand
 from lomara.core.evaluations import forget_evaluated_boxes
+from lomara.core.families import record_affinity
 from lomara.core.jobs import split_job
 from lomara.core.members import create_head_rules
 from lomara.core.retention import apply_retention
 from lomara.core.rounds import advance_round
-from lomara.core.state import ClusterState, Family, Job, Round, RoundSummary, Version
+from lomara.core.state import ClusterState, Job, Round, RoundSummary, Version
 from lomara.protocol.link import RoundAggregated
 
 MAX_SUMMARY_COUNT = 200
@@ -93,8 +94,7 @@ def _record_summary(state: ClusterState, job: Job, sealed: Round) -> None:
     affinity = None
     if sealed.affinity_count:
         affinity = [[cell / sealed.affinity_count for cell in row] for row in sealed.affinity_total]
-        assert job.spec.merge_family is not None
-        state.families[job.spec.merge_family] = Family(list(job.tasks), affinity)
+        record_affinity(state, job, affinity)
     means = [sealed.metrics.get(name, {}).get("loss") for name in job.tasks]
     losses = [mean.total / mean.weight if mean and mean.weight else None for mean in means]
     job.summaries.append(RoundSummary(affinity, sealed.affinity_count, losses))

@@ -11,12 +11,14 @@ from lomara.core.demand import finish_if_complete, refresh_demand
 from lomara.core.evaluations import end_evaluation
 from lomara.core.families import (
     find_joinable_job,
+    find_rejoinable_job,
     forget_affinity,
     get_active_members,
+    list_shared_changes,
     validate_family_member,
 )
 from lomara.core.jobs import create_job, remove_job, replace_job, split_job
-from lomara.core.leases import get_job_leases, get_lease_jobs, revoke_lease
+from lomara.core.leases import get_job_leases, get_lease_jobs, get_receiving_jobs, revoke_lease
 from lomara.core.retention import list_versions, release_version
 from lomara.core.rounds import advance_round
 from lomara.core.splits import record_split
@@ -81,18 +83,25 @@ def submit_task(context: Context, command: SubmitTask) -> None:
     )
     if state.format_version >= 3:
         task.initial_digest = model.digest
-    job = create_job(state, (*(incumbent.tasks if incumbent else ()), spec.name))
-    job.measure_affinity = spec.merge_family is not None
+    if incumbent:
+        task.pending_changes = list_shared_changes(state.tasks[incumbent.tasks[0]])
+    _join_job(context, task, incumbent)
+    if spec.merge_family is not None:
+        # A submission without an ID is from an old log, whose outcome must not change.
+        if command.task_id:
+            forget_affinity(state, spec.merge_family, spec.name)
+        start_complete_family(context, spec.merge_family)
+
+
+def _join_job(context: Context, task: Task, incumbent: Job | None) -> None:
+    """Create the job of `task` and the members of `incumbent`, whose leases are revoked."""
+    job = create_job(context.state, (*(incumbent.tasks if incumbent else ()), task.spec.name))
+    job.measure_affinity = task.spec.merge_family is not None
     if incumbent:
         # A box gets no second lease of a task before it has released the revoked one.
         job.leases = dict(incumbent.leases)
         remove_job(context, incumbent)
     refresh_demand(context, job, changed=True)
-    # A submission without an ID is from an old log, whose outcome must not change.
-    if command.task_id and spec.merge_family in state.families:
-        forget_affinity(state.families[spec.merge_family], spec.name)
-    if spec.merge_family is not None:
-        _start_complete_family(context, spec.merge_family)
 
 
 def _is_repeated_submission(state: ClusterState, task: Task, command: SubmitTask) -> bool:
@@ -101,11 +110,14 @@ def _is_repeated_submission(state: ClusterState, task: Task, command: SubmitTask
     return task.initial_digest == command.model.digest and is_same_spec(task.spec, command.spec)
 
 
-def _start_complete_family(context: Context, family: str) -> None:
+def start_complete_family(context: Context, family: str) -> None:
     """A job waits for members to be submitted, not for those that are in another job."""
     members = get_active_members(context.state, family)
+    member_count = len(members)
+    if context.state.format_version >= 3:  # A cancelled member must not wait once it resumes.
+        members = [x for x in context.state.tasks.values() if x.spec.merge_family == family]
     for job in (context.state.jobs[member.job] for member in members):
-        if len(job.tasks) < job.spec.merge_size <= len(members):
+        if len(job.tasks) < job.spec.merge_size <= member_count:
             job.spec = replace(job.spec, merge_size=1)
             refresh_demand(context, job, changed=True)
 
@@ -128,6 +140,8 @@ def change_task(context: Context, command: ChangeTask) -> None:
     if task.status in ("cancelled", "finished"):
         _check_resumable(task, job, command.action)
         reopen_round(context.state, job)
+    can_rejoin = status == "running" and context.state.format_version >= 3
+    incumbent = find_rejoinable_job(context.state, task) if can_rejoin else None
     task.status = status
     if context.state.format_version >= 3:  # Its last evaluation may have followed its cancellation.
         finish_if_complete(context.state, task, job)
@@ -135,9 +149,15 @@ def change_task(context: Context, command: ChangeTask) -> None:
         groups = _isolate_task(job.pending_split or [list(job.tasks)], command.task)
         record_split(context.state, job, groups, f"task {command.task} was {status}")
         split_job(context, job, groups)
+    elif incumbent:
+        _revoke_leases(context, incumbent)
+        remove_job(context, job)
+        _join_job(context, task, incumbent)
     else:
         refresh_demand(context, job, changed=True)
         advance_round(context, job)
+    if can_rejoin and task.spec.merge_family is not None:
+        start_complete_family(context, task.spec.merge_family)
 
 
 def _check_resumable(task: Task, job: Job, action: str) -> None:
@@ -174,13 +194,15 @@ def _delete_task(context: Context, task: Task) -> None:
         replace_job(context, job, groups)
     job = state.jobs[task.job]
     for lease in get_job_leases(state, job):
-        if len(get_lease_jobs(state, lease)) == 1:
+        if all(other is job for other in get_receiving_jobs(state, lease)):
             revoke_lease(context, lease)
     remove_job(context, job)
     for version in list_versions(task):
         release_version(context, version)
     del state.tasks[name]
     family = task.spec.merge_family
+    if family and state.format_version >= 3:
+        forget_affinity(state, family, name)
     if family and all(other.spec.merge_family != family for other in state.tasks.values()):
         state.families.pop(family, None)
 

@@ -290,8 +290,8 @@ class Controller:
 
     def _plan_splits(self) -> None:
         for job in [job for job in self.state.jobs.values() if job.summaries]:
-            round_id = job.open_round.id
-            if job.sealed_round or self._evaluated_splits.get(job.name) == round_id:
+            round_id = (job.sealed_round or job.open_round).id
+            if self._evaluated_splits.get(job.name) == round_id:
                 continue
             self._evaluated_splits[job.name] = round_id
             split = None

@@ -368,6 +368,7 @@ class FamilyStatus(Struct):
     affinity_tasks: list[str]
     affinity: list[list[float]]  # [recipient][source], in the order of affinity_tasks.
     splits: list[Split] = []  # Oldest first.
+    tenants: list[str] = []  # Unrelated tenants can each have a family of this name.
 
 
 class FamilyList(Struct):

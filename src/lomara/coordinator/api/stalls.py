@@ -1,6 +1,6 @@
 """Why a running task publishes no version, whatever share it holds."""
 
-from lomara.core.demand import get_latest_version
+from lomara.core.demand import get_latest_version, is_waiting_for_members
 from lomara.core.members import count_member_boxes, find_member_below_minimum
 from lomara.core.rounds import list_sum_ids
 from lomara.core.state import ClusterState, Job, Task
@@ -52,7 +52,7 @@ def describe_stall(state: ClusterState, task: Task, share: ShareStatus) -> str:
         return ""
     if task.status != "running":
         return ""
-    if job.measure_affinity and len(job.tasks) < spec.merge_size:
+    if is_waiting_for_members(job):
         return f"its merge family has {len(job.tasks)} of merge_size={spec.merge_size} tasks"
     if spec.max_versions == 0:
         return _describe_evaluation_stall(state, task, job, share)

@@ -13,6 +13,7 @@ from lomara.coordinator.api.stalls import describe_stall
 from lomara.coordinator.api.version_operations import describe_version
 from lomara.core.changes import plan_change
 from lomara.core.commands import ChangeTask, SetWeight, SplitJob, TaskAction, UpdateTask
+from lomara.core.families import find_affinity, find_rejoinable_job
 from lomara.core.retention import find_best_version
 from lomara.core.rounds import count_open_updates
 from lomara.core.spec_limits import check_change_limits, check_settings_size, measure_job_settings
@@ -191,7 +192,8 @@ def pause_task(call: Call) -> Change:
 
 def resume_task(call: Call) -> Change:
     task, state = call.get_task(), call.state
-    check_settings_size(task.spec.name, measure_job_settings(state, state.jobs[task.job]))
+    jobs = filter(None, (state.jobs[task.job], find_rejoinable_job(state, task)))
+    check_settings_size(task.spec.name, sum(measure_job_settings(state, job) for job in jobs))
     return _change_task(call, "resume")
 
 
@@ -228,8 +230,26 @@ def list_families(call: Call) -> api.FamilyList:
         if task.spec.merge_family and any(can_access_tenant(call.identity, t) for t in tenants):
             members_by_family[task.spec.merge_family][name] = task
     return api.FamilyList(
-        [_describe_family(call, name, members) for name, members in members_by_family.items()]
+        [
+            _describe_family(call, name, related)
+            for name, members in members_by_family.items()
+            for related in _partition_by_tenants(members)
+        ]
     )
+
+
+def _partition_by_tenants(members: dict[str, Task]) -> list[dict[str, Task]]:
+    """Tenants that no merge_tenants connects have separate families of one name."""
+    owners = {task.spec.tenant for task in members.values()}
+    components: list[set[str]] = []
+    for task in members.values():
+        tenants = owners & {task.spec.tenant, *task.spec.merge_tenants}
+        connected = tenants.union(*(item for item in components if item & tenants))
+        components = [item for item in components if not item & tenants] + [connected]
+    return [
+        {name: task for name, task in members.items() if task.spec.tenant in component}
+        for component in components
+    ]
 
 
 def _list_splits(members: dict[str, Task]) -> list[api.Split]:
@@ -240,21 +260,16 @@ def _list_splits(members: dict[str, Task]) -> list[api.Split]:
 
 def _describe_family(call: Call, name: str, members: dict[str, Task]) -> api.FamilyStatus:
     jobs = {task.job: call.state.jobs[task.job] for task in members.values()}.values()
-    status = api.FamilyStatus(
+    measured = find_affinity(call.state, name, members)
+    return api.FamilyStatus(
         name=name,
         groups=[[task for task in job.tasks if task in members] for job in jobs],
         measuring=any(job.measure_affinity and len(job.tasks) > 1 for job in jobs),
-        affinity_tasks=[],
-        affinity=[],
+        affinity_tasks=measured.tasks,
+        affinity=measured.affinity,
         splits=_list_splits(members),
+        tenants=sorted({task.spec.tenant for task in members.values()}),
     )
-    if measured := call.state.families.get(name):
-        indexes = [index for index, task in enumerate(measured.tasks) if task in members]
-        status.affinity_tasks = [measured.tasks[index] for index in indexes]
-        status.affinity = [
-            [measured.affinity[row][column] for column in indexes] for row in indexes
-        ]
-    return status
 
 
 def split_family(call: Call) -> Change:

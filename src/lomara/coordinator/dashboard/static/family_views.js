@@ -45,6 +45,7 @@ function createAffinityMatrix({ affinity, affinity_tasks: tasks }) {
 }
 
 function createFamilyCard(family) {
+  const tenants = (family.tenants ?? []).join(", ");
   const card = createElement(
     "article",
     "card",
@@ -52,13 +53,14 @@ function createFamilyCard(family) {
       "div",
       "row",
       createElement("h3", "", family.name),
+      createElement("span", "muted", tenants),
       createBadge(family.measuring ? "measuring affinity" : "decided"),
     ),
     createElement("p", "", createElement("span", "muted", "Training as "), createGroupBadges(family.groups)),
     family.affinity.length ? createAffinityMatrix(family) : createNote("No affinity is measured yet."),
     family.splits.length > 0 && createSplitList(family.splits),
   );
-  return setKey(family.name, card);
+  return setKey(`${family.name}/${tenants}`, card);
 }
 
 export async function renderFamilies({ fetchJson }) {

@@ -1,0 +1,182 @@
+"""A family starts as one job, and after a split nothing that one group does reaches another."""
+
+import pytest
+from core.test_changes import change_task
+from core.test_lease_states import apply_actions
+from core.test_members import create_family
+from core.test_state_machine import FAMILY, Scenario
+
+from lomara.core import commands
+from lomara.core.migration import upgrade_state
+from lomara.core.state import FORMAT_VERSION, RoundSummary
+from lomara.leadership.controller import Controller
+from lomara.protocol import link
+from lomara.protocol.box import Evaluation
+from lomara.protocol.errors import LomaraError
+
+
+def create_trained_family(**keys_by_task):
+    scenario = create_family(**keys_by_task)
+    scenario.upload(scenario.grant("a", "x"))
+    scenario.publish("x")
+    return scenario
+
+
+def create_shared_lease(**keys_by_task):
+    """Return a lease on version 1 that was granted before the split of x and y."""
+    scenario = create_trained_family(**keys_by_task)
+    lease_id = scenario.grant("a", "x")
+    scenario.apply(commands.SplitJob([["x"], ["y"]]))
+    return scenario, scenario.state.boxes["a"].leases[lease_id]
+
+
+@pytest.mark.parametrize("keys", [{"max_versions": 2}, {"max_staleness": 0}])
+def test_no_receipt_for_an_update_that_an_unchanged_group_cannot_publish(keys):
+    scenario, lease = create_shared_lease(x=keys, y=keys)
+    scenario.upload(scenario.grant("b", "x"))
+    scenario.publish("x")
+
+    assert not lease.running
+    assert scenario.upload(lease.id).rejected
+    assert not scenario.get_job("x").open_round.entries
+
+
+@pytest.mark.parametrize("patch", [{"config": {"rate": 2}}, {"trainer": "b"}, {"max_versions": 1}])
+def test_change_of_one_group_leaves_a_shared_lease_to_the_other(patch):
+    keys = {"evaluation_box_count": 3}
+    scenario, lease = create_shared_lease(x=keys, y=keys)
+    change_task(scenario, "x", **patch)
+    assert lease.running
+
+    scalars = {name: {"loss": 1.0} for name in "xy"}
+    scenario.report(link.BoxSent(Evaluation(lease.id, 10, scalars)))
+    scenario.upload(lease.id)
+    tasks = scenario.state.tasks
+    assert [tasks[name].versions[1].evaluation_count for name in "xy"] == [0, 1]
+    assert not scenario.get_job("x").open_round.entries
+    assert scenario.publish("y") == [lease.id]
+    assert "revoked" not in tasks["y"].error_counts
+
+
+@pytest.mark.parametrize("steps", ["change change", "change cancel", "cancel change"])
+def test_shared_lease_ends_once_no_group_takes_its_update(steps):
+    scenario, lease = create_shared_lease()
+    for name, step in zip("xy", steps.split(), strict=True):
+        assert lease.running
+        if step == "change":
+            change_task(scenario, name, config={"rate": 2})
+        else:
+            apply_actions(scenario, "cancel", task=name)
+    assert not lease.running
+
+
+@pytest.mark.parametrize("action", ["delete", "change"])
+def test_uploaded_update_is_rejected_when_its_last_group_drops_it(action):
+    scenario, lease = create_shared_lease()
+    scenario.report(link.ReserveMembers("sum", [lease.id], False))
+    change_task(scenario, "x", config={"rate": 2})
+    if action == "delete":
+        apply_actions(scenario, "cancel", "delete", task="y")
+    else:
+        change_task(scenario, "y", max_versions=1)
+    assert scenario.upload(lease.id).rejected
+
+
+@pytest.mark.parametrize(("other_seconds", "is_running"), [(None, True), (170, True), (80, False)])
+def test_abort_spares_a_lease_that_another_group_awaits(other_seconds, is_running):
+    scenario, lease = create_shared_lease(
+        x={"abort_seconds": 70}, y={"abort_seconds": other_seconds}
+    )
+    scenario.advance(90)
+    assert (scenario.get_job("x").abort_count, lease.running) == (1, is_running)
+
+
+@pytest.mark.parametrize("format_version", [2, FORMAT_VERSION])
+@pytest.mark.parametrize(
+    "command", [commands.SplitJob([["x"], ["y"]]), commands.ChangeTask("x", "pause")]
+)
+def test_change_after_a_split_during_an_aggregation_stays_in_its_group(command, format_version):
+    scenario = create_trained_family()
+    scenario.upload(lease := scenario.grant("a", "x"))
+    scenario.advance(60)
+    scenario.state.format_version = format_version
+    scenario.apply(command)
+    upgrade_state(scenario.context, FORMAT_VERSION)
+    change_task(scenario, "x", max_versions=2, optimizer={"learning_rate": 0.1})
+
+    assert [scenario.publish(name) for name in "xy"] == [[lease], [lease]]
+    changed, other = scenario.state.tasks.values()
+    assert (changed.status, other.status) == ("finished", "running")
+    assert (other.spec.max_versions, other.spec.optimizer.learning_rate) == (None, None)
+
+
+def test_split_is_decided_while_a_round_is_sealed():
+    scenario = create_trained_family()
+    scenario.upload(scenario.grant("a", "x"))
+    scenario.advance(60)
+    scenario.get_job("x").summaries = [
+        RoundSummary([[1.0, -1.0], [-1.0, 1.0]], 100, [1 / number] * 2) for number in range(1, 11)
+    ]
+    Controller(scenario.state).plan()
+    assert list(scenario.state.jobs) == ["x", "y"]
+
+
+@pytest.mark.parametrize("patch", [{"config": {"rate": 2}}, {"optimizer": {"learning_rate": 0.1}}])
+def test_pending_change_keeps_no_member_out_of_a_waiting_family(patch):
+    scenario = Scenario()
+    scenario.submit("x", merge_size=3, **FAMILY)
+    change_task(scenario, "x", from_version=2, **patch)
+    for name in "yz":
+        scenario.submit(name, merge_size=3, **FAMILY)
+    assert list(scenario.state.jobs) == ["x+y+z"]
+
+    scenario.compose("x")
+    scenario.upload(scenario.grant("a", "x"))
+    scenario.publish("x")
+    first, _, last = (task.spec for task in scenario.state.tasks.values())
+    assert (last.optimizer, last.config) == (first.optimizer, {})
+
+
+def test_pending_change_of_a_shared_key_does_not_pass_to_another_tenant():
+    scenario = Scenario()
+    keys = FAMILY | {"merge_size": 2, "merge_tenants": ("tenant", "other")}
+    scenario.submit("x", **keys)
+    change_task(scenario, "x", from_version=2, trainer="replacement")
+    with pytest.raises(LomaraError, match="task 'x' has a pending change"):
+        scenario.submit("y", tenant="other", **keys)
+
+
+@pytest.mark.parametrize(
+    "steps",
+    [
+        "submit:x submit:y cancel:y delete:y submit:y submit:z",
+        "submit:x cancel:x submit:y submit:z resume:x",
+        "submit:x submit:y pause:y resume:y submit:z",
+        "submit:x submit:y cancel:x submit:z resume:x",
+    ],
+)
+def test_family_waits_for_every_member_and_starts_as_one_job(steps):
+    scenario = Scenario()
+    for step in steps.split():
+        assert all(job.demand == "none" for job in scenario.state.jobs.values())
+        action, name = step.split(":")
+        if action == "submit":
+            scenario.submit(name, merge_size=3, **FAMILY)
+        else:
+            apply_actions(scenario, action, task=name)
+    scenario.compose("x")
+
+    [job] = scenario.state.jobs.values()
+    assert (sorted(job.tasks), job.demand) == (["x", "y", "z"], "train")
+
+
+def test_member_that_resumes_after_its_family_has_started_trains_apart():
+    scenario = Scenario()
+    scenario.submit("x", merge_size=2, **FAMILY)
+    apply_actions(scenario, "cancel", task="x")
+    for name in "yz":
+        scenario.submit(name, merge_size=2, **FAMILY)
+    for name in "yz":
+        apply_actions(scenario, "cancel", task=name)
+    apply_actions(scenario, "resume", task="x")
+    assert scenario.get_job("x").demand == "train"
