@@ -1,12 +1,16 @@
 import asyncio
 import contextlib
 import ssl
+import time
 
 import pytest
+from aiohttp import test_utils, web
 from support.scripted_worker import wait_until
 
 from lomara.agent import connector
 from lomara.agent.connector import Connector, HandshakeLimiter
+from lomara.agent.pacing import Link
+from lomara.protocol.clock import REAL_TIME_CLOCK
 from lomara.protocol.errors import LomaraError
 
 
@@ -56,3 +60,25 @@ async def test_proxy_refusal_omits_the_password():
                 await proxied.refresh_control_addresses()
 
     assert "hunter2" not in str(raised.value)
+
+
+async def test_download_stays_within_the_downlink(monkeypatch):
+    content = bytes(range(250)) * 2000
+
+    async def send_content(request):
+        return web.Response(body=content)
+
+    async with (
+        test_utils.RawTestServer(send_content) as server,
+        Connector([f"127.0.0.1:{server.port}"], ssl.create_default_context()) as client,
+    ):
+        request = client._session._request
+        monkeypatch.setattr(  # The server has no TLS.
+            type(client._session),
+            "_request",
+            lambda _, method, url, **options: request(method, server.make_url("/"), **options),
+        )
+        start_time = time.monotonic()
+        assert await client.download("/", Link(8.0), REAL_TIME_CLOCK) == content
+
+        assert time.monotonic() - start_time > 0.4  # 4 megabits take 0.5 s at 8 Mbps.

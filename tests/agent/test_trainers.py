@@ -101,8 +101,8 @@ async def test_process_is_reused_within_a_tenant_only(worker, tmp_path, state_pa
     pids = []
     async with run_site(worker, write_policy(tmp_path)):
         for index, tenant in enumerate(["first", "second", "first"], start=1):
-            await run_lease(worker, f"box:{index}", tenants=[tenant])
-            pids.append(int((state_path / "tasks/task/pid").read_text()))
+            await run_lease(worker, f"box:{index}", tenants=[tenant], members=[Member(tenant)])
+            pids.append(int((state_path / f"tasks/{tenant}/pid").read_text()))
 
     assert pids[0] == pids[2] != pids[1]
     assert os.getpid() not in pids

@@ -86,3 +86,29 @@ def test_directory_with_a_link_or_a_private_key_is_refused(tmp_path):
     (tmp_path / "link").symlink_to(tmp_path)
     with pytest.raises(LomaraError, match="link"):
         read_directory(tmp_path)
+
+
+KEY_TEXT = f"-----BEGIN EC PRIVATE KEY-----\n{'A' * 64}\n-----END EC PRIVATE KEY-----\n"
+
+
+@pytest.mark.parametrize("encoding", ["utf-8", "utf-8-sig", "utf-16"])
+@pytest.mark.parametrize(
+    "text",
+    [
+        "\r\n" + KEY_TEXT.replace("\n", "\r\n"),
+        "Bag Attributes\n    localKeyID: 01\n" + KEY_TEXT,
+        "\n" + KEY_TEXT.replace("\n", "\nProc-Type: 4,ENCRYPTED\n\n", 1),
+        f"KEY = {KEY_TEXT!r}",
+    ],
+)
+def test_private_key_is_refused_however_it_is_saved(tmp_path, text, encoding):
+    (tmp_path / "file").write_bytes(text.encode(encoding))
+
+    with pytest.raises(LomaraError, match="private key"):
+        read_directory(tmp_path)
+
+
+def test_code_that_names_a_key_header_is_accepted(tmp_path):
+    (tmp_path / "parser.py").write_text('HEADER = "-----BEGIN PRIVATE KEY-----"\nsize: int = 1\n')
+
+    assert list(read_directory(tmp_path)) == ["parser.py"]

@@ -14,6 +14,7 @@ _RESOLVE_INTERVAL_SECONDS = 2.0  # Real seconds.
 @dataclass(slots=True)
 class _Update:
     close: Callable[[bool], None]  # Work.close
+    lease: Lease | None
     waiter: asyncio.Task[None] | None = None
 
 
@@ -32,9 +33,13 @@ class UnansweredUpdates:
     def list_lease_ids(self) -> list[str]:
         return list(self._updates)
 
+    def list_leases(self) -> list[Lease]:
+        """Return the leases that may send their updates again."""
+        return [update.lease for update in self._updates.values() if update.lease is not None]
+
     def add_update(self, lease_id: str, close: Callable[[bool], None], lease: Lease | None) -> None:
         """`lease` is None for an update that an earlier process uploaded."""
-        self._updates[lease_id] = _Update(close)
+        self._updates[lease_id] = _Update(close, lease)
         if self._is_running:
             self._start_waiter(lease_id, lease)
 

@@ -123,9 +123,9 @@ class Box:
         self._selector.require_gateway(is_required)
 
     def abandon_leases(self, is_affected: Callable[[Grant], bool]) -> None:
-        for lease in self._leases.values():
+        for lease in (*self._leases.values(), *self._unanswered.list_leases()):
             if is_affected(lease.grant):
-                lease.stop("revoked")
+                lease.abandon()
 
     def reconnect(self) -> None:
         if self._connection is not None:

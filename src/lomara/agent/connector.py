@@ -3,11 +3,12 @@
 import asyncio
 import contextlib
 import errno
+import math
 import os
 import random
 import ssl
 import time
-from collections.abc import AsyncIterator, Callable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from typing import Self, TypeVar
 
 import aiohttp
@@ -15,8 +16,10 @@ import msgspec
 
 from lomara.agent.control import ControlConnection, HeartbeatTimers
 from lomara.agent.gateways import KnownGateways
+from lomara.agent.pacing import Link, Pacer
 from lomara.protocol.api import ErrorResponse
 from lomara.protocol.box import CONTROL_PATH
+from lomara.protocol.clock import ClusterClock
 from lomara.protocol.errors import RETRYABLE_CODES, LomaraError
 from lomara.protocol.gateways import split_gateway_address
 from lomara.protocol.routes import GET_ENDPOINTS, Route
@@ -33,8 +36,10 @@ _MIN_REFRESH_INTERVAL_SECONDS = 1.0
 _TRANSFER_TIMEOUT_SECONDS = 5.0
 _MAX_PERMIT_SECONDS = 1.0
 _HANDSHAKE_PERMIT_COUNT = 32
+_DOWNLOAD_CHUNK_BYTES = 1 << 16
 
 _Response = TypeVar("_Response")
+_BodyReader = Callable[[aiohttp.ClientResponse], Awaitable[bytes]]
 
 
 def describe_error(error: BaseException) -> str:
@@ -190,10 +195,20 @@ class Connector:
         decoder = msgspec.json.Decoder(route.response)
         return await self._try_coordinators(route.method, route.path, data, timeout, decoder.decode)
 
-    async def download(self, path: str) -> bytes:
+    async def download(self, path: str, downlink: Link, clock: ClusterClock) -> bytes:
         """Only a stall times out, because a slow link may need minutes."""
+
+        async def read_body(response: aiohttp.ClientResponse) -> bytes:
+            content = bytearray()
+            with Pacer(downlink, downlink.mbps, 0, math.inf, clock) as pacer:
+                async for part in response.content.iter_chunked(_DOWNLOAD_CHUNK_BYTES):
+                    content += part
+                    while pacer.moved_bytes < len(content):
+                        await pacer.acquire(len(content) - pacer.moved_bytes)
+            return bytes(content)
+
         timeout = aiohttp.ClientTimeout(connect=_REQUEST_TIMEOUT_SECONDS, sock_read=_STALL_SECONDS)
-        return await self._try_coordinators("GET", path, None, timeout, bytes)
+        return await self._try_coordinators("GET", path, None, timeout, bytes, read_body)
 
     async def _try_coordinators(
         self,
@@ -202,6 +217,7 @@ class Connector:
         data: bytes | None,
         timeout: aiohttp.ClientTimeout,
         decode: Callable[[bytes], _Response],
+        read_body: _BodyReader = aiohttp.ClientResponse.read,
     ) -> _Response:
         """Try each coordinator once, in random order."""
         failures = []
@@ -217,7 +233,7 @@ class Connector:
                     proxy_headers=self._proxy.headers if self._proxy else None,
                     timeout=timeout,
                 ) as response:
-                    content = await response.read()
+                    content = await read_body(response)
                 if response.ok:
                     return decode(content)
                 refusal = msgspec.json.decode(content, type=ErrorResponse)

@@ -79,6 +79,8 @@ class Lease:
         self._on_end = on_end
         self._is_stopping = False
         self._is_body_sent = False
+        self._is_abandoned = False
+        self._resend_timeout: asyncio.Timeout | None = None  # Not None during a resend.
         self._max_uplink_mbps = max_uplink_mbps
         self._download_pacer: Pacer | None = None
         self._upload_pacer: Pacer | None = None
@@ -97,6 +99,13 @@ class Lease:
         if not self._is_stopping and self.task.cancel():
             self._is_stopping = True
             self.outcome = outcome
+
+    def abandon(self) -> None:
+        """Send nothing more for this lease, also if its update is uploaded and has no answer."""
+        self.stop("revoked")
+        if self._resend_timeout is not None and not self._is_abandoned:
+            self._resend_timeout.reschedule(0)
+        self._is_abandoned = True
 
     def set_slice(self, uplink_mbps: float) -> None:
         """0 suspends the lease. The caller then updates the rates of both links."""
@@ -142,15 +151,24 @@ class Lease:
         context, link = self._context, self._context.uplink
         if context.has_min_sum_size:
             raise LomaraError("forbidden", "min_sum_size forbids sending an update again")
+        if self._is_abandoned:
+            raise LomaraError("forbidden", "the policy's rules for the update have changed")
 
         def get_addresses() -> list[str]:
             return sorted(self._get_bulk_addresses(), key=lambda item: item == failed_address)
 
-        with Pacer(link, 0.0, update.size, self._deadline, context.clock) as pacer:
-            pacer.start_recovery()
-            return await context.transfers.upload(
-                get_addresses, request, update.body, pacer.acquire, pacer.set_offset
-            )
+        context.host.record_resend_start(self.grant, update)
+        try:
+            async with asyncio.timeout(None) as self._resend_timeout:
+                with Pacer(link, 0.0, update.size, self._deadline, context.clock) as pacer:
+                    pacer.start_recovery()
+                    return await context.transfers.upload(
+                        get_addresses, request, update.body, pacer.acquire, pacer.set_offset
+                    )
+        except TimeoutError:
+            raise LomaraError("forbidden", "the lease was abandoned during a resend") from None
+        finally:
+            self._resend_timeout = None
 
     def _get_downlink_mbps(self) -> float:
         return self._context.downlink.mbps if self.uplink_mbps else 0.0

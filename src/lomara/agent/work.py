@@ -89,6 +89,9 @@ class BoxHost:
     def record_upload_start(self, grant: Grant, update: Update) -> None:
         pass
 
+    def record_resend_start(self, grant: Grant, update: Update) -> None:
+        """Observe an uploaded update before it is sent again."""
+
     def record_lease_end(self, grant: Grant, outcome: Outcome, error_type: str | None) -> None:
         pass
 

@@ -2,13 +2,18 @@
 
 import contextlib
 import fcntl
+import logging
 import mmap
 import os
+import shutil
+import stat
 import tempfile
 from collections.abc import Iterator, Mapping
 from pathlib import Path
 
 from lomara.protocol.errors import LomaraError
+
+logger = logging.getLogger(__name__)
 
 
 def write_file_atomically(path: Path, content: bytes | memoryview, mode: int = 0o644) -> None:
@@ -50,6 +55,27 @@ def create_state_directory(path: Path) -> None:
             "invalid",
             f"the policy's state_directory {path} is not a writable directory: {error.strerror}",
         ) from error
+
+
+def grant_owner_access(directory: Path) -> None:
+    """Let the owner list and change `directory`. A symbolic link is not followed."""
+    mode = directory.lstat().st_mode
+    if stat.S_ISDIR(mode) and mode & stat.S_IRWXU != stat.S_IRWXU:
+        directory.chmod(mode | stat.S_IRWXU)
+
+
+def delete_directory(directory: Path) -> None:
+    """Delete a tree whatever its directories' modes are. A failure is logged, not raised."""
+    if not os.path.lexists(directory):
+        return
+    try:
+        grant_owner_access(directory)
+        for parent, names, _ in os.walk(directory):
+            for name in names:
+                grant_owner_access(Path(parent, name))
+        shutil.rmtree(directory)
+    except (OSError, RecursionError) as error:
+        logger.warning("cannot delete %s: %s", directory, error)
 
 
 @contextlib.contextmanager

@@ -14,7 +14,8 @@ def expand_path(path: str | os.PathLike[str], base_directory: Path = Path()) -> 
     text = os.fspath(path)
     if "\0" in text:
         raise LomaraError("invalid", f"the path {text!r} contains a NUL character")
-    if text != "~" and os.path.lexists(base_directory / text):
+    is_literal = "~" not in text and "$" not in text  # Then a hung file system cannot block this.
+    if is_literal or (text != "~" and os.path.lexists(base_directory / text)):
         return base_directory / text
     expanded = Path(os.path.expanduser(os.path.expandvars(text)))
     for index, part in enumerate(expanded.parts):

@@ -7,6 +7,8 @@ import os
 import time
 from collections.abc import Awaitable, Callable
 
+from msgspec.structs import replace
+
 from lomara.agent.site.policy import BundlePolicy, DatasetPolicy, Policy, TrainerPolicy
 from lomara.agent.site.pool import TrainerPool
 from lomara.agent.site.programs import Program, Programs
@@ -29,8 +31,10 @@ class _Monitor:
         key: str,
         entry: _Entry,
         find_error: Callable[[], Awaitable[str | None]],
+        is_outdated: Callable[[], bool],
     ) -> None:
         self.entry = entry
+        self._is_outdated = is_outdated  # Whether a passed check needs repeating.
         self.error: str | None = f"{key} is not checked yet"
         self.checked = asyncio.Event()
         self._key = key
@@ -47,10 +51,12 @@ class _Monitor:
                 logger.info("%s is offered", self._key)
             self.error = error
             self.checked.set()
-            if error is None and not isinstance(self.entry, DatasetPolicy):
-                return  # From now on, a failed import is the error of a lease.
+            if error is None and isinstance(self.entry, BundlePolicy):
+                return  # From now on, a sandbox that does not start is the error of a lease.
             duration = time.monotonic() - start_time
             await asyncio.sleep(max(_CHECK_INTERVAL_SECONDS, duration / _MAX_CHECK_TIME_FRACTION))
+            while error is None and not await asyncio.to_thread(self._is_outdated):
+                await asyncio.sleep(_CHECK_INTERVAL_SECONDS)
 
 
 class Availability:
@@ -61,19 +67,21 @@ class Availability:
         self._monitors: dict[str, _Monitor] = {}  # By the entry's key in the policy file.
 
     def apply_policy(self, policy: Policy) -> None:
-        """Start checking the entries that are new or changed."""
+        """Start checking the entries that are new, or changed in a key that the check reads."""
         entries: dict[str, _Entry] = {
-            **{f"datasets.{name}": entry for name, entry in policy.datasets.items()},
+            **{f"datasets.{name}": replace(x, options={}) for name, x in policy.datasets.items()},
             **{f"trainers.{name}": entry for name, entry in policy.trainers.items()},
-            **({"bundles": policy.bundles} if policy.bundles else {}),
+            **({"bundles": replace(policy.bundles, digests=None)} if policy.bundles else {}),
         }
         for key, monitor in list(self._monitors.items()):
             if entries.get(key) != monitor.entry:
                 self._monitors.pop(key).task.cancel()
         for key, entry in entries.items():
             if key not in self._monitors:
-                find_error = functools.partial(self._find_error, key.partition(".")[2], entry)
-                self._monitors[key] = _Monitor(key, entry, find_error)
+                name = key.partition(".")[2]
+                find_error = functools.partial(self._find_error, name, entry)
+                is_outdated = functools.partial(self._is_check_outdated, name, entry)
+                self._monitors[key] = _Monitor(key, entry, find_error, is_outdated)
 
     async def wait_for_checks(self, timeout_seconds: float) -> bool:
         """Return whether every entry has been checked once."""
@@ -105,6 +113,11 @@ class Availability:
         for task in tasks:
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
+
+    def _is_check_outdated(self, name: str, entry: _Entry) -> bool:
+        if isinstance(entry, TrainerPolicy):
+            return self._pool.is_load_outdated(Program(name, entry))
+        return True
 
     async def _find_error(self, name: str, entry: _Entry) -> str | None:
         if isinstance(entry, DatasetPolicy):

@@ -3,15 +3,14 @@
 import asyncio
 import logging
 import os
-import shutil
 import tempfile
 import time
+from collections.abc import Awaitable, Callable
 from pathlib import Path
 
-from lomara.agent.connector import Connector
 from lomara.protocol import bundles, routes
 from lomara.protocol.errors import LomaraError
-from lomara.runtime.files import write_directory_atomically
+from lomara.runtime.files import delete_directory, write_directory_atomically
 
 logger = logging.getLogger(__name__)
 
@@ -20,7 +19,8 @@ _MAX_UNUSED_SECONDS = 30 * 86400
 
 class BundleCache:
     def __init__(self, root: Path) -> None:
-        self.connector: Connector | None = None  # Set once the box has an identity.
+        # Takes a route's path. It is set once the box has an identity.
+        self.download: Callable[[str], Awaitable[bytes]] | None = None
         self._root = root
         self._downloads: dict[str, asyncio.Task[LomaraError | None]] = {}
 
@@ -43,9 +43,9 @@ class BundleCache:
             download.cancel()
 
     async def _download_bundle(self, digest: str) -> LomaraError | None:
-        assert self.connector is not None
+        assert self.download is not None
         try:
-            archive = await self.connector.download(routes.PULL_BUNDLE.format_path(bundle=digest))
+            archive = await self.download(routes.PULL_BUNDLE.format_path(bundle=digest))
             await asyncio.to_thread(self._store_bundle, digest, archive)
         except LomaraError as error:
             return error
@@ -62,4 +62,6 @@ class BundleCache:
         for directory in list(self._root.iterdir()):
             if directory.stat().st_mtime < time.time() - _MAX_UNUSED_SECONDS:
                 # After a crash, a part of the bundle must not remain under its digest.
-                shutil.rmtree(directory.replace(tempfile.mkdtemp(dir=self._root, prefix=".old-")))
+                delete_directory(
+                    directory.replace(tempfile.mkdtemp(dir=self._root, prefix=".old-"))
+                )

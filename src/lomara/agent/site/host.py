@@ -60,10 +60,11 @@ class SiteHost(BoxHost):
 
     def create_box(self, name: str, site: str, connector: Connector) -> Box:
         """Return the protocol client, which inherits the unanswered updates on disk."""
-        self._programs.bundle_cache.connector = connector
         box = Box(name, site, self.get_capacity(), self, connector)
+        cache = self._programs.bundle_cache
+        cache.download = lambda path: connector.download(path, box.downlink, box.clock)
         box.require_gateway(self.policy.require_gateway)
-        for files in self.state.recover_leases():
+        for files in self.state.recover_leases(name):
             box.restore_update(files.lease, files.close)
         return box
 
@@ -118,6 +119,9 @@ class SiteHost(BoxHost):
             scalars=update.scalars,
             affinity=update.affinity,
         )
+
+    def record_resend_start(self, grant: Grant, update: Update) -> None:
+        self.record_upload_start(grant, update)
 
     def record_lease_end(self, grant: Grant, outcome: Outcome, error_type: str | None) -> None:
         fields = {"lease": grant.lease, "outcome": outcome, "error_type": error_type}

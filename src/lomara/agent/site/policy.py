@@ -1,12 +1,13 @@
 """The site's policy file: what a box offers, what it runs and what may leave it."""
 
+import os
 import sys
 from functools import partial
 from pathlib import Path
 from typing import Annotated, Literal
 
-from msgspec import Meta, Struct
-from msgspec.structs import asdict
+from msgspec import Meta, Struct, msgpack
+from msgspec.structs import replace
 
 from lomara.protocol.box import (
     CLIPPING_FEATURE,
@@ -114,11 +115,28 @@ class Policy(_Table):
     def select_rules(self, grant: Grant) -> object:
         """Return what the policy says about one lease, for comparison with another policy."""
         is_allowed = self.tenants == "all" or set(grant.tenants).issubset(self.tenants)
-        other_keys = asdict(self)
-        for key in ("tenants", "capacity", "datasets", "trainers", "bundles"):
-            del other_keys[key]
-        code = self.bundles if grant.bundle else self.trainers.get(grant.trainer)
-        return is_allowed, self.datasets.get(grant.dataset), code, other_keys
+        violation = self.privacy and self.privacy.find_violation(grant.privacy, grant.min_updates)
+        scalars = {*grant.scalars, *([AFFINITY_SCALAR] if grant.measure_affinity else [])}
+        return (
+            is_allowed,
+            violation,
+            scalars.intersection(self.scalars),
+            self.require_gateway,
+            encode_settings(self.datasets.get(grant.dataset)),
+            self._select_bundle_rules(grant) if grant.bundle else self.trainers.get(grant.trainer),
+        )
+
+    def _select_bundle_rules(self, grant: Grant) -> object:
+        rules, dataset = self.bundles, self.datasets.get(grant.dataset)
+        if not (rules and dataset and grant.bundle and self.is_bundle_allowed(grant.bundle)):
+            return None
+        if not rules.sandbox:
+            return rules.python
+        # Another dataset matters only if the sandbox has to hide it.
+        roots = [os.path.realpath(path) for path in (dataset.path, *rules.read_paths) if path]
+        paths = {Path(os.path.realpath(x.path)) for x in self.datasets.values() if x.path}
+        hidden_paths = {path for path in paths if any(map(path.is_relative_to, roots))}
+        return replace(rules, digests=None), hidden_paths
 
     def get_capacity(self) -> Capacity:
         suspended_count = self.capacity.max_suspended_leases
@@ -138,6 +156,11 @@ class Policy(_Table):
             privacy=self.privacy,
             bundles=self.bundles.list_keys() if self.bundles else (),
         )
+
+
+def encode_settings(settings: object) -> bytes:
+    """Return a form to compare. With `==`, nan differs from itself, and 1 equals 1.0 and true."""
+    return msgpack.encode(settings, order="deterministic")
 
 
 def load_policy(path: Path) -> Policy:

@@ -25,6 +25,7 @@ class TrainerPool:
         self.max_idle_count = 0
         self._log_directory = log_directory
         self._idle: list[TrainerProcess] = []  # Least recently used first.
+        self._newest: dict[str, TrainerProcess] = {}  # Of each unsandboxed program, by log name.
         cpus = os.sched_getaffinity(0) if sys.platform == "linux" else range(os.cpu_count() or 1)
         self._lease_counts = Counter(dict.fromkeys(cpus, 0))  # By CPU.
 
@@ -32,7 +33,7 @@ class TrainerPool:
         """Load the trainer in a new process, and return why that failed."""
         log_path = self._prepare_log(program)
         try:
-            process = TrainerProcess(program, 1, log_path)
+            process = self._start_process(program, 1, log_path)
             try:
                 await process.wait_until_loaded()
             finally:
@@ -41,9 +42,14 @@ class TrainerPool:
             return f"{read_last_line(log_path) or error.error_type} (see {log_path})"
         return None
 
+    def is_load_outdated(self, program: Program) -> bool:
+        """Return whether find_load_error may now give another answer. It reads the disk."""
+        return self._newest[program.log_name].is_load_outdated()
+
     def acquire_process(
         self, program: Program, compute_units: float, tenants: frozenset[str]
     ) -> TrainerProcess:
+        """A process never serves two tasks of one name, under which it may have cached state."""
         thread_count = min(max(1, int(compute_units)), len(self._lease_counts))
         log_path = self._prepare_log(program)
         suitable = [
@@ -51,6 +57,7 @@ class TrainerPool:
             for process in reversed(self._idle)
             if (process.program, process.thread_count) == (program, thread_count)
             and process.tenants in (None, tenants)
+            and not process.has_name_conflict(program.task_directories)
         ]
         for process in sorted(suitable, key=lambda process: not process.is_loaded):
             self._idle.remove(process)
@@ -58,8 +65,9 @@ class TrainerPool:
                 break
             process.kill()
         else:
-            process = TrainerProcess(program, thread_count, log_path)
+            process = self._start_process(program, thread_count, log_path)
         process.tenants = tenants
+        process.task_directories.update(program.task_directories)
         return process
 
     def release_process(self, process: TrainerProcess) -> None:
@@ -91,6 +99,12 @@ class TrainerPool:
     async def close(self) -> None:
         processes, self._idle = self._idle, []
         await asyncio.gather(*(process.stop() for process in processes))
+
+    def _start_process(self, program: Program, thread_count: int, log_path: Path) -> TrainerProcess:
+        process = TrainerProcess(program, thread_count, log_path)
+        if program.sandbox is None:
+            self._newest[program.log_name] = process
+        return process
 
     def _discard_process(self, process: TrainerProcess) -> None:
         self._idle.remove(process)

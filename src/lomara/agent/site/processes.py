@@ -2,9 +2,9 @@
 
 import asyncio
 import contextlib
+import json
 import os
 import secrets
-import shutil
 import signal
 import socket
 import subprocess
@@ -19,6 +19,7 @@ from lomara.agent.site.sandbox import receive_outputs, send_inputs
 from lomara.agent.site.sources import SourceFiles
 from lomara.agent.training.messages import WorkReply, WorkRequest
 from lomara.agent.work import WorkError
+from lomara.runtime.files import delete_directory
 from lomara.runtime.process_trees import (
     TREE_VARIABLE,
     continue_on_close,
@@ -43,6 +44,7 @@ class TrainerProcess:
         self.log_path = log_path
         self.start_time = time.monotonic()
         self.tenants: frozenset[str] | None = None  # Set by its first lease.
+        self.task_directories: dict[str, Path] = {}  # Of the tasks that it has served, by name.
         self.request_count = 0
         self.load_seconds = 0.0  # Set when the trainer is loaded.
         self._sources = SourceFiles(Path(policy.directory), Path(policy.python))
@@ -79,6 +81,7 @@ class TrainerProcess:
                 raise WorkError(type(error).__name__) from error
             continue_on_close(child_link.fileno(), self._process.pid)
         self._is_killed = False
+        self._has_load_failed = False
         self._is_stopped = False
         self._load_timeout: asyncio.Timeout | None = None
         self._loading = asyncio.create_task(self._load_trainer())
@@ -94,6 +97,16 @@ class TrainerProcess:
     def check_reusable(self) -> bool:
         """Return whether the process is alive and its code is still the installed code."""
         return self.is_alive and self._sources.is_current()
+
+    def has_name_conflict(self, task_directories: dict[str, Path]) -> bool:
+        """Return whether it has served another task under one of these names."""
+        return self.request_count > 0 and any(
+            self.task_directories.get(name, path) != path for name, path in task_directories.items()
+        )
+
+    def is_load_outdated(self) -> bool:
+        """Return whether its import failed, or no longer shows that the installed code loads."""
+        return self._has_load_failed or self._sources.has_replaced_file()
 
     async def wait_until_loaded(self) -> None:
         if error_type := await asyncio.shield(self._loading):
@@ -145,7 +158,7 @@ class TrainerProcess:
         self._is_killed = True
         self._parent_link.close()
         if self._exchange_directory is not None:
-            shutil.rmtree(self._exchange_directory, ignore_errors=True)
+            delete_directory(self._exchange_directory)
         self._loading.add_done_callback(lambda _: self._channel.close())
 
     async def stop(self) -> None:
@@ -170,13 +183,15 @@ class TrainerProcess:
         except TimeoutError:
             error_type = "import_timeout"
         if error_type is not None:
+            self._has_load_failed = True
             self.kill()
         self.load_seconds = time.monotonic() - self.start_time
         return error_type
 
     async def _send_request(self, request: WorkRequest) -> WorkReply:
         with contextlib.suppress(ConnectionError):  # _receive_reply reports a dead process.
-            line = msgspec.json.encode(request) + b"\n"
+            # msgspec would write nan and inf, which a dataset's options may have, as null.
+            line = json.dumps(msgspec.to_builtins(request)).encode() + b"\n"
             await asyncio.get_running_loop().sock_sendall(self._channel, line)
         return await self._receive_reply()
 
@@ -190,7 +205,7 @@ class TrainerProcess:
             raise WorkError("trainer_exited") from None
         except msgspec.DecodeError:
             raise WorkError("invalid_result") from None
-        self._sources.add_files(reply.source_paths)
+        self._sources.add_files(reply.sources)
         return reply
 
     async def _receive_bytes(self) -> bytes:

@@ -5,19 +5,21 @@ import os
 import shutil
 import subprocess
 import tempfile
-from dataclasses import dataclass
+from collections.abc import Sequence
+from dataclasses import dataclass, field
 from pathlib import Path
 
 import msgspec
 
 from lomara.agent.site.bundles import BundleCache
+from lomara.agent.site.mounts import Access, plan_file_system
 from lomara.agent.site.policy import BundlePolicy, Policy, TrainerPolicy
 from lomara.agent.site.sandbox import (
     NETWORK_PATHS,
     SANDBOX_PROGRAM,
     SYSTEM_PATHS,
     Sandbox,
-    find_mounts,
+    list_python_path,
 )
 from lomara.agent.site.storage import StateDirectory
 from lomara.agent.work import WorkError
@@ -26,14 +28,25 @@ from lomara.protocol.eligibility import get_bundle_key
 
 _CHECK_TIMEOUT_SECONDS = 120.0
 _SANDBOX_ADVICE = "bundles need the package bubblewrap and unprivileged user namespaces"
-# Prints the user base, then every path from which the interpreter loads code.
+# Prints an _Interpreter.
 _PRINT_INTERPRETER_PATHS = """
 import json, os, site, sys, lomara.agent.training.execution
 prefixes = {sys.prefix, sys.base_prefix}
 paths = [os.path.join(p, name) for p in prefixes for name in ("bin", "lib", "lib64", "pyvenv.cfg")]
-paths += [sys.executable, sys._base_executable, *lomara.__path__, *filter(None, sys.path)]
-print(json.dumps([site.getuserbase(), *paths]))
+paths += [sys.executable, sys._base_executable, *lomara.__path__]
+libraries = {*site.getsitepackages(), site.getusersitepackages()}
+paths += [p for p in sys.path if p in libraries or os.path.isfile(p)]
+others = [p for p in sys.path if not any(f"{p}/".startswith(f"{path}/") for path in paths)]
+print(json.dumps([site.getuserbase(), sorted(paths), list(filter(os.path.isabs, others))]))
 """
+# The suffixes of modules, and of the metadata and shared libraries that pip installs beside them.
+_CODE_SUFFIXES = (".py", ".pyc", ".so", ".dist-info", ".egg-info", ".libs")
+
+
+class _Interpreter(msgspec.Struct, array_like=True):
+    user_base: str
+    installed_paths: list[str]
+    import_directories: list[str]  # From PYTHONPATH and .pth files. They may hold more than code.
 
 
 @dataclass(frozen=True)
@@ -43,45 +56,46 @@ class Program:
     log_name: str
     trainer: TrainerPolicy
     sandbox: Sandbox | None = None
+    task_directories: dict[str, Path] = field(default_factory=dict, compare=False)  # By task name.
 
 
 class Programs:
     def __init__(self, state: StateDirectory) -> None:
         self.bundle_cache = BundleCache(state.bundle_directory)
         self._state = state
-        self._interpreter_paths: dict[str, list[str]] = {}
+        self._interpreters: dict[str, _Interpreter] = {}
 
     async def prepare_program(self, grant: Grant, policy: Policy) -> tuple[Program, list[Path]]:
         """Return the program and each member's state directory."""
         directories = self._state.prepare_task_directories(grant)
+        by_task = {x.task: path for x, path in zip(grant.members, directories, strict=True)}
         if (digest := grant.bundle) is None:
-            return Program(grant.trainer, policy.trainers[grant.trainer]), directories
+            trainer = policy.trainers[grant.trainer]
+            return Program(grant.trainer, trainer, None, by_task), directories
         rules = policy.bundles
         assert rules is not None
         code_directory, entry = await self.bundle_cache.fetch_bundle(digest)
-        # The agent's own record of the task stays out of the trainer's reach.
-        directories = [directory.resolve() / "bundle" for directory in directories]
-        for directory in directories:
-            directory.mkdir(exist_ok=True)
+        directories = [directory.resolve() for directory in directories]
         trainer = TrainerPolicy(
             entry=entry, directory=str(code_directory.resolve()), python=rules.python
         )
         # A trainer can read its own log, so two datasets never share one.
         log_name = f"bundle-{get_bundle_key(digest)}-{grant.dataset}"
         if not rules.sandbox:
-            return Program(log_name, trainer), directories
+            return Program(log_name, trainer, None, by_task), directories
         data_path = policy.datasets[grant.dataset].path
         hidden_paths = [item.path for item in policy.datasets.values() if item.path]
         read_paths = [trainer.directory, *filter(None, [data_path])]
         sandbox = self._create_sandbox(rules, hidden_paths, read_paths, directories)
-        return Program(log_name, trainer, sandbox), directories
+        return Program(log_name, trainer, sandbox, by_task), directories
 
     async def find_bundle_error(self, rules: BundlePolicy) -> str | None:
         """Return why no bundle could run under `rules`."""
         command = [rules.python, "-P", "-c", _PRINT_INTERPRETER_PATHS]
+        environment = {**os.environ, "PYTHONPATH": os.pathsep.join(list_python_path())}
         try:
-            output = await _run_check(command, None)
-            self._interpreter_paths[rules.python] = msgspec.json.decode(output.splitlines()[-1])
+            line = (await _run_check(command, environment)).splitlines()[-1]
+            self._interpreters[rules.python] = msgspec.json.decode(line, type=_Interpreter)
         except (WorkError, msgspec.DecodeError, IndexError) as error:
             return f"{rules.python} cannot import lomara: {error}"
         if not rules.sandbox:
@@ -106,23 +120,42 @@ class Programs:
         read_paths: list[str],
         write_paths: list[Path],
     ) -> Sandbox:
-        user_base, *interpreter_paths = self._interpreter_paths[rules.python]
-        system_paths = [*SYSTEM_PATHS, *interpreter_paths, *rules.read_paths]
+        interpreter = self._interpreters[rules.python]
+        system_paths = [*SYSTEM_PATHS, *interpreter.installed_paths]
+        system_paths += _list_modules(
+            interpreter.import_directories, [*rules.hidden_paths, *hidden_paths]
+        )
         system_paths += NETWORK_PATHS if rules.network else ()
         system_paths += ["/sys"] if rules.devices else []
         state = self._state
         # These are named apart, since a dataset's path may be the state directory itself.
         private_paths = [state.path, *state.list_private_paths()]
-        mounts = (
-            *find_mounts([*private_paths, *rules.hidden_paths, *hidden_paths], "hidden"),
-            *find_mounts([*system_paths, *read_paths], "read"),
-            *find_mounts(write_paths, "write"),
-            *find_mounts(rules.devices, "device"),
-        )
-        return Sandbox(mounts, rules.network, user_base, state.exchange_directory.resolve())
+        groups: list[tuple[Sequence[str | Path], Access]] = [
+            (system_paths, "read"),
+            ([*private_paths, *rules.hidden_paths, *hidden_paths], "hidden"),
+            ([*rules.read_paths, *read_paths], "read"),
+            (write_paths, "write"),
+            (rules.devices, "device"),
+        ]
+        accesses = [(path, access) for paths, access in groups for path in paths]
+        exchange_root = state.exchange_directory.resolve()
+        file_system = plan_file_system(accesses, exchange_root)
+        return Sandbox(file_system, rules.network, interpreter.user_base, exchange_root)
 
 
-async def _run_check(command: list[str], environment: dict[str, str] | None) -> str:
+def _list_modules(directories: list[str], hidden_paths: list[str]) -> list[str]:
+    """Return the modules and packages of the `directories` that are outside hidden_paths."""
+    real_hidden_paths = list(map(os.path.realpath, hidden_paths))
+    return [
+        str(path)
+        for directory in directories
+        if not any(map(Path(os.path.realpath(directory)).is_relative_to, real_hidden_paths))
+        for path in Path(directory).glob("*")
+        if path.name.endswith(_CODE_SUFFIXES) or os.path.exists(path / "__init__.py")
+    ]
+
+
+async def _run_check(command: list[str], environment: dict[str, str]) -> str:
     """Return the output, or raise WorkError with the last line of the error."""
     try:
         result = await asyncio.to_thread(

@@ -6,12 +6,13 @@ from pathlib import Path
 
 from lomara.agent.box import Box
 from lomara.agent.site.host import SiteHost
-from lomara.agent.site.policy import Policy, load_policy
+from lomara.agent.site.policy import Policy, encode_settings, load_policy
 from lomara.protocol.errors import LomaraError
 
 logger = logging.getLogger(__name__)
 
 _POLL_SECONDS = 1.0
+_READ_TIMEOUT_SECONDS = 5.0
 
 
 async def follow_policy(path: Path, site: SiteHost, box: Box) -> None:
@@ -19,8 +20,14 @@ async def follow_policy(path: Path, site: SiteHost, box: Box) -> None:
     previous: Policy | str = site.policy
     while True:
         await asyncio.sleep(_POLL_SECONDS)
-        current = await asyncio.to_thread(_read_policy, path, site.policy)
-        if current == previous:  # A file that is being written differs between two reads.
+        reading = asyncio.ensure_future(asyncio.to_thread(_read_policy, path, site.policy))
+        if not (await asyncio.wait([reading], timeout=_READ_TIMEOUT_SECONDS))[0]:
+            cause = f"reading it, or a path in it, takes over {_READ_TIMEOUT_SECONDS:g} s"
+            _apply_policy(f"{path}: {cause}", site, box)
+            box.set_capacity(site.get_capacity())
+        current = await reading
+        # A file that is being written differs between two reads.
+        if encode_settings(current) == encode_settings(previous):
             _apply_policy(current, site, box)
         previous = current
         box.set_capacity(site.get_capacity())
@@ -44,7 +51,7 @@ def _apply_policy(policy: Policy | str, site: SiteHost, box: Box) -> None:
     if error and error != site.policy_error:
         logger.error("no lease is accepted until the policy is corrected: %s", error)
     site.policy_error = error
-    if isinstance(policy, Policy) and policy != site.policy:
+    if isinstance(policy, Policy) and encode_settings(policy) != encode_settings(site.policy):
         old_policy = site.policy
         site.apply_policy(policy)
         box.require_gateway(policy.require_gateway)

@@ -3,13 +3,12 @@
 import os
 import shutil
 import stat
-from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Literal
 
 from msgspec.structs import replace
 
+from lomara.agent.site.mounts import FileSystem
 from lomara.agent.training.messages import (
     MODEL_FILE_NAME,
     RESIDUAL_FILE_NAME,
@@ -31,81 +30,38 @@ _ISOLATION_OPTIONS = (
     *("--unshare-all", "--unshare-user", "--cap-drop", "ALL", "--die-with-parent"),
     *("--hostname", "lomara", "--proc", "/proc", "--dev", "/dev", "--tmpfs", "/tmp"),
 )
-_INHERITED_VARIABLES = ("PATH", "LANG", "LD_LIBRARY_PATH", "PYTHONPATH", "CUDA_VISIBLE_DEVICES")
+_INHERITED_VARIABLES = ("PATH", "LANG", "LD_LIBRARY_PATH", "CUDA_VISIBLE_DEVICES")
 _PREVIOUS_RESIDUAL_FILE_NAME = "previous-residual.safetensors"
 # A float32 residual of a one-byte model, and its header.
 _MAX_OUTPUT_BYTES_PER_MODEL_BYTE = 8
 
-Access = Literal["hidden", "read", "write", "device"]
-_BIND_OPTIONS = {"read": "--ro-bind", "write": "--bind", "device": "--dev-bind"}
-
-
-@dataclass(frozen=True)
-class Mount:
-    path: str  # As the trainer names it.
-    real_path: str
-    access: Access
-    # A mount keeps its file after the path is replaced, so a sandbox must then not be reused.
-    file_id: tuple[int, int]
-
-
-def find_mounts(paths: Iterable[str | Path], access: Access) -> Iterator[Mount]:
-    """Skip the paths that do not exist."""
-    for path in map(os.path.abspath, paths):
-        try:
-            status = os.stat(path)
-        except OSError:
-            continue
-        yield Mount(path, os.path.realpath(path), access, (status.st_dev, status.st_ino))
-
 
 @dataclass(frozen=True)
 class Sandbox:
-    """Nothing is visible but `mounts`. Of nested ones the innermost applies."""
-
-    mounts: tuple[Mount, ...]
+    file_system: FileSystem
     has_network: bool
     user_base: str  # The interpreter's, which it would otherwise derive from HOME.
     exchange_root: Path  # Where each process gets a directory for its leases' files.
 
     def create_command(self, exchange_directory: Path, working_directory: str) -> list[str]:
         """Return the arguments that precede the trainer's own."""
-        mounts = [*self.mounts, *find_mounts([exchange_directory], "write")]
         program = shutil.which(SANDBOX_PROGRAM) or SANDBOX_PROGRAM
         network_options = ["--share-net"] if self.has_network else []
-        mount_options = _list_mount_options(mounts)
-        options = [*_ISOLATION_OPTIONS, *network_options, *mount_options]
+        options = [*_ISOLATION_OPTIONS, *network_options, *self.file_system.mount_options]
+        options += ["--bind", str(exchange_directory), str(exchange_directory)]
+        options += self.file_system.remount_options
         return [program, *options, "--chdir", working_directory, "--"]
 
     def create_environment(self) -> dict[str, str]:
         """The agent's other variables may hold secrets."""
         inherited = {key: os.environ[key] for key in _INHERITED_VARIABLES if key in os.environ}
+        inherited["PYTHONPATH"] = os.pathsep.join(list_python_path())
         return {**inherited, "HOME": "/tmp", "USER": "lomara", "PYTHONUSERBASE": self.user_base}
 
 
-def _list_mount_options(mounts: list[Mount]) -> Iterator[str]:
-    # A path that is both hidden and visible, like the lease's own dataset, is visible.
-    ordered_mounts = sorted(mounts, key=lambda mount: mount.access != "hidden")
-    accesses = {Path(mount.real_path): mount.access for mount in ordered_mounts}
-
-    def get_outer_access(path: Path) -> Access:
-        return next((accesses[parent] for parent in path.parents if parent in accesses), "hidden")
-
-    for path, access in sorted(accesses.items()):
-        if access == get_outer_access(path):
-            continue
-        if access != "hidden":
-            yield from (_BIND_OPTIONS[access], str(path), str(path))
-        elif path.is_dir():
-            yield from ("--tmpfs", str(path))
-        else:
-            yield from ("--ro-bind", os.devnull, str(path))
-    # Recreate each symbolic link that leads to a mount, unless a mount or a link contains it.
-    links = {Path(x.path): x.real_path for x in mounts if x.access != "hidden"}
-    links = {path: target for path, target in links.items() if path != Path(target)}
-    for path, target in sorted(links.items()):
-        if get_outer_access(path) == "hidden" and links.keys().isdisjoint(path.parents):
-            yield from ("--symlink", target, str(path))
+def list_python_path() -> list[str]:
+    """Return PYTHONPATH without the entries that depend on the working directory."""
+    return list(filter(os.path.isabs, os.environ.get("PYTHONPATH", "").split(os.pathsep)))
 
 
 def send_inputs(request: WorkRequest, exchange_directory: Path) -> WorkRequest:

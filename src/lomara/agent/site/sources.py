@@ -2,11 +2,10 @@
 
 import os
 import time
-from collections.abc import Iterable
+from collections.abc import Mapping
 from pathlib import Path
 
-# Device, inode, size and the time of the last change, which no copying tool can preserve.
-_Signature = tuple[int, int, int, int]
+from lomara.agent.training.sources import Signature, read_signature
 
 
 class SourceFiles:
@@ -16,29 +15,24 @@ class SourceFiles:
         self._start_time_ns = time.time_ns()
         self._directory = directory
         self._real_directory = os.path.realpath(directory)  # A deployment may move a symbolic link.
-        self._signatures = {str(interpreter): _read_signature(str(interpreter))}
+        self._signatures = {str(interpreter): read_signature(str(interpreter))}
         self._has_changed = False
 
-    def add_files(self, paths: Iterable[str]) -> None:
-        for path in paths:
-            if (signature := _read_signature(path)) is None:
+    def add_files(self, sources: Mapping[str, Signature | None]) -> None:
+        """`sources` has each file's signature at its import, if that is known."""
+        for path, import_signature in sources.items():
+            if (signature := import_signature or read_signature(path)) is None:
                 continue
             self._signatures[path] = signature
             # The file may have changed since its import. Elsewhere, libraries generate modules.
-            if path.startswith(self._real_directory + os.sep):
+            if import_signature is None and path.startswith(self._real_directory + os.sep):
                 self._has_changed |= self._start_time_ns <= signature[-1] <= time.time_ns()
 
     def is_current(self) -> bool:
-        return (
-            not self._has_changed
-            and os.path.realpath(self._directory) == self._real_directory
-            and all(_read_signature(path) == value for path, value in self._signatures.items())
+        return not self._has_changed and not self.has_replaced_file()
+
+    def has_replaced_file(self) -> bool:
+        """Any thread may call this."""
+        return os.path.realpath(self._directory) != self._real_directory or any(
+            read_signature(path) != value for path, value in self._signatures.copy().items()
         )
-
-
-def _read_signature(path: str) -> _Signature | None:
-    try:
-        status = os.stat(path)
-    except (OSError, ValueError):
-        return None
-    return status.st_dev, status.st_ino, status.st_size, status.st_ctime_ns

@@ -4,6 +4,7 @@ It loads the trainer once, then serves one lease at a time over the socket DESCR
 which may quote patient data, goes to a local log file.
 """
 
+import json
 import os
 import queue
 import re
@@ -12,13 +13,13 @@ import socket
 import sys
 import threading
 import traceback
-from types import ModuleType
 
 import msgspec
 
 from lomara.agent.training.execution import Execution
 from lomara.agent.training.loading import load_trainer
 from lomara.agent.training.messages import WorkReply, WorkRequest
+from lomara.agent.training.sources import ImportRecorder
 from lomara.agent.work import WorkError
 from lomara.runtime.process_trees import TREE_VARIABLE, pin_threads, signal_process_tree
 
@@ -40,16 +41,8 @@ def _report_error(error: BaseException) -> WorkReply:
     return WorkReply(re.sub(r"[^A-Za-z0-9_]", "", name).lstrip("_")[:64] or "Exception")
 
 
-def _list_source_paths() -> set[str]:
-    modules = [item for item in list(sys.modules.values()) if issubclass(type(item), ModuleType)]
-    # Ordinary attribute access would trigger the import of a lazy module.
-    paths = (object.__getattribute__(module, "__dict__").get("__file__") for module in modules)
-    return {path for path in paths if isinstance(path, str) and path.isprintable()}
-
-
-def _send_reply(channel: socket.socket, reply: WorkReply, sent_paths: set[str]) -> None:
-    reply.source_paths = list(_list_source_paths() - sent_paths)
-    sent_paths.update(reply.source_paths)
+def _send_reply(channel: socket.socket, reply: WorkReply, imports: ImportRecorder) -> None:
+    reply.sources = imports.take_new_sources()
     channel.sendall(msgspec.json.encode(reply) + b"\n")
 
 
@@ -63,17 +56,17 @@ def main() -> None:
     sys.path.insert(0, os.getcwd())
     # Cached bytecode would hide a replacement that keeps a file's size and modification second.
     sys.dont_write_bytecode = True
-    sent_paths: set[str] = set()
+    imports = ImportRecorder()
     try:
         trainer = load_trainer(entry)
     except BaseException as error:  # Includes the SystemExit of a trainer that calls sys.exit.
-        _send_reply(channel, _report_error(error), sent_paths)
+        _send_reply(channel, _report_error(error), imports)
         return
     reply = WorkReply()
     while True:
-        _send_reply(channel, reply, sent_paths)
+        _send_reply(channel, reply, imports)
         try:
-            request = msgspec.json.decode(requests.get(), type=WorkRequest)
+            request = msgspec.convert(json.loads(requests.get()), WorkRequest)
             pin_threads(os.getpid(), request.cpus)
             reply = Execution(trainer, request).run()
         except BaseException as error:

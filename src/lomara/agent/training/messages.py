@@ -2,6 +2,7 @@
 
 from msgspec import Struct
 
+from lomara.agent.training.sources import Signature
 from lomara.protocol.tasks import Encoding, Member, TrainerConfig
 from lomara.protocol.values import (
     Affinity,
@@ -56,4 +57,4 @@ class WorkReply(Struct):
     error_type: Name | None = None
     update: UpdateSummary | None = None
     evaluation: EvaluationSummary | None = None
-    source_paths: list[str] = []  # The files of the modules imported since the last reply.
+    sources: dict[str, Signature | None] = {}  # The modules' files imported since the last reply.

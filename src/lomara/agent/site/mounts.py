@@ -1,0 +1,138 @@
+"""The file system of a sandbox, as options of bubblewrap.
+
+A mount over a hidden path would not do: Linux detaches it when the host replaces that path, and a
+path that does not exist yet can have none. A directory that contains a hidden path is therefore
+rebuilt from its other entries.
+"""
+
+import contextlib
+import os
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Literal
+
+from lomara.protocol.tensors import compute_digest
+
+Access = Literal["hidden", "read", "write", "device"]
+_BIND_OPTIONS = {"read": "--ro-bind-try", "write": "--bind-try", "device": "--dev-bind-try"}
+# Each entry takes three of bubblewrap's 9,000 arguments. Larger directories get an overlay.
+MAX_REBUILT_ENTRY_COUNT = 1000
+
+
+@dataclass(frozen=True)
+class FileSystem:
+    mount_options: tuple[str, ...]
+    remount_options: tuple[str, ...]  # They follow the last mount, which may create directories.
+    # A mount keeps its file after the path is replaced, so a sandbox must then not be reused.
+    file_ids: tuple[tuple[int, int], ...]
+
+
+def plan_file_system(paths: Iterable[tuple[str | Path, Access]], mask_root: Path) -> FileSystem:
+    """Nothing is visible but `paths`. The innermost of nested ones applies, the last of equal ones.
+
+    mask_root is a hidden directory, for the top layers of overlays.
+    """
+    planner = _Planner(mask_root)
+    for path, access in paths:
+        planner.add_path(Path(path).absolute(), access)
+    return planner.create_file_system()
+
+
+class _Planner:
+    """Every stored path has a parent without symbolic links."""
+
+    def __init__(self, mask_root: Path) -> None:
+        self._mask_root = mask_root
+        self._accesses: dict[Path, Access] = {}
+        self._steps: dict[Path, str | None] = {}  # See _trace_path.
+        self._options: list[str] = []
+        self._file_ids: list[tuple[int, int]] = []
+        self._rebuilt_directories: list[Path] = []
+        self._rebuilt_entry_count = 0
+
+    def add_path(self, path: Path, access: Access) -> None:
+        if access == "hidden":
+            self._accesses[Path(os.path.realpath(path))] = access
+            if os.path.islink(path):  # A file may replace the link.
+                self._accesses[_resolve_parent(path)] = access
+        elif os.path.exists(path):
+            self._accesses[Path(os.path.realpath(path))] = access
+            self._steps.update(_trace_path(path))
+
+    def create_file_system(self) -> FileSystem:
+        accesses = self._accesses
+        for path, target in self._steps.items():
+            if target is not None:
+                accesses.pop(path, None)  # Such as the link to the lease's own dataset.
+        hidden_paths = {path for path, access in accesses.items() if access == "hidden"}
+        ancestors = {parent for path in hidden_paths for parent in path.parents}
+        planned_paths = ancestors | accesses.keys()
+        for path in sorted(planned_paths):
+            access, outer_access = self._get_access(path), self._get_access(path.parent)
+            if access == "hidden":
+                if outer_access != "hidden" and os.path.isdir(path):
+                    self._create_empty_directory(path)
+            elif path in ancestors and os.path.isdir(path):
+                names = {other.name for other in planned_paths if other.parent == path}
+                self._rebuild_directory(path, access, names)
+            elif access != outer_access or path.parent in ancestors:
+                self._bind_path(path, access)
+        for path, target in sorted(self._steps.items()):
+            if self._get_access(path) == "hidden":
+                self._options += ["--dir"] if target is None else ["--symlink", target]
+                self._options.append(str(path))
+        remounts = (x for path in self._rebuilt_directories for x in ("--remount-ro", str(path)))
+        return FileSystem(tuple(self._options), tuple(remounts), tuple(self._file_ids))
+
+    def _get_access(self, path: Path) -> Access:
+        accesses = self._accesses
+        return next((accesses[x] for x in (path, *path.parents) if x in accesses), "hidden")
+
+    def _create_empty_directory(self, path: Path) -> None:
+        self._options += ["--tmpfs", str(path)]
+        self._rebuilt_directories.append(path)
+
+    def _bind_path(self, path: Path, access: Access) -> None:
+        with contextlib.suppress(OSError):  # It has just been deleted.
+            if path.is_symlink():
+                self._options += ["--symlink", os.readlink(path), str(path)]
+                return
+            status = path.stat()
+            self._file_ids.append((status.st_dev, status.st_ino))
+            self._options += [_BIND_OPTIONS[access], str(path), str(path)]
+
+    def _rebuild_directory(self, directory: Path, access: Access, omitted_names: set[str]) -> None:
+        paths = sorted(path for path in directory.glob("*") if path.name not in omitted_names)
+        if self._rebuilt_entry_count + len(paths) <= MAX_REBUILT_ENTRY_COUNT:
+            self._rebuilt_entry_count += len(paths)
+            self._create_empty_directory(directory)
+            for path in paths:
+                self._bind_path(path, access)
+            return
+        mask = self._mask_root / compute_digest(os.fsencode("/".join(sorted(omitted_names))))
+        mask.mkdir(exist_ok=True)
+        for name in omitted_names:
+            if self._get_access(directory / name) == "hidden" or not (directory / name).is_file():
+                (mask / name).mkdir(exist_ok=True)
+        status = directory.stat()  # An overlay caches the directory's entries.
+        self._file_ids.append((status.st_ino, status.st_ctime_ns))
+        self._options += ["--overlay-src", str(directory), "--overlay-src", str(mask)]
+        self._options += ["--ro-overlay", str(directory)]
+
+
+def _resolve_parent(path: Path) -> Path:
+    return Path(os.path.realpath(path.parent), path.name)
+
+
+def _trace_path(path: Path) -> Iterator[tuple[Path, str | None]]:
+    """Yield what an existing path needs to resolve as it does on the host.
+
+    That is each symbolic link with its target, and with None each directory that `..` leaves.
+    """
+    for location in map(_resolve_parent, (path, *path.parents)):
+        if location.name == "..":
+            yield location.parent, None
+        elif location.is_symlink():
+            yield location, (target := os.readlink(location))
+            yield from _trace_path(location.parent / target)

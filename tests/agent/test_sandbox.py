@@ -1,0 +1,123 @@
+"""Which files a sandboxed bundle can read, against a scripted worker."""
+
+import shutil
+import subprocess
+
+import numpy as np
+import pytest
+from support.policies import write_policy
+from support.scripted_worker import wait_until
+from support.sites import run_site
+
+from lomara.agent.site.mounts import MAX_REBUILT_ENTRY_COUNT
+from lomara.protocol.box import Release
+from lomara.protocol.tensors import serialize_tensors
+
+pytestmark = pytest.mark.skipif(not shutil.which("bwrap"), reason="needs bubblewrap")
+
+DIGEST = "a" * 64
+# Once `proceed` exists, it records the content of each file that it can read.
+TRAINER = """
+import contextlib, os, time
+from pathlib import Path
+from lomara.trainer import TrainResult
+
+def train(model, context):
+    (context.state_directory / "started").touch()
+    while not (context.state_directory / "proceed").exists():
+        time.sleep(0.01)
+    assert not os.access(context.data_path, os.W_OK)
+    contents = set()
+    for path in Path(context.config.get("root", context.data_path)).rglob("*"):
+        with contextlib.suppress(OSError):
+            contents.add(path.read_text())
+    (context.state_directory / "contents").write_text(" ".join(contents))
+    return TrainResult(model, 1)
+"""
+
+
+def write_files(directory, files):
+    for name, content in files.items():
+        (directory / name).parent.mkdir(parents=True, exist_ok=True)
+        (directory / name).write_text(content)
+
+
+@pytest.fixture
+def read_files(worker, tmp_path):
+    """Return a function that runs a lease, calls `change` during it, and returns what it read."""
+    worker.model = bytes(serialize_tensors({"weight": np.zeros(1, np.float32)}))
+    write_files(tmp_path / "state", {f"bundles/{DIGEST}/trainer.py": TRAINER})
+    directory = tmp_path / "state/tasks/task/bundle"
+
+    async def run_probe(change=lambda: None, **config):
+        lease = f"box:{len(worker.uploads) + 1}"
+        await worker.send_grant(lease, trainer=f"bundle:{DIGEST}", configs=[config])
+        await wait_until((directory / "started").exists)
+        change()
+        (directory / "proceed").touch()
+        assert (await worker.receive_message(Release)).outcome == "uploaded"
+        for name in ("started", "proceed"):
+            (directory / name).unlink()
+        return set((directory / "contents").read_text().split())
+
+    return run_probe
+
+
+def write_bundle_policy(root, paths, hidden_paths=()):
+    datasets = {name: {"path": str(path)} for name, path in paths.items()}
+    keys = {"trainers": {}, "bundles": {"hidden_paths": hidden_paths}, "datasets": datasets}
+    return write_policy(root / "config", state_directory=str(root / "state"), **keys)
+
+
+@pytest.mark.parametrize("file_count", [1, MAX_REBUILT_ENTRY_COUNT + 1])
+async def test_replaced_or_created_path_stays_hidden(worker, tmp_path, read_files, file_count):
+    if file_count > 1 and b"--ro-overlay" not in subprocess.check_output(["bwrap", "--help"]):
+        pytest.skip("needs bubblewrap 0.11")
+    data = tmp_path / "data"
+    write_files(data, {f"{index}.txt": "sample" for index in range(file_count)})
+    write_files(data, {"a/b/sample": "nested", "notes": "secret", "a/b/ids/1": "secret"})
+    write_files(tmp_path, {"target": "secret"})
+    (data / "link").symlink_to("../target")
+    hidden_paths = [str(data / name) for name in ("a/b/ids", "missing", "link")]
+    path = write_bundle_policy(tmp_path, {"data": data, "notes": data / "notes"}, hidden_paths)
+
+    def replace_files():
+        for name in ("notes", "missing", "link"):
+            write_files(tmp_path, {"export": f"secret-{name}"})
+            (tmp_path / "export").replace(data / name)
+        (data / "a").rename(tmp_path / "old")
+        write_files(data, {"a/b/ids/1": "secret-ids", "a/b/sample": "nested"})
+
+    async with run_site(worker, path):
+        assert await read_files(replace_files) == {"sample", "nested"}
+        write_files(tmp_path, {"export": "replaced", "data/added": "sample"})
+        (tmp_path / "export").replace(data / "0.txt")
+        assert await read_files() == {"sample", "nested", "replaced"}
+
+
+@pytest.mark.parametrize("policy_directory", ["config", "etc/link"])
+async def test_parent_steps_resolve_as_on_the_host(worker, tmp_path, read_files, policy_directory):
+    write_files(tmp_path / "data", {"sample": "sample", "ids/1": "secret", "other/1": "secret"})
+    write_bundle_policy(tmp_path, {"data": "../data", "other": "../data/other"}, ["../data/ids"])
+    (tmp_path / "etc").mkdir()
+    (tmp_path / "etc/link").symlink_to("../config")
+
+    async with run_site(worker, tmp_path / policy_directory / "policy.toml"):
+        assert await read_files() == {"sample"}
+
+
+@pytest.mark.parametrize(
+    ("python_path", "expected_contents"),
+    [(":/missing", set()), (".", set()), ("{home}", {"module", "package"})],
+)
+async def test_import_path_shows_only_code(
+    worker, tmp_path, monkeypatch, read_files, python_path, expected_contents
+):
+    home = tmp_path / "home"
+    write_files(home, {"notes": "secret", "exports/1": "secret"})
+    write_files(home, {"module.py": "module", "package/__init__.py": "package"})
+    monkeypatch.chdir(home)
+    monkeypatch.setenv("PYTHONPATH", python_path.format(home=home))
+
+    async with run_site(worker, write_bundle_policy(tmp_path, {"data": "samples.txt"})):
+        assert await read_files(root=str(home)) == expected_contents
