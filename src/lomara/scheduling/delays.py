@@ -76,9 +76,8 @@ def _compute_wait_time(state: ClusterState, fleet: Fleet, job: JobState) -> floa
         return None
     lost_seconds *= 1 - saved_count / len(leases)
     received, owed = job.ledger.get_window_totals(now)
-    is_costly = job.revoked_seconds + lost_seconds > policy.LAG_SCALE_SECONDS * max(
-        job.unit_slot_count, 1
-    )
+    lag_seconds = (job.revoked_seconds + lost_seconds) / max(job.unit_slot_count, 1)
+    is_costly = lag_seconds > policy.LAG_SCALE_SECONDS
     is_needed = is_costly and received - lost_seconds < policy.TARGET_SHARE * owed
     return end_time if is_needed and end_time > job.job.open_round.delayed_end_time else None
 
@@ -93,7 +92,7 @@ def _count_missing_seconds(job: JobState, now: float) -> float:
 
 
 def _are_in_phase(job: JobState, other: JobState) -> bool:
-    if not (job.runs_in_waves and other.runs_in_waves):
+    if job is other or not (job.runs_in_waves and other.runs_in_waves):
         return job is other
     is_near = abs(job.end_time - other.end_time) <= policy.PHASE_TOLERANCE * job.lease_seconds
     return is_near and job.job.spec.round_seconds == other.job.spec.round_seconds
