@@ -167,11 +167,10 @@ async def test_restarted_coordinator_keeps_its_record_until_it_has_replayed_the_
 
     driver = Driver(load_node_config(api_cluster.directory.get_node_directory(name)), SlowLog())
     recorder = create_recorder(api_cluster, driver, name)
-    tasks = [asyncio.create_task(item.run()) for item in (driver, recorder)]
+    task = asyncio.create_task(driver.run())
     await wait_until(lambda: driver.controller.state.epoch)
-    await asyncio.sleep(0.2)
-    for task in tasks:
-        task.cancel()
+    await recorder.save_replica()
+    task.cancel()
 
     assert count_records(api_cluster, lambda rules: rules.revoked["user"]) == 3
     with pytest.raises(LomaraError, match="is ahead of"):
