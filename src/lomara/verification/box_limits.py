@@ -4,10 +4,11 @@ from collections.abc import Iterator
 
 import numpy as np
 
+from lomara.protocol.clock import ClusterClock
 from lomara.verification.eligibility import FloatArray, IntArray
 from lomara.verification.lease_columns import Intervals, LeaseColumns
-from lomara.verification.run import Run
-from lomara.verification.safety import ROUNDING_TOLERANCE
+from lomara.verification.run import LeaseRecord, Run, Session
+from lomara.verification.safety import IN_FLIGHT_SECONDS, ROUNDING_TOLERANCE
 
 _RESOURCE_KEYS = ("slot_count", "compute_units", "uplink_mbps", "max_suspended_leases")
 
@@ -22,16 +23,54 @@ def check_capacity(run: Run, leases: LeaseColumns) -> Iterator[str]:
         yield f"lease {start.lease} started at {start.time:.3f} on offline box {start.box}"
 
     yield from _check_slices(run, leases)
+    yield from _check_reductions(run)
     yield from _check_upload_rates(run, leases)
     yield from _check_datasets(run, leases)
 
 
 def _check_slices(run: Run, leases: LeaseColumns) -> Iterator[str]:
     intervals, is_suspended = leases.intervals, leases.is_suspended
-    amounts = leases.slices[intervals.lease_indexes] * ~is_suspended[:, None]
+    # A lease uses the compute that its tasks declare, even if its grant states less.
+    slices, members = leases.slices.copy(), leases.members
+    declared_units = np.array([task.compute_units for task in run.tasks.values()], float)
+    np.maximum.at(slices[:, 1], members.lease_indexes, declared_units[members.task_indexes])
+    amounts = slices[intervals.lease_indexes] * ~is_suspended[:, None]
     amounts[:, 2] = intervals.uplink_mbps
     amounts = np.column_stack([amounts, is_suspended])
     yield from _check_totals(run, leases, intervals, amounts, _RESOURCE_KEYS)
+
+
+def _check_reductions(run: Run) -> Iterator[str]:
+    """Soon after a box declares another capacity, its earlier leases fit that too."""
+    declaration_indexes: dict[str, int] = {}
+    changes: list[tuple[str, Session]] = []
+    for session in run.sessions:
+        name = run.declarations[session.declaration_index].box
+        if declaration_indexes.get(name) not in (None, session.declaration_index):
+            changes.append((name, session))
+        declaration_indexes[name] = session.declaration_index
+    leases: dict[str, list[LeaseRecord]] = {name: [] for name, _ in changes}
+    for lease in run.leases.values() if changes else ():
+        if lease.start.box in leases and lease.outcome not in (None, "vanished"):
+            leases[lease.start.box].append(lease)
+    grace_seconds = ClusterClock(run.end.time_scale).to_cluster_seconds(IN_FLIGHT_SECONDS)
+    for name, session in changes:
+        if (time := session.start_time + grace_seconds) >= session.end_time:
+            continue
+        held = [_get_amounts(x, time) for x in leases[name] if x.start.time <= time < x.end_time]
+        for key, amounts in zip(_RESOURCE_KEYS, zip(*held, strict=True), strict=False):
+            declared = getattr(run.declarations[session.declaration_index], key)
+            if declared is not None and sum(amounts) > declared * (1 + ROUNDING_TOLERANCE):
+                yield f"{name} holds {key}={sum(amounts):g} at {time:.3f}; it declared {declared:g}"
+
+
+def _get_amounts(lease: LeaseRecord, time: float) -> tuple[float, ...]:
+    """Return what the lease holds at `time`, for each of _RESOURCE_KEYS."""
+    start = lease.start
+    slices = [mbps for change_time, mbps in lease.changes or () if change_time <= time]
+    if slices and slices[-1] == 0:
+        return (0, 0, 0, 1)
+    return (start.slot_count, start.compute_units, slices[-1] if slices else start.uplink_mbps, 0)
 
 
 def _check_upload_rates(run: Run, leases: LeaseColumns) -> Iterator[str]:
@@ -127,7 +166,11 @@ def check_contributions(run: Run, leases: LeaseColumns) -> Iterator[str]:
         task = task_names[task_indexes[pair[0]]]
         yield f"{first.box} holds two leases of {task}: {first.lease}, {second.lease}"
 
-    rows = np.flatnonzero(~np.isnan(leases.ack_times[lease_indexes] + base_versions))
+    listed_ids = {lease_id for version in run.versions for lease_id in version.leases}
+    listed_ids.update(lease_id for pending in run.pending_lists for lease_id in pending.leases)
+    is_counted = np.array([start.lease in listed_ids for start in leases.starts], bool)
+    is_counted |= ~np.isnan(leases.ack_times)
+    rows = np.flatnonzero(is_counted[lease_indexes] & ~np.isnan(base_versions))
     for pair in _pair_equal_rows(rows, base_versions, box_tasks):
         first, second = (leases.starts[index] for index in lease_indexes[pair])
         yield (

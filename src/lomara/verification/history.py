@@ -129,6 +129,8 @@ class VersionPublished(Line, tag="version", omit_defaults=True):
     sketch: list[float] | None = None  # The linear digest of this model minus the previous one.
     mismatch: str | None = None  # How the model differs from what the manifest's leases sent.
     quality: float | None = None  # On held-out data.
+    outliers: list[str] = []  # The leases whose weight the manifest marks as reduced.
+    max_commit_time: float | None = None  # An upper bound, if commit_time is only a lower one.
 
 
 class VersionRead(Line, tag="read"):

@@ -48,6 +48,10 @@ def tabulate_leases(run: Run, eligibility: Eligibility, leases: LeaseColumns) ->
     slot_counts = np.minimum(slices[:, 0], eligibility.lease_slot_counts[declarations, tasks])
     start_times = intervals.start_times[rows]
     stop_times = np.minimum(intervals.end_times[rows], leases.stop_times[indexes])
+    # A lease whose end is not recorded cannot be assumed to run beyond its usefulness.
+    lifetimes = np.array([(x.max_staleness + 2) * x.round_seconds for x in run.tasks.values()])
+    expiry_times = leases.start_times[indexes] + lifetimes[tasks]
+    np.minimum(stop_times, expiry_times, out=stop_times, where=np.isinf(leases.end_times[indexes]))
     task_indexes = {name: index for index, name in enumerate(run.tasks)}
     groups: dict[tuple[str, ...], int] = {}
     group_indexes = [groups.setdefault(start.tasks, len(groups)) for start in leases.starts]

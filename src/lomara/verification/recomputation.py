@@ -4,22 +4,48 @@ A sketch is a few fixed random projections of a model's tensors. It is linear, s
 FedAvg step is the weighted mean of its updates' sketches.
 """
 
+import math
 from collections.abc import Iterator
 
 import numpy as np
 
 from lomara.verification.history import VersionPublished
+from lomara.verification.rounds import find_staleness
 from lomara.verification.run import Run
 
 # Bounds on float32 rounding: of the stored models, and of a long sum relative to its terms.
 _ABSOLUTE_TOLERANCE = 4e-6
 _RELATIVE_TOLERANCE = 3e-5
+_WEIGHT_TOLERANCE = 1e-6  # Relative.
 
 
 def check_models(run: Run) -> Iterator[str]:
     for version in run.versions:
-        if mismatch := version.mismatch or _compare_sketches(run, version):
+        mismatch = version.mismatch or _compare_sketches(run, version)
+        if mismatch := mismatch or _compare_weights(run, version):
             yield f"the model of {version.task} version {version.version} is wrong: {mismatch}"
+
+
+def _compare_weights(run: Run, version: VersionPublished) -> str | None:
+    """Derive each weight, and their divisor, from the sample counts and base versions."""
+    if not version.weights:
+        return None
+    outliers, expected_total = set(version.outliers), 0
+    for lease_id, weight in zip(version.leases, version.weights, strict=False):
+        if lease_id in outliers:
+            continue
+        lease = run.leases.get(lease_id)
+        staleness = find_staleness(version, lease) if lease else None
+        if lease is None or lease.sample_count is None or staleness is None or staleness < 0:
+            return None
+        expected = lease.sample_count / math.sqrt(1 + staleness)
+        if not math.isclose(weight, expected, rel_tol=_WEIGHT_TOLERANCE):
+            return f"lease {lease_id} has weight {weight:g}; expected {expected:g}"
+        expected_total += lease.sample_count
+    total = version.total_weight
+    if total is not None and not math.isclose(total, expected_total, rel_tol=_WEIGHT_TOLERANCE):
+        return f"it has total_weight {total:g} for {expected_total} samples"
+    return None
 
 
 def _compare_sketches(run: Run, version: VersionPublished) -> str | None:

@@ -18,6 +18,7 @@ from lomara.verification.lease_gap import compute_lease_gap
 from lomara.verification.lease_table import tabulate_leases
 from lomara.verification.misses import MissKind, classify_miss
 from lomara.verification.recomputation import check_models
+from lomara.verification.rounds import check_manifests, check_overdue_rounds
 from lomara.verification.run import Run, index_history
 from lomara.verification.share import (
     PROMISED_SHARE,
@@ -246,7 +247,12 @@ def _evaluate_promises(
     has_window = any(share.worst for share in shares.values())
     return {
         "exactly_once": _evaluate_promise(
-            chain(safety.check_exactly_once(run, clock_skew_seconds), check_models(run)),
+            chain(
+                safety.check_exactly_once(run, clock_skew_seconds),
+                check_manifests(run, clock_skew_seconds),
+                check_overdue_rounds(run),
+                check_models(run),
+            ),
             ""
             if run.is_complete
             else "the history has no end line, so it may lack the last rounds",
@@ -278,5 +284,5 @@ def _check_shares(shares: dict[str, TaskShare]) -> Iterator[str]:
         if (window := share.worst) and window.share < PROMISED_SHARE:
             yield (
                 f"{name} got {window.device_seconds:.0f} of {window.entitled_seconds:.0f} entitled "
-                f"slot-seconds in the window from {window.start_time:.1f} s"
+                f"slot-seconds in the {window.window_seconds:.0f} s from {window.start_time:.1f} s"
             )

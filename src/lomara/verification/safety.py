@@ -5,6 +5,7 @@ import itertools
 import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
+from operator import itemgetter
 
 from lomara.protocol.clock import ClusterClock
 from lomara.verification.history import FaultStart, VersionPublished, VersionRead
@@ -53,13 +54,27 @@ def _describe_listing(task: str, number: float) -> str:
     return f"the pending list of {task}" if number == math.inf else f"{task} version {number:.0f}"
 
 
+def _derive_due_times(run: Run) -> Iterator[tuple[float, VersionPublished]]:
+    """Whatever its due_time, a round closes after its leases start and its predecessor commits."""
+    grace_seconds = ClusterClock(run.end.time_scale).to_cluster_seconds(IN_FLIGHT_SECONDS)
+    commit_times = {
+        (x.task, x.version): x.time - grace_seconds if x.commit_time is None else x.commit_time
+        for x in run.versions
+    }
+    for version, manifest in zip(run.versions, run.manifests, strict=True):
+        previous_time = commit_times.get((version.task, version.version - 1), -math.inf)
+        start_times = (lease.start.time for lease in manifest if lease)
+        yield max(version.due_time, previous_time, *start_times), version
+
+
 def _check_acknowledged(
     run: Run, numbers: dict[str, dict[str, float]], clock_skew_seconds: float
 ) -> Iterator[str]:
     rounds: dict[str, list[VersionPublished]] = {name: [] for name in run.tasks}
-    for version in sorted(run.versions, key=lambda version: version.due_time):
+    due_times: dict[str, list[float]] = {name: [] for name in run.tasks}
+    for due_time, version in sorted(_derive_due_times(run), key=itemgetter(0)):
         rounds[version.task].append(version)
-    due_times = {name: [version.due_time for version in rounds[name]] for name in rounds}
+        due_times[version.task].append(due_time)
     for lease_id, lease in run.leases.items():
         if lease.ack_time is None:
             continue
@@ -77,7 +92,7 @@ def _check_acknowledged(
                 expected = rounds[task][index]
                 yield (
                     f"lease {lease_id} was acknowledged at {lease.ack_time:.3f}, before version "
-                    f"{expected.version} was due at {expected.due_time:.3f}, but is in "
+                    f"{expected.version} was due at {due_times[task][index]:.3f}, but is in "
                     f"{_describe_listing(task, number)}"
                 )
 
@@ -152,7 +167,8 @@ def check_minimum(run: Run) -> Iterator[str]:
     """Promise 4: every version has updates from min_updates distinct boxes."""
     for version, manifest in zip(run.versions, run.manifests, strict=True):
         min_updates = run.tasks[version.task].min_updates
-        box_count = _count_boxes(manifest, min_updates)
+        counted = (x for x in manifest if x and x.start.lease not in version.outliers)
+        box_count = _count_boxes(counted, min_updates)
         if box_count < min_updates:
             yield (
                 f"{version.task} version {version.version} has updates from {box_count} boxes; "
@@ -185,7 +201,7 @@ def list_partitions(run: Run) -> list[tuple[str, float, float]]:
 
 
 def check_minority(run: Run, clock_skew_seconds: float = 0.0) -> Iterator[str]:
-    """Promise 5: a cut-off coordinator grants no lease and publishes no version."""
+    """Promise 5: a cut-off coordinator grants, publishes and answers nothing."""
     if not (partitions := list_partitions(run)):
         return
     grace_seconds = ClusterClock(run.end.time_scale).to_cluster_seconds(IN_FLIGHT_SECONDS)
@@ -194,15 +210,24 @@ def check_minority(run: Run, clock_skew_seconds: float = 0.0) -> Iterator[str]:
     for node, start_time, end_time in partitions:
         label = f"{node}, cut off since {start_time:.3f},"
         first_index = bisect.bisect_right(start_times, start_time)
-        for start in itertools.islice(starts, first_index, bisect.bisect(start_times, end_time)):
+        # A batch that is proposed just before the partition ends can commit after it.
+        recovery_time = end_time - grace_seconds
+        for start in itertools.islice(starts, first_index, None):
             # No batch that is proposed after the cut can commit, however late the others arrive.
             time, allowance = start.time, grace_seconds
             if start.commit_time is not None:
                 time, allowance = start.commit_time, min(clock_skew_seconds, grace_seconds)
-            if start.node == node and start.time < end_time and time > start_time + allowance:
+            is_before_end = start.time < end_time or time < recovery_time
+            if start.node == node and is_before_end and time > start_time + allowance:
                 yield f"{label} granted lease {start.lease} at {time:.3f}"
         for version in run.versions:
             time = version.time if version.commit_time is None else version.commit_time
             is_late = version.due_time > start_time or time > start_time + grace_seconds
-            if version.node == node and is_late and version.time < end_time:
+            max_time = time if version.max_commit_time is None else version.max_commit_time
+            is_before_end = version.time < end_time or max_time < recovery_time
+            if version.node == node and is_late and is_before_end:
                 yield f"{label} published {version.task} version {version.version} at {time:.3f}"
+        for read in run.reads:
+            is_late = read.start_time > start_time + clock_skew_seconds
+            if read.node == node and is_late and read.time < recovery_time:
+                yield f"{label} answered a read of {read.task} at {read.time:.3f}"

@@ -30,8 +30,8 @@ class Integral(NamedTuple):
     def evaluate(self, times: FloatArray) -> FloatArray:
         return np.interp(times, self.times, self.totals)
 
-    def sum_windows(self, start_times: FloatArray) -> FloatArray:
-        return self.evaluate(start_times + WINDOW_SECONDS) - self.evaluate(start_times)
+    def sum_windows(self, start_times: FloatArray, seconds: float = WINDOW_SECONDS) -> FloatArray:
+        return self.evaluate(start_times + seconds) - self.evaluate(start_times)
 
 
 def integrate_intervals(
@@ -52,6 +52,7 @@ class WindowShare(Struct):
     start_time: float
     device_seconds: float
     entitled_seconds: float
+    window_seconds: float = WINDOW_SECONDS
 
 
 @dataclass(frozen=True)
@@ -92,7 +93,7 @@ def compute_shares(
         lease_size = float(lease_sizes.mean()) if len(lease_sizes) else 0.0
         own_rows = np.flatnonzero(table.task_indexes == index)
         worst, worst_useful = (
-            _find_worst_window(
+            _find_worst_share(
                 _integrate_device_time(table, rows, index, entitlements, horizon),
                 entitlement,
                 run.pending_periods[name],
@@ -134,25 +135,41 @@ def _integrate_device_time(
     return Integral(times, np.append(0, increments.cumsum()))
 
 
-def _find_worst_window(
+def _find_worst_share(
     received: Integral, entitlement: Integral, periods: list[tuple[float, float]], lease_size: float
+) -> WindowShare | None:
+    """Consecutive windows share one allowance, or else it would excuse unbounded starvation."""
+    seconds = WINDOW_SECONDS
+    worst = longer = _find_worst_window(received, entitlement, periods, lease_size, seconds)
+    while longer and longer.share >= PROMISED_SHARE:
+        seconds *= 2
+        longer = _find_worst_window(received, entitlement, periods, lease_size, seconds)
+    return longer or worst
+
+
+def _find_worst_window(
+    received: Integral,
+    entitlement: Integral,
+    periods: list[tuple[float, float]],
+    lease_size: float,
+    seconds: float,
 ) -> WindowShare | None:
     # A ratio of piecewise linear functions is least where a window's edge meets a breakpoint.
     breakpoints = np.concatenate([received.times, entitlement.times])
-    candidates = np.concatenate([breakpoints, breakpoints - WINDOW_SECONDS, [-np.inf, np.inf]])
+    candidates = np.concatenate([breakpoints, breakpoints - seconds, [-np.inf, np.inf]])
     start_times = np.concatenate(
         [
-            candidates.clip(start_time, end_time - WINDOW_SECONDS)
+            candidates.clip(start_time, end_time - seconds)
             for start_time, end_time in periods
-            if end_time - start_time >= WINDOW_SECONDS - 1e-9
+            if end_time - start_time >= seconds - 1e-9
         ]
         or [np.empty(0)]
     )
-    start_times = start_times[entitlement.sum_windows(start_times) > 1e-3]
+    start_times = start_times[entitlement.sum_windows(start_times, seconds) > 1e-3]
     if len(start_times) == 0:
         return None
-    device_seconds = received.sum_windows(start_times).clip(0)
-    entitled_seconds = entitlement.sum_windows(start_times)
+    device_seconds = received.sum_windows(start_times, seconds).clip(0)
+    entitled_seconds = entitlement.sum_windows(start_times, seconds)
     # One lease exceeds the usual 10% margin exactly when fewer than 10 leases are entitled.
     allowance = lease_size / entitled_seconds - (1 - PROMISED_SHARE)
     ratios = device_seconds / entitled_seconds
@@ -163,6 +180,7 @@ def _find_worst_window(
         float(start_times[index]),
         float(device_seconds[index]),
         float(entitled_seconds[index]),
+        seconds,
     )
 
 

@@ -24,6 +24,7 @@ class _Observation(NamedTuple):
     time: float
     due_time: float
     commit_time: float
+    max_commit_time: float
     info: VersionInfo
 
 
@@ -63,7 +64,9 @@ class VersionObserver:
             if info.number > self._latest_numbers.get(info.task, info.number):
                 self._latest_numbers[info.task] = info.number
                 due_time, commit_time = map(self._convert_time, (info.due_time, info.publish_time))
-                self._queues[info.task].put_nowait(_Observation(time, due_time, commit_time, info))
+                max_commit_time = time - (reply.cluster_time - info.publish_time)
+                observation = _Observation(time, due_time, commit_time, max_commit_time, info)
+                self._queues[info.task].put_nowait(observation)
         return reply.cluster_time
 
     async def record_versions(self) -> None:
@@ -92,16 +95,18 @@ class VersionObserver:
         return cluster_time + min((offset for _, offset in samples), default=-cluster_time)
 
     def _inspect_version(self, observation: _Observation) -> VersionPublished:
-        time, due_time, commit_time, info = observation
+        time, due_time, commit_time, max_commit_time, info = observation
         task, number = info.task, info.number
         line = VersionPublished(
             time, task, number, [], due_time, info.digest, info.node, commit_time
         )
+        line.max_commit_time = max_commit_time
         try:
             manifest = self._client.get_manifest(task, number)
             updates = manifest.updates
             line.leases = [update.lease for update in updates]
             line.weights = [update.weight for update in updates]
+            line.outliers = [update.lease for update in updates if update.is_outlier]
             model = self._client.pull_model(task, number).content
         except LomaraError as error:
             detail = self._client.get_task(task)
