@@ -11,7 +11,6 @@ from core.test_lease_states import apply_actions
 from core.test_state_machine import FAMILY, Scenario
 
 from lomara.core import commands
-from lomara.core.evaluations import add_evaluation
 from lomara.core.leases import find_lease
 from lomara.core.metrics import compute_means
 from lomara.core.migration import upgrade_state
@@ -269,17 +268,6 @@ def test_max_sample_count_of_one_member_leaves_the_other_mean_alone(scenario):
         scenario.report(link.BoxSent(Evaluation(scenario.grant(box, "x"), sample_count, scalars)))
 
     assert [get_result(x.versions[0]) for x in scenario.state.tasks.values()] == [(3, 2), (4, 2)]
-
-
-@pytest.mark.parametrize(("box_names", "expected"), [("bc", (3.0, 3)), ("ab", (1.0, 1))])
-def test_joint_result_counts_each_of_its_boxes_once(scenario, box_names, expected):
-    scenario.submit(max_versions=0, evaluation_box_count=3, max_sample_count=10)
-    run_evaluation_lease(scenario, "a", 1.0)
-    lease = find_lease(scenario.state, scenario.grant("b"))
-    evaluation = Evaluation(lease.id, 50, create_scalars(4.0))
-    add_evaluation(scenario.context, lease, [scenario.get_job()], evaluation, list(box_names))
-
-    assert get_result(scenario.state.tasks["task"].versions[0]) == expected
 
 
 def test_upgrade_keeps_the_evaluations_and_frees_the_boxes_to_train(scenario):

@@ -8,7 +8,7 @@ import pytest
 from support.gateways import submit_task
 from support.waiting import wait_until
 
-from lomara.protocol.box import Receipt, Rejection, Release, Resolve
+from lomara.protocol.box import Evaluation, Receipt, Rejection, Release, Resolve
 
 
 async def start_leases(create_box, site, count):
@@ -134,3 +134,22 @@ async def test_min_sum_size_holds_back_a_small_sum_and_closes_the_centre(
     assert gateway.list_sent_sums() == [{"private-0", "private-1", "private-2"}]
     assert await cancel_and_pull(client, "private") == pytest.approx(2)
     assert client.get_version("private").metrics == {"loss": pytest.approx(3)}
+
+
+async def test_evaluations_that_reach_different_workers_share_one_mean(
+    client, start_gateway, create_box
+):
+    start_gateway("score", min_sum_size=3, worker_count=2)
+    submit_task(client, "score", max_versions=0, evaluation_box_count=3)
+    for index, loss in enumerate((1, 2, 6)):
+        box = await create_box("score", index)
+        while len(addresses := box.connector.gateways.get("score").control_addresses) < 2:
+            await box.connector.refresh_control_addresses()
+        await box.connect(sorted(addresses)[index % 2])
+        await box.start_lease()
+        box.send(Evaluation(box.grant.lease, 10, {"score": {"loss": loss}}))
+        box.send(Release(box.grant.lease, "evaluated"))
+
+    await wait_in_thread(lambda: client.get_task("score").status == "finished")
+    version = client.get_version("score")
+    assert (version.evaluation, version.evaluation_count) == ({"loss": pytest.approx(3)}, 3)

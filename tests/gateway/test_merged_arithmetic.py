@@ -96,7 +96,7 @@ def test_heads_and_metrics_are_equal_merged_and_apart(
         train_tasks(client, site, roles, merge_family=site, head_tensors=("head.*",))
 
         for role in roles:
-            count = 1 if min_sum_size == 3 else np.count_nonzero(SAMPLE_COUNTS[role])
+            count = np.count_nonzero(SAMPLE_COUNTS[role])
             check_member(client, f"{site}-apart-{role}", role, count)
             check_member(client, f"{site}-{role}", role, count)
 

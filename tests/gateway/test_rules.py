@@ -1,17 +1,22 @@
 """When a gateway sends a sum, and what min_sum_size lets leave."""
 
+import contextlib
 import random
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 
+from lomara.gateway.evaluations import HeldEvaluations
 from lomara.gateway.flush import GatewayFlushRule, compute_send_time
-from lomara.gateway.policy import load_gateway_policy
-from lomara.gateway.privacy import EvaluationPool, SumGroups, pool_updates
+from lomara.gateway.policy import GatewayPolicy, load_gateway_policy
+from lomara.gateway.privacy import SumGroups, omit_rare_heads, pool_updates
+from lomara.gateway.sums import GatewaySumWriter
 from lomara.protocol.box import Evaluation
 from lomara.protocol.clock import REAL_TIME_CLOCK
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.link import RoundDeadline, Update
+from lomara.protocol.gateways import get_pool_id
+from lomara.protocol.link import DueEvaluations, MemberWeight, NormLimits, RoundDeadline, Update
 
 DEADLINE = RoundDeadline(due_time=300.0, round_seconds=300.0, min_base_version=3, is_final=False)
 LEASE_TERMS = {"train": True, "due_time": 100.0}
@@ -117,13 +122,78 @@ def test_pooled_members_keep_the_totals_and_hide_each_box():
 
 
 def test_evaluation_leaves_only_as_a_mean_of_distinct_boxes():
-    pool = EvaluationPool(2)
-    results = []
-    for lease_id, count, loss in (("a:1", 9, 9.0), ("a:2", 10, 1.0), ("b:1", 30, 5.0)):
-        pool.expect_evaluation(lease_id, "model", 100.0)
-        results.append(pool.add_evaluation(Evaluation(lease_id, count, {"task": {"loss": loss}})))
+    reports = []
+    held, pool_id = HeldEvaluations(2, reports.append), get_pool_id("site", "task", "model", 0)
+    held.set_due_evaluations([DueEvaluations(pool_id, "site", ["a", "b"], [])])
+    terms = {"site": "site", "job": "task", "tasks": ("task",), "scalars": (), "base_version": 0}
+    terms |= {"model": SimpleNamespace(id="model"), "max_sample_counts": (100,)}
+    for lease, count, loss in (("a:1", 9, 9), ("a:2", 10, 1), ("b:1", 30, 5), ("b:2", 30, 5)):
+        ticket = SimpleNamespace(lease=lease, **terms)
+        held.add_evaluation(ticket, Evaluation(lease, count, {"task": {"loss": loss}}))
 
-    assert results == [None, None, Evaluation("b:1", 40, {"task": {"loss": 4.0}})]
+    mean = {"task": {"loss": 4.0}}
+    expected = [Evaluation("a:2", 10, mean), Evaluation("b:1", 30, mean)]
+    assert [report.evaluations for report in reports] == [expected]
+
+
+def test_value_leaves_if_min_sum_size_members_have_it():
+    updates = [create_update("a:1", loss=1), create_update("b:1", loss=3), create_update("c:1")]
+    updates[2].scalars = {"task": {"accuracy": 0.5}}
+    updates[0].affinity, updates[1].affinity = [[0.0]], [[1.0]]
+
+    pooled = [(item.scalars, item.affinity) for item in pool_updates(updates, 2)]
+
+    assert pooled == [({"task": {"loss": 2}}, [[0.5]])] * 2 + [({}, None)]
+
+
+def test_head_of_too_few_boxes_has_no_weight_in_the_sum():
+    updates = [create_update("a:1"), create_update("b:1")]
+    updates[1].members = {"rare": MemberWeight(0, 0.0)}
+
+    for update in omit_rare_heads(updates, ("task", "rare"), 2):
+        assert (update.get_member_weight("task"), update.get_member_weight("rare")) == (10, 0)
+
+
+@pytest.mark.parametrize(
+    ("norms", "limits", "expected_boxes"),
+    [
+        ((1, 1, 0.02), None, "abc"),
+        ((1, 1, 1, 0), None, "abcd"),
+        ((1, 1, 0.02, 1e6), None, "abc"),
+        ((1, 0.02, 0.02), NormLimits(0.0, 10.0), ""),
+        ((1, 0.02, 0.02), NormLimits(2.0), "abc"),
+        ((1, 0, 0), NormLimits(0.0, 10.0), "abc"),
+    ],
+)
+def test_small_update_joins_a_sum_and_an_outlier_does_not(norms, limits, expected_boxes):
+    updates = [create_update(f"{box}:1", norm) for box, norm in zip("abcd", norms, strict=False)]
+
+    groups = SumGroups(3).partition(updates, 100, limits)
+
+    assert "|".join("".join(item.lease[0] for item in group) for group in groups) == expected_boxes
+
+
+@pytest.mark.parametrize(("min_sum_size", "box_count"), [(5, 5), (5, 9), (5, 11), (64, 64)])
+def test_every_update_of_the_largest_family_finds_a_sum(min_sum_size, box_count):
+    context = mock.Mock(policy=GatewayPolicy(min_sum_size=min_sum_size), get_memory_share=round)
+    updates = [create_update(f"box{index}:1") for index in range(box_count)]
+    ticket = SimpleNamespace(text="x" * 6000, tasks=(), task_ids=())
+    with contextlib.closing(GatewaySumWriter(context, None, None)) as writer:
+        for update in updates:
+            update.affinity = [[-1 / 30] * 64] * 64
+            writer._members[update.lease] = SimpleNamespace(ticket=ticket)
+
+        assert sum(map(len, writer._partition_updates(updates))) == box_count
+
+
+@pytest.mark.parametrize(("worker_count", "now", "expected"), [(2, 11, 1), (2, 9, 0), (1, 11, 0)])
+def test_awaited_update_without_partners_is_stranded_at_its_deadline(worker_count, now, expected):
+    rule = GatewayFlushRule("site", REAL_TIME_CLOCK, 150.0)
+    rule.set_directory(SimpleNamespace(gateways=[None] * worker_count, other_gateway_count=0))
+    rule.deadlines = {"id": RoundDeadline(0.0, 120.0, 0, False)}
+    ticket = SimpleNamespace(tasks=("task",), task_ids=("id",), base_version=0, deadline=10)
+
+    assert rule.is_stranded(ticket, now) == expected
 
 
 @pytest.mark.parametrize(

@@ -3,8 +3,10 @@
 from types import SimpleNamespace
 
 import pytest
+from core.test_min_sum_size import Site
 from leadership.test_routing import Fleet
 
+from lomara.core.commands import MoveLease
 from lomara.core.state import Worker
 from lomara.leadership.credits import CreditLedger
 from lomara.leadership.pools import WorkerPools
@@ -85,3 +87,16 @@ def test_job_leaves_spare_spool_and_returns_to_the_gateway_with_most_of_its_leas
     ledger.accounts[first].job_counts["job"] = 1
 
     assert route_leases(state, ledger, pools, names) == [second] * 3
+
+
+@pytest.mark.parametrize("holder", ["site/gateway/0", "site/gateway/1"])
+def test_lease_joins_the_updates_that_are_too_few_for_min_sum_size(holder):
+    site = Site(2, "ab")
+    for index in range(2):
+        site.start_gateway(f"site/gateway/{index}", 2)
+    site.submit()
+    site.apply(MoveLease(*site.hold_updates("a"), holder))
+    pools = WorkerPools(site.state, CreditLedger(site.state))
+    pools.plan(site.state.workers)
+
+    assert pools.choose_worker(site.get_job(), site.state.boxes["b"], 5) == holder

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 from collections import Counter
 from collections.abc import AsyncIterator
 from weakref import WeakValueDictionary
@@ -22,7 +23,13 @@ from lomara.protocol.tensors import Layout
 from lomara.runtime.concurrency import ByteLimiter
 from lomara.storage.spool import Slot, Spool
 from lomara.transport.connection import Connection
-from lomara.transport.messages import Continue, PutSum, SumAccepted
+from lomara.transport.messages import (
+    PENDING_INTERVAL_SECONDS,
+    Continue,
+    Pending,
+    PutSum,
+    SumAccepted,
+)
 from lomara.transport.server import send_pending_frames
 
 MAX_ADMITTED_BYTES_PER_JOB = 400 * 10**6  # And two sums, however large.
@@ -77,13 +84,24 @@ class GatewaySumReceiver:
                 raise LomaraError("overloaded", f"the spool has no space for {size} bytes")
             stack.callback(slot.release)
             connection.send_header(Continue(0))
-            await slot.receive(
-                connection, lambda part: context.load.record_bytes(len(part), is_upload=True)
-            )
+            await self._receive_sum(connection, slot)
             with send_pending_frames(connection):
                 report = await self._store_sum(slot, layout, request.digest, tickets, updates)
         report.signature = context.signer.sign_sum(report)
         connection.send_header(SumAccepted(report))
+
+    async def _receive_sum(self, connection: Connection, slot: Slot) -> None:
+        """Report progress, which a proxy's buffers hide from the gateway."""
+        frame_time = time.monotonic()
+
+        def consume_part(part: memoryview) -> None:
+            nonlocal frame_time
+            self._context.load.record_bytes(len(part), is_upload=True)
+            if (now := time.monotonic()) >= frame_time + PENDING_INTERVAL_SECONDS:
+                frame_time = now
+                connection.send_header(Pending())
+
+        await slot.receive(connection, consume_part)
 
     def _check_members(self, peer: Peer, tickets: list[Ticket], request: PutSum) -> list[Update]:
         """Apply the checks of an upload's header to each member."""

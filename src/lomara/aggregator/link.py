@@ -56,6 +56,7 @@ MAX_UNCOMMITTED_FRAME_COUNT = 8
 # Past this many uncommitted reports, the worker admits no new box.
 MAX_BACKLOG_COUNT = 50_000
 _MAX_FRAME_BYTES = 256 * 2**20
+_MAX_REPORT_BYTES = 8 * 2**20  # Of a frame with several reports. The leader limits a gateway's.
 _LINK_ERRORS = (OSError, aiohttp.ClientError)
 
 _encode = msgspec.msgpack.Encoder().encode
@@ -128,11 +129,16 @@ class LeaderLink:
         self._sequence = 0
         self._has_output = asyncio.Event()
         self._is_collecting = False
+        self.is_suspended = False
         self._frame_interval = 0.0  # Not even a round's reports shorten it.
 
     @property
     def has_quorum(self) -> bool:
         return self._clock.get_time() - self._quorum_clock_time < NO_QUORUM_SECONDS
+
+    @property
+    def is_open(self) -> bool:
+        return self._get_silent_seconds() < PROBE_TIMEOUT_SECONDS
 
     @property
     def is_congested(self) -> bool:
@@ -147,6 +153,12 @@ class LeaderLink:
         elapsed_seconds = min(time.monotonic() - self._frame_real_time, SUSPICION_SECONDS)
         clock = self._settings.cluster_clock
         return self._frame_cluster_time + clock.to_cluster_seconds(elapsed_seconds)
+
+    def suspend(self) -> None:
+        """Behave as if cut off from the coordinators, until is_suspended is cleared."""
+        self.is_suspended, self._quorum_clock_time = True, -NO_QUORUM_SECONDS
+        for task in filter(None, (self._link_task, *self._probes.values())):
+            task.cancel()
 
     def send_report(self, report: Report) -> None:
         self._queued.append(report)
@@ -192,7 +204,7 @@ class LeaderLink:
         """Ask all coordinators at once, so that a paused one delays nothing."""
         silent_seconds = self._get_silent_seconds()
         is_linked = self._link_task is not None and not self._link_task.done()
-        if self._get_trusted_seconds() > 0:
+        if self._get_trusted_seconds() > 0 or self.is_suspended:
             return
         for address in self._settings.list_coordinators():
             probe = self._probes.get(address)
@@ -330,9 +342,10 @@ class LeaderLink:
         reports = self._queued[:MAX_REPORTS_PER_FRAME]
         if not reports:
             return self._encode_frame([])
-        del self._queued[:MAX_REPORTS_PER_FRAME]
         self._sequence += 1
-        encoded = self._encode_frame(reports)
+        while len(encoded := self._encode_frame(reports)) > _MAX_REPORT_BYTES and len(reports) > 1:
+            del reports[len(reports) // 2 :]
+        del self._queued[: len(reports)]
         self._uncommitted.append(_SentFrame(self._sequence, len(reports), encoded))
         return encoded
 

@@ -28,6 +28,7 @@ from lomara.storage.spool import Slot
 logger = logging.getLogger(__name__)
 
 _TIMER_RESOLUTION_SECONDS = 0.002
+_DEFERRAL_SECONDS = 0.8
 
 
 class _Member(NamedTuple):
@@ -44,6 +45,10 @@ class UnusableUpdatesError(LomaraError):
     def __init__(self, lease_ids: list[str], message: str) -> None:
         super().__init__("conflict", message)
         self.lease_ids = lease_ids
+
+
+class SumDeferredError(Exception):
+    """The updates of a batch must wait for others."""
 
 
 class SumStore(Protocol):
@@ -174,6 +179,8 @@ class SumWriter:
             async with self._reserve_memory(get_sum_layout(first.layout).size, first.ticket):
                 self._committer.extend_batch(batch)
                 report = await self._store_sum(batch)
+        except SumDeferredError:
+            self._committer.record_failure(batch, time.monotonic() + _DEFERRAL_SECONDS)
         except Exception as error:  # Whatever the cause, the updates must return to the queue.
             is_expected = isinstance(error, LomaraError)
             logger.warning("cannot store a sum: %s", error, exc_info=not is_expected)

@@ -14,6 +14,7 @@ from lomara.protocol.values import parse_lease_id
 from lomara.transport.channels import Channel
 from lomara.transport.connection import Connection
 from lomara.transport.messages import (
+    MAX_SUM_HEADER_BYTES,
     AnyRequest,
     Body,
     Download,
@@ -50,6 +51,8 @@ class TransferService:
 
     def create_handler(self, connection: Connection) -> RequestHandler:
         peer = self._context.access.identify_peer(connection.stream)
+        if peer.is_gateway:
+            connection.max_header_bytes = MAX_SUM_HEADER_BYTES
         return partial(self._handle_request, connection, peer)
 
     def accept_channel(self, channel: Channel, peer: Peer) -> None:

@@ -1,6 +1,7 @@
 """An update's path through a worker: resumable receipt, validation, commit and answer."""
 
 import asyncio
+import operator
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -55,9 +56,13 @@ def check_declared_values(ticket: Ticket, request: Upload | SumMember) -> None:
         raise LomaraError("invalid", "the lease is for evaluation only and takes no update")
     if request.sample_count == 0:
         raise LomaraError("invalid", "the update has sample_count=0; expected at least 1")
-    if (counts := request.member_sample_counts) and (
-        not counts.keys() <= set(ticket.tasks)
-        or max(counts.get(x, request.sample_count) for x in ticket.tasks) != request.sample_count
+    # min_sum_size can omit the member with the largest count from a sum.
+    is_valid = operator.eq if isinstance(request, Upload) else operator.le
+    if (counts := request.member_sample_counts) and not (
+        counts.keys() <= set(ticket.tasks)
+        and is_valid(
+            max(counts.get(x, request.sample_count) for x in ticket.tasks), request.sample_count
+        )
     ):
         raise LomaraError(
             "invalid",

@@ -26,13 +26,21 @@ from lomara.config import (
     load_node_config,
 )
 from lomara.protocol import link
+from lomara.protocol.errors import LomaraError
 from lomara.protocol.health import WorkerHealth
 from lomara.runtime.process import run_process
 from lomara.security.expiry import read_expiry_time
 from lomara.storage.blob_service import BlobService
 from lomara.storage.spool import Spool
 from lomara.transport.connection import Connection
-from lomara.transport.messages import BlobRequest, PrefetchModel, PutSum, ServerRequest, Stored
+from lomara.transport.messages import (
+    BlobRequest,
+    PrefetchModel,
+    PutEvaluation,
+    PutSum,
+    ServerRequest,
+    Stored,
+)
 from lomara.transport.stream import NODE_STREAM_WEIGHT
 
 
@@ -101,6 +109,8 @@ class Worker(IngestWorker[WorkerContext, SumWriter]):
         if isinstance(request, PutSum):
             await self._gateway_sums.handle_request(connection, peer, request)
             return
+        if isinstance(request, PutEvaluation):
+            raise LomaraError("forbidden", "only a gateway accepts put_evaluation")
         self._context.access.check_role(peer, "node")
         connection.stream.weight = NODE_STREAM_WEIGHT
         if isinstance(request, BlobRequest):

@@ -68,6 +68,9 @@ class GatewayRights:
     def restrict_order(self, order: link.Order) -> link.Order:
         if isinstance(order, link.Directory):
             return restrict_directory(self._state, order, self._site)
+        if isinstance(order, link.RoundDeadlines) and order.due_evaluations:
+            due = tuple(item for item in order.due_evaluations if item.site == self._site)
+            return link.RoundDeadlines(order.deadlines, due)
         if isinstance(order, link.GrantLeases):
             for lease in order.leases:
                 ticket = create_ticket(order.terms, lease, self._site)

@@ -19,7 +19,7 @@ from lomara.protocol.link import FAILOVER_HEADER, LinkHello, ReportFrame
 from lomara.security.identity import get_peer_expiry_time, get_peer_identity
 
 MAX_FRAME_BYTES = 64 * 2**20
-MAX_GATEWAY_FRAME_BYTES = 8 * 2**20
+MAX_GATEWAY_FRAME_BYTES = 16 * 2**20
 HELLO_TIMEOUT_SECONDS = 5.0
 
 logger = logging.getLogger(__name__)

@@ -46,10 +46,14 @@ def start_session(context: Context, info: WorkerInfo, session: str) -> None:
     end_session(context, info.name)
     reserved_bytes = context.state.offline_reserved_bytes.pop(info.name, 0)
     context.state.workers[info.name] = Worker(info, session, reserved_bytes=reserved_bytes)
-    if info.site:
-        infos = (worker.info for worker in context.state.workers.values())
-        sizes = (other.min_sum_size for other in infos if other.site == info.site)
-        context.state.gateway_sites[info.site] = max(sizes)
+    _update_min_sum_size(context.state, info.site)
+
+
+def _update_min_sum_size(state: ClusterState, site: str) -> None:
+    """A site without a live gateway keeps the value of its last one."""
+    infos = (worker.info for worker in state.workers.values())
+    if site and (sizes := [info.min_sum_size for info in infos if info.site == site]):
+        state.gateway_sites[site] = max(sizes)
 
 
 def end_session(context: Context, worker_name: str) -> None:
@@ -59,6 +63,8 @@ def end_session(context: Context, worker_name: str) -> None:
             _set_offline(context, state.boxes[box_name], state.time)
         state.offline_reserved_bytes[worker_name] = worker.reserved_bytes
         del state.workers[worker_name]
+        if state.format_version >= 3:
+            _update_min_sum_size(state, worker.info.site)
 
 
 def join_box(context: Context, worker: Worker, report: BoxJoined) -> None:

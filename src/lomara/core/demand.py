@@ -70,7 +70,7 @@ def needs_evaluation(state: ClusterState, job: Job) -> bool:
     for name in job.tasks:
         task = state.tasks[name]
         latest = task.versions[-1]
-        if latest.evaluation_count + len(latest.evaluating_boxes) < task.spec.evaluation_box_count:
+        if latest.evaluation_count + latest.pending_count < task.spec.evaluation_box_count:
             return True
     return False
 

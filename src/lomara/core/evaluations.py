@@ -4,7 +4,7 @@ A box is in a version's evaluating_boxes while it has a lease with `evaluate`, a
 evaluated_boxes once its result is in the means. `jobs` are those of get_receiving_jobs.
 """
 
-from collections.abc import Collection, Iterator
+from collections.abc import Iterator
 
 from lomara.core.context import Context
 from lomara.core.demand import finish_if_complete, get_latest_version, refresh_demand
@@ -17,20 +17,25 @@ from lomara.core.metrics import (
     has_scalar,
     select_declared_scalars,
 )
-from lomara.core.state import ClusterState, Job, Lease, Task, Version
+from lomara.core.state import Box, ClusterState, Job, Lease, Task, Version
 from lomara.protocol.box import Evaluation
+
+
+def find_version(task: Task, number: int) -> Version | None:
+    index = number - task.versions[0].number
+    return task.versions[index] if index >= 0 else None
 
 
 def _find_versions(state: ClusterState, lease: Lease, job: Job) -> Iterator[tuple[Task, Version]]:
     """Yield each member's record of the lease's base version."""
     for task in map(state.tasks.__getitem__, job.tasks):
-        if (index := lease.base_versions[0] - task.versions[0].number) >= 0:
-            yield task, task.versions[index]
+        if version := find_version(task, lease.base_versions[0]):
+            yield task, version
 
 
 def is_final(task: Task, version: Version) -> bool:
     """Whether the version can receive no further evaluation."""
-    return version is not task.versions[-1] and not version.evaluating_boxes
+    return version is not task.versions[-1] and not version.pending_count
 
 
 def forget_evaluated_boxes(task: Task, version: Version) -> None:
@@ -59,12 +64,10 @@ def remove_evaluating_box(context: Context, lease: Lease, job: Job) -> None:
     refresh_demand(context, job)
 
 
-def exclude_evaluators(
-    state: ClusterState, lease: Lease, job: Job, box_names: Collection[str]
-) -> None:
-    """Grant these boxes no further evaluation of the lease's base version."""
+def exclude_evaluators(state: ClusterState, lease: Lease, job: Job) -> None:
+    """Grant the lease's box no further evaluation of its base version."""
     if lease.base_versions[0] == get_latest_version(state, job):
-        job.evaluators.update(box_names)
+        job.evaluators.add(lease.box)
 
 
 def readmit_failed_evaluators(state: ClusterState, job: Job) -> None:
@@ -72,47 +75,48 @@ def readmit_failed_evaluators(state: ClusterState, job: Job) -> None:
     job.evaluators = {box for version in latest_versions for box in version.evaluated_boxes}
 
 
-def add_evaluation(
-    context: Context,
-    lease: Lease,
-    jobs: list[Job],
-    evaluation: Evaluation,
-    box_names: Collection[str],
-) -> None:
-    """Count `evaluation` as the joint result of box_names on the lease's base version.
-
-    A version that has a result of any of these boxes takes none of it. If it has no declared scalar
-    of any task, lease.evaluate stays set, so that the lease's release reports it as missing.
-    """
-    state, box, is_usable = context.state, context.state.boxes[lease.box], False
-    incomplete_tasks = []
-    for job in jobs:
-        for task, version in _find_versions(state, lease, job):
-            spec, weight = task.spec, evaluation.get_sample_count(task.spec.name)
-            reported = evaluation.scalars.get(spec.name, {}) if weight else {}
-            scalars = select_declared_scalars(spec, reported)
-            names = [name for name in job.scalars if has_scalar(scalars, name)]
-            if spec.evaluation_box_count and (not names or spec.best_metric not in (None, *names)):
-                incomplete_tasks.append(task)
-            if not names:
-                continue
-            is_usable = True
-            exclude_evaluators(state, lease, job, box_names)
-            if not version.evaluated_boxes.isdisjoint(box_names):
-                continue
-            if spec.max_sample_count:
-                weight = min(weight, spec.max_sample_count * len(box_names))
-            add_evaluation_ranges(job, version, scalars, len(box_names))
-            add_scalars(job, version.evaluation, scalars, weight)
-            if count_non_finite(job.scalars, version.evaluation, scalars):
-                record_error(task, box, "evaluate.not_finite", state.time)
-            if version.model_id is not None:
-                add_site_scalars(job, version.site_evaluations, box, scalars, weight)
-            version.evaluated_boxes.update(box_names)
-            version.evaluation_count += len(box_names)
-            if finish_if_complete(state, task, job):
-                refresh_demand(context, job, changed=True)
-    if is_usable:
-        for task in incomplete_tasks:
-            record_error(task, box, "evaluate.no_metric", state.time)
+def add_evaluation(context: Context, lease: Lease, jobs: list[Job], evaluation: Evaluation) -> None:
+    """If it is unusable, lease.evaluate stays set, so that the release reports it as missing."""
+    state = context.state
+    versions = [pair for job in jobs for pair in _find_versions(state, lease, job)]
+    if count_evaluation(context, state.boxes[lease.box], versions, evaluation):
         end_evaluation(context, lease, jobs)
+
+
+def count_evaluation(
+    context: Context, box: Box, versions: list[tuple[Task, Version]], evaluation: Evaluation
+) -> bool:
+    """Add it to the versions without the box's result. Return whether it has a declared scalar."""
+    state, is_usable, incomplete_tasks = context.state, False, []
+    for task, version in versions:
+        job, spec, weight = (
+            state.jobs[task.job],
+            task.spec,
+            evaluation.get_sample_count(task.spec.name),
+        )
+        reported = evaluation.scalars.get(spec.name, {}) if weight else {}
+        scalars = select_declared_scalars(spec, reported)
+        names = [name for name in job.scalars if has_scalar(scalars, name)]
+        if spec.evaluation_box_count and (not names or spec.best_metric not in (None, *names)):
+            incomplete_tasks.append(task)
+        if not names:
+            continue
+        is_usable = True
+        if version is task.versions[-1]:
+            job.evaluators.add(box.name)
+        if box.name in version.evaluated_boxes:
+            continue
+        weight = min(weight, spec.max_sample_count or weight)
+        add_evaluation_ranges(job, version, scalars)
+        add_scalars(job, version.evaluation, scalars, weight)
+        if count_non_finite(job.scalars, version.evaluation, scalars):
+            record_error(task, box, "evaluate.not_finite", state.time)
+        if version.model_id is not None:
+            add_site_scalars(job, version.site_evaluations, box, scalars, weight)
+        version.evaluated_boxes.add(box.name)
+        version.evaluation_count += 1
+        if finish_if_complete(state, task, job):
+            refresh_demand(context, job, changed=True)
+    for task in incomplete_tasks if is_usable else ():
+        record_error(task, box, "evaluate.no_metric", state.time)
+    return is_usable

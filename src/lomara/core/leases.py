@@ -13,6 +13,7 @@ from lomara.core.commands import GrantLease
 from lomara.core.context import Context
 from lomara.core.demand import get_latest_version, needs_evaluation, refresh_demand
 from lomara.core.error_counts import record_error
+from lomara.core.evaluation_pools import set_pool_status
 from lomara.core.evaluations import (
     end_evaluation,
     exclude_evaluators,
@@ -154,6 +155,7 @@ def grant_lease(context: Context, grant: GrantLease) -> Lease:
     if lease.evaluate:
         if state.format_version >= 3:
             start_evaluation(state, lease, job)
+            set_pool_status(context, lease, "leased")
         else:
             job.evaluation_count += 1
         refresh_demand(context, job)
@@ -220,16 +222,17 @@ def _exclude_failed_evaluator(state: ClusterState, lease: Lease) -> None:
     """A finished task cannot be stopped, so only one with max_versions=0 repeats a failed lease."""
     for job in get_receiving_jobs(state, lease):
         if state.format_version >= 3 and 0 < get_base_version(lease) == job.spec.max_versions:
-            exclude_evaluators(state, lease, job, [lease.box])
+            exclude_evaluators(state, lease, job)
 
 
-def _report_missing_evaluation(state: ClusterState, lease: Lease, release: Release) -> Release:
+def _report_missing_evaluation(context: Context, lease: Lease, release: Release) -> Release:
     """Return the release with the error of a lease that ends without its evaluation."""
     if release.outcome not in ("uploaded", "evaluated") or (lease.train and release.error_type):
         return release
-    if state.gateway_sites.get(state.boxes[lease.box].site, 1) > 1:  # A gateway is pooling it.
-        for job in get_lease_jobs(state, lease):
-            exclude_evaluators(state, lease, job, [lease.box])
+    if set_pool_status(context, lease, "reported"):
+        for job in (jobs := get_receiving_jobs(context.state, lease)):
+            exclude_evaluators(context.state, lease, job)
+        end_evaluation(context, lease, jobs)
         return release
     if lease.train:
         return replace(release, error_type="evaluate.no_evaluation")
@@ -249,7 +252,7 @@ def release_lease(context: Context, lease: Lease, release: Release) -> None:
     state = context.state
     box = state.boxes[lease.box]
     if lease.evaluate and state.format_version >= 3:
-        release = _report_missing_evaluation(state, lease, release)
+        release = _report_missing_evaluation(context, lease, release)
     lease.holding = False
     recompute_free_capacity(box)
     stop_lease(context, lease, release.outcome, state.time, release)
@@ -351,6 +354,8 @@ def _remove_lease(context: Context, lease: Lease) -> None:
         del job.leases[lease.box]
         if state.format_version < 3:
             _end_format_2_evaluation(context, lease, job)
+    if lease.evaluate:
+        set_pool_status(context, lease, "failed")
     end_evaluation(context, lease, jobs)
     context.observer.on_box_changed(box)
 

@@ -10,6 +10,7 @@ from lomara.core import (
     bundles,
     changes,
     commands,
+    evaluation_pools,
     history,
     jobs,
     leases,
@@ -47,6 +48,7 @@ def apply_command(context: Context, command: commands.Command) -> None:
             blobs.advance_horizon(state)
             for job in state.jobs.values():
                 rounds.advance_round(context, job)
+            evaluation_pools.review_pools(context)
         case commands.StartEpoch(epoch, leader):
             state.epoch, state.leader = epoch, leader
         case commands.SetCopyCount(copy_count):
@@ -146,6 +148,8 @@ def apply_report(context: Context, worker: Worker, report: link.Report) -> None:
         case link.ReserveMembers():
             reply = reserve_members(context, worker.info.name, report)
             context.orders[worker.info.name].append(reply)
+        case link.EvaluationsPooled():
+            evaluation_pools.add_pooled_evaluations(context, report)
         case link.BoxJoined():
             boxes.join_box(context, worker, report)
         case link.BoxLeft():

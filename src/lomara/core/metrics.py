@@ -48,14 +48,12 @@ def get_evaluation_range(version: Version, name: str) -> ValueRange:
     return ValueRange(version.evaluation_count, mean, mean)  # Format 2 stored only the mean.
 
 
-def add_evaluation_ranges(
-    job: Job, version: Version, scalars: dict[str, float], box_count: int
-) -> None:
-    """Call before `scalars`, the joint result of box_count boxes, enter the version's means."""
+def add_evaluation_ranges(job: Job, version: Version, scalars: dict[str, float]) -> None:
+    """Call before one box's `scalars` enter the version's means."""
     for name in filter(scalars.__contains__, job.scalars):
         previous, value = get_evaluation_range(version, name), scalars[name]
         version.evaluation_ranges[name] = ValueRange(
-            previous.count + box_count, min(previous.minimum, value), max(previous.maximum, value)
+            previous.count + 1, min(previous.minimum, value), max(previous.maximum, value)
         )
 
 

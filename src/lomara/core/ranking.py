@@ -37,7 +37,7 @@ def _count_results(version: Version, ranking: Ranking) -> int:
 
 def _is_better_with_fewer_results(version: Version, rival: Version, ranking: Ranking) -> bool:
     """Give the samples that `version` lacks the worst value that a box reported for either."""
-    if version.evaluating_boxes:
+    if version.pending_count:
         return False
     ranges = [get_evaluation_range(item, ranking.metric) for item in (version, rival)]
     worst_score = max(ranking.sign * x for item in ranges for x in (item.minimum, item.maximum))

@@ -6,7 +6,8 @@ them still refuses this one.
 """
 
 from lomara.core.context import Context
-from lomara.core.leases import find_lease, move_lease
+from lomara.core.held_updates import is_sum_premature
+from lomara.core.leases import find_lease, get_receiving_jobs, move_lease
 from lomara.core.state import ClusterState, Lease
 from lomara.protocol.link import MembersReserved, ReserveMembers
 
@@ -21,11 +22,19 @@ def reserve_members(context: Context, worker_name: str, report: ReserveMembers) 
         if lease is not None and _is_reservable(state, lease, report)
     }
     if len(reservable) == len(leases):
+        if report.may_defer and _is_deferred(state, list(reservable.values())):
+            return MembersReserved(report.sum_id, [], is_deferred=True)
         for lease in reservable.values():
             lease.sum_id = report.sum_id
             if lease.upload_worker != worker_name:
                 move_lease(context, lease.id, worker_name)
     return MembersReserved(report.sum_id, [name for name in leases if name not in reservable])
+
+
+def _is_deferred(state: ClusterState, leases: list[Lease]) -> bool:
+    if state.format_version < 3 or not leases or leases[0].sum_id:
+        return False
+    return any(is_sum_premature(state, job, leases) for job in get_receiving_jobs(state, leases[0]))
 
 
 def _is_reservable(state: ClusterState, lease: Lease, report: ReserveMembers) -> bool:

@@ -8,6 +8,7 @@ from lomara.core.bounds import compute_accepted_changes
 from lomara.core.commands import DelayRound
 from lomara.core.context import Context
 from lomara.core.demand import can_publish, get_open_limit, get_open_version, refresh_demand
+from lomara.core.held_updates import is_minimum_uploaded
 from lomara.core.leases import (
     detach_lease,
     get_base_version,
@@ -43,6 +44,11 @@ def get_end_time(job: Job) -> float:
     return max(current.open_time + seconds, delayed_time)
 
 
+def is_abort_due(state: ClusterState, job: Job) -> bool:
+    seconds = job.spec.abort_seconds
+    return bool(seconds and state.time >= job.open_round.open_time + seconds)
+
+
 def advance_round(context: Context, job: Job) -> None:
     """Seal the open round if it is due, or abort it after abort_seconds under min_updates."""
     state, spec, current = context.state, job.spec, job.open_round
@@ -55,7 +61,9 @@ def advance_round(context: Context, job: Job) -> None:
     ):
         if current.outlier_boxes:  # A later update can make an outlier of one that counted.
             current.minimum_time = current.due_time = None
-        if spec.abort_seconds and state.time >= current.open_time + spec.abort_seconds:
+        if is_abort_due(state, job) and not (
+            state.format_version >= 3 and is_minimum_uploaded(state, job)
+        ):
             _abort_round(context, job)
         return
     if current.minimum_time is None:

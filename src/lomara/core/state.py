@@ -25,6 +25,7 @@ CAPACITY_TOLERANCE = 1e-9
 
 # The kind of lease that a job accepts now. "evaluate" follows max_versions.
 JobDemand = Literal["train", "evaluate", "none"]
+PoolStatus = Literal["leased", "reported", "failed"]
 TaskKey = tuple[str, str]  # The name and the ID. A lease outlives its tasks, and a name is reused.
 
 
@@ -266,6 +267,25 @@ class Version(Struct):
     evaluating_boxes: set[str] = set()  # Those with a lease that may still report. Never iterated.
     evaluated_boxes: set[str] = set()  # Those in `evaluation`, until no further one can report.
     evaluation_ranges: dict[str, ValueRange] = {}
+    pooled_counts: dict[str, int] = {}  # The results that gateways will report, by pool ID.
+
+    @property
+    def pending_count(self) -> int:
+        """The evaluations that are leased, or that wait at gateways."""
+        return len(self.evaluating_boxes) + sum(self.pooled_counts.values())
+
+
+class EvaluationPool(Struct):
+    """The boxes of a site with min_sum_size that evaluate one model, and are not yet counted."""
+
+    id: str
+    site: str
+    task_keys: tuple[TaskKey, ...]
+    version: int
+    boxes: dict[str, PoolStatus] = {}
+    report_time: float = 0.0  # When a box last became "reported".
+    due_time: float | None = None
+    is_incomplete: bool = False  # It was once due, and no gateway had all its results.
 
 
 class Ranking(Struct, frozen=True):
@@ -406,6 +426,8 @@ class ClusterState(Struct):
     format_version: int = FORMAT_VERSION  # Of the batch being applied, which selects the rules.
     refusals: dict[str, Refusal] = {}  # The latest ones in order, by request ID.
     log_gap: LogGap | None = None
+    evaluation_pools: dict[str, EvaluationPool] = {}  # By ID.
+    pool_review_time: float = 0.0  # Of their next review.
 
     @property
     def clock(self) -> ClusterClock:

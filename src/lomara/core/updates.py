@@ -5,6 +5,7 @@ from lomara.core.bounds import record_integer_changes
 from lomara.core.context import Context
 from lomara.core.demand import get_latest_version, get_open_version, is_complete, refresh_demand
 from lomara.core.error_counts import record_error
+from lomara.core.evaluation_pools import remove_pooled_box
 from lomara.core.evaluations import add_evaluation
 from lomara.core.leases import (
     count_error,
@@ -217,7 +218,8 @@ def record_evaluation(context: Context, evaluation: Evaluation) -> None:
     if lease is None or not lease.evaluate:
         return
     if state.format_version >= 3:
-        add_evaluation(context, lease, get_receiving_jobs(state, lease), evaluation, [lease.box])
+        add_evaluation(context, lease, get_receiving_jobs(state, lease), evaluation)
+        remove_pooled_box(context, lease)
     else:
         _record_format_2_evaluation(context, lease, evaluation)
 

@@ -1,5 +1,6 @@
 """A gateway's transfers with the cluster's own workers: models in, and sums out."""
 
+import asyncio
 import math
 import random
 import ssl
@@ -14,11 +15,13 @@ from lomara.protocol.placement import HANDSHAKE_BYTES, rank_workers
 from lomara.protocol.tensors import create_hasher
 from lomara.transport.connection import Connection
 from lomara.transport.messages import (
+    MAX_SUM_HEADER_BYTES,
     AnyReply,
     Body,
     Continue,
     Download,
     PutSum,
+    Query,
     Request,
     SumAccepted,
 )
@@ -28,6 +31,11 @@ _Result = TypeVar("_Result")
 
 TIMEOUT_SECONDS = 5.0  # Real seconds without progress.
 MAX_IDLE_COUNT = 8
+MAX_PROBE_COUNT = 5
+
+
+def _get_address(worker: WorkerInfo) -> str:
+    return worker.shared_address or worker.bulk_address
 
 
 def choose_workers(
@@ -57,6 +65,9 @@ class CentralClient:
         self._get_directory = get_directory
         self._random = random.Random()
         self._pools: dict[int, ConnectionPool] = {}  # By worker index, which ALPN carries.
+        # A worker answered after the last request that reached none.
+        self.is_reachable = False
+        self.last_problem = ""
 
     def close(self) -> None:
         for pool in self._pools.values():
@@ -90,11 +101,29 @@ class CentralClient:
 
         async def send_sum(connection: Connection, reply: AnyReply) -> SumStored:
             expect_reply(reply, Continue)
+            connection.max_header_bytes = MAX_SUM_HEADER_BYTES
             await connection.send_body(total)
             return expect_reply(await receive_reply(connection), SumAccepted).report
 
         workers = choose_workers(self._get_directory(), job, request.size, self._random)
         return await self._send_request(workers, lambda: request, send_sum)
+
+    async def probe_workers(self) -> None:
+        """Set is_reachable if a worker of some node answers."""
+        workers = list({worker.node: worker for worker in self._get_directory().workers}.values())
+        sample = self._random.sample(workers, min(len(workers), MAX_PROBE_COUNT))
+        await asyncio.gather(*map(self._probe_worker, sample))
+
+    async def _probe_worker(self, worker: WorkerInfo) -> None:
+        try:
+            connection, _ = await self._get_pool(worker).send_request(
+                _get_address(worker), Query("")
+            )
+            connection.abort()
+        except LomaraError:  # The worker refuses the empty ticket.
+            self.is_reachable = True
+        except OSError as error:
+            self.last_problem = f"{_get_address(worker)}: {error!r}"
 
     async def _send_request(
         self,
@@ -107,10 +136,10 @@ class CentralClient:
         for worker in workers:
             if worker.node in failed_nodes:
                 continue
-            pool = self._get_pool(int(worker.name.rpartition("/")[2]))
-            address = worker.shared_address or worker.bulk_address
+            pool, address = self._get_pool(worker), _get_address(worker)
             try:
                 connection, reply = await pool.send_request(address, create_request())
+                self.is_reachable = True
                 with pool.use(connection):
                     return await finish(connection, reply)
             except OSError as error:
@@ -120,9 +149,12 @@ class CentralClient:
                 if error.code not in RETRYABLE_CODES:
                     raise
                 problem = f"{address}: {error.message}"
+        if failed_nodes:
+            self.is_reachable = False
         raise LomaraError("unavailable", problem)
 
-    def _get_pool(self, worker_index: int) -> ConnectionPool:
+    def _get_pool(self, worker: WorkerInfo) -> ConnectionPool:
+        worker_index = int(worker.name.rpartition("/")[2])
         if worker_index not in self._pools:
             context = self._create_ssl_context()
             context.set_alpn_protocols([get_worker_protocol_name(worker_index)])

@@ -2,14 +2,16 @@
 
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
 from lomara.aggregator.access import AccessPolicy
 from lomara.aggregator.context import IngestContext
 from lomara.aggregator.link import LinkListener, LinkSettings
 from lomara.aggregator.tickets import Ticket, decode_site_ticket
 from lomara.gateway.central import CentralClient
+from lomara.gateway.evaluations import EvaluationForwarder, HeldEvaluations
 from lomara.gateway.models import ModelCache
 from lomara.gateway.policy import GatewayDirectory, GatewayPolicy
-from lomara.gateway.privacy import EvaluationPool
 from lomara.protocol import link
 from lomara.protocol.box import Evaluation, Resolve
 from lomara.protocol.clock import ClusterClock
@@ -31,14 +33,17 @@ class GatewayContext(IngestContext):
         directory: GatewayDirectory,
         settings: GatewaySettings,
         listener: LinkListener,
+        index: int,
     ) -> None:
         credentials = directory.credentials
         identity = credentials.load_identity()
         node = get_gateway_node_name(identity.scope, identity.name)
+        self.worker_name = f"{node}/{index}"
+        self.ssl_context = credentials.create_client_context()
         link_settings = LinkSettings(
             node,
             ClusterClock(settings.time_scale),
-            credentials.create_client_context(),
+            self.ssl_context,
             lambda: load_profile(credentials.directory).coordinators,
             policy.proxy,
         )
@@ -55,7 +60,11 @@ class GatewayContext(IngestContext):
         self.models = ModelCache(
             directory.model_directory, self.buffers, self.memory_cache, self.central
         )
-        self.evaluations = EvaluationPool(policy.min_sum_size)
+        self.evaluations = HeldEvaluations(policy.min_sum_size, self.link.send_report)
+        peer_context = credentials.create_client_context()
+        peer_context.load_verify_locations(cadata=settings.client_authority)
+        self.forwarder = EvaluationForwarder(self.worker_name, policy.min_sum_size, peer_context)
+        self._evaluating_tickets: dict[str, Ticket] = {}  # By lease ID.
         self.is_update_held: Callable[[str], bool] = lambda lease_id: False
         self._ticket_key = settings.ticket_key
 
@@ -68,8 +77,16 @@ class GatewayContext(IngestContext):
 
     def issue_ticket(self, ticket: Ticket, order: link.LeaseOrder) -> str:
         if order.evaluate and self.policy.min_sum_size > 1:
-            self.evaluations.expect_evaluation(ticket.lease, ticket.model.id, ticket.deadline)
+            self._evaluating_tickets[ticket.lease] = replace(ticket, text=order.ticket)
         return order.ticket
+
+    def forget_expired_tickets(self, min_deadline: float) -> None:
+        tickets = self._evaluating_tickets.values()
+        self._evaluating_tickets = {x.lease: x for x in tickets if x.deadline >= min_deadline}
+
+    async def _collect_evaluation(self, ticket: Ticket, evaluation: Evaluation) -> None:
+        if not await self.forwarder.forward_evaluation(self.directory.gateways, ticket, evaluation):
+            self.evaluations.add_evaluation(ticket, evaluation)
 
     async def load_model(self, ticket: Ticket) -> memoryview:
         return await self.models.load_model(ticket)
@@ -81,9 +98,9 @@ class GatewayContext(IngestContext):
             if isinstance(message, Resolve) and self.is_update_held(message.lease):
                 return
             if isinstance(message, Evaluation) and self.policy.min_sum_size > 1:
-                if (pooled := self.evaluations.add_evaluation(message)) is None:
-                    return
-                report = link.BoxSent(pooled)
+                if ticket := self._evaluating_tickets.pop(message.lease, None):
+                    self.tasks.start(self._collect_evaluation(ticket, message))
+                return
         elif isinstance(report, link.UpdateRejected) and self.policy.min_sum_size > 1:
             message_text = "the site's gateway rejected the update; its box's log has the reason"
             report = link.UpdateRejected(report.lease, report.code, message_text)

@@ -8,7 +8,7 @@ from lomara.aggregator.flush import ADD_BYTES_PER_SECOND, FlushRule
 from lomara.aggregator.tickets import SumKey, Ticket
 from lomara.protocol.clock import ClusterClock
 from lomara.protocol.gateways import MAX_HOLD_SECONDS, get_task_key
-from lomara.protocol.link import Directory, RoundDeadline
+from lomara.protocol.link import Directory, NormLimits, RoundDeadline
 from lomara.protocol.values import BYTES_PER_MEGABIT
 
 # Gateways' send times differ by as long as a sum from each takes at this rate, in cluster seconds,
@@ -82,10 +82,12 @@ class GatewayFlushRule(FlushRule):
         self._delivery_seconds: dict[str, float] = {}  # Real seconds, by job.
         self._add_seconds_per_byte = 1 / ADD_BYTES_PER_SECOND
         self._gateway_count = 1
+        self._has_other_workers = False  # At this site.
         self._send_times: dict[SumKey, float] = {}  # Of the latest sums.
 
     def set_directory(self, directory: Directory) -> None:
         self._gateway_count = len(directory.gateways) + directory.other_gateway_count
+        self._has_other_workers = len(directory.gateways) > 1
 
     def record_send(self, ticket: Ticket, now: float) -> None:
         self._send_times[ticket.sum_key] = now
@@ -140,6 +142,14 @@ class GatewayFlushRule(FlushRule):
             deadline.is_cancelled or ticket.base_version < deadline.latest_version
             for deadline in self._list_deadlines(ticket)
         )
+
+    def is_stranded(self, ticket: Ticket, now: float) -> bool:
+        """Whether a round waits for the update, whose partners may be on another worker."""
+        is_awaited = any(not deadline.due_time for deadline in self._list_deadlines(ticket))
+        return self._has_other_workers and is_awaited and now > ticket.deadline
+
+    def get_norm_limits(self, ticket: Ticket) -> NormLimits | None:
+        return next((deadline.norm_limits for deadline in self._list_deadlines(ticket)), None)
 
     def is_abandoned(self, ticket: Ticket, now: float) -> bool:
         return not self._list_deadlines(ticket) or now > ticket.deadline + MAX_HOLD_SECONDS

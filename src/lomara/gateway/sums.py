@@ -10,12 +10,12 @@ import msgspec
 
 from lomara.agent.site.egress import EgressLog
 from lomara.aggregator.commit import Batch, SumCommitter
-from lomara.aggregator.sums import SumWriter, UnusableUpdatesError
+from lomara.aggregator.sums import SumDeferredError, SumWriter, UnusableUpdatesError
 from lomara.aggregator.tickets import SumKey, Ticket
 from lomara.gateway.context import SUM_MEMORY_SHARE, GatewayContext
 from lomara.gateway.flush import GatewayFlushRule
 from lomara.gateway.held import HeldUpdates, UpdateRecord
-from lomara.gateway.privacy import SumGroups, compute_sum_id, pool_updates
+from lomara.gateway.privacy import SumGroups, compute_sum_id, omit_rare_heads, pool_updates
 from lomara.protocol import link
 from lomara.protocol.box import Receipt, Rejection
 from lomara.protocol.errors import RETRYABLE_CODES, LomaraError
@@ -23,13 +23,21 @@ from lomara.protocol.gateways import MAX_SUM_SIZE
 from lomara.protocol.tensors import Layout, compute_digest
 from lomara.storage.disk_threads import DiskThreads
 from lomara.storage.spool import Slot
-from lomara.transport.messages import MAX_HEADER_BYTES, PutSum, SumMember, Upload
+from lomara.transport.messages import (
+    MAX_HEADER_BYTES,
+    MAX_SUM_HEADER_BYTES,
+    PutSum,
+    SumMember,
+    Upload,
+)
 
 logger = logging.getLogger(__name__)
 
 _DISK_THREAD_COUNT = 4
 _SLOW_SUM_SECONDS = 10.0  # Real seconds. A slower sum is logged.
 _HEADER_FRACTION = 0.75  # Pooled values can take more digits than a member's own.
+
+_ReservationReply = asyncio.Future[link.MembersReserved]
 
 
 def _describe_member(ticket: Ticket, update: link.Update) -> SumMember:
@@ -56,7 +64,7 @@ class CentralSumStore:
     ) -> link.SumStored:
         context = self._context
         if context.policy.min_sum_size > 1:
-            updates = pool_updates(updates)
+            updates = pool_updates(updates, context.policy.min_sum_size)
         digest = await context.compute_threads.run(compute_digest, total)
         lease_ids = [update.lease for update in updates]
         self._egress_log.record(
@@ -95,7 +103,7 @@ class GatewaySumWriter(SumWriter):
         self._threads = DiskThreads("held", _DISK_THREAD_COUNT)
         self._has_deadlines = asyncio.Event()
         self._held_lease_ids: set[str] = set()
-        self._reservations: dict[str, tuple[link.ReserveMembers, asyncio.Future[list[str]]]] = {}
+        self._reservations: dict[str, tuple[link.ReserveMembers, _ReservationReply]] = {}
         context.is_update_held = self._held_lease_ids.__contains__
 
     def close(self) -> None:
@@ -162,13 +170,14 @@ class GatewaySumWriter(SumWriter):
             self._committer.advance_flush_time(key, time.monotonic() + seconds)
             self._start_batches(key)
             # Those that are too few for a sum would keep their boxes from the task in vain.
-            if self._gateway_rule.is_closed(ticket) and self._rule.is_full(key):
+            rule = self._gateway_rule
+            if (rule.is_closed(ticket) or rule.is_stranded(ticket, now)) and rule.is_full(key):
                 for lease_id in self._committer.list_ungrouped_leases(key):
                     self.withdraw_update(lease_id)
 
     def record_reservation(self, order: link.MembersReserved) -> None:
         if order.sum_id in self._reservations:
-            self._reservations.pop(order.sum_id)[1].set_result(order.excluded)
+            self._reservations.pop(order.sum_id)[1].set_result(order)
 
     def repeat_reports(self) -> None:
         super().repeat_reports()
@@ -178,8 +187,14 @@ class GatewaySumWriter(SumWriter):
     def _partition_updates(self, updates: Sequence[link.Update]) -> list[list[link.Update]]:
         members = (_describe_member(self._members[item.lease].ticket, item) for item in updates)
         member_bytes = max(len(msgspec.json.encode(member)) for member in members)
-        max_size = max(1, int(_HEADER_FRACTION * MAX_HEADER_BYTES / member_bytes))
-        return self.groups.partition(updates, min(max_size, MAX_SUM_SIZE))
+        usual_size, largest_size = (
+            int(_HEADER_FRACTION * limit / member_bytes)
+            for limit in (MAX_HEADER_BYTES, MAX_SUM_HEADER_BYTES)
+        )
+        # Below 2 * min_sum_size - 1, a division could leave too few updates for another sum.
+        max_size = min(max(usual_size, 2 * self._min_sum_size - 1), largest_size, MAX_SUM_SIZE)
+        limits = self._gateway_rule.get_norm_limits(self._members[updates[0].lease].ticket)
+        return self.groups.partition(updates, max_size, limits)
 
     def _reserve_memory(
         self, size: int, ticket: Ticket
@@ -193,6 +208,7 @@ class GatewaySumWriter(SumWriter):
     async def _store_sum(self, batch: Batch[SumKey]) -> link.SumStored:
         await self._reserve_members([update.lease for update in batch.updates])
         rule, ticket = self._gateway_rule, self._members[batch.updates[0].lease].ticket
+        batch = Batch(batch.key, omit_rare_heads(batch.updates, ticket.tasks, self._min_sum_size))
         rule.record_send(ticket, self._context.link.get_cluster_time())
         start_time = time.monotonic()
         total = await self._compute_sum(batch)
@@ -218,15 +234,18 @@ class GatewaySumWriter(SumWriter):
         if is_new_group:
             await self._threads.run(self._held.save_members, sum_id, lease_ids)
             self.groups.fix_members(lease_ids)
-        report = link.ReserveMembers(sum_id, lease_ids, is_exclusive=is_private)
-        reply: asyncio.Future[list[str]] = asyncio.get_running_loop().create_future()
+        report = link.ReserveMembers(sum_id, lease_ids, is_private, may_defer=is_new_group)
+        reply: _ReservationReply = asyncio.get_running_loop().create_future()
         self._reservations[sum_id] = (report, reply)
         self._context.link.send_report(report)
-        if excluded := await asyncio.shield(reply):
+        order = await asyncio.shield(reply)
+        if (excluded := order.excluded) or order.is_deferred:
             if is_new_group:  # Nothing of it was sent, so the others can form another sum.
                 await self._threads.run(self._held.delete_members, sum_id)
                 for lease_id in lease_ids:
                     del self.groups.fixed[lease_id]
+            if order.is_deferred:
+                raise SumDeferredError
             raise UnusableUpdatesError(excluded, f"the leader excluded {len(excluded)} updates")
 
     async def _release_group(self, lease_id: str, *, is_acknowledged: bool) -> None:

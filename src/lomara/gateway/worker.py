@@ -9,10 +9,12 @@ from pathlib import Path
 
 from lomara.agent.connector import Connector
 from lomara.agent.site.egress import EgressLog
+from lomara.aggregator.access import Peer
 from lomara.aggregator.ingest import IngestWorker, ListenSettings
 from lomara.gateway.context import UPLOAD_MEMORY_SHARE, GatewayContext
 from lomara.gateway.held import HeldUpdates
 from lomara.gateway.policy import GatewayDirectory, GatewayPolicy
+from lomara.gateway.reachability import watch_coordinators, watch_workers
 from lomara.gateway.sums import GatewaySumWriter
 from lomara.protocol import link, routes
 from lomara.protocol.addresses import format_address
@@ -25,6 +27,8 @@ from lomara.runtime.process import run_process
 from lomara.runtime.toml import load_toml
 from lomara.security.profile import load_profile
 from lomara.storage.spool import Spool
+from lomara.transport.connection import Connection
+from lomara.transport.messages import PutEvaluation, ServerRequest, Stored
 
 logger = logging.getLogger(__name__)
 
@@ -40,7 +44,9 @@ class GatewayWorker(IngestWorker[GatewayContext, GatewaySumWriter]):
         index: int,
     ) -> None:
         assert policy.host is not None and policy.listen_host is not None
-        context = GatewayContext(policy, directory, settings, self)
+        context = GatewayContext(policy, directory, settings, self, index)
+        self._credentials = directory.credentials
+        self._index = index
         self._held = HeldUpdates(directory.get_held_directory(index))
         self._egress_log = EgressLog(directory.get_egress_log_path(f"worker-{index}"))
         budget_mb = policy.spool_budget_mb
@@ -58,7 +64,7 @@ class GatewayWorker(IngestWorker[GatewayContext, GatewaySumWriter]):
             for port in ports
         )
         info = link.WorkerInfo(
-            name=f"{context.node}/{index}",
+            name=context.worker_name,
             node=context.node,
             control_address=control_address,
             bulk_address=bulk_address,
@@ -79,9 +85,27 @@ class GatewayWorker(IngestWorker[GatewayContext, GatewaySumWriter]):
             self._sums.close,
             context.models.close,
             context.central.close,
+            context.forwarder.close,
         ):
             stack.callback(close)
         await self._restore_updates()
+        context.tasks.start(watch_workers(context))
+        if self._index == 0:  # The workers share the saved profile.
+            context.tasks.start(watch_coordinators(context, self._credentials))
+
+    async def handle_server_request(
+        self, connection: Connection, peer: Peer, request: ServerRequest
+    ) -> None:
+        if not isinstance(request, PutEvaluation):
+            return await super().handle_server_request(connection, peer, request)
+        context = self._context
+        context.access.check_role(peer, "gateway")
+        if peer.identity is None or peer.identity.scope != context.site:
+            raise LomaraError("forbidden", f"expected a gateway of {context.site}")
+        ticket = context.decode_ticket(request.ticket)
+        if request.evaluation is not None:
+            context.evaluations.add_evaluation(ticket, request.evaluation)
+        return connection.send_header(Stored())
 
     def on_order(self, order: link.Order) -> None:
         match order:
@@ -89,6 +113,7 @@ class GatewayWorker(IngestWorker[GatewayContext, GatewaySumWriter]):
                 self._sums.record_reservation(order)
             case link.RoundDeadlines():
                 self._sums.set_deadlines(order)
+                self._context.evaluations.set_due_evaluations(order.due_evaluations)
             case link.Directory():
                 self._sums.set_directory(order)
                 super().on_order(order)
@@ -100,7 +125,7 @@ class GatewayWorker(IngestWorker[GatewayContext, GatewaySumWriter]):
 
     async def maintain(self) -> None:
         context = self._context
-        context.evaluations.forget_expired(context.link.get_cluster_time() - MAX_HOLD_SECONDS)
+        context.forget_expired_tickets(context.link.get_cluster_time() - MAX_HOLD_SECONDS)
         if context.link.has_quorum:
             self._sums.review_updates()
             try:

@@ -6,11 +6,19 @@ A gateway is a worker with one site's rights. Its reports are filtered before th
 import math
 from collections.abc import Callable
 from itertools import islice
+from statistics import median_low
 
 from msgspec.structs import replace
 
 from lomara.core.demand import can_publish, get_open_version
-from lomara.core.rounds import get_end_time
+from lomara.core.evaluation_pools import list_due_evaluations
+from lomara.core.magnitudes import (
+    MIN_WITNESS_COUNT,
+    MODEL_NORM_FRACTION,
+    NORM_FACTOR,
+    compute_scale_limit,
+)
+from lomara.core.rounds import get_end_time, is_abort_due
 from lomara.core.state import ClusterState, Job
 from lomara.protocol import link
 from lomara.protocol.errors import LomaraError
@@ -77,6 +85,11 @@ def _filter_report(
         case link.ReserveMembers():
             check_leases(*report.leases)
             return report
+        case link.EvaluationsPooled():
+            check_leases(*(evaluation.lease for evaluation in report.evaluations))
+            pool = state.evaluation_pools.get(report.pool_id)
+            if pool is None or pool.site == site:
+                return report
         case link.SumStored() if is_signed(report):
             check_leases(*(update.lease for update in report.updates))
             return replace(report, signature=b"")
@@ -109,7 +122,7 @@ def create_round_deadlines(state: ClusterState) -> link.RoundDeadlines:
             deadline = _create_deadline(state, job)
             for name in job.tasks:
                 deadlines[get_task_key(name, state.tasks[name].id)] = deadline
-    return link.RoundDeadlines(deadlines)
+    return link.RoundDeadlines(deadlines, list_due_evaluations(state))
 
 
 def _is_minimum_sent(state: ClusterState, job: Job) -> bool:
@@ -131,9 +144,10 @@ def _create_deadline(state: ClusterState, job: Job) -> link.RoundDeadline:
     due_time = get_end_time(job)
     # Every lease that no longer runs may be an update that a gateway holds.
     possible_count = current.box_count + len(job.leases) - task.running_count
+    is_abort_postponed = current.minimum_time is None and is_abort_due(state, job)
     is_waiting = (
         (
-            state.time >= due_time
+            (state.time >= due_time or is_abort_postponed)
             and possible_count >= spec.min_updates
             and not _is_minimum_sent(state, job)
         )
@@ -150,4 +164,16 @@ def _create_deadline(state: ClusterState, job: Job) -> link.RoundDeadline:
         is_final=open_version == spec.max_versions,
         latest_version=task.versions[-1].number,
         is_cancelled=task.status == "cancelled",
+        norm_limits=_create_norm_limits(state, job),
     )
+
+
+def _create_norm_limits(state: ClusterState, job: Job) -> link.NormLimits:
+    limit = max(job.spec.max_update_norm or 0.0, MODEL_NORM_FRACTION * job.model_norm)
+    norms = [item.accepted_norm for item in job.magnitudes.values() if item.accepted_norm]
+    if len(norms) >= MIN_WITNESS_COUNT:
+        # Rounded down to a power of two, because every change is sent to every gateway.
+        limit = max(limit, math.ldexp(0.5, math.frexp(NORM_FACTOR * median_low(norms))[1]))
+    if job.spec.privacy:
+        limit = math.inf
+    return link.NormLimits(limit, compute_scale_limit(state, job))

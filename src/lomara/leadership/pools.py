@@ -1,7 +1,8 @@
 """Choosing a lease's worker from its pool: the gateways of its box's site, or the cluster's own."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 
+from lomara.core.rounds import get_end_time
 from lomara.core.state import Box, ClusterState, Job, Worker
 from lomara.leadership.credits import CreditLedger
 from lomara.leadership.routing import UploadRouter
@@ -10,6 +11,8 @@ from lomara.leadership.routing import UploadRouter
 # gateways, unless the update is smaller than this. min_sum_size needs them together in any case.
 MAX_HOME_UPLOAD_BYTES = 500_000
 MAX_QUEUE_SECONDS = 1.0  # Real seconds.
+# A job uses a second worker of a site only once one has this many times min_sum_size of its leases.
+MIN_DIVIDED_SUM_FACTOR = 4
 
 
 class WorkerPools:
@@ -48,6 +51,8 @@ class WorkerPools:
         router = self._find_site_router(box)
         size, is_required = job.upload_bytes, self._is_gateway_required(box)
         if router is not None:
+            if is_required and (name := self._find_sum_worker(job, box, router)):
+                return name
             is_small = size < MAX_HOME_UPLOAD_BYTES and not is_required
             # Even at a busy home, a small transfer costs less than a handshake elsewhere.
             if is_small and box.worker in router.pool and self._ledger.has_spool(box.worker, size):
@@ -75,6 +80,28 @@ class WorkerPools:
             names += self._central_router.pool
         names.sort(key=lambda name: name != box.worker)
         return next((name for name in names if self._ledger.has_spool(name, upload_bytes)), None)
+
+    def _find_sum_worker(self, job: Job, box: Box, router: UploadRouter) -> str | None:
+        """Return the worker whose sum needs this update for min_sum_size, whatever its load."""
+        state = self._state
+        if len(router.pool) < 2 or job.demand != "train":
+            return None
+        counts: Counter[str] = Counter()
+        for worker in router.pool.values():
+            for box_name in worker.boxes.keys() & job.leases.keys():
+                lease = state.boxes[box_name].leases[job.leases[box_name]]
+                if lease.decision == "open" and lease.model_id == job.model_id:
+                    counts[lease.upload_worker] += 1
+        names = [
+            x for x in router.pool if counts[x] and self._ledger.has_spool(x, job.upload_bytes)
+        ]
+        names.sort(key=lambda name: -counts[name])
+        min_size = state.gateway_sites[box.site]
+        if names and (
+            counts[names[0]] < MIN_DIVIDED_SUM_FACTOR * min_size or state.time >= get_end_time(job)
+        ):
+            return names[0]
+        return next((name for name in names if counts[name] < min_size), None)
 
     def _has_capacity(self, gateway_worker: str, upload_bytes: int) -> bool:
         """Only a standing queue counts: a job that a passing peak spread would keep its sums."""

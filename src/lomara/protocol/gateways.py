@@ -57,6 +57,11 @@ def get_worker_protocol_name(worker_index: int) -> str:
     return f"lomara-worker-{worker_index}."
 
 
+def get_pool_id(site: str, job: str, model_id: str, version: int) -> str:
+    """Identify the evaluations that may share a mean."""
+    return f"{site} {job} {model_id} {version}"
+
+
 def get_task_key(task: str, task_id: str) -> str:
     """Identify a task to every gateway without naming it, unless it predates task IDs."""
     return task_id or task

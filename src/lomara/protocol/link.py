@@ -141,6 +141,14 @@ class ReserveMembers(Tagged):
     sum_id: Digest  # Of the members.
     leases: Annotated[list[LeaseId], Meta(max_length=MAX_SUM_SIZE)]
     is_exclusive: bool  # Exclude a lease that was ever reserved for another sum.
+    may_defer: bool = False  # The sum can still take further members.
+
+
+class EvaluationsPooled(Tagged):
+    """A gateway's answer to DueEvaluations. Each scalar is the mean of the boxes that have it."""
+
+    pool_id: str
+    evaluations: list[Evaluation]
 
 
 class UpdateRejected(Tagged):
@@ -223,6 +231,7 @@ Report = (
     | BoxSent
     | SumStored
     | ReserveMembers
+    | EvaluationsPooled
     | UpdateRejected
     | SumsCompacted
     | RoundAggregated
@@ -353,12 +362,29 @@ class MembersReserved(Tagged):
 
     sum_id: str
     excluded: list[str]
+    is_deferred: bool = False  # None was reserved, because the round needs a larger sum.
 
 
 class CheckHeldUpdate(Tagged):
     """A box has asked another worker about this update. Resolve it unless the gateway holds it."""
 
     lease: str
+
+
+class NormLimits(Record):
+    """Which updates are no outliers, however small the others of their sum are."""
+
+    ordinary_norm: float = 0.0
+    scale_limit: float = 0.0  # For an update with too few others to compare it with.
+
+
+class DueEvaluations(Record):
+    """The worker that holds the evaluations of required_boxes reports all it has of `boxes`."""
+
+    pool_id: str
+    site: str
+    boxes: list[str]
+    required_boxes: list[str]
 
 
 class RoundDeadline(Record):
@@ -370,12 +396,14 @@ class RoundDeadline(Record):
     is_final: bool  # No round follows.
     latest_version: int = 0
     is_cancelled: bool = False  # No lease follows, so an update that is in no sum never will be.
+    norm_limits: NormLimits | None = None
 
 
 class RoundDeadlines(Tagged):
     """Sent to gateways on every link, and whenever a deadline changes."""
 
     deadlines: dict[str, RoundDeadline]  # By get_task_key. An absent task takes no update.
+    due_evaluations: tuple[DueEvaluations, ...] = ()
 
 
 class SumInput(Record):

@@ -51,6 +51,7 @@ class Connection:
         self.stream = stream
         # Awaited whenever a large body continues after a wait for the peer.
         self.wait_for_quantum: Callable[[], Awaitable[None]] | None = None
+        self.max_header_bytes = MAX_HEADER_BYTES
         self._operation_count = 0
         self._read_ahead = b""  # Received with a header, and after it.
 
@@ -95,8 +96,10 @@ class Connection:
         else:  # A peer that sends ahead must not keep the event loop.
             await self._yield_if_due(1)
         (size,) = _LENGTH.unpack_from(self._read_ahead)
-        if size > MAX_HEADER_BYTES:
-            raise LomaraError("too_large", f"a header of {size} bytes exceeds {MAX_HEADER_BYTES}")
+        if size > self.max_header_bytes:
+            raise LomaraError(
+                "too_large", f"a header of {size} bytes exceeds {self.max_header_bytes}"
+            )
         if len(self._read_ahead) < (end := _LENGTH.size + size):
             await self._read_ahead_of(end)
         encoded, self._read_ahead = self._read_ahead[_LENGTH.size : end], self._read_ahead[end:]

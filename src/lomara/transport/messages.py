@@ -8,7 +8,7 @@ from typing import Annotated
 
 from msgspec import Meta, Struct, field
 
-from lomara.protocol.box import Receipt, Rejection
+from lomara.protocol.box import Evaluation, Receipt, Rejection
 from lomara.protocol.errors import ErrorCode
 from lomara.protocol.gateways import MAX_SUM_SIZE
 from lomara.protocol.link import RoundInputs, SumStored
@@ -25,6 +25,8 @@ from lomara.protocol.values import (
 )
 
 MAX_HEADER_BYTES = 512 * 1024
+# Between a gateway and a node. min_sum_size members of a large merged job exceed the usual limit.
+MAX_SUM_HEADER_BYTES = 16 * 2**20
 # Real seconds between the `Pending` frames of a server that has no reply yet.
 PENDING_INTERVAL_SECONDS = 0.5
 # Real seconds after which a server closes a connection that makes no progress.
@@ -85,6 +87,13 @@ class PutSum(Request, tag="put_sum"):
     size: PositiveInt
     digest: Digest
     members: Annotated[list[SumMember], Meta(min_length=1, max_length=MAX_SUM_SIZE)]
+
+
+class PutEvaluation(Request, tag="put_evaluation"):
+    """Between a site's gateways: hold this evaluation for pooling. None only tests the server."""
+
+    ticket: str
+    evaluation: Evaluation | None
 
 
 class PutBlob(Request, tag="put_blob"):
@@ -166,7 +175,7 @@ class Received(Reply, tag="received"):
 
 
 class Stored(Reply, tag="stored"):
-    """The copy is fsynced, the stripe or the subtotal is in memory, or the prefetch is noted."""
+    """The copy is fsynced, the prefetch is noted, or the request's data is in memory."""
 
 
 class SumAccepted(Reply, tag="sum_accepted"):
@@ -191,7 +200,7 @@ class Failure(Reply, tag="error"):
 
 BlobRequest = PutBlob | PutStripedBlob | PutStripe | GetBlob
 LeaseRequest = Download | Upload | Query
-ServerRequest = PutSum | BlobRequest | AddSums | GetRange | PrefetchModel
+ServerRequest = PutSum | PutEvaluation | BlobRequest | AddSums | GetRange | PrefetchModel
 AnyRequest = LeaseRequest | ServerRequest
 AnyReply = (
     Pending

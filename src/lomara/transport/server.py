@@ -134,13 +134,14 @@ class BulkServer:
             del self._tasks[connection]
 
     async def _serve_requests(self, connection: Connection) -> None:
-        # Reading the request first lets the client receive a refusal instead of a reset.
-        request = await connection.receive_header(_request_decoder)
+        try:
+            handle_request = self._create_handler(connection)
+        finally:  # Reading the request first lets the client receive a refusal instead of a reset.
+            request = await connection.receive_header(_request_decoder)
         if len(self._tasks) > self._max_connection_count:
             raise LomaraError(
                 "overloaded", f"the worker has {self._max_connection_count} bulk connections"
             )
-        handle_request = self._create_handler(connection)
         while True:
             with _answer_failure(connection):
                 await handle_request(request)

@@ -114,15 +114,19 @@ async def maintain_certificate(
         await asyncio.sleep(_RENEWAL_CHECK_SECONDS)
 
 
+async def update_coordinators(profile: Profile, connector: Connector) -> None:
+    try:
+        addresses = (await connector.send_request(routes.GET_ENDPOINTS)).coordinator_addresses
+        if addresses and addresses != connector.coordinators:
+            dataclasses.replace(profile, coordinators=addresses).save()
+            connector.coordinators = addresses
+            logger.info("the coordinators changed", extra={"coordinators": addresses})
+    except (LomaraError, OSError) as error:
+        logger.warning("cannot update the coordinators' addresses: %s", error)
+
+
 async def follow_coordinators(profile: Profile, connector: Connector) -> None:
     """Keep the connector's and the saved profile's coordinators current, until cancelled."""
     while True:
-        try:
-            addresses = (await connector.send_request(routes.GET_ENDPOINTS)).coordinator_addresses
-            if addresses and addresses != connector.coordinators:
-                dataclasses.replace(profile, coordinators=addresses).save()
-                connector.coordinators = addresses
-                logger.info("the coordinators changed", extra={"coordinators": addresses})
-        except (LomaraError, OSError) as error:
-            logger.warning("cannot update the coordinators' addresses: %s", error)
+        await update_coordinators(profile, connector)
         await asyncio.sleep(_COORDINATOR_CHECK_SECONDS)

@@ -1,0 +1,186 @@
+"""The evaluations that wait at the gateways of a site with min_sum_size, and when they leave.
+
+A mean that has left can take no further box, so only the leader can tell when it is complete. It
+marks a pool as due, and the gateway that holds its evaluations reports them with pooled values.
+"""
+
+from collections.abc import Iterator
+from itertools import islice
+
+from lomara.core.context import Context
+from lomara.core.demand import needs_evaluation, refresh_demand
+from lomara.core.error_counts import record_error
+from lomara.core.evaluations import count_evaluation, find_version, forget_evaluated_boxes
+from lomara.core.state import ClusterState, EvaluationPool, Job, Lease, PoolStatus, Task, Version
+from lomara.protocol.eligibility import is_job_offered
+from lomara.protocol.gateways import MAX_HOLD_SECONDS, get_pool_id
+from lomara.protocol.link import DueEvaluations, EvaluationsPooled
+from lomara.protocol.values import parse_lease_id
+
+# Real seconds.
+REVIEW_INTERVAL_SECONDS = 0.5
+# After the first, a due pool is taken to be incomplete, and after the second to be lost.
+INCOMPLETE_SECONDS = 8.0
+LOST_SECONDS = 30.0
+
+
+def _list_boxes(pool: EvaluationPool, status: PoolStatus) -> list[str]:
+    return [name for name, other in pool.boxes.items() if other == status]
+
+
+def _find_versions(state: ClusterState, pool: EvaluationPool) -> Iterator[tuple[Task, Version]]:
+    for task in state.find_tasks(pool.task_keys):
+        if version := find_version(task, pool.version):
+            yield task, version
+
+
+def _list_current_jobs(state: ClusterState, pool: EvaluationPool) -> list[Job]:
+    """Return the jobs whose latest version is the pool's."""
+    tasks = (task for task, version in _find_versions(state, pool) if version is task.versions[-1])
+    return [state.jobs[name] for name in dict.fromkeys(task.job for task in tasks)]
+
+
+def _get_lease_pool_id(state: ClusterState, lease: Lease) -> str:
+    site = state.boxes[lease.box].site
+    return get_pool_id(site, lease.job, lease.model_id, lease.base_versions[0])
+
+
+def set_pool_status(context: Context, lease: Lease, status: PoolStatus) -> bool:
+    """Record the state of a lease with `evaluate`, and return whether its site pools results."""
+    state = context.state
+    site, number = state.boxes[lease.box].site, lease.base_versions[0]
+    pool_id = _get_lease_pool_id(state, lease)
+    if (pool := state.evaluation_pools.get(pool_id)) is None:
+        if state.gateway_sites.get(site, 1) == 1 or state.format_version < 3:
+            return False
+        pool = EvaluationPool(pool_id, site, lease.task_keys, number)
+        state.evaluation_pools[pool_id] = pool
+    pool.boxes[lease.box], pool.due_time = status, None
+    if status == "reported":
+        pool.report_time = state.time
+    _update_versions(context, pool)
+    if "leased" not in pool.boxes.values():
+        state.pool_review_time = state.time
+    return True
+
+
+def remove_pooled_box(context: Context, lease: Lease) -> None:
+    """Call when the lease's result arrives by itself, from a gateway without min_sum_size."""
+    if pool := context.state.evaluation_pools.get(_get_lease_pool_id(context.state, lease)):
+        pool.boxes.pop(lease.box, None)
+        _update_versions(context, pool)
+
+
+def _update_versions(context: Context, pool: EvaluationPool) -> None:
+    """The results of too few boxes may never leave, so other leases replace them meanwhile."""
+    state, count = context.state, len(_list_boxes(pool, "reported"))
+    is_viable = count + len(_list_boxes(pool, "leased")) >= state.gateway_sites[pool.site]
+    for task, version in _find_versions(state, pool):
+        if count and is_viable:
+            version.pooled_counts[pool.id] = count
+        else:
+            version.pooled_counts.pop(pool.id, None)
+            forget_evaluated_boxes(task, version)
+    for job in _list_current_jobs(state, pool):
+        refresh_demand(context, job)
+
+
+def review_pools(context: Context) -> None:
+    state = context.state
+    if not state.evaluation_pools or state.time < state.pool_review_time:
+        return
+    state.pool_review_time = state.get_time_after(REVIEW_INTERVAL_SECONDS)
+    for pool in list(state.evaluation_pools.values()):
+        if not state.find_tasks(pool.task_keys):
+            del state.evaluation_pools[pool.id]
+        elif "leased" not in pool.boxes.values():
+            _review_pool(context, pool)
+
+
+def _review_pool(context: Context, pool: EvaluationPool) -> None:
+    state = context.state
+    jobs = _list_current_jobs(state, pool)
+    if len(_list_boxes(pool, "reported")) < state.gateway_sites[pool.site]:
+        pool.due_time = None
+        _update_versions(context, pool)  # min_sum_size may have risen.
+        if not (jobs and pool.boxes):
+            del state.evaluation_pools[pool.id]
+    elif pool.due_time is None:
+        if not any(_is_remainder_expected(state, pool, job) for job in jobs):
+            pool.due_time = state.time
+    elif _is_overdue(state, pool, LOST_SECONDS):
+        _fail_reported_boxes(context, pool, is_error=True)
+    elif _is_overdue(state, pool, INCOMPLETE_SECONDS) and not pool.is_incomplete:
+        pool.is_incomplete = True
+        # The boxes whose results are lost may be too few for a pool of their own.
+        if any(job.spec.max_versions == 0 for job in jobs):
+            _fail_reported_boxes(context, pool, is_error=False)
+
+
+def _is_overdue(state: ClusterState, pool: EvaluationPool, real_seconds: float) -> bool:
+    return pool.due_time is not None and pool.due_time <= state.get_time_after(-real_seconds)
+
+
+def _is_remainder_expected(state: ClusterState, pool: EvaluationPool, job: Job) -> bool:
+    """Whether the job may yet lease boxes of the site that are too few for another pool."""
+    is_waiting = job.demand != "none" and state.time < pool.report_time + MAX_HOLD_SECONDS
+    if not (is_waiting and needs_evaluation(state, job)):
+        return False
+    min_size, is_required = state.gateway_sites[pool.site], job.spec.max_versions == 0
+    latest = state.tasks[job.tasks[0]].versions[-1]
+    missing_count = job.spec.evaluation_box_count - latest.evaluation_count - latest.pending_count
+    if is_required and missing_count < min_size:
+        return True
+    candidates = (
+        box
+        for box in state.boxes.values()
+        if box.site == pool.site
+        and (box.worker is not None or is_required)
+        and box.name not in job.evaluators
+        and box.name not in job.excluded_boxes
+        and is_job_offered(box.capacity, job.spec, job.tenants, job.tasks)
+    )
+    return 0 < len(list(islice(candidates, min_size))) < min_size
+
+
+def _fail_reported_boxes(context: Context, pool: EvaluationPool, *, is_error: bool) -> None:
+    """Let the boxes evaluate again, except for a finished task, which nobody could stop."""
+    state, box_names = context.state, _list_boxes(pool, "reported")
+    for name in box_names:
+        pool.boxes[name] = "failed"
+        for task in state.find_tasks(pool.task_keys) if is_error and name in state.boxes else ():
+            record_error(task, state.boxes[name], "evaluate.no_evaluation", state.time)
+    pool.due_time = None
+    _update_versions(context, pool)
+    for job in _list_current_jobs(state, pool) if box_names else ():
+        if not 0 < pool.version == job.spec.max_versions:
+            job.evaluators.difference_update(box_names)
+            refresh_demand(context, job, changed=True)
+    for box in filter(None, map(state.boxes.get, box_names)):
+        context.observer.on_box_changed(box)
+
+
+def list_due_evaluations(state: ClusterState) -> tuple[DueEvaluations, ...]:
+    """A failed lease may have sent its evaluation first, so its box is optional."""
+    due = []
+    for pool in state.evaluation_pools.values():
+        if pool.due_time is not None:
+            is_partial = pool.is_incomplete and _is_overdue(state, pool, INCOMPLETE_SECONDS)
+            required = [] if is_partial else _list_boxes(pool, "reported")
+            due.append(DueEvaluations(pool.id, pool.site, list(pool.boxes), required))
+    return tuple(due)
+
+
+def add_pooled_evaluations(context: Context, report: EvaluationsPooled) -> None:
+    state = context.state
+    if (pool := state.evaluation_pools.get(report.pool_id)) is None:
+        return
+    versions = list(_find_versions(state, pool))
+    for evaluation in report.evaluations:
+        box = state.boxes.get(parse_lease_id(evaluation.lease)[0])
+        if box and box.name in pool.boxes and count_evaluation(context, box, versions, evaluation):
+            del pool.boxes[box.name]
+    if pool.due_time is None:
+        _update_versions(context, pool)
+    else:
+        _fail_reported_boxes(context, pool, is_error=True)

@@ -1,0 +1,80 @@
+"""What a round that lacks its minimum can expect of the updates that are not yet acknowledged."""
+
+from collections import Counter, defaultdict
+from collections.abc import Collection, Iterator, Sequence
+
+from lomara.core.demand import get_latest_version
+from lomara.core.leases import get_base_version, get_job_leases
+from lomara.core.members import count_member_boxes
+from lomara.core.state import ClusterState, Job, Lease
+from lomara.protocol.eligibility import is_job_offered
+from lomara.protocol.gateways import MAX_HOLD_SECONDS
+
+
+def _iterate_deliverable_boxes(
+    state: ClusterState, job: Job, skipped_boxes: Collection[str]
+) -> Iterator[str]:
+    """Yield the boxes whose uploaded update is on a live worker, with enough others for a sum."""
+    waiting: defaultdict[tuple[str, int], list[str]] = defaultdict(list)
+    for lease in get_job_leases(state, job):
+        is_uploaded = lease.train and lease.decision == "open" and not lease.is_interruptible
+        if is_uploaded and lease.upload_worker in state.workers and lease.box not in skipped_boxes:
+            if lease.sum_id:
+                yield lease.box
+            else:
+                waiting[lease.upload_worker, get_base_version(lease)].append(lease.box)
+    for (worker_name, _), box_names in waiting.items():
+        if len(box_names) >= state.gateway_sites.get(state.workers[worker_name].info.site, 1):
+            yield from box_names
+
+
+def _count_missing_boxes(state: ClusterState, job: Job, uploaded_boxes: set[str]) -> int:
+    """Return how many boxes the open round lacks once it has the updates of uploaded_boxes."""
+    current = job.open_round
+    counts = [max(job.spec.min_updates, current.min_box_count) - current.box_count]
+    for name in current.empty_boxes:
+        required_count = max(state.tasks[name].spec.min_updates, current.min_box_count)
+        counts.append(required_count - count_member_boxes(current, name))
+    return max(counts) - len(uploaded_boxes - current.boxes)
+
+
+def is_minimum_uploaded(state: ClusterState, job: Job) -> bool:
+    return _count_missing_boxes(state, job, set(_iterate_deliverable_boxes(state, job, ()))) <= 0
+
+
+def is_sum_premature(state: ClusterState, job: Job, leases: Sequence[Lease]) -> bool:
+    """Whether the round may need further boxes of the site, too few for a sum of their own.
+
+    A box trains each version once, so those boxes could never join the sum's members again.
+    """
+    is_latest = get_base_version(leases[0]) == get_latest_version(state, job)
+    if not is_latest or job.sealed_round or job.demand != "train":
+        return False
+    members = {lease.box for lease in leases}
+    uploaded = members.union(_iterate_deliverable_boxes(state, job, members))
+    missing_count = _count_missing_boxes(state, job, uploaded)
+    if missing_count <= 0:
+        return False
+    site, sizes = state.boxes[leases[0].box].site, state.gateway_sites
+    ample_count = 2 * missing_count + sum(sizes.values())
+    own_count = known_count = 0
+    online_counts: Counter[str] = Counter()  # Of the other sites.
+    for box in state.boxes.values():
+        is_used = box.name in uploaded or box.name in job.open_round.boxes
+        if is_used or not is_job_offered(box.capacity, job.spec, job.tenants, job.tasks):
+            continue
+        known_count += 1
+        if box.site == site:
+            own_count += 1
+        elif box.worker is not None:
+            online_counts[box.site] += 1
+            if (ample_count := ample_count - 1) == 0:
+                return False
+    other_count = sum(count for name, count in online_counts.items() if count >= sizes.get(name, 1))
+    min_size, may_be_needed = sizes.get(site, 1), own_count > 0 and missing_count <= known_count
+    if other_count < missing_count and (
+        missing_count < min_size or (may_be_needed and own_count < min_size)
+    ):
+        return True
+    # The other boxes suffice unless some vanish, so the sum leaves before its updates expire.
+    return may_be_needed and state.time < min(x.deadline for x in leases) + MAX_HOLD_SECONDS / 2

@@ -1,0 +1,49 @@
+"""What a gateway's worker does while it reaches only a part of the cluster."""
+
+import asyncio
+import logging
+
+from lomara.agent.connector import Connector
+from lomara.agent.site.identity import update_coordinators
+from lomara.gateway.context import GatewayContext
+from lomara.security.credentials import Credentials
+from lomara.security.profile import load_profile
+
+logger = logging.getLogger(__name__)
+
+# Real seconds.
+CHECK_SECONDS = 1.0
+UNREACHABLE_SECONDS = 10.0
+# A suspended link opens this often, because the cluster's workers may have been replaced.
+MAX_SUSPENSION_SECONDS = 60.0
+
+
+async def watch_workers(context: GatewayContext) -> None:
+    """Leave the cluster while none of its workers answers, so that boxes use another path."""
+    central, link = context.central, context.link
+    success_time = suspension_time = context.clock.get_time()
+    while True:
+        await asyncio.sleep(CHECK_SECONDS)
+        if not central.is_reachable:
+            await central.probe_workers()
+        now = context.clock.get_time()
+        if central.is_reachable or not context.directory.workers:
+            success_time, link.is_suspended = now, False
+        elif link.is_suspended:
+            link.is_suspended = now < suspension_time + MAX_SUSPENSION_SECONDS
+        elif link.has_quorum and now >= success_time + UNREACHABLE_SECONDS:
+            logger.error("offline until a worker of the cluster answers: %s", central.last_problem)
+            suspension_time = now
+            link.suspend()
+
+
+async def watch_coordinators(context: GatewayContext, credentials: Credentials) -> None:
+    """Refresh the saved coordinators while there is no link: the leader may be a new one."""
+    while True:
+        await asyncio.sleep(CHECK_SECONDS)
+        if context.link.is_open or context.link.is_suspended:
+            continue
+        profile, ssl_context = load_profile(credentials.directory), context.ssl_context
+        proxy = context.policy.proxy
+        async with Connector(profile.coordinators, ssl_context, proxy=proxy) as connector:
+            await update_coordinators(profile, connector)

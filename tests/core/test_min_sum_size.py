@@ -1,0 +1,199 @@
+"""Sites with min_sum_size on the state machine, with a gateway's real pooling of evaluations."""
+
+import math
+import random
+from types import SimpleNamespace
+
+import pytest
+from core.test_evaluations import create_scalars, get_result, send_release
+from core.test_state_machine import WORKER, Scenario
+
+from lomara.core import commands
+from lomara.core.evaluation_pools import INCOMPLETE_SECONDS, LOST_SECONDS
+from lomara.core.leases import find_lease
+from lomara.gateway.evaluations import HeldEvaluations
+from lomara.gateway.privacy import compute_sum_id
+from lomara.leadership.formats import decode_snapshot, encode_snapshot
+from lomara.leadership.gateways import create_round_deadlines
+from lomara.protocol import link
+from lomara.protocol.box import Evaluation
+from lomara.protocol.gateways import MAX_HOLD_SECONDS
+
+
+class Site(Scenario):
+    """The scenario's only worker is a gateway."""
+
+    def __init__(self, min_sum_size, boxes):
+        super().__init__()
+        self.start_gateway(WORKER, min_sum_size)
+        self.apply(commands.RemoveBoxes(list("abc")))
+        for box in boxes:
+            self.join(box)
+        self.lose_evaluations()
+
+    def start_gateway(self, name, min_sum_size):
+        info = link.WorkerInfo(name, "node", "", "", "", 10**9, None, "site", min_sum_size)
+        self.apply(commands.StartSession(info, "session"))
+
+    def lose_evaluations(self):
+        self.held = HeldEvaluations(self.state.gateway_sites["site"], self.report)
+
+    def deliver_orders(self, seconds=1):
+        self.advance(seconds)
+        assert decode_snapshot(encode_snapshot(self.state, b""))[0] == self.state
+        self.held.set_due_evaluations(create_round_deadlines(self.state).due_evaluations)
+
+    def evaluate(self, lease_id, loss, sample_count=10):
+        lease = find_lease(self.state, lease_id)
+        ticket = SimpleNamespace(
+            lease=lease_id,
+            site="site",
+            job=lease.job,
+            tasks=lease.tasks,
+            model=SimpleNamespace(id=lease.model_id),
+            base_version=lease.base_versions[0],
+            scalars=("loss",),
+            max_sample_counts=(self.get_job().spec.max_sample_count or 10**15,),
+        )
+        self.held.add_evaluation(ticket, Evaluation(lease_id, sample_count, create_scalars(loss)))
+        send_release(self, lease_id, "uploaded" if lease.train else "evaluated")
+        self.deliver_orders()
+
+    def hold_updates(self, boxes):
+        leases = list(map(self.grant, boxes))
+        for lease in leases:
+            send_release(self, lease, "uploaded")
+        return leases
+
+    def is_deferred(self, leases):
+        request = link.ReserveMembers(compute_sum_id(leases), leases, True, may_defer=True)
+        (reply,) = self.report(request)
+        assert all(bool(find_lease(self.state, x).sum_id) != reply.is_deferred for x in leases)
+        return reply.is_deferred
+
+    @property
+    def task(self):
+        return self.state.tasks["task"]
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_every_box_counts_once_with_its_own_cap_in_any_order(seed):
+    generator = random.Random(seed)
+    boxes = "abcdefg"[: generator.randint(3, 7)]
+    site = Site(generator.randint(2, 3), boxes)
+    site.submit(max_versions=0, evaluation_box_count=len(boxes), max_sample_count=50)
+    leases, total, weight = {}, 0.0, 0
+    for box in generator.sample(boxes * 2, 2 * len(boxes)):
+        if box not in leases:
+            leases[box] = site.grant(box)
+            continue
+        loss, count = generator.random(), generator.randint(1, 100)
+        site.evaluate(leases[box], loss, count)
+        total, weight = total + loss * min(count, 50), weight + min(count, 50)
+    site.deliver_orders()
+
+    assert get_result(site.task.versions[0]) == (pytest.approx(total / weight), len(boxes))
+    assert (site.task.status, site.task.error_counts) == ("finished", {})
+    assert not site.state.evaluation_pools
+
+
+def test_small_evaluation_box_count_leases_only_min_sum_size_boxes():
+    site = Site(3, "abcde")
+    site.submit(max_versions=0, evaluation_box_count=1)
+    for loss, box in enumerate("abc"):
+        assert site.task.versions[0].evaluation == {}
+        site.evaluate(site.grant(box), loss)
+
+    assert (get_result(site.task.versions[0]), site.get_job().demand) == ((1, 3), "none")
+
+
+def test_boxes_evaluate_again_after_their_gateway_loses_a_result():
+    site = Site(2, "abc")
+    site.submit(max_versions=0, evaluation_box_count=3)
+    site.evaluate(site.grant("a"), 0)
+    site.lose_evaluations()
+    site.evaluate(site.grant("b"), 1)
+    site.evaluate(site.grant("c"), 2)
+    site.deliver_orders(INCOMPLETE_SECONDS)
+    for loss, box in enumerate("abc"):
+        site.evaluate(site.grant(box), loss)
+
+    assert (get_result(site.task.versions[0]), site.task.status) == ((1, 3), "finished")
+
+
+@pytest.mark.parametrize(("lost_boxes", "expected_count"), [("a", 2), ("ab", 0)])
+def test_training_task_reports_the_lost_results_and_counts_the_others(lost_boxes, expected_count):
+    site = Site(2, "abc")
+    site.submit(evaluation_box_count=3)
+    for box in "abc":
+        site.evaluate(site.grant(box), 1.0)
+        if box in lost_boxes:
+            site.lose_evaluations()
+    site.deliver_orders(INCOMPLETE_SECONDS)
+    site.deliver_orders(LOST_SECONDS)
+
+    version = site.task.versions[0]
+    assert (version.evaluation_count, version.pending_count) == (expected_count, 0)
+    assert site.task.error_counts == {"evaluate.no_evaluation": 3 - expected_count}
+
+
+def test_pool_passes_on_a_result_that_is_not_finite():
+    site = Site(2, "abc")
+    site.submit(max_versions=0, evaluation_box_count=3)
+    for box, loss in zip("abc", (1.0, math.inf, 3.0), strict=True):
+        site.evaluate(site.grant(box), loss)
+
+    assert get_result(site.task.versions[0]) == (2, 3)
+    assert site.task.versions[0].evaluation["loss"].non_finite_count == 1
+
+
+@pytest.mark.parametrize("known_boxes", ["ab", "abc", "abcd"])
+def test_sum_waits_for_a_box_that_could_form_no_other_sum(known_boxes):
+    site = Site(2, known_boxes)
+    site.submit(min_updates=3)
+    leases = site.hold_updates("ab")
+    site.advance(MAX_HOLD_SECONDS)
+    assert site.is_deferred(leases)
+
+    site.join("c")
+    assert not site.is_deferred(leases + site.hold_updates("c"))
+
+
+def test_sum_leaves_before_it_expires_if_the_other_boxes_suffice():
+    site = Site(2, "abcd")
+    site.submit(min_updates=4)
+    assert site.is_deferred(leases := site.hold_updates("ab"))
+
+    site.advance(MAX_HOLD_SECONDS)
+    assert not site.is_deferred(leases)
+
+
+def test_sums_do_not_wait_for_each_other():
+    site = Site(2, "abcde")
+    site.submit(min_updates=4)
+    first, second = site.hold_updates("ab"), site.hold_updates("cd")
+
+    assert not site.is_deferred(first) and not site.is_deferred(second)
+
+
+@pytest.mark.parametrize(("min_sum_size", "abort_count"), [(1, 0), (2, 0), (3, 1)])
+def test_round_asks_for_its_held_minimum_instead_of_aborting(min_sum_size, abort_count):
+    site = Site(min_sum_size, "abc")
+    site.submit(min_updates=2, abort_seconds=30)
+    site.hold_updates("ab")
+    site.grant("c")
+    site.advance(31)
+
+    (deadline,) = create_round_deadlines(site.state).deadlines.values()
+    assert site.get_job().abort_count == abort_count
+    assert (deadline.due_time == 0) == (abort_count == 0)
+
+
+def test_min_sum_size_ends_with_the_last_session_that_has_it_if_another_is_live():
+    site = Site(2, "")
+    site.start_gateway("site/gateway/1", 3)
+    site.apply(commands.EndSession("site/gateway/1"))
+    assert site.state.gateway_sites == {"site": 2}
+
+    site.apply(commands.EndSession(WORKER))
+    assert site.state.gateway_sites == {"site": 2}
