@@ -1,11 +1,15 @@
 """The outcome of a lease whose box vanishes during a second attempt at its upload."""
 
+import contextlib
+
 import pytest
 from support.held_boxes import UPDATE, HeldHost
 from support.scripted_worker import ScriptedWorker, wait_until
 
 from lomara.agent.box import Box
 from lomara.protocol.box import Capacity
+from lomara.protocol.tensors import compute_digest
+from lomara.transport.box_client import BoxTransferClient, UploadOrphanedError
 from lomara.transport.messages import Continue, Upload
 
 
@@ -46,3 +50,28 @@ async def test_update_counts_as_uploaded_only_if_one_attempt_was_complete(
             await wait_until(lambda: any(pacer.is_recovering for pacer in box.uplink.pacers))
 
     assert host.outcomes == [expected_outcome]
+
+
+@pytest.mark.parametrize("is_complete", [True, False])
+async def test_exclusive_upload_moves_to_another_worker_only_before_its_last_byte(is_complete):
+    request = Upload("box:1", len(UPDATE), compute_digest(UPDATE), 1)
+    async with (
+        DisconnectingWorker(len(UPDATE)).serve() as first,
+        ScriptedWorker().serve() as second,
+    ):
+
+        def get_addresses():
+            return [(second if first.attempt_count else first).bulk_address]
+
+        async def pace(size):
+            if not (is_complete or second.received_bytes):
+                raise ConnectionResetError
+            return size
+
+        with (
+            contextlib.closing(BoxTransferClient(None)) as client,
+            pytest.raises(UploadOrphanedError) if is_complete else contextlib.nullcontext(),
+        ):
+            await client.upload(get_addresses, request, [UPDATE], pace, is_exclusive=True)
+
+    assert bool(second.uploads) != is_complete

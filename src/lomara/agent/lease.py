@@ -17,7 +17,7 @@ from lomara.protocol.gateways import split_gateway_address
 from lomara.protocol.tensors import create_hasher
 from lomara.protocol.uplink import MIN_UPDATE_FRACTIONS
 from lomara.protocol.values import BYTES_PER_MEGABIT, MAX_SCALAR_MAGNITUDE, get_non_finite_marker
-from lomara.transport.box_client import BoxTransferClient, CompletedUpload
+from lomara.transport.box_client import BoxTransferClient, CompletedUpload, UploadOrphanedError
 from lomara.transport.messages import Upload
 
 logger = logging.getLogger(__name__)
@@ -190,7 +190,7 @@ class Lease:
             self.outcome = task.result()
         except asyncio.CancelledError:
             pass
-        except DeadlineUnreachableError:
+        except (DeadlineUnreachableError, UploadOrphanedError):
             self.outcome = "expired"
         except WorkError as error:
             self.error_type = error.error_type
@@ -308,6 +308,7 @@ class Lease:
                     pacer.acquire,
                     resume_upload,
                     grant.lease,
+                    is_exclusive=context.has_min_sum_size,
                 )
         finally:
             self._is_body_sent |= pacer.moved_bytes >= size

@@ -33,6 +33,10 @@ AddressSource = Callable[[], Sequence[str]]
 _ControlAnswer = asyncio.Future[Receipt | Rejection | None]
 
 
+class UploadOrphanedError(Exception):
+    """A worker that the lease has left may have the whole update, which no other may get."""
+
+
 class _Attempts:
     """The requests in progress, which can be interrupted also while they connect."""
 
@@ -206,14 +210,25 @@ class BoxTransferClient:
         pace: Pacer | None = None,
         on_resume: Callable[[int], None] = lambda offset: None,
         lease_id: str | None = None,
+        is_exclusive: bool = False,
     ) -> CompletedUpload:
         """Send the concatenation of `body`; return once a worker has it or has answered.
 
         on_resume gets the offset at which each attempt after the first starts. With a lease_id, the
         answer may come through deliver_answer, which frees the connection for the next lease.
+        With is_exclusive, only one address gets the last byte, and UploadOrphanedError is raised if
+        get_addresses then omits it.
         """
-        parts = [memoryview(part).cast("B") for part in body]
-        body_count = 0
+        parts = [memoryview(part).cast("B") for part in body if part]
+        if is_exclusive:
+            parts[-1:] = parts[-1][:-1], parts[-1][-1:]
+        body_count, exclusive_address = 0, ""
+
+        def get_allowed_addresses() -> Sequence[str]:
+            addresses = get_addresses()
+            if exclusive_address and exclusive_address not in addresses:
+                raise UploadOrphanedError(exclusive_address)
+            return [exclusive_address] if exclusive_address else addresses
 
         async def attempt(address: str) -> CompletedUpload:
             if lease_id is None or address != self._home_address:
@@ -236,7 +251,7 @@ class BoxTransferClient:
             )
 
         async def send_update(address: str, header: Upload) -> tuple[Connection, AnyReply]:
-            nonlocal body_count
+            nonlocal body_count, exclusive_address
             channel = self._open_channel(address, header.size)
             connection, reply = await self._pool.send_request(address, header, channel)
             with self._pool.abort_on_error(connection):
@@ -246,12 +261,16 @@ class BoxTransferClient:
                     body_count += 1
                     skipped = reply.offset
                     for part in parts:
+                        if is_exclusive and part is parts[-1]:
+                            exclusive_address = address
                         await connection.send_body(part[skipped:], pace)
                         skipped = max(0, skipped - len(part))
                     reply = await receive_reply(connection)
             return connection, reply
 
-        return await _retry_transfer(self._attempts, get_addresses, attempt, lambda: body_count)
+        return await _retry_transfer(
+            self._attempts, get_allowed_addresses, attempt, lambda: body_count
+        )
 
 
 async def _retry_transfer(
