@@ -37,6 +37,7 @@ from lomara.leadership.explanations import explain_share
 from lomara.leadership.formats import convert_to_stored_form, decode_snapshot, encode_snapshot
 from lomara.leadership.gateways import create_round_deadlines
 from lomara.leadership.grants import GrantWriter
+from lomara.leadership.health import HealthMonitor
 from lomara.leadership.pools import WorkerPools
 from lomara.leadership.relocation import LeaseRelocator
 from lomara.leadership.repair import Redundancy, Repairer
@@ -123,6 +124,7 @@ class Controller:
         self._allocator = CreditAllocator(state, self.credits, self._explain_scheduled_share)
         self._relocator = LeaseRelocator(state, self.credits, self._choose_successor)
         self.sessions = SessionMonitor(state)
+        self.health = HealthMonitor(state)
         self._dispatcher = AggregationDispatcher(state, self._context.orders, self.credits)
         self._repairer = Repairer(self._context)
         self.inventories = self._repairer.inventories
@@ -242,6 +244,7 @@ class Controller:
             return
         if frame.credits is not None:
             self.credits.accounts[worker_name].update_credits(frame.credits)
+            self.health.record_health(worker.info, frame.credits.health)
         self.sessions.record_frame(worker_name, frame.credits.queue_seconds if frame.credits else 0)
         if frame.sequence <= worker.last_sequence:
             return
@@ -266,13 +269,13 @@ class Controller:
         if box_names := self._retirement.find_retired_boxes():
             self.apply(RemoveBoxes(box_names))
         self._plan_splits()
-        node_workers = self._pools.plan(responsive_workers)
+        node_workers = self._pools.plan(self.health.select_workers(responsive_workers))
         with _contain_failure("assignment of aggregations"):
             self._dispatcher.plan(node_workers, self.sessions.linked_workers)
-        self._repairer.plan(node_workers)
+        self._repairer.plan(responsive_workers)
         if self._allocator.plan(self._pools.list_workers()):
             self.scheduler.set_lease_limits(self._allocator.lease_limits)
-        for move in self._relocator.generate_moves():
+        for move in self._relocator.generate_moves(self.health.excluded_nodes):
             if self._apply_decision(move):
                 self._granted.append(self.credits.accounts[move.upload_worker].leases[move.lease])
         self.plan_leases(should_stop)
@@ -352,6 +355,7 @@ class Controller:
         self._granted.clear()
         context.resliced_boxes.clear()
         directory = create_directory(self.state, self.sessions.get_peer_timeout_seconds())
+        directory.excluded_nodes = self.health.list_excluded_aggregators()
         recipients = self._new_links if directory == self._directory else self.state.workers
         for worker_name in recipients:
             context.orders[worker_name].insert(0, directory)

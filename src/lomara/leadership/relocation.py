@@ -1,6 +1,6 @@
 """Moving the leases of a failed worker to the others."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from itertools import islice
 
 from lomara.core.commands import MoveLease
@@ -15,7 +15,7 @@ RETRY_SECONDS = 0.25
 
 
 class LeaseRelocator:
-    """A lease moves when its worker's session has ended and its box is online.
+    """A lease moves while its box is online, if its worker has no session or is excluded.
 
     Until then the box falls back on its home worker by itself.
     """
@@ -31,7 +31,7 @@ class LeaseRelocator:
         self._choose_worker = choose_worker
         self._next_time = 0.0
 
-    def generate_moves(self) -> Iterator[MoveLease]:
+    def generate_moves(self, excluded_nodes: Collection[str]) -> Iterator[MoveLease]:
         """The caller applies each move before it resumes."""
         state = self._state
         if state.time < self._next_time:
@@ -39,7 +39,7 @@ class LeaseRelocator:
         stranded = (
             lease
             for name, account in self._ledger.accounts.items()
-            if name not in state.workers
+            if name not in state.workers or state.workers[name].info.node in excluded_nodes
             for lease in account.leases.values()
             if lease.decision == "open" and not lease.suspended
         )

@@ -67,7 +67,8 @@ def summarize_cluster(
                 last_copy_count=redundancy.last_copy_counts[spec.name],
                 certificate_expiry_wall_time=expiry_times.get(spec.name),
                 problem=_describe_missing_workers(spec, worker_counts[spec.name])
-                or controller.inventories.describe_problem(spec.name),
+                or controller.inventories.describe_problem(spec.name)
+                or controller.health.describe_problem(spec.name),
             )
             for spec in node.cluster.nodes
         ],

@@ -1,0 +1,68 @@
+"""Taking work away from nodes that send heartbeats, but report that they are slow or failing."""
+
+from collections import defaultdict
+
+from lomara.core.state import ClusterState, Worker
+from lomara.protocol.health import WorkerHealth
+from lomara.protocol.link import WorkerInfo
+
+# Real seconds. A blob holds the horizon from this age, and for as long after it was last named,
+# because a worker's reports can wait behind its heartbeats.
+HORIZON_HOLD_SECONDS = 60.0
+
+
+class HealthMonitor:
+    def __init__(self, state: ClusterState) -> None:
+        self._state = state
+        self._unhealthy_workers: dict[str, WorkerHealth] = {}
+        self._hold_end_times: dict[float, float] = {}  # By blob creation time.
+        self.excluded_nodes: dict[str, str] = {}  # With the reason.
+
+    def record_health(self, worker: WorkerInfo, health: WorkerHealth | None) -> None:
+        if health and (health.failure or health.slowness):
+            self._unhealthy_workers[worker.name] = health
+        else:
+            self._unhealthy_workers.pop(worker.name, None)
+        state, blob_time = self._state, health.oldest_blob_time if health else None
+        if blob_time is None or worker.site:
+            return
+        if blob_time < state.get_time_after(-HORIZON_HOLD_SECONDS):
+            self._hold_end_times[blob_time] = state.get_time_after(HORIZON_HOLD_SECONDS)
+
+    def get_max_blob_horizon(self) -> float | None:
+        now = self._state.time
+        self._hold_end_times = {key: x for key, x in self._hold_end_times.items() if x > now}
+        # A blob's ID has its creation time in whole seconds.
+        return min((time // 1 for time in self._hold_end_times), default=None)
+
+    def select_workers(self, workers: dict[str, Worker]) -> dict[str, Worker]:
+        """Update excluded_nodes, and return the other nodes' workers."""
+        self.excluded_nodes = {}
+        if self._unhealthy_workers.keys().isdisjoint(workers):
+            return workers
+        pools: defaultdict[str, list[WorkerInfo]] = defaultdict(list)
+        for worker in workers.values():
+            pools[worker.info.site].append(worker.info)
+        for pool in pools.values():
+            self.excluded_nodes |= self._choose_excluded_nodes(pool)
+        return {name: x for name, x in workers.items() if x.info.node not in self.excluded_nodes}
+
+    def list_excluded_aggregators(self) -> tuple[str, ...]:
+        workers = self._state.list_node_workers() if self.excluded_nodes else ()
+        return tuple(sorted(self.excluded_nodes.keys() & {worker.node for worker in workers}))
+
+    def describe_problem(self, node: str) -> str:
+        reason = self.excluded_nodes.get(node)
+        return f"it gets no work: {reason}" if reason else ""
+
+    def _choose_excluded_nodes(self, pool: list[WorkerInfo]) -> dict[str, str]:
+        """A node's workers share its disk and its links. Some node must remain to take the work."""
+        unhealthy = self._unhealthy_workers
+        reports = [(x.node, unhealthy[x.name]) for x in pool if x.name in unhealthy]
+        failing = {node: health.failure for node, health in reports if health.failure}
+        slow_or_failing = {node: health.slowness for node, health in reports} | failing
+        nodes = {worker.node for worker in pool}.difference(self._state.draining_nodes)
+        # More slow nodes are a sign of overload, which excluding them would worsen.
+        if len(slow_or_failing) <= min(max(1, self._state.copy_count - 1), len(nodes) // 2):
+            return slow_or_failing
+        return failing if nodes - failing.keys() else {}

@@ -1,0 +1,64 @@
+"""Leases and aggregations leave a node that cannot do them, although it sends heartbeats."""
+
+import pytest
+from leadership.test_aggregation_dispatch import Failover
+from support.leader import Leader
+
+from lomara.protocol import link
+from lomara.protocol.health import WorkerHealth
+
+FAILING, SLOW = WorkerHealth(failure="failing"), WorkerHealth(slowness="slow")
+
+
+def report_health(leader):
+    """Return the health by node, which the workers' later frames carry."""
+    healths, report = {}, leader.report
+
+    def report_with_health(node, *reports):
+        leader.credits = link.Credits(1e3, 1e9, 32, health=healths.get(node))
+        report(node, *reports)
+
+    leader.report = report_with_health
+    return healths
+
+
+@pytest.mark.parametrize("health", [FAILING, SLOW])
+def test_lease_moves_from_an_unhealthy_worker(health):
+    healths = report_health(leader := Leader())
+    leader.join_box("box")
+    (grant,) = leader.collect_orders(link.GrantLeases, 5)
+    worker_name = grant.leases[0].upload_worker
+
+    healths[worker_name[0]] = health
+
+    (moved,) = leader.collect_orders(link.GrantLeases, 2)
+    assert moved.leases[0].upload_worker != worker_name
+
+
+def test_aggregation_moves_from_a_failing_worker():
+    healths = report_health(leader := Failover())
+    leader.start_aggregation()
+
+    healths[leader.preferred] = FAILING
+
+    assert leader.collect_reducers(1) in ([leader.second], [leader.third])
+
+
+@pytest.mark.parametrize(
+    ("reported", "expected_nodes"),
+    [
+        ((SLOW, None, None), ("a",)),
+        ((SLOW, SLOW, None), ()),
+        ((FAILING, SLOW, SLOW), ("a",)),
+        ((FAILING, FAILING, FAILING), ()),
+    ],
+)
+def test_nodes_are_excluded_only_while_others_do_better(reported, expected_nodes):
+    healths = report_health(leader := Leader())
+    healths.update(zip("abc", reported, strict=True))
+
+    assert leader.collect_orders(link.Directory, 1)[-1].excluded_nodes == expected_nodes
+
+    healths.clear()
+    leader.collect_orders(link.Directory, 1)
+    assert not leader.controller.health.excluded_nodes
