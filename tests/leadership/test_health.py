@@ -4,8 +4,11 @@ import pytest
 from leadership.test_aggregation_dispatch import Failover
 from support.leader import Leader
 
+from lomara.core.blobs import BLOB_HORIZON_SECONDS
+from lomara.leadership.health import HORIZON_HOLD_SECONDS
 from lomara.protocol import link
 from lomara.protocol.health import WorkerHealth
+from lomara.protocol.values import Blob, create_blob_id
 
 FAILING, SLOW = WorkerHealth(failure="failing"), WorkerHealth(slowness="slow")
 
@@ -62,3 +65,21 @@ def test_nodes_are_excluded_only_while_others_do_better(reported, expected_nodes
     healths.clear()
     leader.collect_orders(link.Directory, 1)
     assert not leader.controller.health.excluded_nodes
+
+
+def test_aggregation_that_stores_for_longer_than_the_horizon_publishes():
+    healths = report_health(leader := Failover())
+    leader.start_aggregation()
+    state = leader.controller.state
+    model, manifest = (Blob(create_blob_id(state.time, x), "digest", 1, ["a", "b"]) for x in "xy")
+
+    healths[leader.preferred] = WorkerHealth(oldest_blob_time=state.time)
+    leader.collect_reducers(BLOB_HORIZON_SECONDS + 10)
+    healths.clear()
+    leader.collect_reducers(1)
+    report = link.RoundAggregated("task", leader.round_id, model, 1.0, [], manifest, None)
+    leader.report(leader.preferred, report)
+
+    assert state.tasks["task"].versions[-1].number == 1
+    leader.collect_reducers(HORIZON_HOLD_SECONDS)
+    assert state.blob_horizon == state.time - BLOB_HORIZON_SECONDS

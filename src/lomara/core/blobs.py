@@ -21,9 +21,12 @@ def is_referenceable(state: ClusterState, blob: Blob) -> bool:
     )
 
 
-def advance_horizon(state: ClusterState) -> None:
+def advance_horizon(state: ClusterState, max_horizon: float | None) -> None:
     previous_horizon = state.blob_horizon
-    state.blob_horizon = horizon = state.time - state.clock.to_cluster_seconds(BLOB_HORIZON_SECONDS)
+    horizon = state.time - state.clock.to_cluster_seconds(BLOB_HORIZON_SECONDS)
+    if max_horizon is not None:  # It never returns: an older blob may already be deleted.
+        horizon = max(previous_horizon, min(horizon, max_horizon))
+    state.blob_horizon = horizon
     if math.ceil(horizon) > math.ceil(previous_horizon):
         for creation_time in [time for time in state.deleted_blobs if time < horizon]:
             del state.deleted_blobs[creation_time]

@@ -15,6 +15,7 @@ TaskAction = Literal["pause", "resume", "cancel", "delete"]
 
 class AdvanceTime(Tagged):
     time: float
+    max_blob_horizon: float | None = None  # Blobs of this cluster time are still being stored.
 
 
 class StartEpoch(Tagged):

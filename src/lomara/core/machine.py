@@ -43,9 +43,9 @@ def apply_command(context: Context, command: commands.Command) -> None:
             rounds.delay_round(context, command)
         case commands.ApplyReports():
             _apply_reports(context, command)
-        case commands.AdvanceTime(time):
+        case commands.AdvanceTime(time, max_blob_horizon):
             state.time = max(state.time, time)
-            blobs.advance_horizon(state)
+            blobs.advance_horizon(state, max_blob_horizon)
             for job in state.jobs.values():
                 rounds.advance_round(context, job)
             evaluation_pools.review_pools(context)

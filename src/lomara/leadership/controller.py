@@ -209,7 +209,7 @@ class Controller:
     def advance(self, now: float) -> None:
         if now > self.state.time:
             self.sessions.discount_stall(now - self.state.time)
-            self.apply(AdvanceTime(now))
+            self.apply(AdvanceTime(now, self.health.get_max_blob_horizon()))
 
     def hold_deletions(self, real_seconds: float) -> None:
         """Postpone the deletion of tombstoned blobs, so that a backup can copy them."""
