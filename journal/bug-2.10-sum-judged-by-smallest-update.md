@@ -8,5 +8,7 @@
   is refused, because a released worker would send the same sum for ever. Any other sum is judged by its largest term.
 - **Tests.** `test_each_update_of_a_sum_gets_its_own_verdict`, `gateway/test_equivalence.py`.
 - **Cost.** A sum with a doubtful member is stored twice, and that member once more. Its receipts wait for that.
+- **Failed attempt.** The first form divided every sum of a task's first two boxes, as `gateway/test_held_updates.py` showed.
+  Such a pair now stays together if it is within 4-fold, and shares its verdict. Admitting it at once would let two diverged boxes in.
 - **Open.** With `min_sum_size` above 1, two sums that differ in one member would reveal it, so the sum keeps one verdict:
   `test_outlier_in_a_pooled_sum_gets_its_own_verdict` is a strict xfail. Its members are within 30-fold of each other.

@@ -197,10 +197,11 @@ def test_each_update_of_a_sum_gets_its_own_verdict(sizes, expected, batch_size):
     assert [scenario.run_round(sizes, batch_size) for _ in range(2)] == [expected] * 2
 
 
-def test_sum_of_ordinary_updates_is_not_divided():
-    scenario = OutlierScenario(5)
+@pytest.mark.parametrize("norms", [[1, 3], [1, 2, 3, 5, 20]])
+def test_sum_of_ordinary_updates_is_not_divided(norms):
+    scenario = OutlierScenario(len(norms))
     leases = [scenario.grant(box) for box in scenario.boxes]
-    (verdict,) = scenario.upload_norms(leases, [1, 2, 3, 5, 20])
+    (verdict,) = scenario.upload_norms(leases, norms)
 
     assert verdict.acknowledged == leases
 

@@ -109,7 +109,11 @@ class MagnitudeComparison:
         norms = [item.norm for item in witnesses]
         if len(norms) < MIN_WITNESS_COUNT:
             own = self._magnitudes.get(held.box)
-            norms.append(own.accepted_norm if own else 0.0)
+            own_norm = own.accepted_norm if own else 0.0
+            if norms and not own_norm and self._job.leases.keys() <= self._magnitudes.keys():
+                # No third box is training, so no further witness is expected.
+                own_norm = compute_scale_limit(self._state, self._job) / NORM_FACTOR
+            norms.append(own_norm)
         step_factor = _compute_step_factor(_compute_count_ratio(held, witnesses))
         return held.norm <= NORM_FACTOR * median_low(norms) * step_factor
 

@@ -18,6 +18,7 @@ from lomara.core.magnitudes import (
     MAX_UNCHECKED_SAMPLE_COUNT,
     MIN_WITNESS_COUNT,
     NORM_FACTOR,
+    SIMILAR_NORM_FACTOR,
     MagnitudeComparison,
     merge_magnitudes,
 )
@@ -49,10 +50,17 @@ def list_doubtful_leases(
     if len(updates) == 1 or job.spec.privacy:
         return []
     magnitudes = merge_magnitudes(state, job, base_version, updates)
+    if len(magnitudes) <= MIN_WITNESS_COUNT and _are_updates_similar(updates):
+        return []  # They corroborate each other, and no third box casts doubt on them yet.
     comparison = MagnitudeComparison(state, job, magnitudes)
     members = _describe_members(state, job, Sum("", 0, 0, 1.0, []), updates)
     pairs = zip(updates, members, strict=True)
     return [update.lease for update, member in pairs if not comparison.is_ordinary(member)]
+
+
+def _are_updates_similar(updates: Sequence[Update]) -> bool:
+    norms, counts = [x.norm for x in updates], [float(x.sample_count) for x in updates]
+    return all(max(values) <= SIMILAR_NORM_FACTOR * min(values) for values in (norms, counts))
 
 
 def add_sum(
