@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from collections.abc import Callable
 from functools import partial
 
 import msgspec
@@ -59,7 +60,9 @@ async def handle_link(
         message = await socket.receive(HELLO_TIMEOUT_SECONDS)
         if message.type == WSMsgType.BINARY:
             hello = msgspec.msgpack.decode(message.data, type=LinkHello)
-            await serve_link(term, socket, hello, rights)
+            await serve_link(
+                term, socket, hello, rights, lambda: config.cluster.check_certificate(identity)
+            )
     except (LomaraError, TimeoutError, msgspec.DecodeError) as error:
         if term.is_active:
             logger.warning("ended the link of %s %s: %r", identity.role, identity.name, error)
@@ -69,8 +72,13 @@ async def handle_link(
 
 
 async def serve_link(
-    term: Term, socket: web.WebSocketResponse, hello: LinkHello, rights: GatewayRights | None = None
+    term: Term,
+    socket: web.WebSocketResponse,
+    hello: LinkHello,
+    rights: GatewayRights | None = None,
+    check_peer: Callable[[], None] = lambda: None,
 ) -> None:
+    """check_peer runs for each frame, and ends the link by raising LomaraError."""
     if rights:
         hello = rights.filter_hello(hello)
     name, session = hello.info.name, term.submit(partial(Controller.connect, hello=hello))
@@ -78,7 +86,7 @@ async def serve_link(
     if replaced := term.links.get(name):
         replaced.close()
     term.links[name] = link
-    receiver = asyncio.create_task(_receive_frames(term, socket, name, session, rights))
+    receiver = asyncio.create_task(_receive_frames(term, socket, name, session, rights, check_peer))
     try:
         await asyncio.wait([receiver, link.sender], return_when=asyncio.FIRST_COMPLETED)
         if receiver.done():
@@ -93,12 +101,18 @@ async def serve_link(
 
 
 async def _receive_frames(
-    term: Term, socket: web.WebSocketResponse, name: str, session: str, rights: GatewayRights | None
+    term: Term,
+    socket: web.WebSocketResponse,
+    name: str,
+    session: str,
+    rights: GatewayRights | None,
+    check_peer: Callable[[], None],
 ) -> None:
     async for message in socket:
         if message.type != WSMsgType.BINARY:
             return
         await term.wait_for_worker_capacity(name)
+        check_peer()
         frame = _frame_decoder.decode(message.data)
         if rights:
             frame = rights.filter_frame(frame)

@@ -1,0 +1,64 @@
+"""Credentials that must stop working whatever the clock or the connection."""
+
+import asyncio
+import contextlib
+import math
+import time
+from types import SimpleNamespace
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from api.cluster import AGGREGATORS, OPERATOR, wait_until
+from api.test_credentials import create_token, enrol_box
+from lomara.aggregator.access import AccessPolicy, Peer
+from lomara.config import CLUSTER_FILE_NAME
+from lomara.coordinator.api import credential_operations
+from lomara.protocol import link, routes
+from lomara.protocol.errors import LomaraError
+from lomara.runtime.toml import save_toml
+from lomara.security.identity import Identity
+
+
+async def test_token_is_deleted_while_the_clock_is_ahead(api_cluster, monkeypatch):
+    token = await create_token(api_cluster, "north", valid_seconds=3600)
+    with monkeypatch.context() as patch:
+        clock = SimpleNamespace(time=lambda: time.time() + 7200)
+        patch.setattr(credential_operations, "time", clock)
+        assert (await api_cluster.call(routes.DELETE_SITE_TOKENS, site="north")).code == "ok"
+
+    assert (await enrol_box(api_cluster, token)).code == "unauthenticated"
+
+
+async def test_open_link_of_a_replaced_node_is_ended(api_cluster):
+    name, directory, leader = AGGREGATORS[0], api_cluster.directory, api_cluster.leader
+    url = f"https://{api_cluster.get_address(leader)}{link.LINK_PATH}"
+    context = api_cluster.get_context(Identity("node", name))
+    info = replace(api_cluster.worker_infos[name], name=f"{name}/1")
+    async with api_cluster.session.ws_connect(url, ssl=context) as socket, asyncio.timeout(30):
+        await socket.send_bytes(msgspec.msgpack.encode(link.LinkHello(info, None, 0.0)))
+        await socket.receive()
+        serials = tuple(directory.list_node_serials(name))
+        cluster = replace(directory.load_config(), revoked_node_serials=serials)
+        save_toml(directory.get_node_directory(leader) / CLUSTER_FILE_NAME, cluster)
+
+        with contextlib.suppress(ConnectionError):
+            async for _ in socket:
+                await socket.send_bytes(msgspec.msgpack.encode(link.ReportFrame(0, [])))
+
+    await wait_until(lambda: api_cluster.leader and info.name not in api_cluster.state.workers)
+
+
+def test_worker_refuses_a_revoked_operator():
+    policy, peer = AccessPolicy(insecure=False), Peer(OPERATOR, math.inf)
+    policy.check_role(peer, "operator")
+    empty_lists = dict.fromkeys(["revoked_serials", "revoked_boxes", "revoked_sites"], ())
+
+    policy.update_revocations(
+        SimpleNamespace(revoked_users=[OPERATOR.name], gateway_sites={}, **empty_lists)
+    )
+
+    with pytest.raises(LomaraError, match="is revoked"):
+        policy.check_role(peer, "operator")
+    policy.check_role(Peer(Identity("box", OPERATOR.name, "north"), math.inf), "box")
