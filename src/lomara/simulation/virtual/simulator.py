@@ -75,7 +75,8 @@ class Simulator:
         self._outage_end_time = 0.0
         self._tenant_weights = workload.tenant_weights
         self._task_weights: dict[str, float] = {}  # Set before the task's submission.
-        self._sealed_rounds: dict[int, tuple[Round, tuple[str, ...]]] = {}  # With their tasks.
+        # With their tasks and the version number that they publish.
+        self._sealed_rounds: dict[int, tuple[Round, tuple[str, ...], int]] = {}
 
         for name, weight in self._tenant_weights.items():
             self.controller.apply(SetWeight("tenant", name, weight))
@@ -188,14 +189,17 @@ class Simulator:
         elif type(order) is link.AggregateRound:
             job = jobs[order.inputs.job]
             assert job.sealed_round is not None
-            self._sealed_rounds[job.sealed_round.id] = (job.sealed_round, job.tasks)
+            number = self.controller.state.tasks[job.tasks[0]].versions[-1].number + 1
+            self._sealed_rounds[job.sealed_round.id] = (job.sealed_round, job.tasks, number)
             self._worker.aggregate_round(order)
 
     def _record_versions(self) -> None:
         state = self.controller.state
         sealed_ids = {job.sealed_round.id for job in state.jobs.values() if job.sealed_round}
         for round_id in [key for key in self._sealed_rounds if key not in sealed_ids]:
-            published, tasks = self._sealed_rounds.pop(round_id)
+            published, tasks, number = self._sealed_rounds.pop(round_id)
+            if state.tasks[tasks[0]].versions[-1].number < number:
+                continue  # A split has passed the round to its groups.
             leases = [entry.lease for entry in published.entries]
             for name in tasks:
                 version = state.tasks[name].versions[-1]
