@@ -14,7 +14,7 @@ from lomara.protocol.errors import LomaraError
 from lomara.protocol.patches import apply_change
 from lomara.protocol.tasks import ModelInfo, TaskSpec
 
-# An agent reads a message of up to 4 MiB. A grant's other fields take less than 0.4 MB.
+# An agent reads a message of up to 4 MiB. A grant's other fields take less than 0.6 MB.
 MAX_SETTINGS_BYTES = 3_500_000
 _CONFIG_INTEGERS = range(-(2**63), 2**64)  # Those of MessagePack.
 
