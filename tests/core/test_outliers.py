@@ -3,7 +3,7 @@
 import random
 
 import pytest
-from core.test_state_machine import Scenario
+from core.test_state_machine import FAMILY, Scenario
 from msgspec.structs import replace
 
 from lomara.aggregator.commit import SumCommitter
@@ -353,3 +353,15 @@ def test_extreme_reports_seal_no_thin_round(seed):
             limits = compute_integer_limits(sealed)
             assert limits is None or min(limits.counter, limits.table) >= 0
             scenario.report(scenario.create_aggregation_report())
+
+
+def test_cap_of_one_merged_member_does_not_exempt_the_head_of_another():
+    scenario = OutlierScenario(max_sample_count=100, **FAMILY)
+    scenario.submit("other", **FAMILY)
+    scenario.compose("task")
+    scenario.upload_round([1, 1])
+    members = {"other": link.MemberWeight(10**15, 1e15)}
+    scenario.upload_updates([link.Update(scenario.grant("c"), 10**15, 100, 1, {}, members=members)])
+    scenario.advance(60)
+
+    assert scenario.get_job().sealed_round.entries[2].is_outlier

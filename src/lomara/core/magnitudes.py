@@ -178,7 +178,8 @@ class MagnitudeComparison:
         )
 
     def _is_count_excessive(self, held: HeldSum, witnesses: list[BoxMagnitude]) -> bool:
-        if held.weight <= held.entry_count * (self._job.spec.max_sample_count or 0):
+        weight = held.max_weight or held.weight / held.entry_count
+        if weight <= (self._job.spec.max_sample_count or 0):
             return False
         other_count = max((item.sample_count for item in witnesses), default=0)
         limit = max(MAX_UNCHECKED_SAMPLE_COUNT, SAMPLE_COUNT_FACTOR * other_count)

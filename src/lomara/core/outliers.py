@@ -114,6 +114,7 @@ def _describe_members(
         if state.format_version >= 3:
             previous = job.magnitudes.get(box_name)
             member.previous_sample_count = previous.sample_count if previous else 0
+            member.max_weight = update.max_weight
             member.had_other_boxes = _has_other_boxes(job, box_name)
         members.append(member)
     return members

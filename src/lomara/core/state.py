@@ -130,6 +130,7 @@ class HeldSum(Record):
     sample_count: int
     previous_sample_count: int = 0  # Of the box's update before this one. 0: unknown.
     had_other_boxes: bool = False  # In its job, at the commit.
+    max_weight: float = 0.0  # Of the update's trunk and heads. 0 in a sum that format 2 held.
 
     @property
     def entry_indexes(self) -> range:
