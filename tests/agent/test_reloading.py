@@ -20,6 +20,7 @@ from lomara.agent.site.service import open_site
 from lomara.protocol.box import Release, Resolve
 from lomara.protocol.tensors import serialize_tensors
 from lomara.runtime.files import write_directory_atomically
+from lomara.transport.box_client import BoxTransferClient
 
 DIGEST = "a" * 64
 TRAINERS = {"trainer": {"entry": "trainer", "directory": "code"}}
@@ -163,6 +164,26 @@ async def test_update_is_resent_only_under_its_rules(
 
     lines = (tmp_path / "lomara-agent/egress.jsonl").read_text().splitlines()
     assert [json.loads(line)["message"] for line in lines].count("update") == 1 + is_resent
+
+
+async def test_edit_interrupts_a_resend(worker, tmp_path, monkeypatch):
+    upload, is_resending = BoxTransferClient.upload, asyncio.Event()
+
+    async def stall_resend(*arguments, **options):
+        if worker.uploads:
+            is_resending.set()
+            await asyncio.Future()
+        return await upload(*arguments, **options)
+
+    monkeypatch.setattr(BoxTransferClient, "upload", stall_resend)
+    monkeypatch.setattr(redelivery, "RESEND_DELAY_SECONDS", 0.0)
+    worker.upload_reply = "disconnect"
+    async with run_reloading_site(worker, write_policy(tmp_path)) as site:
+        await run_lease(worker, "box:1")
+        await wait_until(is_resending.is_set)
+        await change_policy(site, tmp_path, scalars=[])
+
+        assert await worker.receive_message(Resolve) == Resolve("box:1")
 
 
 async def test_library_replaced_during_its_first_lease_is_reloaded(worker, tmp_path):

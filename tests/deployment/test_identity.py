@@ -50,7 +50,8 @@ def run_stateful_agent(client, directory):
 
 
 def read_base_versions(directory, task):
-    path = directory / "lomara-agent/tasks" / task / VERSIONS_FILE_NAME
+    root = directory / "lomara-agent/tasks"
+    path = max(root.glob(f"{task}@*"), default=root / task) / VERSIONS_FILE_NAME
     return list(map(int, path.read_text().split())) if path.exists() else []
 
 
