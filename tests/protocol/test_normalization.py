@@ -3,7 +3,9 @@
 import numpy as np
 import pytest
 
-from lomara.protocol.tensors import serialize_tensors
+from lomara.protocol.errors import LomaraError
+from lomara.protocol.tasks import TaskSpec
+from lomara.protocol.tensors import describe_model, serialize_tensors
 from lomara.protocol.tensors.normalization import find_unnamed_statistics
 
 KERNEL, COUNTER = np.ones((4, 4), np.float32), np.array(0)
@@ -25,7 +27,8 @@ SIGNED, POSITIVE = np.float32([-1, 2, 0.5, 1]), np.float32([0.1, 0, 3, 2])
         ([KERNEL, ONES, ONES, ONES, ONES], []),
         ([KERNEL, SIGNED, KERNEL, SIGNED], []),
         ([KERNEL, POSITIVE, SIGNED, SIGNED, POSITIVE, POSITIVE, KERNEL], [4]),
-        ([KERNEL, ONES, ZEROS, ZEROS, ONES, ZEROS, KERNEL], [4]),
+        ([KERNEL, ONES, ZEROS, POSITIVE, KERNEL], []),
+        ([KERNEL, SIGNED, SIGNED, ONES, KERNEL], []),
         ([KERNEL, ONES, ZEROS, ONES / 4, KERNEL], []),
     ],
     ids=[
@@ -40,7 +43,8 @@ SIGNED, POSITIVE = np.float32([-1, 2, 0.5, 1]), np.float32([0.1, 0, 3, 2])
         "rms_norms",
         "dense",
         "prelu_after_statistics",
-        "keras_prelu",
+        "trained_prelu_after_new_group_norm",
+        "scale_after_lstm",
         "prelu_after_group_norm",
     ],
 )
@@ -57,3 +61,52 @@ def test_listed_tensor_is_a_variance_if_it_starts_at_one_or_follows_a_mean():
     model = serialize_tensors({"0": POSITIVE, "1": POSITIVE, "2": KERNEL, "3": ONES})
 
     assert find_unnamed_statistics(model, ("0", "1", "3")) == ((), ("1", "3"))
+
+
+def describe_arrays(arrays, **keys):
+    model = serialize_tensors({str(index): array for index, array in enumerate(arrays)})
+    names = dict.fromkeys(("name", "tenant", "dataset", "trainer"), "a")
+    spec = TaskSpec(**names, train_seconds=1, round_seconds=10, min_updates=1, **keys)
+    info = describe_model(model, spec)
+    return info.mean_tensors, info.variance_tensors
+
+
+@pytest.mark.parametrize(
+    ("arrays", "index"),
+    [
+        pytest.param([KERNEL, ZEROS, ONES, KERNEL], 2, id="only_statistics"),
+        pytest.param([KERNEL, POSITIVE, POSITIVE], 2, id="only_statistics_after_relu"),
+        pytest.param([KERNEL, ONES, ZEROS, ONES, KERNEL], 3, id="rms_norm_after_layer_norm"),
+        pytest.param([KERNEL, POSITIVE, SIGNED, POSITIVE], 3, id="prelu_after_group_norm"),
+        pytest.param([KERNEL, SIGNED, SIGNED, POSITIVE], 3, id="trained_scale_after_lstm"),
+        pytest.param([ONES, ZEROS, ZEROS, ONES, ZEROS], 3, id="keras_prelu_or_two_layer_norms"),
+        pytest.param([KERNEL, SIGNED, POSITIVE, np.array(7)], 2, id="step_count_after_rms_norm"),
+    ],
+)
+def test_ambiguous_model_is_refused_until_its_variances_are_declared(arrays, index):
+    with pytest.raises(LomaraError, match=rf'tensors \["{index}"\].*variance_tensors = \[\]'):
+        describe_arrays(arrays)
+
+    assert describe_arrays(arrays, variance_tensors=()) == ((), ())
+    variances = (str(index),)
+    assert describe_arrays(arrays, variance_tensors=variances) == ((str(index - 1),), variances)
+
+
+def test_refusal_suggests_a_value_that_keeps_the_certain_variances():
+    with pytest.raises(LomaraError, match=r'tensors \["7"\].*variance_tensors = \["3"\]'):
+        describe_arrays([ONES, ZEROS, ZEROS, ONES, COUNTER, ONES, ZEROS, ONES])
+
+
+def test_buffer_tensors_also_settle_an_ambiguous_model():
+    model = serialize_tensors({"0": KERNEL, "1": ZEROS, "2": ONES})
+
+    assert find_unnamed_statistics(model, ("1", "2")) == ((), ("2",))
+    assert find_unnamed_statistics(model, ("1", "2"), ()) == ((), ())
+
+
+@pytest.mark.parametrize(
+    ("pattern", "message"), [("0", "cannot be a variance"), ("2", "matches no tensor")]
+)
+def test_declared_variance_is_checked(pattern, message):
+    with pytest.raises(LomaraError, match=message):
+        describe_arrays([SIGNED, POSITIVE], variance_tensors=(pattern,))

@@ -23,6 +23,7 @@ FIXED_KEYS = (
     "merge_size",
     "head_tensors",
     "merge_tenants",
+    "variance_tensors",
 )
 
 

@@ -89,6 +89,8 @@ class TaskSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     # The other tenants with which this task consents to share a trunk.
     merge_tenants: tuple[Name, ...] = ()
     privacy: PrivacySpec | None = None
+    # fnmatch patterns of every running variance that lacks the usual names. None: inferred.
+    variance_tensors: tuple[str, ...] | None = None
 
     def __post_init__(self) -> None:
         if self.trainer is None and self.bundle is None:

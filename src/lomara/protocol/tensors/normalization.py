@@ -1,9 +1,17 @@
 """Normalization statistics: tensors that are estimated from data instead of trained."""
 
 import glob
+import json
+import math
+from collections.abc import Iterator
+from dataclasses import dataclass
+from functools import cached_property
+from itertools import groupby, pairwise
+from typing import NamedTuple
 
-from lomara.protocol.tensors.dtypes import Array, is_integer
-from lomara.protocol.tensors.layout import Buffer, get_tensor_type, parse_layout, view_tensors
+from lomara.protocol.errors import LomaraError
+from lomara.protocol.tensors.dtypes import is_integer
+from lomara.protocol.tensors.layout import Buffer, TensorEntry, parse_layout, view_tensor
 from lomara.protocol.tensors.members import matches_any
 from lomara.protocol.tensors.naming import is_positional, read_naming
 
@@ -12,6 +20,42 @@ VARIANCE_TENSORS = ("*running_var", "*moving_variance", "*moving_variance:0", "*
 MEAN_TENSORS = ("*running_mean", "*moving_mean", "*moving_mean:0", "*batch_stats*mean")
 STATISTIC_TENSORS = VARIANCE_TENSORS + MEAN_TENSORS
 
+_MAX_REPORTED_NAME_COUNT = 300
+
+
+@dataclass
+class _Tensor:
+    """Reads its values at most once."""
+
+    name: str
+    model: Buffer
+    entry: TensorEntry
+
+    @cached_property
+    def _value_range(self) -> tuple[float, float]:
+        entry = self.entry
+        if is_integer(entry.dtype) or entry.dtype == "C64" or not entry.element_count:
+            return -math.inf, math.inf
+        values = view_tensor(self.model, entry)
+        return float(values.min()), float(values.max())
+
+    @property
+    def is_non_negative(self) -> bool:
+        """Whether it could be a variance or a scale, which are not zero throughout."""
+        minimum, maximum = self._value_range
+        return minimum >= 0 and maximum > 0
+
+    @property
+    def constant(self) -> float | None:
+        """The value of every element, if they are equal."""
+        minimum, maximum = self._value_range
+        return minimum if minimum == maximum else None
+
+
+class _Run(NamedTuple):
+    vectors: list[_Tensor]  # Consecutive, and of one size.
+    has_counter: bool  # The last is non-negative, and one integer follows it.
+
 
 def is_statistic(name: str, buffer_tensors: tuple[str, ...]) -> bool:
     """buffer_tensors holds the task's own patterns, from its OptimizerSpec."""
@@ -19,86 +63,132 @@ def is_statistic(name: str, buffer_tensors: tuple[str, ...]) -> bool:
 
 
 def find_unnamed_statistics(
-    model: Buffer, buffer_tensors: tuple[str, ...]
+    model: Buffer, buffer_tensors: tuple[str, ...], variance_tensors: tuple[str, ...] | None = None
 ) -> tuple[tuple[str, ...], tuple[str, ...]]:
-    """Return fnmatch patterns of the means and of the variances that lack the usual names."""
-    stored, naming = view_tensors(model), read_naming(parse_layout(model))
-    names = [naming.ties.get(name, name) for name in naming.names]
-    tensors = [stored[name] for name in names]
-    indices = _find_positional_variances(tensors) if is_positional(naming.names) else set()
-    means = [names[index - 1] for index in sorted(indices)]
-    is_listed = [matches_any(name, buffer_tensors) for name in names]
-    for index, tensor in enumerate(tensors):
-        # A listed tensor is a variance if it starts at 1, or follows a listed mean.
-        if is_listed[index] and _is_non_negative(tensor):
-            follows_mean = index > 0 and is_listed[index - 1] and index - 1 not in indices
-            if (tensor == 1).all() or (follows_mean and tensors[index - 1].shape == tensor.shape):
-                indices.add(index)
-    variances = [names[index] for index in sorted(indices)]
-    return tuple(map(glob.escape, means)), tuple(map(glob.escape, variances))
+    """Return fnmatch patterns of the means and of the variances that lack the usual names.
 
-
-def _find_positional_variances(tensors: list[Array]) -> set[int]:
-    """A normalization layer lists vectors of one size: scale, offset, mean and variance.
-
-    Scale and offset are optional. PyTorch appends a counter, and Keras does not.
+    variance_tensors replaces all inference. Without it, an ambiguous model is a LomaraError.
     """
-    # Whatever vector follows a complete layer, such as a PReLU's slopes, does not belong to it.
-    indices = {index for index in range(3, len(tensors)) if _is_layer(*tensors[index - 3 :][:4])}
-    for index in reversed(range(1, len(tensors))):
-        variance, mean = tensors[index], tensors[index - 1]
-        if (
-            variance.ndim != 1
-            or mean.shape != variance.shape
-            or not _may_be_variance(variance, mean)
-            or index - 1 in indices
-            or (
-                indices & {index + 1, index + 2, index + 3}  # It belongs to the next layer.
-                and not _is_counter(tensors[index + 1])
-            )
-        ):
-            continue
-        if (index + 1 < len(tensors) and _is_counter(tensors[index + 1])) or (
-            index >= 2
-            and tensors[index - 2].shape == variance.shape
-            # Otherwise it is a scale with its offset next, or one of several scales.
-            and (index + 1 == len(tensors) or not _is_offset(tensors[index + 1], variance))
-            and not (_is_non_negative(mean) and _is_non_negative(tensors[index - 2]))
-        ):
-            indices.add(index)
-    return indices
-
-
-def _is_layer(scale: Array, offset: Array, mean: Array, variance: Array) -> bool:
+    layout = parse_layout(model)
+    naming = read_naming(layout)
+    names = [naming.ties.get(name, name) for name in naming.names]
+    tensors = [_Tensor(name, model, layout.tensors[name]) for name in names]
+    runs = list(_split_runs(tensors)) if is_positional(naming.names) else []
+    if variance_tensors is None:
+        layer_variances, ambiguous = _find_positional_variances(runs)
+        variances = layer_variances | _find_listed_variances(tensors, buffer_tensors)
+        ambiguous -= variances | {mean for mean, name in pairwise(names) if name in variances}
+        if ambiguous:
+            raise _create_ambiguity_error(ambiguous, variances)
+    else:
+        layer_variances = variances = _find_declared_variances(tensors, variance_tensors)
+    means = {
+        mean.name
+        for run in runs
+        for mean, variance in pairwise(run.vectors)
+        if variance.name in layer_variances and mean.name not in layer_variances
+    }
     return (
-        scale.ndim == 1
-        and variance.shape == scale.shape
-        and _is_offset(offset, scale)
-        and _is_offset(mean, scale)
-        and _is_non_negative(scale)
-        and _may_be_variance(variance, mean)
+        tuple(glob.escape(name) for name in names if name in means),
+        tuple(glob.escape(name) for name in names if name in variances),
     )
 
 
-def _may_be_variance(tensor: Array, mean: Array) -> bool:
-    """Statistics that were never updated are 0 and 1, unlike an offset and a PReLU's slopes."""
-    is_other_constant = tensor.size > 1 and (tensor == tensor[0]).all() and 0 < tensor[0] < 1
-    return _is_non_negative(tensor) and not (is_other_constant and not mean.any())
+def _split_runs(tensors: list[_Tensor]) -> Iterator[_Run]:
+    def get_vector_shape(tensor: _Tensor) -> tuple[int, ...] | None:
+        entry = tensor.entry
+        return entry.shape if len(entry.shape) == 1 and not is_integer(entry.dtype) else None
+
+    end_index = 0
+    for shape, group in groupby(tensors, get_vector_shape):
+        vectors = list(group)
+        end_index += len(vectors)
+        if shape is not None and len(vectors) > 1:
+            following = [tensor.entry for tensor in tensors[end_index : end_index + 1]]
+            has_counter = any(x.element_count == 1 and is_integer(x.dtype) for x in following)
+            yield _Run(vectors, has_counter and vectors[-1].is_non_negative)
 
 
-def _is_non_negative(tensor: Array) -> bool:
-    """Whether the tensor could be a variance or a scale, which are not zero throughout."""
-    dtype = get_tensor_type("", tensor).dtype
-    if is_integer(dtype) or dtype == "C64":
-        return False
-    return bool((tensor >= 0).all() and (tensor > 0).any())
+def _find_positional_variances(runs: list[_Run]) -> tuple[set[str], set[str]]:
+    """Return the variances of complete layers, and the tensors that may or may not be variances.
+
+    A complete layer is scale, offset, mean and variance. PyTorch appends a counter to each, and
+    Keras to none.
+    """
+    variances: set[str] = set()
+    ambiguous: set[str] = set()
+    has_counters = any(run.has_counter for run in runs)
+    for vectors, has_counter in runs:
+        if has_counter:
+            mean, variance = vectors[-2:]
+            is_certain = len(vectors) >= 4 or (mean.constant, variance.constant) == (0, 1)
+            (variances if is_certain else ambiguous).add(variance.name)
+        start_index = 0  # Of the first vector after the last complete layer.
+        candidates: dict[int, bool] = {}  # By index: whether it makes the run ambiguous.
+        for index in range(1, len(vectors) - (4 if has_counter else 0)):
+            variance, preceding = vectors[index], vectors[max(start_index, index - 3) : index]
+            if not preceding or not variance.is_non_negative:
+                continue
+            signs = [vector.is_non_negative for vector in preceding]
+            is_complete = signs == [True, False, False]
+            is_plausible = _may_be_statistics(preceding[-1], variance)
+            # With an offset next, it may be the scale of a layer without statistics.
+            is_scale = index + 1 < len(vectors) and not vectors[index + 1].is_non_negative
+            if is_complete and is_plausible and not is_scale and not has_counters:
+                variances.add(variance.name)
+                candidates.pop(index - 3, None)
+                start_index = index + 1
+            elif is_complete or is_plausible:
+                candidates[index] = not is_scale or (len(signs) == 3 and not signs[1])
+        if any(candidates.values()):
+            ambiguous.update(vectors[index].name for index in candidates)
+    return variances, ambiguous
 
 
-def _is_offset(tensor: Array, scale: Array) -> bool:
-    return tensor.shape == scale.shape and not _is_non_negative(tensor)
+def _may_be_statistics(mean: _Tensor, variance: _Tensor) -> bool:
+    """Statistics start at 0 and 1, and one batch changes both, in each element differently."""
+    if mean.constant == 0 or variance.constant == 1:
+        return (mean.constant, variance.constant) == (0, 1)
+    return variance.constant is None or mean.constant is not None
 
 
-def _is_counter(tensor: Array) -> bool:
-    """A client may have cast the counter to a float, or given it one dimension."""
-    is_integer_tensor = is_integer(get_tensor_type("", tensor).dtype)
-    return tensor.size == 1 and (is_integer_tensor or (tensor.ndim == 0 and tensor == 0))
+def _find_listed_variances(tensors: list[_Tensor], buffer_tensors: tuple[str, ...]) -> set[str]:
+    """A listed tensor is a variance if it starts at 1, or follows a listed mean."""
+    variances = set()
+    mean_shape = None
+    for tensor in tensors:
+        if not matches_any(tensor.name, buffer_tensors):
+            mean_shape = None
+        elif tensor.is_non_negative and (tensor.constant == 1 or tensor.entry.shape == mean_shape):
+            variances.add(tensor.name)
+            mean_shape = None
+        else:
+            mean_shape = tensor.entry.shape
+    return variances
+
+
+def _find_declared_variances(tensors: list[_Tensor], patterns: tuple[str, ...]) -> set[str]:
+    variances = [tensor for tensor in tensors if matches_any(tensor.name, patterns)]
+    for tensor in variances:
+        if not tensor.is_non_negative and tensor.constant != 0:
+            raise LomaraError(
+                "invalid",
+                f"key `variance_tensors`: tensor {tensor.name!r} cannot be a variance; expected "
+                "real floating-point values of at least 0",
+            )
+    return {tensor.name for tensor in variances}
+
+
+def _create_ambiguity_error(ambiguous: set[str], variances: set[str]) -> LomaraError:
+    def format_positions(names: set[str]) -> str:
+        excess_count = len(names) - _MAX_REPORTED_NAME_COUNT
+        suffix = f" and {excess_count} more" if excess_count > 0 else ""
+        return json.dumps(sorted(names, key=int)[:_MAX_REPORTED_NAME_COUNT]) + suffix
+
+    return LomaraError(
+        "invalid",
+        f"the model is ambiguous: each of the tensors {format_positions(ambiguous)} may be a "
+        "running variance, as in BatchNorm, or a trained tensor, as in RMSNorm or PReLU. List all "
+        "of the model's running variances in key `variance_tensors`. If these tensors are all "
+        f"trained, that is variance_tensors = {format_positions(variances)}",
+    )
