@@ -157,10 +157,11 @@ async def test_import_continues_through_revoked_leases(worker, tmp_path):
         blocked_path.touch()
         for index, tenant in enumerate(tenants * 2, start=2):
             await worker.send_grant(f"box:{index}", tenants=[tenant])
-            await wait_until(lambda index=index: len(imports_path.read_text()) >= min(index, 7))
+            await wait_until(lambda: len(imports_path.read_text()) >= 2)
             await asyncio.sleep(0.05)
             await worker.send_message(Revoke(f"box:{index}"))
             assert (await worker.receive_message(Release)).outcome == "revoked"
+        assert len(imports_path.read_text()) == 2  # One import has served all those leases.
         blocked_path.unlink()
         for index, tenant in enumerate(tenants, start=20):
             assert (await run_lease(worker, f"box:{index}", tenants=[tenant])).outcome == "uploaded"

@@ -45,7 +45,6 @@ def run_lease(directory: Path, entry, model, members=None, evaluate=False, **con
         train=not evaluate,
         measure_affinity=False,
         buffer_tensors=(),
-        cpus=[],
     )
     reply = Execution(load_trainer(f"support.torch_apps:{entry}"), request).run()
     return reply, reply.update and view_tensors((directory / "update.safetensors").read_bytes())

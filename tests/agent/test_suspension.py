@@ -4,6 +4,7 @@ import asyncio
 import os
 import subprocess
 import sys
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -120,13 +121,13 @@ async def test_stopped_trainer_exits_when_its_agent_is_killed(tmp_path):
     arguments = [os.path.dirname(suspended_trainers.__file__), tmp_path / "trainer.log"]
     with subprocess.Popen([sys.executable, "-c", STOPPING_AGENT, *arguments]) as agent:
         try:
-            list_children = psutil.Process(agent.pid).children
+            list_children = partial(psutil.Process(agent.pid).children, recursive=True)
             await wait_until(lambda: any(is_stopped(child.pid) for child in list_children()))
-            (trainer,) = list_children()
+            subreaper, trainer = list_children()
         finally:
             agent.kill()
 
-    await wait_until(lambda: has_exited(trainer.pid))
+    await wait_until(lambda: has_exited(trainer.pid) and has_exited(subreaper.pid))
 
 
 @pytest.fixture

@@ -1,57 +1,173 @@
-"""Signals to a process and all of its descendants, also those that left its process group."""
+"""A process tree that no descendant can leave, and the signals and CPU affinity of all of it.
+
+The root is a subreaper: Linux makes it the parent of every orphan below it, whatever the orphan's
+session or environment. It runs this file as a script, which may import only the standard library.
+"""
 
 import contextlib
+import ctypes
 import fcntl
+import json
 import os
+import select
 import signal
 import sys
-from collections.abc import Iterator
-from pathlib import Path
+import time
+from collections.abc import Iterable
+from typing import NamedTuple, NoReturn
 
-# An environment variable with a value unique to one tree. Descendants inherit it, and keep it when
-# they start a session of their own or lose their parent.
-TREE_VARIABLE = "LOMARA_PROCESS_TREE"
-
-
-def signal_process_tree(group_id: int, tree_id: str, signal_number: signal.Signals) -> None:
-    """Signal the process group group_id, and every process whose TREE_VARIABLE is tree_id."""
-    for process_id in _find_processes(group_id, tree_id, include_group=False):
-        with contextlib.suppress(ProcessLookupError, PermissionError):
-            os.kill(process_id, signal_number)
-    with contextlib.suppress(ProcessLookupError, PermissionError):
-        os.killpg(group_id, signal_number)  # Last, because the caller may be a member.
+# Not an argument, so that a search for the command by name does not also find its subreaper.
+_COMMAND_VARIABLE = "LOMARA_SUBREAPER_COMMAND"
+_PR_SET_NAME = 15
+_PR_SET_CHILD_SUBREAPER = 36
+_MAX_SCAN_COUNT = 10  # A descendant that runs as another user can fork for ever.
+_EXIT_SIGNALS = {signal.SIGTERM, signal.SIGINT, signal.SIGHUP}
+_AWAITED_SIGNALS = {signal.SIGCHLD, signal.SIGCONT, *_EXIT_SIGNALS}
+_KILL_TIMEOUT_SECONDS = 10.0  # A process in uninterruptible sleep exits only when that ends.
+_KILL_POLL_SECONDS = 0.05
 
 
-def pin_process_tree(group_id: int, tree_id: str, cpus: list[int]) -> None:
-    for process_id in _find_processes(group_id, tree_id, include_group=True):
-        pin_threads(process_id, cpus)
+class ProcessEntry(NamedTuple):
+    process_id: int
+    group_id: int
+    is_zombie: bool
 
 
-def pin_threads(process_id: int, cpus: list[int]) -> None:
-    if cpus and sys.platform == "linux":
-        for directory in Path(f"/proc/{process_id}/task").glob("*"):
-            with contextlib.suppress(OSError):
-                os.sched_setaffinity(int(directory.name), cpus)
+def create_subreaper_command(
+    command: list[str], directory: str, link_descriptor: int
+) -> tuple[list[str], dict[str, str]]:
+    """Return the arguments and the additional environment of a subreaper that runs `command`.
+
+    Start it in a new session. It kills all its descendants and exits with status 0 when `command`
+    exits, or when the peer of the socket link_descriptor closes.
+    """
+    arguments = [sys.executable, "-I", "-S", __file__, str(link_descriptor)]
+    return arguments, {_COMMAND_VARIABLE: json.dumps([directory, *command])}
 
 
-def continue_on_close(descriptor: int, group_id: int) -> None:
-    """Have Linux send SIGCONT to the group, which holds this socket, when its peer closes.
+def list_descendants(root_id: int) -> list[ProcessEntry]:
+    """Return them with parents first. Those in the root's session are found after its death too."""
+    children: dict[int, list[ProcessEntry]] = {}
+    for process_id in map(int, filter(str.isdigit, os.listdir("/proc"))):
+        try:
+            with open(f"/proc/{process_id}/stat", "rb", buffering=0) as file:
+                state, *fields = file.read(512).rpartition(b")")[2].split(maxsplit=4)[:4]
+        except OSError:  # It has exited.
+            continue
+        parent_id, group_id, session_id = map(int, fields)
+        if process_id != root_id and group_id > 0:
+            entry = ProcessEntry(process_id, group_id, state == b"Z")
+            children.setdefault(root_id if session_id == root_id else parent_id, []).append(entry)
+    descendants = children.pop(root_id, [])
+    for entry in descendants:
+        descendants.extend(children.pop(entry.process_id, []))
+    return descendants
+
+
+def signal_descendants(root_id: int, signal_number: signal.Signals) -> list[ProcessEntry]:
+    """Send SIGSTOP or SIGKILL until a scan finds no new descendant, and return that scan."""
+    signalled: set[ProcessEntry] = set()
+    for _ in range(_MAX_SCAN_COUNT):
+        descendants = list_descendants(root_id)
+        new_entries = [entry for entry in descendants if entry not in signalled]
+        if not _signal_groups(root_id, new_entries, signal_number):
+            break
+        signalled.update(new_entries)
+    return descendants
+
+
+def stop_process_tree(root_id: int) -> None:
+    """Stop the descendants. A root that has yet to fork is stopped instead."""
+    os.killpg(root_id, signal.SIGSTOP)
+    if signal_descendants(root_id, signal.SIGSTOP):
+        os.kill(root_id, signal.SIGCONT)
+
+
+def continue_process_tree(root_id: int) -> None:
+    _signal_groups(root_id, reversed(list_descendants(root_id)), signal.SIGCONT)
+    os.killpg(root_id, signal.SIGCONT)
+
+
+def pin_process_tree(root_id: int, cpus: list[int]) -> None:
+    _pin_threads(root_id, cpus)
+    for entry in list_descendants(root_id):
+        _pin_threads(entry.process_id, cpus)
+
+
+def continue_on_close(descriptor: int, process_id: int) -> None:
+    """Have Linux send SIGCONT to the process, which holds this socket, when its peer closes.
 
     A stopped process could not otherwise notice that its parent was killed.
     """
-    if sys.platform == "linux":
-        fcntl.fcntl(descriptor, fcntl.F_SETOWN, -group_id)
-        fcntl.fcntl(descriptor, fcntl.F_SETSIG, signal.SIGCONT)
-        fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_ASYNC)
+    fcntl.fcntl(descriptor, fcntl.F_SETOWN, process_id)
+    fcntl.fcntl(descriptor, fcntl.F_SETSIG, signal.SIGCONT)
+    fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_ASYNC)
 
 
-def _find_processes(group_id: int, tree_id: str, *, include_group: bool) -> Iterator[int]:
-    entry = f"{TREE_VARIABLE}={tree_id}\0".encode()
-    for directory in Path("/proc").glob("[0-9]*"):
-        process_id = int(directory.name)
-        with contextlib.suppress(OSError):  # It has exited, or belongs to another user.
-            if os.getpgid(process_id) == group_id:
-                if include_group:
-                    yield process_id
-            elif entry in (directory / "environ").read_bytes():
-                yield process_id
+def _signal_groups(
+    root_id: int, entries: Iterable[ProcessEntry], signal_number: signal.Signals
+) -> bool:
+    """Return whether any signal was sent. One to a group also reaches a fork in progress."""
+    is_sent = False
+    targets = (x.process_id if x.group_id == root_id else -x.group_id for x in entries)
+    for target in dict.fromkeys(targets):
+        with contextlib.suppress(ProcessLookupError, PermissionError):
+            os.kill(target, signal_number)
+            is_sent = True
+    return is_sent
+
+
+def _pin_threads(process_id: int, cpus: list[int]) -> None:
+    with contextlib.suppress(OSError):  # The process or the thread has exited.
+        for name in os.listdir(f"/proc/{process_id}/task"):
+            with contextlib.suppress(OSError):
+                os.sched_setaffinity(int(name), cpus)
+
+
+def _execute_command(directory: str, *command: str) -> NoReturn:
+    try:
+        os.setpgid(0, 0)  # The command may signal its own group.
+        signal.pthread_sigmask(signal.SIG_UNBLOCK, _AWAITED_SIGNALS)
+        signal.signal(signal.SIGPIPE, signal.SIG_DFL)
+        os.chdir(directory)
+        os.execvp(command[0], command)
+    except OSError as error:
+        print(f"{error.filename or command[0]}: {error.strerror}", file=sys.stderr, flush=True)
+    finally:
+        os._exit(1)
+
+
+def _kill_descendants() -> None:
+    deadline = time.monotonic() + _KILL_TIMEOUT_SECONDS
+    with contextlib.suppress(ChildProcessError):  # No descendant is left.
+        while time.monotonic() < deadline:
+            signal_descendants(os.getpid(), signal.SIGKILL)
+            while os.waitpid(-1, os.WNOHANG)[0]:
+                pass
+            signal.sigtimedwait({signal.SIGCHLD}, _KILL_POLL_SECONDS)
+
+
+def _run_subreaper(link_descriptor: int) -> None:
+    prctl = ctypes.CDLL(None, use_errno=True).prctl
+    prctl(_PR_SET_NAME, b"subreaper")
+    if prctl(_PR_SET_CHILD_SUBREAPER, ctypes.c_ulong(1)):
+        raise OSError(ctypes.get_errno(), "prctl(PR_SET_CHILD_SUBREAPER) failed")
+    signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+    signal.pthread_sigmask(signal.SIG_BLOCK, _AWAITED_SIGNALS)
+    os.set_inheritable(link_descriptor, False)
+    continue_on_close(link_descriptor, os.getpid())  # The parent may die before it does this.
+    command = json.loads(os.environ.pop(_COMMAND_VARIABLE))
+    if not (child_id := os.fork()):
+        _execute_command(*command)
+    try:
+        link = select.poll()
+        link.register(link_descriptor, select.POLLIN)
+        while not link.poll(0) and (exited_id := os.waitpid(-1, os.WNOHANG)[0]) != child_id:
+            if not exited_id and signal.sigwait(_AWAITED_SIGNALS) in _EXIT_SIGNALS:
+                break
+    finally:
+        _kill_descendants()
+
+
+if __name__ == "__main__":
+    _run_subreaper(int(sys.argv[1]))

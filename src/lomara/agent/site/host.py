@@ -23,7 +23,6 @@ logger = logging.getLogger(__name__)
 
 # A lease stores its model, its update and a float32 residual.
 _DISK_BYTES_PER_MODEL_BYTE = 4
-_IDLE_PROCESSES_PER_SLOT = 2
 
 
 class SiteHost(BoxHost):
@@ -40,7 +39,7 @@ class SiteHost(BoxHost):
     def apply_policy(self, policy: Policy) -> None:
         self.policy = policy
         self.reports_timings = TIMINGS_SCALAR in policy.scalars
-        self._pool.max_idle_count = _IDLE_PROCESSES_PER_SLOT * policy.capacity.slot_count
+        self._pool.set_capacity(policy.get_capacity())
         self.availability.apply_policy(policy)
 
     def get_capacity(self) -> Capacity:

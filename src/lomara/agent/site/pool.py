@@ -1,43 +1,56 @@
-"""Trainer processes that are kept between leases, and the CPUs that leases run on."""
+"""A box's trainer processes: how many exist, which of them run, and on which CPUs."""
 
 import asyncio
 import os
-import random
-import sys
 import time
-from collections import Counter
 from pathlib import Path
 
+from lomara.agent.site.cpus import CpuDemand, assign_cpus, count_cpus
 from lomara.agent.site.processes import TrainerProcess
 from lomara.agent.site.programs import Program
 from lomara.agent.work import WorkError
+from lomara.protocol.box import Capacity
 from lomara.runtime.files import read_last_line
 
 _MAX_LOG_BYTES = 16 << 20
-# For how long a process that was loaded for a lease is kept, beyond the limit, until its first use.
+# For how long a process that was loaded for a lease is evicted last, until its first use.
 _FIRST_USE_SECONDS = 900.0
+# For how long a check's first import cannot be preempted. Each retry has twice as long, so a slow
+# import finishes and a hung one does not block the others.
+_CHECK_TIME_SLICE_SECONDS = 10.0
+_CAPACITY_POLL_SECONDS = 0.05
 
 
 class TrainerPool:
-    """Keeps max_idle_count processes. A process only ever serves one set of tenants."""
+    """Leases, checks and idle processes share the box's cores and one limit on their number.
+
+    A process only ever serves one set of tenants. An idle one is stopped once it is loaded.
+    """
 
     def __init__(self, log_directory: Path) -> None:
-        self.max_idle_count = 0
         self._log_directory = log_directory
+        self._max_process_count = 1
+        self._compute_units = 1.0
+        self._usable_cpus = sorted(os.sched_getaffinity(0))
+        self._leased: dict[TrainerProcess, float] = {}  # Compute units; 0 while suspended.
+        self._checking: dict[TrainerProcess, float] = {}  # The end of each one's time slice.
         self._idle: list[TrainerProcess] = []  # Least recently used first.
         self._newest: dict[str, TrainerProcess] = {}  # Of each unsandboxed program, by log name.
-        cpus = os.sched_getaffinity(0) if sys.platform == "linux" else range(os.cpu_count() or 1)
-        self._lease_counts = Counter(dict.fromkeys(cpus, 0))  # By CPU.
+        self._waiting_lease_count = 0
+        self._check_lock = asyncio.Lock()  # Checks start in the order in which they arrive.
+
+    def set_capacity(self, capacity: Capacity) -> None:
+        self._max_process_count = capacity.slot_count + capacity.max_suspended_leases
+        self._compute_units = capacity.compute_units
+        self._enforce_limits()
 
     async def find_load_error(self, program: Program) -> str | None:
         """Load the trainer in a new process, and return why that failed."""
         log_path = self._prepare_log(program)
+        time_slice_seconds = _CHECK_TIME_SLICE_SECONDS
         try:
-            process = self._start_process(program, 1, log_path)
-            try:
-                await process.wait_until_loaded()
-            finally:
-                self.release_process(process)
+            while not await self._run_check(program, log_path, time_slice_seconds):
+                time_slice_seconds *= 2
         except WorkError as error:
             return f"{read_last_line(log_path) or error.error_type} (see {log_path})"
         return None
@@ -46,68 +59,141 @@ class TrainerPool:
         """Return whether find_load_error may now give another answer. It reads the disk."""
         return self._newest[program.log_name].is_load_outdated()
 
-    def acquire_process(
+    async def acquire_process(
         self, program: Program, compute_units: float, tenants: frozenset[str]
     ) -> TrainerProcess:
-        """A process never serves two tasks of one name, under which it may have cached state."""
-        thread_count = min(max(1, int(compute_units)), len(self._lease_counts))
+        """Return a running process. It may have to wait for the time slice of a check."""
+        thread_count = count_cpus(compute_units, self._usable_cpus)
         log_path = self._prepare_log(program)
-        suitable = [
-            process
-            for process in reversed(self._idle)
-            if (process.program, process.thread_count) == (program, thread_count)
-            and process.tenants in (None, tenants)
-            and not process.has_name_conflict(program.task_directories)
-        ]
-        for process in sorted(suitable, key=lambda process: not process.is_loaded):
-            self._idle.remove(process)
-            if process.check_reusable():
-                break
-            process.kill()
-        else:
-            process = self._start_process(program, thread_count, log_path)
+        self._waiting_lease_count += 1
+        try:
+            while (process := self._take_idle_process(program, thread_count, tenants)) is None:
+                # Without a check, only leases are left, and the box has admitted them all.
+                if self._evict_processes(is_for_lease=True) or not self._checking:
+                    process = self._start_process(program, thread_count, log_path)
+                    break
+                await asyncio.sleep(_CAPACITY_POLL_SECONDS)
+        finally:
+            self._waiting_lease_count -= 1
         process.tenants = tenants
         process.task_directories.update(program.task_directories)
+        self.set_compute_units(process, compute_units)
         return process
+
+    def set_compute_units(self, process: TrainerProcess, compute_units: float) -> None:
+        """With 0, a leased process stops and leaves its CPUs to others."""
+        self._leased[process] = compute_units
+        self._update_cpus()
 
     def release_process(self, process: TrainerProcess) -> None:
         """Take back a process in any state."""
-        process.set_stopped(False)
+        self._leased.pop(process, None)
         self._idle.append(process)
-        for other in [other for other in self._idle if not other.is_alive]:
-            self._discard_process(other)  # Ends its children, before its ID can be reused.
-        # Evicting a process before its first lease would repeat a slow import for ever.
-        min_start_time = time.monotonic() - _FIRST_USE_SECONDS
-        evictable = [
-            other
-            for other in self._idle
-            if other.request_count or other.tenants is None or other.start_time < min_start_time
-        ]
-        for other in evictable[: max(0, len(evictable) - self.max_idle_count)]:
-            self._discard_process(other)
-
-    def reserve_cpus(self, count: int) -> list[int]:
-        """Return the `count` CPUs with the fewest leases."""
-        counts = self._lease_counts
-        cpus = sorted(counts, key=lambda cpu: (counts[cpu], random.random()))[:count]
-        counts.update(cpus)
-        return cpus
-
-    def release_cpus(self, cpus: list[int]) -> None:
-        self._lease_counts.subtract(cpus)
+        if not process.request_count:
+            process.task_directories.clear()  # It has seen nothing of any task.
+        # Descendants end with the lease that started them, and the trainer may depend on them.
+        if process.has_new_descendants():
+            process.kill()
+        self._enforce_limits()
 
     async def close(self) -> None:
         processes, self._idle = self._idle, []
         await asyncio.gather(*(process.stop() for process in processes))
 
+    async def _run_check(self, program: Program, log_path: Path, time_slice_seconds: float) -> bool:
+        """Return False if the import was preempted, and raise WorkError if it failed."""
+        async with self._check_lock:
+            while self._waiting_lease_count or not self._evict_processes(is_for_lease=False):
+                await asyncio.sleep(_CAPACITY_POLL_SECONDS)
+            process = self._start_process(program, 1, log_path)
+            self._checking[process] = time.monotonic() + time_slice_seconds
+        try:
+            self._update_cpus()
+            await process.wait_until_loaded()
+        except WorkError:
+            if process in self._checking:
+                raise
+            return False
+        finally:
+            self._checking.pop(process, None)
+            self.release_process(process)
+        return True
+
+    def _take_idle_process(
+        self, program: Program, thread_count: int, tenants: frozenset[str]
+    ) -> TrainerProcess | None:
+        """A process never serves two tasks of one name, under which it may have cached state."""
+        directories = program.task_directories.items()
+        suitable = [
+            process
+            for process in reversed(self._idle)
+            if (process.program, process.thread_count) == (program, thread_count)
+            and (process.tenants == tenants or not process.request_count)
+            and all(process.task_directories.get(name, path) == path for name, path in directories)
+        ]
+        for process in sorted(suitable, key=lambda x: (not x.is_loaded, not x.request_count)):
+            self._idle.remove(process)
+            if process.check_reusable():
+                return process
+            process.kill()
+        return None
+
+    def _evict_processes(self, *, is_for_lease: bool) -> bool:
+        """Kill processes until one more is within the limit, and return whether it is."""
+        self._discard_dead_processes()
+        now = time.monotonic()
+        # Evicting a process before its first lease would repeat a slow import for ever.
+        unused = [
+            process
+            for process in self._idle
+            if process.tenants is not None
+            and not process.request_count
+            and process.start_time > now - _FIRST_USE_SECONDS
+        ]
+        candidates = [process for process in self._idle if process not in unused]
+        candidates += [process for process, end_time in self._checking.items() if end_time < now]
+        if is_for_lease:
+            candidates += sorted(unused, key=lambda process: -process.start_time)
+        excess_count = max(0, self._count_processes() + 1 - self._max_process_count)
+        for process in candidates[:excess_count]:
+            self._discard_process(process)
+        return excess_count <= len(candidates)
+
+    def _count_processes(self) -> int:
+        return len(self._leased) + len(self._checking) + len(self._idle)
+
+    def _enforce_limits(self) -> None:
+        self._discard_dead_processes()
+        while self._idle and self._count_processes() > self._max_process_count:
+            self._discard_process(self._idle[0])
+        self._update_cpus()
+
+    def _update_cpus(self) -> None:
+        self._discard_dead_processes()
+        running = {process: units for process, units in self._leased.items() if units}
+        running |= {x: 0.0 for x in (*self._checking, *self._idle) if not x.is_loaded}
+        for process in (*self._leased, *self._idle):
+            if process not in running:
+                process.set_cpus([])
+        demands = [CpuDemand(units, process.cpus) for process, units in running.items()]
+        assignments = assign_cpus(demands, self._compute_units, self._usable_cpus)
+        for process, cpus in zip(running, assignments, strict=True):
+            process.set_cpus(cpus)
+
     def _start_process(self, program: Program, thread_count: int, log_path: Path) -> TrainerProcess:
         process = TrainerProcess(program, thread_count, log_path)
+        process.add_load_callback(self._update_cpus)
         if program.sandbox is None:
             self._newest[program.log_name] = process
         return process
 
+    def _discard_dead_processes(self) -> None:
+        for process in [process for process in self._idle if not process.is_alive]:
+            self._discard_process(process)
+
     def _discard_process(self, process: TrainerProcess) -> None:
-        self._idle.remove(process)
+        if self._checking.pop(process, None) is None:
+            self._idle.remove(process)
         process.kill()
 
     def _prepare_log(self, program: Program) -> Path:

@@ -4,12 +4,12 @@ import asyncio
 import contextlib
 import json
 import os
-import secrets
 import signal
 import socket
 import subprocess
 import tempfile
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 import msgspec
@@ -21,17 +21,29 @@ from lomara.agent.training.messages import WorkReply, WorkRequest
 from lomara.agent.work import WorkError
 from lomara.runtime.files import delete_directory
 from lomara.runtime.process_trees import (
-    TREE_VARIABLE,
     continue_on_close,
+    continue_process_tree,
+    create_subreaper_command,
+    list_descendants,
     pin_process_tree,
-    signal_process_tree,
+    signal_descendants,
+    stop_process_tree,
 )
 
 _THREAD_VARIABLES = ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS")
 _MAX_REPLY_BYTES = 16 << 20
 _LOAD_TIMEOUT_SECONDS = 900.0
 _LIVENESS_POLL_SECONDS = 0.2
+_PIN_INTERVAL_SECONDS = 1.0  # A trainer or its libraries may change their CPU affinity.
 _EXIT_POLL_SECONDS = 0.005
+
+
+def _is_resource_tracker(process_id: int) -> bool:
+    """multiprocessing starts this idle process on first use, and a trainer cannot end it."""
+    with contextlib.suppress(OSError):
+        arguments = Path(f"/proc/{process_id}/cmdline").read_bytes()
+        return b"\0from multiprocessing.resource_tracker import " in arguments
+    return False
 
 
 class TrainerProcess:
@@ -43,12 +55,14 @@ class TrainerProcess:
         self.thread_count = thread_count
         self.log_path = log_path
         self.start_time = time.monotonic()
-        self.tenants: frozenset[str] | None = None  # Set by its first lease.
+        self.tenants: frozenset[str] | None = None  # Those of its last lease.
         self.task_directories: dict[str, Path] = {}  # Of the tasks that it has served, by name.
         self.request_count = 0
         self.load_seconds = 0.0  # Set when the trainer is loaded.
         self._sources = SourceFiles(Path(policy.directory), Path(policy.python))
-        self._tree_id = secrets.token_hex(16)
+        self.cpus: list[int] = []
+        self._pin_time = self.start_time
+        self._import_process_ids: set[int] = set()  # The tree when the trainer was loaded.
         self._channel, child_channel = socket.socketpair()
         self._channel.setblocking(False)
         environment = {key: value for key, value in os.environ.items() if key != "LOMARA_TOKEN"}
@@ -59,18 +73,19 @@ class TrainerProcess:
             command[:0] = sandbox.create_command(self._exchange_directory, policy.directory)
             environment = sandbox.create_environment()
         environment.update(dict.fromkeys(_THREAD_VARIABLES, str(thread_count)))
-        environment[TREE_VARIABLE] = self._tree_id
-        # This pair carries nothing. If the agent dies, it wakes a stopped trainer to exit.
+        # This pair carries nothing. If the agent dies, it makes the subreaper kill the tree.
         self._parent_link, child_link = socket.socketpair()
+        arguments, variables = create_subreaper_command(
+            [*command, str(child_channel.fileno())], policy.directory, child_link.fileno()
+        )
         with child_channel, child_link, log_path.open("ab") as log_file:
             try:
                 self._process = subprocess.Popen(
-                    [*command, str(child_channel.fileno())],
+                    arguments,
                     stdin=subprocess.DEVNULL,
                     stdout=log_file,
                     stderr=log_file,
-                    cwd=policy.directory,
-                    env=environment,
+                    env=environment | variables,
                     pass_fds=[child_channel.fileno(), child_link.fileno()],
                     start_new_session=True,
                 )
@@ -108,6 +123,14 @@ class TrainerProcess:
         """Return whether its import failed, or no longer shows that the installed code loads."""
         return self._has_load_failed or self._sources.has_replaced_file()
 
+    def has_new_descendants(self) -> bool:
+        """Return whether a process that a request started is still alive."""
+        process_ids = self._list_process_ids() if self.request_count else set()
+        return not all(map(_is_resource_tracker, process_ids - self._import_process_ids))
+
+    def add_load_callback(self, callback: Callable[[], None]) -> None:
+        self._loading.add_done_callback(lambda _: callback())
+
     async def wait_until_loaded(self) -> None:
         if error_type := await asyncio.shield(self._loading):
             raise WorkError(error_type)
@@ -137,24 +160,24 @@ class TrainerProcess:
             await self.stop()
         raise WorkError(reply.error_type)
 
-    def send_signal(self, signal_number: signal.Signals) -> None:
-        """Signal the trainer and all of its descendants."""
-        if not self._is_killed:
-            signal_process_tree(self._process.pid, self._tree_id, signal_number)
-
     def set_stopped(self, is_stopped: bool) -> None:
         """Stop or continue the trainer and its descendants. An import's timeout restarts."""
-        if is_stopped != self._is_stopped:
+        if is_stopped != self._is_stopped and self.is_alive:
             self._is_stopped = is_stopped
-            self.send_signal(signal.SIGSTOP if is_stopped else signal.SIGCONT)
+            (stop_process_tree if is_stopped else continue_process_tree)(self._process.pid)
             self._restart_load_timeout()
 
-    def pin_threads(self, cpus: list[int]) -> None:
-        if not self._is_killed:
-            pin_process_tree(self._process.pid, self._tree_id, cpus)
+    def set_cpus(self, cpus: list[int]) -> None:
+        """Run the trainer and its descendants on `cpus`, or stop them if it is empty."""
+        previous_cpus, self.cpus = self.cpus, cpus
+        if cpus and cpus != previous_cpus:
+            self._pin_threads()
+        self.set_stopped(not cpus)
 
     def kill(self) -> None:
-        self.send_signal(signal.SIGKILL)
+        # A subreaper that has exited with status 0 has left no descendant.
+        if not self._is_killed and self._process.poll() != 0:
+            signal_descendants(self._process.pid, signal.SIGKILL)
         self._is_killed = True
         self._parent_link.close()
         if self._exchange_directory is not None:
@@ -165,6 +188,15 @@ class TrainerProcess:
         self.kill()
         while self._process.poll() is None or not self._loading.done():
             await asyncio.sleep(_EXIT_POLL_SECONDS)
+
+    def _pin_threads(self) -> None:
+        self._pin_time = time.monotonic()
+        if self.is_alive:
+            pin_process_tree(self._process.pid, self.cpus)
+
+    def _list_process_ids(self) -> set[int]:
+        entries = list_descendants(self._process.pid) if self.is_alive else []
+        return {entry.process_id for entry in entries if not entry.is_zombie}
 
     def _restart_load_timeout(self) -> None:
         timeout = self._load_timeout
@@ -185,6 +217,7 @@ class TrainerProcess:
         if error_type is not None:
             self._has_load_failed = True
             self.kill()
+        self._import_process_ids = self._list_process_ids()
         self.load_seconds = time.monotonic() - self.start_time
         return error_type
 
@@ -217,6 +250,8 @@ class TrainerProcess:
             while not (await asyncio.wait([reception], timeout=_LIVENESS_POLL_SECONDS))[0]:
                 if self._process.poll() is not None:
                     raise ConnectionResetError
+                if self.cpus and time.monotonic() - self._pin_time > _PIN_INTERVAL_SECONDS:
+                    self._pin_threads()
         finally:
             reception.cancel()
         if not reception.result():

@@ -60,7 +60,6 @@ class TrainerWork:
         }
         self._measure_affinity = grant.measure_affinity and AFFINITY_SCALAR in policy.scalars
         self._is_suspended = False
-        self._cpus: list[int] | None = None  # Not None during a request; empty while suspended.
         self._files = state.create_lease_files(grant)
         self._model_path = self._files.directory / MODEL_FILE_NAME
         self._has_process = False
@@ -111,13 +110,7 @@ class TrainerWork:
     def set_suspended(self, is_suspended: bool) -> None:
         self._is_suspended = is_suspended
         self._timer.set_suspended(is_suspended)
-        if not self._has_process:
-            return
-        if self._cpus is not None:
-            self._update_cpus()
-            if self._cpus:
-                self.process.pin_threads(self._cpus)
-        self.process.set_stopped(is_suspended)
+        self._update_compute_units()
 
     def close(self, is_acknowledged: bool) -> None:
         if not self._acquisition.cancel() and not self._acquisition.cancelled():
@@ -128,17 +121,16 @@ class TrainerWork:
     async def _acquire_process(self) -> None:
         grant = self._grant
         program, self._state_directories = await self._programs.prepare_program(grant, self._policy)
-        self.process = self._pool.acquire_process(
+        self.process = await self._pool.acquire_process(
             program, grant.compute_units, frozenset(grant.tenants)
         )
         self._has_process = True
-        self.process.set_stopped(self._is_suspended)
+        self._update_compute_units()
 
-    def _update_cpus(self) -> list[int]:
-        """A suspended lease leaves its CPUs to others, and may resume on different ones."""
-        self._pool.release_cpus(self._cpus or [])
-        self._cpus = self._pool.reserve_cpus(0 if self._is_suspended else self.process.thread_count)
-        return self._cpus
+    def _update_compute_units(self) -> None:
+        if self._has_process:
+            compute_units = 0.0 if self._is_suspended else self._grant.compute_units
+            self._pool.set_compute_units(self.process, compute_units)
 
     def _release_process(self) -> None:
         if self._has_process:
@@ -163,6 +155,7 @@ class TrainerWork:
             result.error_type = f"evaluate.{error.error_type.removeprefix('evaluate.')}"[:64]
         self._history.is_evaluation_unfinished = False
         if not self.process.is_alive:
+            self._release_process()
             await self._acquire_process()
             await self._run_step(self.process.wait_until_loaded())
 
@@ -186,12 +179,7 @@ class TrainerWork:
         return HeldOutMetrics(summary.sample_count, scalars, self._select_sample_counts(summary))
 
     async def _run_trainer(self, train: bool) -> WorkReply:
-        try:
-            request = self._create_request(train, self._update_cpus())
-            return await self._run_step(self.process.execute_request(request))
-        finally:
-            self._pool.release_cpus(self._cpus or [])
-            self._cpus = None
+        return await self._run_step(self.process.execute_request(self._create_request(train)))
 
     async def _run_step(self, step: Awaitable[_Result]) -> _Result:
         try:
@@ -205,7 +193,7 @@ class TrainerWork:
             )
             raise
 
-    def _create_request(self, train: bool, cpus: list[int]) -> WorkRequest:
+    def _create_request(self, train: bool) -> WorkRequest:
         grant = self._grant
         dataset = self._policy.datasets[grant.dataset]
         residual_path = self._files.residual_path
@@ -227,7 +215,6 @@ class TrainerWork:
             train=train,
             measure_affinity=self._measure_affinity,
             buffer_tensors=grant.buffer_tensors,
-            cpus=cpus,
         )
 
     def _load_update(self, summary: UpdateSummary) -> Update:

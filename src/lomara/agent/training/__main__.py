@@ -17,21 +17,21 @@ import traceback
 import msgspec
 
 from lomara.agent.training.execution import Execution
-from lomara.agent.training.loading import load_trainer
+from lomara.agent.training.loading import is_forked_child, load_trainer
 from lomara.agent.training.messages import WorkReply, WorkRequest
 from lomara.agent.training.sources import ImportRecorder
 from lomara.agent.work import WorkError
-from lomara.runtime.process_trees import TREE_VARIABLE, pin_threads, signal_process_tree
+from lomara.runtime.process_trees import signal_descendants
 
 
 def _read_requests(channel: socket.socket, requests: queue.SimpleQueue[bytes]) -> None:
-    """Queue each line. Once the agent is gone, end this process and its children."""
-    tree_id = os.environ[TREE_VARIABLE]
+    """Queue each line. Once the agent is gone, end the tree, whose subreaper may be gone too."""
     try:
         for line in channel.makefile("rb"):
             requests.put(line)
     finally:
-        signal_process_tree(0, tree_id, signal.SIGKILL)
+        signal_descendants(os.getpid(), signal.SIGKILL)
+        os.killpg(0, signal.SIGKILL)
 
 
 def _report_error(error: BaseException) -> WorkReply:
@@ -60,6 +60,8 @@ def main() -> None:
     try:
         trainer = load_trainer(entry)
     except BaseException as error:  # Includes the SystemExit of a trainer that calls sys.exit.
+        if is_forked_child():
+            raise
         _send_reply(channel, _report_error(error), imports)
         return
     reply = WorkReply()
@@ -67,9 +69,10 @@ def main() -> None:
         _send_reply(channel, reply, imports)
         try:
             request = msgspec.convert(json.loads(requests.get()), WorkRequest)
-            pin_threads(os.getpid(), request.cpus)
             reply = Execution(trainer, request).run()
         except BaseException as error:
+            if is_forked_child():
+                raise
             reply = _report_error(error)
 
 

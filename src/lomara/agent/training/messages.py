@@ -34,7 +34,6 @@ class WorkRequest(Struct, kw_only=True):
     train: bool  # False: evaluate.
     measure_affinity: bool
     buffer_tensors: tuple[str, ...]
-    cpus: list[int]
 
 
 class UpdateSummary(Struct):

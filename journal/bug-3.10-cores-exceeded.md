@@ -1,0 +1,13 @@
+# 3.10 A box uses more cores than it declares
+
+- **Found by:** the agent tester, a model.
+- **Symptom:** A box with `compute_units = 1` used four cores, with a pool made at import or with four leases of 0.25
+  units.
+- **Cause:** A request pinned only the trainer's own threads, and each lease chose among all of the machine's cores.
+- **Fix:** `agent/site/cpus.py` assigns CPUs to all running trainers together, imports included, within the box's whole
+  units. The agent pins each whole tree, and repeats that every second because a library can change its own affinity.
+- **Tests:** `tests/agent/test_process_limits.py`: `test_fractional_leases_and_children_of_an_import_share_one_core`,
+  which failed before the fix, and `tests/agent/test_cpus.py`.
+- **Cost and limits:** Imports share the declared cores, so several at once take longer. A scan of `/proc` each second
+  for each running trainer. Affinity cannot express less than one core, and code that keeps resetting its affinity can
+  evade it.

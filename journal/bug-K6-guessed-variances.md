@@ -1,0 +1,17 @@
+# K6 A positional model's variances are guessed
+
+- **Found by:** the seventh independent check, by a model.
+- **Symptom:** A BatchNorm without scale, offset and counter was missed, so its variance could turn negative. An RMSNorm
+  or PReLU after another normalization was taken for a variance, bypassed the optimizer and could not turn negative. A
+  submission of 55,000 positional tensors took 18 s.
+- **Cause:** `protocol/tensors/normalization.py` chose one reading of vectors that have two. It also evaluated each
+  tensor's values many times.
+- **Fix:** Only complete layers are inferred. A non-negative vector elsewhere that could be a variance makes submission
+  fail, with its name and a value for the new key `variance_tensors`, which replaces all inference from values. Each
+  tensor is read once: `describe_model` for 55,000 vectors went from 9 to 11 s to 1.5 s.
+- **Tests:** `tests/protocol/test_normalization.py`, in which 13 new cases failed before the fix. The case `keras_prelu`
+  moved to the ambiguous models, since two LayerNorms around a zero vector have the same tensors.
+- **Cost and limits:** Some positional models need the key, among them a pretrained Keras BatchNorm whose means are all
+  positive. Two readings remain conventions, because the files are identical and a refusal would affect every Keras
+  BatchNorm or every LayerNorm: four vectors in exactly a BatchNorm's order are one, and a bias, a non-negative vector
+  and a signed one are not. The key overrides both. Stored tasks keep their classification.

@@ -1,0 +1,198 @@
+"""Trainers and their descendants stay within a box's cores and slots, and end with their lease."""
+
+import asyncio
+import os
+import signal
+import subprocess
+import sys
+
+import psutil
+import pytest
+from agent.test_failures import install_trainer, set_model  # noqa: F401
+from agent.test_suspension import ONE_SLOT, is_stopped, read_process_ids
+from support.scripted_worker import wait_until
+from support.sites import get_delta, has_exited, run_lease, run_site
+
+from lomara.agent.site.policy import TrainerPolicy
+from lomara.agent.site.pool import TrainerPool
+from lomara.agent.site.programs import Program
+from lomara.protocol.box import Release, Revoke, SetSlices
+from lomara.protocol.tasks import Member
+
+# The daemon has no parent, a session of its own and an empty environment.
+DAEMON_TRAINER = """
+    import subprocess
+
+    def train(model, context):
+        daemon_id = subprocess.check_output(
+            "sleep 120 >/dev/null & echo $!", shell=True, env={}, start_new_session=True
+        )
+        child = subprocess.Popen(["sleep", "120"])
+        Path("pids").write_text(f"{os.getpid()} {child.pid} {int(daemon_id)}\\n")
+        while not Path("finish").exists():
+            time.sleep(0.01)
+        return TrainResult(model, 1)
+"""
+IMPORTING_AGENT = """
+import asyncio, pathlib, sys
+from lomara.agent.site.policy import load_policy
+from lomara.agent.site.service import open_site
+
+async def main():
+    async with open_site(load_policy(pathlib.Path(sys.argv[1]))):
+        await asyncio.sleep(600)
+
+asyncio.run(main())
+"""
+
+
+@pytest.mark.parametrize("outcome", ["revoked", "uploaded", "failed"])
+async def test_daemon_is_suspended_and_ends_with_its_lease(worker, tmp_path, outcome):
+    async with run_site(worker, install_trainer(tmp_path, DAEMON_TRAINER)):
+        await worker.send_grant("box:1")
+        process_ids = await read_process_ids(tmp_path / "code")
+        await worker.send_message(SetSlices({"box:1": 0.0}))
+        await wait_until(lambda: all(map(is_stopped, process_ids)))
+        await worker.send_message(SetSlices({"box:1": 5.0}))
+        await wait_until(lambda: not any(map(is_stopped, process_ids)))
+        if outcome == "revoked":
+            await worker.send_message(Revoke("box:1"))
+        elif outcome == "failed":
+            os.kill(process_ids[0], signal.SIGKILL)
+        else:
+            (tmp_path / "code/finish").touch()
+
+        assert (await worker.receive_message(Release)).outcome == outcome
+        await wait_until(lambda: all(map(has_exited, process_ids)))
+
+
+async def test_descendants_end_when_the_agent_is_killed(tmp_path):
+    path = install_trainer(tmp_path, DAEMON_TRAINER + "    train(None, None)")
+    with subprocess.Popen([sys.executable, "-c", IMPORTING_AGENT, path]) as agent:
+        try:
+            process_ids = await read_process_ids(tmp_path / "code")
+            process_ids += [child.pid for child in psutil.Process(agent.pid).children()]
+        finally:
+            agent.kill()
+
+    await wait_until(lambda: all(map(has_exited, process_ids)))
+
+
+async def test_trainer_and_its_child_end_when_the_subreaper_is_killed(worker, tmp_path):
+    async with run_site(worker, install_trainer(tmp_path, DAEMON_TRAINER)):
+        await worker.send_grant("box:1")
+        trainer_id, child_id, daemon_id = await read_process_ids(tmp_path / "code")
+        os.kill(daemon_id, signal.SIGKILL)
+        subreaper = psutil.Process(trainer_id).parent()
+        assert subreaper.pid != os.getpid()
+        subreaper.kill()
+
+        assert (await worker.receive_message(Release)).error_type == "trainer_exited"
+        await wait_until(lambda: has_exited(trainer_id) and has_exited(child_id))
+
+
+async def test_fractional_leases_and_children_of_an_import_share_one_core(worker, tmp_path):
+    source = """
+    import subprocess
+    child = subprocess.Popen(["sleep", "120"])
+
+    def train(model, context):
+        os.sched_setaffinity(0, context.config["cpus"])
+        Path(context.task).mkdir()
+        Path(context.task, "pids").write_text(f"{os.getpid()} {child.pid}\\n")
+        time.sleep(600)
+    """
+    path = install_trainer(tmp_path, source, capacity=ONE_SLOT | {"slot_count": 2})
+    fields = {"compute_units": 0.5, "configs": [{"cpus": list(os.sched_getaffinity(0))}]}
+    process_ids = []
+    async with run_site(worker, path):
+        for index, task in enumerate("ab", start=1):
+            await worker.send_grant(f"box:{index}", members=[Member(task)], **fields)
+            process_ids += await read_process_ids(tmp_path / "code" / task)
+
+        await wait_until(lambda: len(set().union(*map(os.sched_getaffinity, process_ids))) == 1)
+
+
+async def test_idle_trainer_is_stopped_and_keeps_the_children_of_its_import(worker, tmp_path):
+    source = """
+    import multiprocessing
+    pool = multiprocessing.get_context("fork").Pool(1)
+
+    def train(model, context):
+        multiprocessing.get_context("spawn").Lock()  # Starts the resource tracker.
+        Path("pids").write_text(f"{os.getpid()} {pool.apply(os.getpid)}\\n")
+        return TrainResult(model, 1)
+    """
+    async with run_site(worker, install_trainer(tmp_path, source)):
+        await run_lease(worker, "box:1")
+        process_ids = await read_process_ids(tmp_path / "code")
+        await wait_until(lambda: all(map(is_stopped, process_ids)))
+
+        assert (await run_lease(worker, "box:2")).outcome == "uploaded"
+        assert await read_process_ids(tmp_path / "code") == process_ids
+
+
+async def test_checks_and_idle_trainers_count_toward_the_process_limit(worker, tmp_path):
+    source = """
+    def has_exited(process_id): return not os.path.exists(f"/proc/{process_id}")
+    with open("imports", "a+") as file:
+        file.seek(0)
+        other_ids = list(map(int, file.read().split()))
+        print(os.getpid(), file=file)
+    deadline = time.monotonic() + 5  # SIGKILL is asynchronous.
+    while not all(map(has_exited, other_ids)):
+        assert time.monotonic() < deadline
+        time.sleep(0.01)
+    """
+    trainers = {name: {"entry": "main", "directory": "code"} for name in ("trainer", "other")}
+    capacity = ONE_SLOT | {"max_suspended_leases": 0}
+    path = install_trainer(tmp_path, source, capacity=capacity, trainers=trainers)
+    async with run_site(worker, path) as hello:
+        assert hello.capacity.trainers == ("trainer", "other")
+        for index in range(1, 4):
+            release = await run_lease(worker, f"box:{index}", tenants=[f"tenant-{index}"])
+            assert release.outcome == "uploaded"
+
+
+@pytest.mark.parametrize(
+    ("statement", "exit_code"),
+    [("raise SystemExit(0)", 0), ("raise SystemExit(3)", 3), ("1 / 0", 1), ("return result", 0)],
+)
+async def test_forked_child_does_not_answer_the_agent(worker, tmp_path, statement, exit_code):
+    source = f"""
+    def train(model, context):
+        result = TrainResult(model, 1)
+        if os.fork() == 0:
+            {statement}
+        exit_code = os.waitstatus_to_exitcode(os.wait()[1])
+        return TrainResult({{"weight": model["weight"] + 1 + exit_code}}, 1)
+    """
+    async with run_site(worker, install_trainer(tmp_path, source)):
+        assert (await run_lease(worker, "box:1")).outcome == "uploaded"
+
+    assert get_delta(worker, "box:1")["weight"][0] == 1 + exit_code
+
+
+async def test_hung_and_slow_imports_share_one_process_with_leases(worker, tmp_path, monkeypatch):
+    monkeypatch.setattr("lomara.agent.site.pool._CHECK_TIME_SLICE_SECONDS", 0.2)
+    install_trainer(tmp_path, "time.sleep(0.3)")
+    (tmp_path / "code/hung.py").write_text("import time; time.sleep(120)")
+    hung, slow = (
+        Program(name, TrainerPolicy(entry=name, directory=str(tmp_path / "code")))
+        for name in ("hung", "main")
+    )
+    pool = TrainerPool(tmp_path)
+    hung_check = asyncio.create_task(pool.find_load_error(hung))
+    try:
+        async with asyncio.timeout(100):
+            await asyncio.sleep(0)
+            assert await pool.find_load_error(slow) is None
+            await asyncio.sleep(0.2)  # The hung check evicts the idle process.
+            process = await pool.acquire_process(slow, 1, frozenset())
+            await process.wait_until_loaded()
+            pool.release_process(process)
+        assert not hung_check.done()
+    finally:
+        hung_check.cancel()
+        await asyncio.wait([hung_check])
+        await pool.close()
