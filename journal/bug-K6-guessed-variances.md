@@ -11,6 +11,8 @@
   tensor is read once: `describe_model` for 55,000 vectors went from 9 to 11 s to 1.5 s.
 - **Tests:** `tests/protocol/test_normalization.py`, in which 13 new cases failed before the fix. The case `keras_prelu`
   moved to the ambiguous models, since two LayerNorms around a zero vector have the same tensors.
+- **Check:** Of 3,000 random stacks of PyTorch layers, new and trained, with and without counters, none was
+  misclassified. About half were refused. A first version missed a trained variance whose elements were all equal.
 - **Cost and limits:** Some positional models need the key, among them a pretrained Keras BatchNorm whose means are all
   positive. Two readings remain conventions, because the files are identical and a refusal would affect every Keras
   BatchNorm or every LayerNorm: four vectors in exactly a BatchNorm's order are one, and a bias, a non-negative vector

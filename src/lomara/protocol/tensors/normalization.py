@@ -20,6 +20,7 @@ VARIANCE_TENSORS = ("*running_var", "*moving_variance", "*moving_variance:0", "*
 MEAN_TENSORS = ("*running_mean", "*moving_mean", "*moving_mean:0", "*batch_stats*mean")
 STATISTIC_TENSORS = VARIANCE_TENSORS + MEAN_TENSORS
 
+_INITIAL_PRELU_SLOPE = 0.25  # PyTorch's.
 _MAX_REPORTED_NAME_COUNT = 300
 
 
@@ -146,10 +147,10 @@ def _find_positional_variances(runs: list[_Run]) -> tuple[set[str], set[str]]:
 
 
 def _may_be_statistics(mean: _Tensor, variance: _Tensor) -> bool:
-    """Statistics start at 0 and 1, and one batch changes both, in each element differently."""
+    """Statistics start at 0 and 1, and one batch changes both."""
     if mean.constant == 0 or variance.constant == 1:
         return (mean.constant, variance.constant) == (0, 1)
-    return variance.constant is None or mean.constant is not None
+    return variance.constant != _INITIAL_PRELU_SLOPE
 
 
 def _find_listed_variances(tensors: list[_Tensor], buffer_tensors: tuple[str, ...]) -> set[str]:
