@@ -40,7 +40,8 @@ def plan_delays(state: ClusterState, fleet: Fleet, queue: BoxQueue) -> Iterator[
             job.wait_check_time = now + (not job.job.spec.target_updates) * policy.SWEEP_SECONDS
             if end_time := _compute_wait_time(state, fleet, job):
                 yield DelayRound(job.job.name, end_time)
-    jobs = [job for job in jobs if job.is_synchronous and _count_missing_seconds(job, now) > 0]
+    synchronous_jobs = [job for job in jobs if job.is_synchronous]
+    jobs = [job for job in synchronous_jobs if _count_missing_seconds(job, now) > 0]
     boxes = queue.list_idle_boxes() if jobs else []
     step = 1 + len(jobs) * len(boxes) // _MAX_PAIR_COUNT
     boxes = boxes[::step]
@@ -49,7 +50,8 @@ def plan_delays(state: ClusterState, fleet: Fleet, queue: BoxQueue) -> Iterator[
     while jobs:
         group = [job for job in jobs if _are_in_phase(jobs[0], job)]
         jobs = [job for job in jobs if job not in group]
-        yield from _extend_rounds(group, free_slot_counts, step, now)
+        leases = _assign_idle_slots(group, synchronous_jobs, free_slot_counts.copy(), step, now)
+        yield from _extend_rounds(group, leases, free_slot_counts, step, now)
 
 
 def _compute_wait_time(state: ClusterState, fleet: Fleet, job: JobState) -> float | None:
@@ -99,13 +101,16 @@ def _are_in_phase(job: JobState, other: JobState) -> bool:
 
 
 def _extend_rounds(
-    jobs: list[JobState], free_slot_counts: Counter[BoxState], step: int, now: float
+    jobs: list[JobState],
+    leases: list[LateLease],
+    free_slot_counts: Counter[BoxState],
+    step: int,
+    now: float,
 ) -> list[DelayRound]:
     """Choose the common end that gains the most device time in idle slots, net of what it adds.
 
     Subtract those slots from `free_slot_counts`, in which each box stands for `step` boxes.
     """
-    leases = _assign_idle_slots(jobs, free_slot_counts.copy(), step, now)
     users = {lease.job for lease in leases}
     jobs = [job for job in jobs if job in users or job.is_delayed]
     gain, rates = 0.0, {job: policy.PROMISED_SHARE * job.unit_slot_count for job in jobs}
@@ -134,11 +139,22 @@ def _extend_rounds(
 
 
 def _assign_idle_slots(
-    jobs: list[JobState], free_slot_counts: Counter[BoxState], step: int, now: float
+    jobs: list[JobState],
+    synchronous_jobs: list[JobState],
+    free_slot_counts: Counter[BoxState],
+    step: int,
+    now: float,
 ) -> list[LateLease]:
     """Return leases that fit the free slots together, by rising end_time."""
     leases, counts = [], Counter[JobState]()
-    candidates = [x for job in jobs for x in _list_late_leases(job, free_slot_counts, step, now)]
+    candidates = list[LateLease]()
+    for job in jobs:
+        if late_leases := _list_late_leases(job, free_slot_counts, step, now):
+            limit = _get_needed_fraction(job) * policy.ESTIMATE_TOLERANCE
+            scarcer = [other for other in synchronous_jobs if _get_needed_fraction(other) > limit]
+            candidates += (
+                x for x in late_leases if not any(_blocks_round(x, other) for other in scarcer)
+            )
     for lease in sorted(candidates, key=attrgetter("end_time")):
         job = lease.job
         max_count = min(job.job.spec.max_leases or math.inf, job.server_lease_count)
@@ -148,6 +164,19 @@ def _assign_idle_slots(
             counts[job] += step
             leases.append(lease)
     return leases
+
+
+def _get_needed_fraction(job: JobState) -> float:
+    """Return the fraction of its boxes that the job needs in each round."""
+    seconds = job.supply.box_count * job.supply.slots_per_lease * job.lease_seconds
+    return job.unit_slot_count * job.job.spec.round_seconds / (seconds + 1e-9)
+
+
+def _blocks_round(lease: LateLease, job: JobState) -> bool:
+    """Return whether `lease` holds its slot until no lease of `job`'s next round can start."""
+    last_start_time = job.finish_time + job.job.spec.round_seconds - job.lease_seconds
+    is_behind = job.lag_seconds > policy.FLOOR_LAG_SECONDS
+    return is_behind and lease.end_time > last_start_time and lease.box.group.offered[job.index] > 0
 
 
 def _list_late_leases(
