@@ -110,3 +110,8 @@ def test_buffer_tensors_also_settle_an_ambiguous_model():
 def test_declared_variance_is_checked(pattern, message):
     with pytest.raises(LomaraError, match=message):
         describe_arrays([SIGNED, POSITIVE], variance_tensors=(pattern,))
+
+
+@pytest.mark.xfail(strict=True, reason="a new Keras BatchNorm has exactly the same tensors")
+def test_layer_norm_zero_vector_and_rms_norm_have_no_statistics():
+    assert describe_arrays([KERNEL, ONES, ZEROS, ZEROS, ONES]) == ((), ())
