@@ -5,8 +5,7 @@
   was extended.
 - **Cause.** A lease from before a split continued while any of its tasks could publish, and its sum entered every
   one.
-- **Fix.** The fix of [1.12](bug-1.12-max-versions-strands-updates.md): the seal of a group's last round revokes
-  the lease. If a change ended the task instead, the lease is [detached](bug-7.22-group-revokes-sibling-leases.md)
-  from it.
+- **Fix.** That of [1.12](bug-1.12-max-versions-strands-updates.md): the seal of a group's last round revokes the
+  lease.
 - **Tests.** `core/test_families.py::test_no_receipt_for_an_update_that_an_unchanged_group_cannot_publish`.
 - **Cost.** The other groups lose that lease's work, as they would have in the merged job.

@@ -4,11 +4,12 @@
 - **Symptom.** After a split, one tenant's `config` change or `abort_seconds` cost the other tenant 5 of 5 running
   leases.
 - **Cause.** A job revoked the leases that it had inherited as if they were its own.
-- **Fix.** A change adds the job's tasks to `Lease.detached_tasks`: they take neither its update nor its
-  evaluation, and the lease is revoked once no group does. An abort spares a lease until every group's
-  `abort_seconds` have passed.
-- **Tests.** `core/test_families.py::test_change_of_one_group_leaves_a_shared_lease_to_the_other` and the three
-  tests after it.
-- **Cost.** The box finishes the detached task's part in vain, and that task is charged for it.
-- **Rejected.** Detaching also when a group merely passes the `max_staleness` or `max_versions` of the grant. A
-  receipt would then be missing from a task that nobody changed. The merged job would have revoked that lease too.
+- **Fix.** A change of settings leaves a shared lease running for both groups. It counts like an acknowledged
+  update: the response warns of it, and an explicit `from_version` that it would enter is refused. An abort spares a
+  lease until every group's `abort_seconds` have passed.
+- **Tests.** `core/test_families.py::test_change_of_one_group_revokes_no_lease_of_the_other` and the two after it.
+- **Cost.** The changed task's next version has those updates from its previous settings. A lease still ends for all
+  groups when one passes its `max_staleness` or `max_versions`, as it would in the merged job: one receipt cannot
+  hold for a task that may not publish the update.
+- **Failed attempt.** Detaching the lease from the changed task alone. A random run of the core tester's checker then
+  reported 17 receipts that were in no version of one of their tasks.

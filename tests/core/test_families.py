@@ -7,11 +7,10 @@ from core.test_members import create_family
 from core.test_state_machine import FAMILY, Scenario
 
 from lomara.core import commands
+from lomara.core.changes import plan_change
 from lomara.core.migration import upgrade_state
 from lomara.core.state import FORMAT_VERSION, RoundSummary
 from lomara.leadership.controller import Controller
-from lomara.protocol import link
-from lomara.protocol.box import Evaluation
 from lomara.protocol.errors import LomaraError
 
 
@@ -41,45 +40,27 @@ def test_no_receipt_for_an_update_that_an_unchanged_group_cannot_publish(keys):
     assert not scenario.get_job("x").open_round.entries
 
 
-@pytest.mark.parametrize("patch", [{"config": {"rate": 2}}, {"trainer": "b"}, {"max_versions": 1}])
-def test_change_of_one_group_leaves_a_shared_lease_to_the_other(patch):
-    keys = {"evaluation_box_count": 3}
-    scenario, lease = create_shared_lease(x=keys, y=keys)
+@pytest.mark.parametrize("patch", [{"config": {"rate": 2}}, {"trainer": "other"}])
+def test_change_of_one_group_revokes_no_lease_of_the_other(patch):
+    scenario, lease = create_shared_lease()
+    tasks = scenario.state.tasks
+    with pytest.raises(LomaraError, match="use from_version=3"):
+        change_task(scenario, "x", from_version=2, **patch)
+    assert plan_change(scenario.state, tasks["x"], patch, None).earlier_update_count == 1
     change_task(scenario, "x", **patch)
     assert lease.running
 
-    scalars = {name: {"loss": 1.0} for name in "xy"}
-    scenario.report(link.BoxSent(Evaluation(lease.id, 10, scalars)))
     scenario.upload(lease.id)
-    tasks = scenario.state.tasks
-    assert [tasks[name].versions[1].evaluation_count for name in "xy"] == [0, 1]
-    assert not scenario.get_job("x").open_round.entries
-    assert scenario.publish("y") == [lease.id]
+    assert [scenario.publish(name) for name in "xy"] == [[lease.id], [lease.id]]
     assert "revoked" not in tasks["y"].error_counts
 
 
-@pytest.mark.parametrize("steps", ["change change", "change cancel", "cancel change"])
-def test_shared_lease_ends_once_no_group_takes_its_update(steps):
+def test_change_revokes_a_lease_whose_other_group_is_cancelled():
     scenario, lease = create_shared_lease()
-    for name, step in zip("xy", steps.split(), strict=True):
-        assert lease.running
-        if step == "change":
-            change_task(scenario, name, config={"rate": 2})
-        else:
-            apply_actions(scenario, "cancel", task=name)
+    apply_actions(scenario, "cancel", task="y")
+    assert lease.running
+    change_task(scenario, "x", from_version=2, config={"rate": 2})
     assert not lease.running
-
-
-@pytest.mark.parametrize("action", ["delete", "change"])
-def test_uploaded_update_is_rejected_when_its_last_group_drops_it(action):
-    scenario, lease = create_shared_lease()
-    scenario.report(link.ReserveMembers("sum", [lease.id], False))
-    change_task(scenario, "x", config={"rate": 2})
-    if action == "delete":
-        apply_actions(scenario, "cancel", "delete", task="y")
-    else:
-        change_task(scenario, "y", max_versions=1)
-    assert scenario.upload(lease.id).rejected
 
 
 @pytest.mark.parametrize(("other_seconds", "is_running"), [(None, True), (170, True), (80, False)])

@@ -141,7 +141,7 @@ def test_limit_applies_to_a_round_that_opens_during_an_aggregation(scenario, pat
     assert publish_remaining_rounds(scenario) == [first, second][: 1 + is_acknowledged]
 
 
-def test_merged_lease_leaves_no_update_in_a_task_that_a_change_has_ended(scenario):
+def test_merged_lease_gets_no_receipt_after_one_of_its_tasks_has_ended(scenario):
     for name in "xy":
         scenario.submit(name, **FAMILY)
     scenario.compose("x")
@@ -150,11 +150,8 @@ def test_merged_lease_leaves_no_update_in_a_task_that_a_change_has_ended(scenari
     lease = scenario.grant("a", "x")
     scenario.apply(commands.SplitJob([["x"], ["y"]]))
     change_task(scenario, "x", max_versions=1)
-    scenario.upload(lease)
 
-    assert not scenario.get_job("x").open_round.entries
-    assert scenario.state.tasks["x"].acknowledged_count == 1
-    assert scenario.publish("y") == [lease]
+    assert scenario.upload(lease).rejected
 
 
 @pytest.mark.parametrize("is_scheduled", [True, False])

@@ -56,11 +56,7 @@ def _validate_jobs(state: ClusterState) -> None:
             assert state.tasks[name].running_count == sum(lease.running for lease in leases)
             for version in state.tasks[name].versions if state.format_version >= 3 else ():
                 expected = {
-                    x.box
-                    for x in leases
-                    if x.evaluate
-                    and name not in x.detached_tasks
-                    and x.base_versions[0] == version.number
+                    x.box for x in leases if x.evaluate and x.base_versions[0] == version.number
                 }
                 assert version.evaluating_boxes == expected
         for current in filter(None, (job.open_round, job.sealed_round)):

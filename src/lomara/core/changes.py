@@ -23,11 +23,9 @@ from lomara.core.evaluations import end_evaluation, readmit_failed_evaluators
 from lomara.core.families import SHARED_KEYS
 from lomara.core.jobs import create_job_spec, get_last_version, list_scalars
 from lomara.core.leases import (
-    detach_lease,
     get_base_version,
     get_job_leases,
     get_lease_jobs,
-    is_detached,
     list_sibling_jobs,
     revoke_lease,
 )
@@ -51,7 +49,9 @@ class ChangePlan(NamedTuple):
     from_version: int
     patches: dict[str, Patch]  # By task. The members of a merged job change a shared key together.
     spec: TaskSpec  # Of the named task, from that version on.
-    earlier_update_count: int  # Acknowledged for from_version, and made with the previous spec.
+    earlier_update_count: (
+        int  # Those that from_version keeps, though they were made with the previous spec.
+    )
     unpublished_update_count: int  # Acknowledged, but beyond the new max_versions.
 
 
@@ -79,6 +79,7 @@ def plan_change(
     earlier_count = 0
     if is_immediate and _is_lease_changed(task.spec, specs[name], state.format_version):
         earlier_count = sum(entry.staleness == 0 for entry in job.open_round.entries)
+        earlier_count += _count_shared_leases(state, job)
     unpublished_count = 0
     if number == open_version and state.format_version >= 3:
         if (max_staleness := specs[name].max_staleness) < get_open_limit(
@@ -93,6 +94,17 @@ def plan_change(
             f"current settings; use from_version={number + 1}, or omit it to keep them",
         )
     return ChangePlan(number, patches, specs[name], earlier_count, unpublished_count)
+
+
+def _count_shared_leases(state: ClusterState, job: Job) -> int:
+    """Count the open leases on the latest version that continue for another group of a split."""
+    return sum(
+        bool(list_sibling_jobs(state, lease, job))
+        for lease in get_job_leases(state, job)
+        if lease.train
+        and lease.decision == "open"
+        and get_base_version(lease) == get_latest_version(state, job)
+    )
 
 
 def _check_last_version(state: ClusterState, job: Job, spec: TaskSpec) -> int:
@@ -230,11 +242,10 @@ def _revoke_latest_leases(context: Context, job: Job) -> None:
     """Accept no further update or evaluation of the latest version from the previous settings."""
     state = context.state
     for lease in get_job_leases(state, job):
-        if get_base_version(lease) != get_latest_version(state, job) or is_detached(lease, job):
+        if get_base_version(lease) != get_latest_version(state, job):
             continue
         if list_sibling_jobs(state, lease, job):
-            detach_lease(context, lease, job)
-            continue
+            continue  # Its receipt holds for every group, so plan_change counts it as earlier.
         if state.format_version >= 3:
             end_evaluation(context, lease, get_lease_jobs(state, lease))
         if state.format_version >= 3 or lease.holding:

@@ -1,7 +1,7 @@
 """The record by which each box's evaluation of a version counts exactly once.
 
 A box is in a version's evaluating_boxes while it has a lease with `evaluate`, and in its
-evaluated_boxes once its result is in the means. `jobs` are those of get_receiving_jobs.
+evaluated_boxes once its result is in the means. `jobs` are those of get_lease_jobs.
 """
 
 from collections.abc import Iterator
@@ -54,14 +54,10 @@ def end_evaluation(context: Context, lease: Lease, jobs: list[Job]) -> None:
         return
     lease.evaluate = False
     for job in jobs:
-        remove_evaluating_box(context, lease, job)
-
-
-def remove_evaluating_box(context: Context, lease: Lease, job: Job) -> None:
-    for task, version in _find_versions(context.state, lease, job):
-        version.evaluating_boxes.discard(lease.box)
-        forget_evaluated_boxes(task, version)
-    refresh_demand(context, job)
+        for task, version in _find_versions(context.state, lease, job):
+            version.evaluating_boxes.discard(lease.box)
+            forget_evaluated_boxes(task, version)
+        refresh_demand(context, job)
 
 
 def exclude_evaluators(state: ClusterState, lease: Lease, job: Job) -> None:

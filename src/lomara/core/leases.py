@@ -17,7 +17,6 @@ from lomara.core.evaluation_pools import set_pool_status
 from lomara.core.evaluations import (
     end_evaluation,
     exclude_evaluators,
-    remove_evaluating_box,
     start_evaluation,
 )
 from lomara.core.observer import StopReason
@@ -49,23 +48,13 @@ def get_lease_jobs(state: ClusterState, lease: Lease) -> list[Job]:
     return [job for job in jobs if job.leases.get(lease.box) == lease.id]
 
 
-def is_detached(lease: Lease, job: Job) -> bool:
-    return bool(lease.detached_tasks) and any(name in lease.detached_tasks for name in job.tasks)
-
-
-def get_receiving_jobs(state: ClusterState, lease: Lease) -> list[Job]:
-    """Return the jobs that take the lease's update and evaluation."""
-    jobs = get_lease_jobs(state, lease)
-    return [job for job in jobs if not is_detached(lease, job)] if lease.detached_tasks else jobs
-
-
 def list_sibling_jobs(state: ClusterState, lease: Lease, job: Job) -> list[Job]:
     """Return the other groups of a split that still expect the lease's result."""
     if state.format_version < 3:
         return []
     return [
         other
-        for other in get_receiving_jobs(state, lease)
+        for other in get_lease_jobs(state, lease)
         if other is not job
         and not (lease.is_interruptible and state.tasks[other.tasks[0]].status == "cancelled")
     ]
@@ -220,7 +209,7 @@ def stop_lease(
 
 def _exclude_failed_evaluator(state: ClusterState, lease: Lease) -> None:
     """A finished task cannot be stopped, so only one with max_versions=0 repeats a failed lease."""
-    for job in get_receiving_jobs(state, lease):
+    for job in get_lease_jobs(state, lease):
         if state.format_version >= 3 and 0 < get_base_version(lease) == job.spec.max_versions:
             exclude_evaluators(state, lease, job)
 
@@ -230,7 +219,7 @@ def _report_missing_evaluation(context: Context, lease: Lease, release: Release)
     if release.outcome not in ("uploaded", "evaluated") or (lease.train and release.error_type):
         return release
     if set_pool_status(context, lease, "reported"):
-        for job in (jobs := get_receiving_jobs(context.state, lease)):
+        for job in (jobs := get_lease_jobs(context.state, lease)):
             exclude_evaluators(context.state, lease, job)
         end_evaluation(context, lease, jobs)
         return release
@@ -324,13 +313,6 @@ def revoke_lease(
         decide_lease(context, lease, code)
 
 
-def detach_lease(context: Context, lease: Lease, job: Job) -> None:
-    """Give `job` no result of the lease. It stays in job.leases, since its box still trains."""
-    if lease.evaluate:
-        remove_evaluating_box(context, lease, job)
-    lease.detached_tasks += job.tasks
-
-
 def expire_lease(context: Context, lease: Lease) -> None:
     """End a lease that is past its deadline. Each call escalates by one step."""
     box = context.state.boxes[lease.box]
@@ -371,7 +353,7 @@ def _end_format_2_evaluation(context: Context, lease: Lease, job: Job) -> None:
 
 
 def get_lease_tasks(state: ClusterState, lease: Lease) -> list[Task]:
-    return [state.tasks[task] for job in get_receiving_jobs(state, lease) for task in job.tasks]
+    return [state.tasks[task] for job in get_lease_jobs(state, lease) for task in job.tasks]
 
 
 def count_error(state: ClusterState, lease: Lease, error_type: str, rejection: str = "") -> None:

@@ -7,7 +7,7 @@ them still refuses this one.
 
 from lomara.core.context import Context
 from lomara.core.held_updates import is_sum_premature
-from lomara.core.leases import find_lease, get_receiving_jobs, move_lease
+from lomara.core.leases import find_lease, get_lease_jobs, move_lease
 from lomara.core.state import ClusterState, Lease
 from lomara.protocol.link import MembersReserved, ReserveMembers
 
@@ -34,7 +34,7 @@ def reserve_members(context: Context, worker_name: str, report: ReserveMembers) 
 def _is_deferred(state: ClusterState, leases: list[Lease]) -> bool:
     if state.format_version < 3 or not leases or leases[0].sum_id:
         return False
-    return any(is_sum_premature(state, job, leases) for job in get_receiving_jobs(state, leases[0]))
+    return any(is_sum_premature(state, job, leases) for job in get_lease_jobs(state, leases[0]))
 
 
 def _is_reservable(state: ClusterState, lease: Lease, report: ReserveMembers) -> bool:

@@ -10,18 +10,15 @@ from lomara.core.context import Context
 from lomara.core.demand import can_publish, get_open_limit, get_open_version, refresh_demand
 from lomara.core.held_updates import is_minimum_uploaded
 from lomara.core.leases import (
-    detach_lease,
     get_base_version,
     get_job_leases,
     get_lease_jobs,
-    is_detached,
     list_sibling_jobs,
     revoke_lease,
 )
 from lomara.core.members import find_member_below_minimum
 from lomara.core.outliers import is_witness_expected, review_held_sums, settle_held_sums
 from lomara.core.state import ClusterState, Job, Lease, Round, Sum
-from lomara.core.task_records import list_lease_records
 from lomara.protocol.link import SumsCompacted
 
 # No DelayRound makes a round last longer than this multiple of round_seconds.
@@ -135,16 +132,12 @@ def _is_update_expected(state: ClusterState, job: Job, box_name: str) -> bool:
     if box_name not in job.leases:
         return False
     lease = state.boxes[box_name].leases[job.leases[box_name]]
-    is_open = lease.decision == "open" and not is_detached(lease, job)
-    return is_open and (lease.running or not lease.holding)
+    return lease.decision == "open" and (lease.running or not lease.holding)
 
 
 def count_open_updates(state: ClusterState, job: Job) -> int:
     """Count the updates that may still be acknowledged, whether their upload has ended or not."""
-    return sum(
-        lease.train and lease.decision == "open" and not is_detached(lease, job)
-        for lease in get_job_leases(state, job)
-    )
+    return sum(lease.train and lease.decision == "open" for lease in get_job_leases(state, job))
 
 
 def stop_cancelled_leases(context: Context, job: Job) -> None:
@@ -153,8 +146,7 @@ def stop_cancelled_leases(context: Context, job: Job) -> None:
     A merged lease continues while any of its tasks is not cancelled.
     """
     for lease in get_job_leases(context.state, job):
-        tasks = context.state.find_tasks(lease.task_keys)
-        statuses = {task.status for task in tasks if task.spec.name not in lease.detached_tasks}
+        statuses = {task.status for task in context.state.find_tasks(lease.task_keys)}
         if lease.is_interruptible and statuses == {"cancelled"}:
             revoke_lease(context, lease)
     advance_round(context, job)
@@ -168,32 +160,17 @@ def revoke_unusable_leases(context: Context, job: Job) -> None:
     )
     is_publishing = can_publish(state, job)
     for lease in get_job_leases(state, job):
-        if lease.decision != "open" or not lease.train or is_detached(lease, job):
+        if lease.decision != "open" or not lease.train:
             continue
         if is_publishing and get_base_version(lease) >= oldest_base_version:
             return  # The leases are in grant order, so the later ones are no staler.
-        if list_sibling_jobs(state, lease, job) and _is_within_granted_limits(state, lease, job):
-            detach_lease(context, lease, job)
-        elif is_publishing:
+        if is_publishing:
             revoke_lease(context, lease, "stale")
         # In format 2, a lease granted before a split continues while any of its tasks can use it.
         elif state.format_version >= 3 or not any(
             can_publish(state, other) for other in get_lease_jobs(state, lease)
         ):
             revoke_lease(context, lease)
-
-
-def _is_within_granted_limits(state: ClusterState, lease: Lease, job: Job) -> bool:
-    """Whether the job's open round could take the update, had no task changed since the grant.
-
-    Otherwise no group takes it, so that a receipt holds for every member that was not changed.
-    """
-    number = get_open_version(state, job)
-    return all(
-        number - 1 - get_base_version(lease) <= record.spec.max_staleness
-        and number <= (record.spec.max_versions or number)
-        for record in list_lease_records(state, lease)
-    )
 
 
 def _abort_round(context: Context, job: Job) -> None:

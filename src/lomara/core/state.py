@@ -61,8 +61,6 @@ class Lease(Record):
     sum_id: str = ""  # Of the sum for which a gateway has reserved its update.
     active_seconds: float = 0.0  # From its start to its last stop, without suspensions.
     is_forfeited: bool = False  # That stop makes its time count as revoked.
-    # After a split: the tasks that take no result from it, while it continues for the others.
-    detached_tasks: tuple[str, ...] = ()
 
     @property
     def is_interruptible(self) -> bool:

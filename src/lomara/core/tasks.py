@@ -18,7 +18,7 @@ from lomara.core.families import (
     validate_family_member,
 )
 from lomara.core.jobs import create_job, remove_job, replace_job, split_job
-from lomara.core.leases import get_job_leases, get_lease_jobs, get_receiving_jobs, revoke_lease
+from lomara.core.leases import get_job_leases, get_lease_jobs, revoke_lease
 from lomara.core.retention import list_versions, release_version
 from lomara.core.rounds import advance_round
 from lomara.core.splits import record_split
@@ -194,7 +194,7 @@ def _delete_task(context: Context, task: Task) -> None:
         replace_job(context, job, groups)
     job = state.jobs[task.job]
     for lease in get_job_leases(state, job):
-        if all(other is job for other in get_receiving_jobs(state, lease)):
+        if len(get_lease_jobs(state, lease)) == 1:
             revoke_lease(context, lease)
     remove_job(context, job)
     for version in list_versions(task):

@@ -14,7 +14,6 @@ from lomara.core.leases import (
     get_answer,
     get_base_version,
     get_lease_jobs,
-    get_receiving_jobs,
     revoke_lease,
 )
 from lomara.core.members import STALENESS_EXPONENT, record_empty_members
@@ -78,7 +77,7 @@ def commit_sum(context: Context, report: SumStored) -> SumVerdict:
         discard_blobs(context, [report.blob])
         return verdict
 
-    jobs, base_version = get_receiving_jobs(state, leases[0]), get_base_version(leases[0])
+    jobs, base_version = get_lease_jobs(state, leases[0]), get_base_version(leases[0])
     for job in jobs if report.is_divisible and state.format_version >= 3 else ():
         verdict.separated += tuple(list_doubtful_leases(state, job, base_version, report.updates))
     if verdict.separated:
@@ -218,7 +217,7 @@ def record_evaluation(context: Context, evaluation: Evaluation) -> None:
     if lease is None or not lease.evaluate:
         return
     if state.format_version >= 3:
-        add_evaluation(context, lease, get_receiving_jobs(state, lease), evaluation)
+        add_evaluation(context, lease, get_lease_jobs(state, lease), evaluation)
         remove_pooled_box(context, lease)
     else:
         _record_format_2_evaluation(context, lease, evaluation)
