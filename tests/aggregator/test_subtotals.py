@@ -353,3 +353,16 @@ def test_models_built_from_subtotals_are_exact():
 
     assert report.violations == []
     assert report.subtotal_count > 0
+
+
+@pytest.mark.parametrize(("size", "expected_loads"), [(1, set()), (10**9, {"0"})])
+async def test_subtotal_is_dropped_only_if_an_aggregation_needs_its_memory(
+    cluster, size, expected_loads
+):
+    await cluster.reducer.preaggregate_sums(inputs := cluster.add_sums(["ab", "bc"]))
+    cluster.load_counts.clear()
+
+    cluster.stores["a"].free_memory(size, inputs.round_id + 1)
+
+    await cluster.check_total(inputs)
+    assert cluster.get_sum_loads("a") == expected_loads

@@ -69,6 +69,7 @@ class RoundAggregator:
     def __init__(self, context: WorkerContext, subtotals: SubtotalStore) -> None:
         self._context = context
         self._worker_name = subtotals.worker_name
+        self._subtotals = subtotals
         self._reducer = RoundReducer(context, subtotals)
         self._running: dict[str, _RunningOrder] = {}  # By job name.
         self._limiter = ByteLimiter(context.get_memory_share(AGGREGATION_MEMORY_SHARE))
@@ -123,7 +124,7 @@ class RoundAggregator:
                 report = SumsCompacted(inputs.round_id, inputs.sums[-1].end_index, blob)
                 context.link.send_report(report)
             case AggregateRound():
-                async with self._reserve_memory(_estimate_memory(order)):
+                async with self._reserve_memory(order):
                     with context.blobs.hold_horizon(context.link.get_cluster_time()):
                         context.link.send_report(aggregated := await self._aggregate_round(order))
                 self._announce_model(aggregated.model, order.inputs)
@@ -138,10 +139,13 @@ class RoundAggregator:
                 context.link.send_report(composed)
 
     @contextlib.asynccontextmanager
-    async def _reserve_memory(self, size: int) -> AsyncIterator[None]:
+    async def _reserve_memory(self, order: AggregateRound) -> AsyncIterator[None]:
+        size = _estimate_memory(order)
         async with self._limiter.reserve(size):
             self._context.buffers.retained_bytes += size
             try:
+                self._context.memory_cache.evict_excess_blobs()
+                self._subtotals.free_memory(size, order.inputs.round_id)
                 yield
             finally:
                 self._context.buffers.retained_bytes -= size

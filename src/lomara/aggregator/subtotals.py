@@ -54,6 +54,7 @@ class _Round:
     lock: asyncio.Lock = field(default_factory=asyncio.Lock)
     subtotal: Subtotal | None = None
     last_use_time: float = 0.0
+    is_preaggregation: bool = True  # Otherwise a reducer is about to collect the subtotal.
 
 
 class SubtotalStore:
@@ -90,7 +91,7 @@ class SubtotalStore:
             state.subtotal or self._context.buffers.has_space(inputs.model.size)
         ):
             raise LomaraError("overloaded", f"no memory for a subtotal of job {inputs.job}")
-        state.last_use_time = time.monotonic()
+        state.last_use_time, state.is_preaggregation = time.monotonic(), is_preaggregation
         key = compute_subtotal_key(inputs.sums)
         return await self._additions.run(
             f"{inputs.round_id} {key}", lambda: self._replace_subtotal(state, inputs, key)
@@ -140,6 +141,16 @@ class SubtotalStore:
         """A sum is deleted once it is published or compacted, which outdates its subtotal."""
         for state in self._rounds.values():
             if state.subtotal and not state.subtotal.blob_ids.isdisjoint(deleted_blob_ids):
+                state.subtotal = None
+
+    def free_memory(self, size: int, round_id: int) -> None:
+        """Drop other rounds' subtotals until `size` bytes, with this round's subtotal, fit."""
+        if (own := self._rounds.get(round_id)) and own.subtotal:
+            size = max(0, size - len(own.subtotal.data))
+        for state in reversed(self._rounds.values()):  # The newest rounds are sealed last.
+            if self._context.buffers.has_space(size):
+                return
+            if state is not own and state.is_preaggregation:
                 state.subtotal = None
 
     def drop_idle_rounds(self) -> None:

@@ -43,6 +43,10 @@ class MemoryCache:
         self._evict(blob_id)
         self._in_use.pop(blob_id, None)
 
+    def evict_excess_blobs(self) -> None:
+        while self._recent and self._buffers.retainable_bytes < 0:
+            self._evict(next(iter(self._recent)))
+
     def evict_idle_blobs(self) -> None:
         idle_before = time.monotonic() - _IDLE_SECONDS
         for blob_id in [key for key, (_, used) in self._recent.items() if used < idle_before]:
