@@ -11,4 +11,4 @@
 - **Failed attempt.** The first form divided every sum of a task's first two boxes, as `gateway/test_held_updates.py` showed.
   Such a pair now stays together if it is within 4-fold, and shares its verdict. Admitting it at once would let two diverged boxes in.
 - **Open.** With `min_sum_size` above 1, two sums that differ in one member would reveal it, so the sum keeps one verdict:
-  `test_outlier_in_a_pooled_sum_gets_its_own_verdict` is a strict xfail. Its members are within 30-fold of each other.
+  `test_outlier_in_a_pooled_sum_gets_its_own_verdict` is a strict xfail.

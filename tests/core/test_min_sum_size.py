@@ -168,6 +168,22 @@ def test_sum_leaves_before_it_expires_if_the_other_boxes_suffice():
     assert not site.is_deferred(leases)
 
 
+@pytest.mark.xfail(strict=True, reason="a sum that has left cannot take the site's last box")
+def test_last_box_has_partners_after_a_slow_box_of_another_site_vanishes():
+    site = Site(2, "abcd")
+    site.state.boxes["d"].site = "other"
+    site.submit(min_updates=3)
+    leases = site.hold_updates("ab")
+    site.advance(MAX_HOLD_SECONDS)
+    if not site.is_deferred(leases):
+        site.store_sum(*leases)
+    site.report(link.BoxLeft("d", 1, 0.0))
+    site.hold_updates("c")
+    site.advance(MAX_HOLD_SECONDS)
+
+    assert {"a", "b"} - site.get_job().excluded_boxes
+
+
 def test_sums_do_not_wait_for_each_other():
     site = Site(2, "abcde")
     site.submit(min_updates=4)

@@ -2,16 +2,20 @@
 
 import asyncio
 import contextlib
-import itertools
+from functools import partial
 from types import SimpleNamespace
 from unittest import mock
+
+import msgspec
 
 from lomara.aggregator import gateway_sums
 from lomara.aggregator.link import LeaderLink, LinkSettings
 from lomara.gateway import reachability
 from lomara.protocol.clock import REAL_TIME_CLOCK
 from lomara.protocol.link import OrderFrame
-from lomara.transport.messages import Pending
+from lomara.transport.messages import AnyReply, Continue, Pending, Query
+from lomara.transport.pool import ConnectionPool
+from lomara.transport.server import BulkServer
 
 
 class Context:
@@ -62,15 +66,22 @@ async def test_only_a_gateway_without_a_link_asks_for_the_coordinators():
         assert update.await_count == (0 if has_leader else 40)
 
 
-async def test_node_reports_progress_while_a_sum_arrives():
-    async def receive_parts(connection, consume):
-        for _ in range(10):
-            consume(b"part")
+async def test_node_reports_the_arrival_of_a_small_part_of_a_large_sum(monkeypatch):
+    monkeypatch.setattr(gateway_sums, "PENDING_INTERVAL_SECONDS", 0.0)
+    receiver = gateway_sums.GatewaySumReceiver(mock.Mock(get_memory_share=lambda share: 1), None)
+    slot = SimpleNamespace(receive=lambda source, consume: source.receive_stream(10**8, consume))
 
-    context, connection = mock.Mock(get_memory_share=lambda share: 1), mock.Mock()
-    receiver = gateway_sums.GatewaySumReceiver(context, None)
-    clock = SimpleNamespace(monotonic=itertools.count(step=0.25).__next__)
-    with mock.patch.object(gateway_sums, "time", clock):
-        await receiver._receive_sum(connection, SimpleNamespace(receive=receive_parts))
+    async def receive_sum(connection, request):
+        connection.send_header(Continue(0))
+        await receiver._receive_sum(connection, slot)
 
-    assert connection.send_header.call_args_list == [mock.call(Pending())] * 5
+    server = BulkServer(lambda connection: partial(receive_sum, connection), 1)
+    async with contextlib.AsyncExitStack() as stack:
+        stack.push_async_callback(server.close)
+        port = await server.listen("127.0.0.1", 0, None)
+        pool = ConnectionPool(None, timeout_seconds=30, max_idle_count=0)
+        stack.callback(pool.close)
+        connection, _ = await pool.send_request(f"127.0.0.1:{port}", Query(""))
+        await connection.send_body(memoryview(bytes(gateway_sums.PROGRESS_BYTES)))
+
+        assert await connection.receive_header(msgspec.json.Decoder(AnyReply)) == Pending()

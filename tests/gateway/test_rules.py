@@ -146,6 +146,12 @@ def test_value_leaves_if_min_sum_size_members_have_it():
     assert pooled == [({"task": {"loss": 2}}, [[0.5]])] * 2 + [({}, None)]
 
 
+def test_large_hospital_shares_a_sum_with_small_ones():
+    updates = [create_update(f"{count}:1", count / 100, count) for count in (20, 30, 90_000)]
+
+    assert list(map(len, list_groups(SumGroups(3), updates))) == [3]
+
+
 def test_head_of_too_few_boxes_has_no_weight_in_the_sum():
     updates = [create_update("a:1"), create_update("b:1")]
     updates[1].members = {"rare": MemberWeight(0, 0.0)}

@@ -33,6 +33,7 @@ from lomara.transport.messages import (
 from lomara.transport.server import send_pending_frames
 
 MAX_ADMITTED_BYTES_PER_JOB = 400 * 10**6  # And two sums, however large.
+PROGRESS_BYTES = 32 * 1024  # The least part of a sum whose arrival is reported to its gateway.
 
 
 class SumAdmission:
@@ -92,7 +93,7 @@ class GatewaySumReceiver:
 
     async def _receive_sum(self, connection: Connection, slot: Slot) -> None:
         """Report progress, which a proxy's buffers hide from the gateway."""
-        frame_time = time.monotonic()
+        frame_time, connection.max_unread_bytes = time.monotonic(), PROGRESS_BYTES
 
         def consume_part(part: memoryview) -> None:
             nonlocal frame_time

@@ -15,10 +15,12 @@ from msgspec.structs import replace
 from lomara.core.bounds import INTEGER_CHANGE_FACTOR
 from lomara.core.magnitudes import (
     BOXES_PER_SKIPPED_NORM,
+    MAX_PROPORTIONAL_COUNT_RATIO,
     MAX_STEP_COUNT_FACTOR,
     MAX_UNCHECKED_SAMPLE_COUNT,
     MIN_WITNESS_COUNT,
     NORM_FACTOR,
+    NORM_PER_SAMPLE_FACTOR,
 )
 from lomara.core.outliers import partition_updates
 from lomara.protocol.box import Evaluation
@@ -46,7 +48,8 @@ def _is_uncorroborated(update: Update, updates: Sequence[Update], limits: NormLi
         witness = sorted(others, key=lambda x: -x.norm)[len(others) // BOXES_PER_SKIPPED_NORM]
         count_ratio = update.sample_count / witness.sample_count
         step_factor = min(max(1.0, count_ratio), MAX_STEP_COUNT_FACTOR)
-        limit = max(limit, NORM_FACTOR * witness.norm * step_factor)
+        sample_factor = NORM_PER_SAMPLE_FACTOR * min(count_ratio, MAX_PROPORTIONAL_COUNT_RATIO)
+        limit = max(limit, witness.norm * max(NORM_FACTOR * step_factor, sample_factor))
     return update.norm > limit
 
 

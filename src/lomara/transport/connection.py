@@ -2,6 +2,7 @@
 
 import asyncio
 import struct
+import sys
 import threading
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
@@ -52,6 +53,7 @@ class Connection:
         # Awaited whenever a large body continues after a wait for the peer.
         self.wait_for_quantum: Callable[[], Awaitable[None]] | None = None
         self.max_header_bytes = MAX_HEADER_BYTES
+        self.max_unread_bytes = sys.maxsize  # A body's reader wakes up once this many have arrived.
         self._operation_count = 0
         self._read_ahead = b""  # Received with a header, and after it.
 
@@ -151,7 +153,7 @@ class Connection:
                 continue
             if operation_count >= 2 * _OPERATIONS_PER_QUANTUM:  # The wait is one of its quanta.
                 await self._yield_if_due(operation_count - _OPERATIONS_PER_QUANTUM)
-            await stream.wait_until_readable(remaining)
+            await stream.wait_until_readable(min(remaining, self.max_unread_bytes))
             await self._resume_body(remaining)
 
     async def _resume_body(self, remaining_bytes: int) -> None:
