@@ -54,6 +54,7 @@ class EtcdClient:
         self._outage_start_time: float | None = None
         self._fallback_endpoint = ""
         self._fallback_deadline = 0.0
+        self.last_endpoint = ""  # Of the member that answered the last read or write.
         # An etcd cluster that is known to sync before it answers. It never returns to one voter.
         self._durable_cluster_id: int | None = None
         self._next_durability_check_time = 0.0
@@ -66,6 +67,16 @@ class EtcdClient:
 
     async def close(self) -> None:
         await self._connections.aclose()
+
+    def list_endpoints(self) -> list[str]:
+        return self._get_endpoints()
+
+    def switch_endpoint(self) -> None:
+        """For FALLBACK_SECONDS, prefer the member after last_endpoint."""
+        endpoints = self._get_endpoints()
+        index = endpoints.index(self.last_endpoint) + 1 if self.last_endpoint in endpoints else 0
+        self._fallback_endpoint = endpoints[index % len(endpoints)]
+        self._fallback_deadline = time.monotonic() + FALLBACK_SECONDS
 
     async def call(
         self,
@@ -247,9 +258,9 @@ class EtcdClient:
                         last_error = str(error)
                         next_attempt_time = min(next_attempt_time, now + retry_delay)
                         continue
+                    self.last_endpoint = endpoints[(first_index + attempt_index) % len(endpoints)]
                     if attempt_index > 0:
-                        endpoint_index = (first_index + attempt_index) % len(endpoints)
-                        self._fallback_endpoint = endpoints[endpoint_index]
+                        self._fallback_endpoint = self.last_endpoint
                         self._fallback_deadline = now + FALLBACK_SECONDS
                     self._outage_start_time = None
                     return result

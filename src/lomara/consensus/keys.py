@@ -1,6 +1,8 @@
 """The layout of Lomara's keys in etcd. The prefix carries the layout's version."""
 
-from msgspec import Struct
+import zlib
+
+from msgspec import Struct, json
 
 PREFIX = b"/lomara/1/"
 HEAD_KEY = PREFIX + b"head"  # A Head. Every append compares and replaces it.
@@ -17,6 +19,12 @@ class Head(Struct, frozen=True):
     leader: str = ""
     index: int = 0  # Of the last batch. The first batch has index 1.
     token: str = ""  # Distinguishes attempts to acquire one epoch.
+
+
+def encode_head(head: Head) -> bytes:
+    """Return JSON with one more field, the CRC-32 of the JSON without it."""
+    content = json.encode(head)
+    return b'%s,"checksum":%d}' % (content[:-1], zlib.crc32(content))
 
 
 def get_batch_key(index: int, chunk_index: int = 0) -> bytes:

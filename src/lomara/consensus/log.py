@@ -9,9 +9,21 @@ from typing import NamedTuple
 import msgspec
 
 from lomara.config import NodeConfig
-from lomara.consensus.endpoints import create_etcd_client
+from lomara.consensus.corruption import (
+    LogCorrupt,
+    get_corruption_marker_path,
+    read_confirmed_values,
+)
+from lomara.consensus.endpoints import create_etcd_client, get_client_url
 from lomara.consensus.history import ETCD_DIRECTORY_NAME, read_history
-from lomara.consensus.keys import GENERATION_KEY, HEAD_KEY, Head, get_batch_key, parse_batch_key
+from lomara.consensus.keys import (
+    GENERATION_KEY,
+    HEAD_KEY,
+    Head,
+    encode_head,
+    get_batch_key,
+    parse_batch_key,
+)
 from lomara.consensus.messages import (
     KeyValue,
     compare_same_value,
@@ -23,6 +35,7 @@ from lomara.consensus.messages import (
 )
 from lomara.consensus.snapshots import Seed, SnapshotStore
 from lomara.protocol.errors import LomaraError
+from lomara.runtime.files import write_file_atomically
 
 logger = logging.getLogger(__name__)
 
@@ -57,7 +70,9 @@ class ReplicatedLog:
     """One replica's handle. Every method but append raises no_quorum when etcd does not answer."""
 
     def __init__(self, node_config: NodeConfig) -> None:
+        self._config = node_config
         self._node_name = node_config.name
+        self._corrupt_endpoints: set[str] = set()
         self._seed_path = node_config.data_directory / SEED_FILE_NAME
         self._etcd_directory = node_config.data_directory / ETCD_DIRECTORY_NAME
         self._seed_error = ""
@@ -76,6 +91,26 @@ class ReplicatedLog:
         snapshot = await self._snapshots.load()
         self._generation = generation
         return snapshot
+
+    def avoid_corrupt_member(self, reason: str) -> None:
+        """Read from another member than the one that answered last."""
+        endpoint = self._client.last_endpoint
+        if endpoint not in self._corrupt_endpoints:
+            logger.error("cannot use the log of the etcd member at %s: %s", endpoint, reason)
+        self._corrupt_endpoints.add(endpoint)
+        self._client.switch_endpoint()
+
+    def request_member_repair(self) -> None:
+        """Call after a replay up to the head. If the own member failed one, have it replaced."""
+        config = self._config
+        names = {get_client_url(config, node): node.name for node in config.cluster.coordinators}
+        intact_name = names.get(self._client.last_endpoint, config.name)
+        if intact_name != config.name and config.name in map(names.get, self._corrupt_endpoints):
+            try:
+                write_file_atomically(get_corruption_marker_path(config), intact_name.encode())
+            except OSError as error:
+                logger.error("cannot mark the etcd member as corrupt; restart this node: %s", error)
+        self._corrupt_endpoints.clear()
 
     async def _install_seed(self) -> None:
         """Raises `corrupt` while a restored log is empty and this node cannot begin it."""
@@ -113,10 +148,10 @@ class ReplicatedLog:
                 raise LogCompacted(f"the log ends at {head.index}, before {after_index=}")
             if head.index == after_index:
                 return LogTail(head.epoch, head.leader, head.index, [])
-            if not page or parse_batch_key(page[0].key) != (after_index + 1, len(chunks)):
+            if not page or _parse_chunk_key(page[0]) != (after_index + 1, len(chunks)):
                 raise LogCompacted(f"the batch after {after_index=} has been trimmed")
             for item in page:
-                index, chunk_index = parse_batch_key(item.key)
+                index, chunk_index = _parse_chunk_key(item)
                 # An append that was interrupted leaves surplus chunks, also beyond the head.
                 if index > head.index:
                     break
@@ -147,7 +182,8 @@ class ReplicatedLog:
 
         After no_quorum the log may name this node as the leader, though it cannot append.
         """
-        stored_head = await self._client.get(HEAD_KEY, READ_TIMEOUT_SECONDS)
+        # A comparison with a corrupt value would succeed on its member alone, and fork the log.
+        stored_head, _ = await read_confirmed_values(self._client, [HEAD_KEY, GENERATION_KEY])
         head = decode_head(stored_head)
         if (head.epoch, head.index) != (expected_epoch, expected_head_index):
             return False
@@ -157,7 +193,7 @@ class ReplicatedLog:
                 compare_unchanged(HEAD_KEY, stored_head),
                 compare_same_value(GENERATION_KEY, self._generation),
             ],
-            [put_key(HEAD_KEY, msgspec.json.encode(new_head))],
+            [put_key(HEAD_KEY, encode_head(new_head))],
             [get_key(HEAD_KEY)],
             timeout=WRITE_TIMEOUT_SECONDS,
         )
@@ -179,19 +215,20 @@ class ReplicatedLog:
             put_key(get_batch_key(index, chunk_index), header + batch[start : start + CHUNK_BYTES])
             for chunk_index, start in enumerate(offsets)
         ]
-        operations.append(put_key(HEAD_KEY, msgspec.json.encode(new_head)))
+        operations.append(put_key(HEAD_KEY, encode_head(new_head)))
         for start in range(0, len(operations), CHUNKS_PER_WRITE):
             try:
                 result = await self._client.write(
-                    [compare_value(HEAD_KEY, msgspec.json.encode(head))],
+                    [compare_value(HEAD_KEY, encode_head(head))],
                     operations[start : start + CHUNKS_PER_WRITE],
                     [get_key(HEAD_KEY)],
                     timeout=WRITE_TIMEOUT_SECONDS,
                 )
+                # A comparison also fails when a duplicate of this request has committed.
+                actual = new_head if result.succeeded else decode_head(result.get_value(0))
             except LomaraError as error:
                 raise LeadershipLost(error.message) from error
-            # A comparison also fails when a duplicate of this request has committed.
-            if not result.succeeded and (actual := decode_head(result.get_value(0))) != new_head:
+            if actual != new_head:
                 raise LeadershipLost(f"{actual.leader!r} leads epoch {actual.epoch}, not {epoch}")
         self._owned_head = new_head
 
@@ -202,4 +239,18 @@ def get_first_epoch(history_number: int, last_epoch: int) -> int:
 
 
 def decode_head(stored_head: KeyValue | None) -> Head:
-    return msgspec.json.decode(stored_head.value, type=Head) if stored_head else Head()
+    if stored_head is None:
+        return Head()
+    with contextlib.suppress(msgspec.DecodeError, UnicodeError):
+        head = msgspec.json.decode(stored_head.value, type=Head)
+        # The head of an earlier release has no checksum.
+        if stored_head.value in (encode_head(head), msgspec.json.encode(head)):
+            return head
+    raise LogCorrupt(f"the head {stored_head.value!r} does not match its checksum")
+
+
+def _parse_chunk_key(chunk: KeyValue) -> tuple[int, int]:
+    try:
+        return parse_batch_key(chunk.key)
+    except ValueError as error:
+        raise LogCorrupt(f"{chunk.key!r} is not the key of a batch") from error

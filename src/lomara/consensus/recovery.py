@@ -9,11 +9,16 @@ import secrets
 import shutil
 import ssl
 
-import msgspec
-
 from lomara.consensus.client import EtcdClient
 from lomara.consensus.history import History
-from lomara.consensus.keys import GENERATION_KEY, HEAD_KEY, MEMBERSHIP_LOCK_KEY, PREFIX, Head
+from lomara.consensus.keys import (
+    GENERATION_KEY,
+    HEAD_KEY,
+    MEMBERSHIP_LOCK_KEY,
+    PREFIX,
+    Head,
+    encode_head,
+)
 from lomara.consensus.log import decode_head, get_first_epoch
 from lomara.consensus.member import LocalMember
 from lomara.consensus.messages import get_range, put_key
@@ -43,7 +48,7 @@ async def rebuild_as_sole_voter(
     # These fence the replicas of the old log, which may be ahead of the recovered one.
     values[GENERATION_KEY] = b"%d" % history.generation
     new_head = Head(epoch=get_first_epoch(history.id, head.epoch), index=head.index)
-    values[HEAD_KEY] = msgspec.json.encode(new_head)
+    values[HEAD_KEY] = encode_head(new_head)
     values.pop(MEMBERSHIP_LOCK_KEY, None)
 
     operations = [put_key(key, value) for key, value in values.items()]

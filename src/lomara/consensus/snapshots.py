@@ -9,11 +9,13 @@ from typing import Literal
 import msgspec
 
 from lomara.consensus.client import EtcdClient
+from lomara.consensus.corruption import LogCorrupt
 from lomara.consensus.keys import (
     GENERATION_KEY,
     HEAD_KEY,
     SNAPSHOT_KEY,
     Head,
+    encode_head,
     get_batch_key,
     get_snapshot_chunk_key,
     parse_batch_key,
@@ -26,7 +28,6 @@ from lomara.consensus.messages import (
     get_range,
     put_key,
 )
-from lomara.protocol.errors import LomaraError
 
 TIMEOUT_SECONDS = 5.0
 SNAPSHOT_CHUNK_BYTES = 131_072  # An append waits for at most one chunk's write.
@@ -69,9 +70,12 @@ class SnapshotStore:
                     break
                 chunks.append(chunk.value)
             else:
-                return await asyncio.to_thread(zlib.decompress, b"".join(chunks)), record.index
+                try:
+                    return await asyncio.to_thread(zlib.decompress, b"".join(chunks)), record.index
+                except zlib.error as error:
+                    raise LogCorrupt(f"cannot decompress {record}: {error}") from error
             if await self._client.get(SNAPSHOT_KEY, TIMEOUT_SECONDS) == stored:
-                raise LomaraError("corrupt", f"chunk {len(chunks)} of {record} is missing")
+                raise LogCorrupt(f"chunk {len(chunks)} of {record} is missing")
         return None, 0
 
     async def save(self, index: int, data: bytes, generation: KeyValue | None) -> None:
@@ -110,7 +114,7 @@ class SnapshotStore:
             [compare_unchanged(HEAD_KEY, None)],
             [
                 put_key(SNAPSHOT_KEY, msgspec.json.encode(record)),
-                put_key(HEAD_KEY, msgspec.json.encode(head)),
+                put_key(HEAD_KEY, encode_head(head)),
             ],
             timeout=TIMEOUT_SECONDS,
         )
@@ -143,4 +147,7 @@ class SnapshotStore:
 
 
 def _decode_record(stored: KeyValue) -> SnapshotRecord:
-    return msgspec.json.decode(stored.value, type=SnapshotRecord)
+    try:
+        return msgspec.json.decode(stored.value, type=SnapshotRecord)
+    except (msgspec.DecodeError, UnicodeError) as error:
+        raise LogCorrupt(f"cannot decode the snapshot record: {error}") from error

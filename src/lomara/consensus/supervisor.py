@@ -26,6 +26,7 @@ from lomara.consensus.advice import (
 from lomara.consensus.binary import EtcdBinary, find_node_etcd
 from lomara.consensus.client import EtcdError
 from lomara.consensus.cold_start import ColdStart
+from lomara.consensus.corruption import remove_corrupt_member
 from lomara.consensus.endpoints import create_etcd_client, get_client_url
 from lomara.consensus.groups import get_minimum_report_count, list_diverged_nodes
 from lomara.consensus.history import History
@@ -216,6 +217,10 @@ class Supervisor:
 
     async def _reconcile(self) -> None:
         if self._is_voter and self._member.is_running:
+            if await remove_corrupt_member(self._etcd, self._config):
+                logger.warning("replacing the member, whose database is corrupt")
+                async with self._member_lock:
+                    await self._member.stop()
             return
         others = [node for node in self._get_coordinators() if node.name != self._config.name]
         endpoints = [get_client_url(self._config, node) for node in others]

@@ -9,6 +9,7 @@ from functools import partial
 from typing import TypeVar
 
 from lomara.config import NodeConfig
+from lomara.consensus.corruption import LogCorrupt
 from lomara.consensus.log import LeadershipLost, LogCompacted, LogTail, ReplicatedLog
 from lomara.coordinator.snapshots import SnapshotWriter
 from lomara.coordinator.takeover import MAX_TAKEOVER_SECONDS, TakeoverTimeout
@@ -38,6 +39,7 @@ RESIGNATION_SECONDS = 60.0
 RESIGNED_TAKEOVER_DELAY_SECONDS = MAX_TAKEOVER_SECONDS + 1
 # A worker without a leader asks every coordinator more often than this.
 LINK_REQUEST_SECONDS = 2.0
+CORRUPTION_RETRY_SECONDS = 0.5
 
 Result = TypeVar("Result")
 logger = logging.getLogger(__name__)
@@ -57,6 +59,9 @@ class Driver:
         self._snapshots = SnapshotWriter(config, log)
         self._takeover = TakeoverTimeout()
         self._index = 0  # Of the last applied batch.
+        # Since the head was last reached: where the log had a gap, and whether it was corrupt.
+        self._gap_index: int | None = None
+        self._has_read_corrupt_log = False
         self._term: Term | None = None
         self._failover_end_time = -math.inf
         self._start_time = time.monotonic()
@@ -129,7 +134,13 @@ class Driver:
             try:
                 await self._load()
                 epoch, clock_origin = await self._follow()
-            except LogCompacted:
+            except LogCompacted as error:
+                if self._gap_index == self._index:  # No snapshot covers the missing batch.
+                    await self._avoid_corrupt_member(error)
+                self._gap_index = self._index
+                continue
+            except LogCorrupt as error:
+                await self._avoid_corrupt_member(error)
                 continue
             finally:
                 self.is_current_follower = False
@@ -144,10 +155,17 @@ class Driver:
                 logger.warning("leadership lost: %s", error)
             self.leader = self._term = None
 
+    async def _avoid_corrupt_member(self, error: Exception) -> None:
+        self.leader, self.is_current_follower, self._has_read_corrupt_log = None, False, True
+        self._log.avoid_corrupt_member(str(error))
+        await asyncio.sleep(CORRUPTION_RETRY_SECONDS)
+
     async def _load(self) -> None:
         while True:
             try:
                 snapshot, self._index = await self._log.load()
+            except LogCorrupt:
+                raise
             except LomaraError:
                 self.leader = None
                 await asyncio.sleep(POLL_INTERVAL_SECONDS)
@@ -155,7 +173,10 @@ class Driver:
                 self.controller = self._create_controller()
                 self._on_state_discarded()
                 if snapshot:
-                    self.controller = Controller.load(snapshot)
+                    try:
+                        self.controller = Controller.load(snapshot)
+                    except LomaraError as error:
+                        raise LogCorrupt(f"snapshot {self._index}: {error}") from error
                 return
 
     async def _follow(self) -> tuple[int, float]:
@@ -176,6 +197,9 @@ class Driver:
                 await self._apply_tail(tail)
                 if self._index < tail.head_index:
                     continue
+                if self._has_read_corrupt_log:
+                    self._log.request_member_repair()
+                self._gap_index, self._has_read_corrupt_log = None, False
                 self.is_current_follower = 0 < tail.epoch == self.controller.state.epoch
                 timeout = self._takeover.get_seconds(time.monotonic())
                 takeover_time = max(progress_time + timeout, quorum_time + QUORUM_RECOVERY_SECONDS)
@@ -191,7 +215,7 @@ class Driver:
                     delay_seconds = min(delay_seconds, takeover_time - get_time())
                 elif await self._log.acquire(tail.epoch, tail.head_index):
                     return tail.epoch + 1, progress_time
-            except LogCompacted:
+            except (LogCompacted, LogCorrupt):
                 raise
             except LomaraError:
                 self.leader, quorum_time, self._failover_end_time = None, get_time(), -math.inf
@@ -202,7 +226,11 @@ class Driver:
         for batch in tail.batches:
             previous_time = state.time
             try:
-                self.controller.replay(decode_batch(batch), get_format_version(batch))
+                commands = decode_batch(batch)
+            except LomaraError as error:
+                raise LogCorrupt(f"batch {self._index + 1}: {error}") from error
+            try:
+                self.controller.replay(commands, get_format_version(batch))
             except LomaraError as error:
                 raise RuntimeError(f"cannot replay batch {self._index + 1}: {error}") from error
             interval_seconds = state.clock.to_real_seconds(state.time - previous_time)
