@@ -49,6 +49,7 @@ SUBMITTED_VALUES = {
     "merge_family": [None, "family", "family", "family"],
     "merge_size": [1, 1, 2, 3],
     "head_tensors": [["head"], ["output.*"]],
+    "variance_tensors": [["head"], ["output.*"]],
     "merge_tenants": [list(TENANTS)],
 }
 PATCHED_VALUES = SUBMITTED_VALUES | {
