@@ -337,3 +337,29 @@ async def test_faults_drop_silent_boxes_and_shed_a_minority(start_cluster) -> No
         injector.cluster.resume_node("node1")
         assert await live.upload(create_update(2.0), 0) == control.Receipt(live.grant.lease)
         assert await scenario.pull_published_values() == [2.0]
+
+
+async def test_forgotten_receipt_becomes_no_rejection(scenario: Scenario) -> None:
+    async def update_task(**changes) -> None:
+        await asyncio.to_thread(scenario.client.update_task, scenario.task, changes)
+
+    scenario.submit_task()
+    await update_task(max_versions=18)
+    box = await scenario.join_box()
+    first_grant = box.grant
+    for index in range(17 + 64):
+        if index < 17:
+            assert await box.upload(create_update(1.0), 0) == control.Receipt(box.grant.lease)
+            await box.send(control.Release(box.grant.lease, "uploaded"))
+            box.grant = await box.receive(control.Grant)
+        await update_task(config={"attempt": index})
+        await box.send(control.Release(box.grant.lease, "revoked"))
+        box.grant = await box.receive(control.Grant)
+
+    await box.send(control.Resolve(first_grant.lease))
+    answer = await box.receive(control.Receipt | control.Rejection | control.NoAnswer)
+    assert answer == control.NoAnswer(first_grant.lease, is_forgotten=True)
+    box.grant = first_grant
+    with contextlib.suppress(LomaraError):  # With an expired ticket, the first reply is the error.
+        assert await box.upload(create_update(1.0), 1) is None
+    await asyncio.to_thread(scenario.client.cancel_task, scenario.task)

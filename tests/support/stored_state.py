@@ -3,7 +3,7 @@
 import msgspec
 
 # Default bounds, which were derived from the updates of the last round.
-REMOVED_FIELDS = {("Job", "max_update_norm"), ("Job", "max_sample_count"), ("Round", "norms")}
+REMOVED_FIELDS = {("Job", "max_update_norm"), ("Round", "norms")}
 
 
 def assert_contains(actual, expected):

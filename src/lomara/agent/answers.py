@@ -64,13 +64,20 @@ class UnansweredUpdates:
             await asyncio.wait(waiters)
 
     def handle_answer(self, answer: Receipt | Rejection) -> None:
-        update = self._updates.pop(answer.lease, None)
-        if update is None:
-            return
-        if update.waiter is not None:
+        if update := self._remove_update(answer.lease):
+            self._host.record_answer(answer)
+            update.close(isinstance(answer, Receipt))
+
+    def discard_update(self, lease_id: str) -> None:
+        """Stop asking for an answer that the cluster no longer has."""
+        if update := self._remove_update(lease_id):
+            update.close(False)
+
+    def _remove_update(self, lease_id: str) -> _Update | None:
+        update = self._updates.pop(lease_id, None)
+        if update is not None and update.waiter is not None:
             update.waiter.cancel()
-        self._host.record_answer(answer)
-        update.close(isinstance(answer, Receipt))
+        return update
 
     def _start_waiter(self, lease_id: str, lease: Lease | None) -> None:
         self._updates[lease_id].waiter = asyncio.create_task(self._wait_for_answer(lease_id, lease))

@@ -218,6 +218,8 @@ class Box:
                 self._selector.record_gateways(message.gateways, address)
             elif isinstance(message, NoAnswer):
                 self.transfers.deliver_answer(message.lease, None)
+                if message.is_forgotten:
+                    self._unanswered.discard_update(message.lease)
 
     def _send_message(self, message: BoxMessage) -> None:
         """Drop the message while there is no connection: the next Hello supersedes it."""

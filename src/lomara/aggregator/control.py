@@ -16,6 +16,7 @@ from lomara.aggregator.heartbeats import (
     get_heartbeat_seconds,
     get_timeout_seconds,
 )
+from lomara.aggregator.recent_answers import convert_to_control_message
 from lomara.protocol.box import (
     PROTOCOL_VERSION,
     BoxMessage,
@@ -225,7 +226,7 @@ class ControlService:
 
     def send_answer(self, answer: Receipt | Rejection | NoAnswer) -> None:
         if connection := self._by_box.get(parse_lease_id(answer.lease)[0]):
-            connection.send(answer)
+            connection.send(convert_to_control_message(answer))
 
     def revoke_lease(self, lease_id: str) -> None:
         if connection := self._by_box.get(parse_lease_id(lease_id)[0]):
@@ -341,7 +342,9 @@ class ControlService:
             raise LomaraError("forbidden", f"lease {message.lease} belongs to another box")
         elif isinstance(message, Resolve):
             answer = self._context.resolver.resolve_lease(message.lease)
-            answer.add_done_callback(lambda _: connection.send(answer.result()))
+            answer.add_done_callback(
+                lambda _: connection.send(convert_to_control_message(answer.result()))
+            )
         else:
             self._context.send_report(BoxSent(message))
 

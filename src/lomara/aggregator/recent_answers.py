@@ -3,13 +3,26 @@
 import time
 from collections import OrderedDict
 
-from lomara.protocol.box import Receipt, Rejection
+from lomara.protocol.box import NoAnswer, Receipt, Rejection
+from lomara.transport.messages import Failure
 
 # Real seconds. A box that lost an answer asks within its connection's timeout. A later one uploads
 # again or sends a Resolve, and gets the same answer from the leader.
 RETENTION_SECONDS = 120.0
 
 Answer = Receipt | Rejection
+
+
+def convert_to_control_message(answer: Answer | NoAnswer) -> Answer | NoAnswer:
+    if isinstance(answer, Rejection) and answer.is_forgotten:
+        return NoAnswer(answer.lease, is_forgotten=True)
+    return answer
+
+
+def convert_to_bulk_reply(outcome: Answer | Failure) -> Answer | Failure:
+    if isinstance(outcome, Rejection) and outcome.is_forgotten:
+        return Failure(outcome.code, outcome.message)
+    return outcome
 
 
 class RecentAnswers:

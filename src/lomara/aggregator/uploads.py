@@ -10,7 +10,7 @@ from functools import partial
 from lomara.aggregation import UpdateScanner, get_max_update_size, validate_update
 from lomara.aggregation.integers import list_integer_tensors, measure_integer_changes
 from lomara.aggregator.context import COMPUTE_THREAD_COUNT, IngestContext
-from lomara.aggregator.recent_answers import Answer, RecentAnswers
+from lomara.aggregator.recent_answers import Answer, RecentAnswers, convert_to_bulk_reply
 from lomara.aggregator.sums import SumWriter
 from lomara.aggregator.tickets import Ticket
 from lomara.protocol.box import NoAnswer, Rejection
@@ -284,7 +284,7 @@ class UploadReceiver:
     async def _reject_update(self, ticket: Ticket, error: LomaraError) -> Answer:
         self._context.send_report(UpdateRejected(ticket.lease, error.code, error.message))
         answer = await asyncio.shield(self._context.resolver.resolve_lease(ticket.lease))
-        if isinstance(answer, Rejection) and answer.code == error.code:
+        if isinstance(answer, Rejection) and answer.code == error.code and not answer.is_forgotten:
             answer = Rejection(ticket.lease, error.code, error.message)
         self._recent_answers.record_answer(answer)
         return answer
@@ -293,7 +293,7 @@ class UploadReceiver:
         self, connection: Connection, ticket: Ticket, answer_on_control: bool = False
     ) -> bool:
         if answer := self._recent_answers.find_answer(ticket.lease):
-            connection.send_header(answer)
+            connection.send_header(convert_to_bulk_reply(answer))
             return True
         upload = self._uploads.get(ticket.lease)
         if upload is None or upload.outcome is None:
@@ -315,7 +315,7 @@ class UploadReceiver:
         while connection.is_open:
             await asyncio.wait([outcome], timeout=_ANSWER_PENDING_SECONDS)
             if outcome.done():
-                connection.send_header(outcome.result())
+                connection.send_header(convert_to_bulk_reply(outcome.result()))
                 return
             self._context.link.check_quorum()
             connection.send_header(Pending())

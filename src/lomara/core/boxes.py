@@ -11,6 +11,7 @@ from lomara.core.leases import (
     start_lease,
     stop_lease,
 )
+from lomara.core.receipts import archive_receipts
 from lomara.core.sites import set_declared_capacity
 from lomara.core.state import Box, ClusterState, Lease, Worker
 from lomara.protocol.box import Release
@@ -85,6 +86,9 @@ def join_box(context: Context, worker: Worker, report: BoxJoined) -> None:
     resumed = []
     for lease in list(box.leases.values()):
         if lease.id in hello.uploaded:
+            if lease.holding and state.format_version >= 3:
+                # A restarted agent also lists the uploads that it did not complete.
+                lease.is_upload_unconfirmed = lease.decision != "acknowledged" and not lease.sum_id
             release_lease(context, lease, Release(lease.id, "uploaded"))
         elif (
             lease.id not in hello.running
@@ -168,5 +172,6 @@ def remove_boxes(context: Context, box_names: list[str]) -> None:
         box = state.boxes.get(name)
         if box is not None and box.worker is None and not box.leases:
             state.sequence_floor = max(state.sequence_floor, box.next_sequence - 1)
+            archive_receipts(state, box, box.next_sequence)
             del state.boxes[name]
             context.observer.on_box_removed(box)

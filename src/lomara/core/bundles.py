@@ -13,6 +13,7 @@ from lomara.core.state import ClusterState
 from lomara.protocol.eligibility import get_bundle_key
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tasks import TaskSpec
+from lomara.protocol.values import Blob
 
 MAX_TENANT_BUNDLE_COUNT = 1000
 
@@ -37,21 +38,31 @@ def add_bundle(context: Context, command: AddBundle) -> None:
     if sum(tenant in bundle.tenants for bundle in others) >= MAX_TENANT_BUNDLE_COUNT:
         raise LomaraError("too_large", f"tenant {tenant!r} has {MAX_TENANT_BUNDLE_COUNT} bundles")
     if bundle := state.bundles.get(digest):
+        live_nodes = {info.node for info in state.list_node_workers()}
+        copy_count = len(live_nodes & state.blobs[bundle.blob_id].copies.keys())
+        if copy_count < state.copy_count and state.format_version >= 3:
+            previous_id, bundle.blob_id = bundle.blob_id, _add_archive(state, command.archive)
+            release_blob(context, previous_id)
+        else:
+            discard_blobs(context, [command.archive])
         bundle.tenants = sorted({*bundle.tenants, tenant})
-        discard_blobs(context, [command.archive])
         return
     if get_bundle_key(digest) in map(get_bundle_key, state.bundles):
         raise LomaraError(
             "conflict", f"another digest starts with {get_bundle_key(digest)}; change any file"
         )
-    if not is_referenceable(state, command.archive):
-        raise LomaraError(
-            "unavailable", f"the bundle was not stored on {state.copy_count} nodes in time"
-        )
-    blob_id = add_blob(state, command.archive)
+    blob_id = _add_archive(state, command.archive)
     state.bundles[digest] = Bundle(
         blob_id, command.file_count, command.entry, [tenant], state.wall_time
     )
+
+
+def _add_archive(state: ClusterState, archive: Blob) -> str:
+    if not is_referenceable(state, archive):
+        raise LomaraError(
+            "unavailable", f"the bundle was not stored on {state.copy_count} nodes in time"
+        )
+    return add_blob(state, archive)
 
 
 def delete_bundle(context: Context, command: DeleteBundle) -> None:

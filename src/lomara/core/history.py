@@ -7,6 +7,7 @@ boxes that this state has never seen. The new history counts both in a range of 
 from lomara.core.boxes import end_session
 from lomara.core.context import Context
 from lomara.core.leases import release_lease, revoke_lease
+from lomara.core.receipts import archive_receipts
 from lomara.core.rounds import create_round
 from lomara.core.state import ClusterState
 from lomara.protocol.box import Release
@@ -26,6 +27,7 @@ def start_history(context: Context, history_id: int | None) -> None:
         state.sequence_floor = history_id * COUNTER_RANGE
         _renumber_rounds(state)
     for box in state.boxes.values():
+        archive_receipts(state, box, box.next_sequence)
         if history_id is None:
             box.next_sequence += COUNTER_RANGE
         else:

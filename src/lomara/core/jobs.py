@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from lomara.core.blobs import add_blob, discard_blobs, is_referenceable, release_blob, retain_blob
 from lomara.core.context import Context
 from lomara.core.demand import is_waiting_for_members, refresh_demand
+from lomara.core.format_1_limits import set_max_sample_count
 from lomara.core.leases import get_job_leases
 from lomara.core.rounds import advance_round, create_round, list_sum_ids, revoke_unusable_leases
 from lomara.core.state import ClusterState, Job, Round, Task
@@ -87,6 +88,7 @@ def create_job(state: ClusterState, task_names: Sequence[str]) -> Job:
         open_round=create_round(state),
         task_ids=tuple(task.id for task in tasks),
     )
+    set_max_sample_count(state, job)
     state.jobs[job.name] = job
     retain_blob(state, job.model_id)
     for task in tasks:
@@ -200,6 +202,7 @@ def _create_child(state: ClusterState, parent: Job, group: list[str]) -> Job:
     child.contributors, child.evaluators = set(parent.contributors), set(parent.evaluators)
     child.evaluation_count = parent.evaluation_count
     child.model_norm = parent.model_norm
+    set_max_sample_count(state, child, parent.max_sample_count)
     child.magnitudes = dict(parent.magnitudes)
     child.optimizer_state_id = parent.optimizer_state_id
     child.optimizer_members = parent.optimizer_members

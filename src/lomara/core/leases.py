@@ -20,17 +20,15 @@ from lomara.core.evaluations import (
     start_evaluation,
 )
 from lomara.core.observer import StopReason
+from lomara.core.receipts import get_recorded_answer, record_answer
 from lomara.core.state import CAPACITY_TOLERANCE, Box, ClusterState, Job, Lease, Task
 from lomara.core.task_records import record_lease
-from lomara.core.usage import record_stop, record_usage
+from lomara.core.usage import confirm_upload, record_stop, record_usage
 from lomara.protocol.box import Receipt, Rejection, Release
 from lomara.protocol.eligibility import is_job_offered
 from lomara.protocol.errors import ErrorCode, LomaraError
 from lomara.protocol.link import DisconnectBox, RevokeLease
-from lomara.protocol.values import create_lease_id, parse_lease_id
-
-# A box's receipts stay derivable until this many of its later leases have been rejected.
-REJECTION_HISTORY_LENGTH = 64
+from lomara.protocol.values import create_lease_id
 
 
 def find_lease(state: ClusterState, lease_id: str) -> Lease | None:
@@ -88,19 +86,10 @@ def get_base_version(lease: Lease) -> int:
 
 def get_answer(state: ClusterState, lease_id: str) -> Receipt | Rejection | None:
     """Return the decision on a lease's update, or None while it is open."""
-    box_name, sequence = parse_lease_id(lease_id)
-    box = state.boxes.get(box_name)
-    lease = box.leases.get(lease_id) if box else None
+    lease = find_lease(state, lease_id)
     if lease is not None and lease.decision != "rejected":
         return Receipt(lease_id) if lease.decision == "acknowledged" else None
-    if box is None or not box.receipt_floor < sequence < box.next_sequence:
-        return Rejection(lease_id, "not_found", f"lease {lease_id} is unknown or too old")
-    code = box.rejections.get(sequence)
-    if code is None:
-        return Receipt(lease_id)
-    if code == "stale":
-        return Rejection(lease_id, code, "the base version lags by more than max_staleness")
-    return Rejection(lease_id, code, f"lease {lease_id} ended without an accepted update")
+    return get_recorded_answer(state, lease_id)
 
 
 def grant_lease(context: Context, grant: GrantLease) -> Lease:
@@ -262,16 +251,10 @@ def decide_lease(context: Context, lease: Lease, rejection_code: ErrorCode | Non
     """Acknowledge the open lease's update, or reject it with `rejection_code`."""
     assert lease.decision == "open"
     state = context.state
-    if rejection_code is None:
-        lease.decision = "acknowledged"
-    else:
-        lease.decision = "rejected"
-        box = state.boxes[lease.box]
-        box.rejections[parse_lease_id(lease.id)[1]] = rejection_code
-        if len(box.rejections) > REJECTION_HISTORY_LENGTH:
-            oldest_sequence = min(box.rejections)
-            del box.rejections[oldest_sequence]
-            box.receipt_floor = max(box.receipt_floor, oldest_sequence)
+    lease.decision = "acknowledged" if rejection_code is None else "rejected"
+    record_answer(state, lease.id, rejection_code)
+    if rejection_code in (None, "invalid"):
+        confirm_upload(state, lease)
     _release_spool(state, lease)
     context.observer.on_lease_decided(lease)
     if not lease.holding:

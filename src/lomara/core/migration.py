@@ -13,6 +13,7 @@ from lomara.core.evaluations import start_evaluation
 from lomara.core.jobs import split_job
 from lomara.core.leases import get_base_version, get_job_leases
 from lomara.core.lost_versions import release_placeholders
+from lomara.core.receipts import mark_format_2_answers_forgotten
 from lomara.core.retention import list_versions
 from lomara.core.rounds import revoke_unusable_leases
 from lomara.core.site_state import SiteUse, TaskRecord, get_record_key
@@ -29,7 +30,11 @@ def upgrade_state(context: Context, format_version: int) -> None:
     """
     state = context.state
     previous_version, state.format_version = state.format_version, format_version
+    if previous_version == 1 < format_version:
+        for job in state.jobs.values():
+            job.max_sample_count = 0
     if previous_version < 3 <= format_version:
+        mark_format_2_answers_forgotten(state)
         _record_initial_digests(state)
         for job in state.jobs.values():
             _record_evaluators(state, job)

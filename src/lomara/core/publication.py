@@ -6,6 +6,7 @@ from lomara.core.context import Context
 from lomara.core.demand import finish_if_complete, refresh_demand
 from lomara.core.evaluations import forget_evaluated_boxes
 from lomara.core.families import record_affinity
+from lomara.core.format_1_limits import derive_max_sample_count
 from lomara.core.jobs import split_job
 from lomara.core.members import create_head_rules
 from lomara.core.retention import apply_retention
@@ -79,6 +80,7 @@ def publish_round(context: Context, report: RoundAggregated) -> None:
     job.sealed_round = job.trunk_id = None
     job.contributors, job.evaluators = set(), set()
     job.evaluation_count = 0
+    derive_max_sample_count(state, job, sealed)
     if job.measure_affinity and len(job.tasks) > 1:
         _record_summary(state, job, sealed)
 

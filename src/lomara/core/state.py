@@ -61,6 +61,7 @@ class Lease(Record):
     sum_id: str = ""  # Of the sum for which a gateway has reserved its update.
     active_seconds: float = 0.0  # From its start to its last stop, without suspensions.
     is_forfeited: bool = False  # That stop makes its time count as revoked.
+    is_upload_unconfirmed: bool = False  # Only a Hello reported it, so usage lacks its bytes.
 
     @property
     def is_interruptible(self) -> bool:
@@ -89,6 +90,13 @@ class Box(Record):
     offline_time: float = -1.0  # When it last went offline. Negative: not yet.
     # What the box declared, if its site's rules make `capacity` differ from that.
     declared_capacity: Capacity | None = None
+
+
+class ReceiptArchive(Record):
+    """The acknowledged leases of a box that its record no longer covers."""
+
+    ranges: list[tuple[int, int]] = field(default_factory=list)  # Half-open, of sequences.
+    forgotten_sequence: int = 0  # The greatest in a range that was dropped.
 
 
 class ManifestEntry(Struct, gc=False, omit_defaults=True):
@@ -239,6 +247,7 @@ class Job(Struct):
     # After a split before version 1, until that version: the model whose trunk boxes have trained.
     trunk_id: str | None = None
     discounted_boxes: set[str] = set()  # Those whose last update is an outlier. Never iterated.
+    max_sample_count: int = 0  # Of an evaluation. 0 after format 1.
 
     @property
     def excluded_boxes(self) -> set[str]:
@@ -427,6 +436,7 @@ class ClusterState(Struct):
     log_gap: LogGap | None = None
     evaluation_pools: dict[str, EvaluationPool] = {}  # By ID.
     pool_review_time: float = 0.0  # Of their next review.
+    receipt_archives: dict[str, ReceiptArchive] = {}  # By box name, also of removed boxes.
 
     @property
     def clock(self) -> ClusterClock:

@@ -1,6 +1,7 @@
 """The permanent account of device time and bytes, by month, task and site.
 
-A lease is entered once, when it releases its capacity, and in the month in which it does.
+A lease is entered once, when it releases its capacity, and in the month in which it does. The
+bytes of an unconfirmed upload follow when a worker reports the update.
 """
 
 from collections import defaultdict
@@ -44,14 +45,34 @@ def record_stop(state: ClusterState, lease: Lease, reason: StopReason, time: flo
 
 
 def record_usage(state: ClusterState, lease: Lease, site: str, release: Release) -> None:
-    # The log of release 0.1 has no wall-clock time, and its leases have no records.
-    if not state.wall_time_origin or not lease.record_indexes or release.outcome == "refused":
+    if release.outcome == "refused":
         return
     is_uploaded = release.outcome == "uploaded" or lease.decision == "acknowledged"
     is_downloaded = is_uploaded or release.outcome == "evaluated" or release.download_seconds > 0
     slot_seconds = lease.slot_count * lease.active_seconds
-    upload_bytes = lease.upload_bytes if is_uploaded else 0
+    upload_bytes = lease.upload_bytes if is_uploaded and not lease.is_upload_unconfirmed else 0
     download_bytes = state.blobs[lease.model_id].size if is_downloaded else 0
+    _add_usage(state, lease, site, slot_seconds, upload_bytes, download_bytes)
+
+
+def confirm_upload(state: ClusterState, lease: Lease) -> None:
+    """Call when a worker has the lease's complete update."""
+    if lease.is_upload_unconfirmed:
+        lease.is_upload_unconfirmed = False
+        _add_usage(state, lease, state.boxes[lease.box].site, 0.0, lease.upload_bytes, 0)
+
+
+def _add_usage(
+    state: ClusterState,
+    lease: Lease,
+    site: str,
+    slot_seconds: float,
+    upload_bytes: int,
+    download_bytes: int,
+) -> None:
+    # The log of release 0.1 has no wall-clock time, and its leases have no records.
+    if not state.wall_time_origin or not lease.record_indexes:
+        return
     month, records = get_month(state.wall_time), list_lease_records(state, lease)
     fractions = [1.0] if len(records) == 1 else compute_fractions(state, [x.spec for x in records])
     for record, fraction in zip(records, fractions, strict=True):

@@ -2,8 +2,8 @@
 
 from lomara.core.state import ClusterState
 
-# Real seconds offline. A box that returns later joins as a new one, and its updates from before
-# are answered `not_found`. A revoked box waits too, because a revocation can be undone.
+# Real seconds offline. A box that returns later joins as a new one, and only its archived
+# receipts remain. A revoked box waits too, because a revocation can be undone.
 OFFLINE_RETENTION_SECONDS = 30 * 86_400.0
 REVOKED_RETENTION_SECONDS = 86_400.0
 SCAN_INTERVAL_SECONDS = 3600.0

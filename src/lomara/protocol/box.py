@@ -218,18 +218,21 @@ class Receipt(Message, tag="receipt"):
     lease: str
 
 
-class Rejection(Message, tag="rejection"):
+class Rejection(Message, tag="rejection", omit_defaults=True):
     """The update is in no round and never will be."""
 
     lease: str
     code: ErrorCode
     message: str
+    # Only between nodes: the answer is no longer known. The box gets a NoAnswer or an error.
+    is_forgotten: bool = False
 
 
-class NoAnswer(Message, tag="no_answer"):
+class NoAnswer(Message, tag="no_answer", omit_defaults=True):
     """An upload with answer_on_control ended without a decision, as with an error reply."""
 
     lease: str
+    is_forgotten: bool = False  # The lease is decided, but its answer is no longer known.
 
 
 BoxMessage = Hello | Heartbeat | Release | Evaluation | Resolve
