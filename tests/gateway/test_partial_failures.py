@@ -82,6 +82,7 @@ async def test_node_reports_the_arrival_of_a_small_part_of_a_large_sum(monkeypat
         pool = ConnectionPool(None, timeout_seconds=30, max_idle_count=0)
         stack.callback(pool.close)
         connection, _ = await pool.send_request(f"127.0.0.1:{port}", Query(""))
-        await connection.send_body(memoryview(bytes(gateway_sums.PROGRESS_BYTES)))
+        for _ in range(20):  # The kernel ignores a low-water mark while the window is small.
+            await connection.send_body(memoryview(bytes(gateway_sums.PROGRESS_BYTES)))
 
-        assert await connection.receive_header(msgspec.json.Decoder(AnyReply)) == Pending()
+            assert await connection.receive_header(msgspec.json.Decoder(AnyReply)) == Pending()
