@@ -72,12 +72,14 @@ def test_repeated_grant_has_no_settings_of_a_later_task_of_the_same_name(scenari
     scenario.compose("x")
     scenario.grant("a", "x")
     scenario.advance(1)
+    task_ids = scenario.get_job("x").task_ids
     delete_task(scenario, "y")
-    scenario.submit("y", tenant="other")
+    scenario.submit("y", tenant="other", config={"study": "private"})
 
     orders = GrantWriter(scenario.state).create_repeated_orders(scenario.state.workers[WORKER], 0)
 
-    assert [order.terms.tenants for order in orders] == [["tenant"]]
+    (terms,) = (order.terms for order in orders)
+    assert (terms.tenants, terms.configs, terms.task_ids) == (["tenant"], [{}, {}], task_ids)
 
 
 def test_task_inherits_no_affinity_from_a_deleted_one_of_its_name(scenario):

@@ -109,6 +109,14 @@ class LeaderForwarder:
         earliest = estimate - convert(arrival_time.latest - arrival_time.earliest)
         return TimeBounds(earliest, max(estimate, clock.term_start_time))
 
+    async def _add_start_time(self, envelope: Envelope, arrival_time: TimeBounds) -> Envelope:
+        """Call before each attempt, since a rolling upgrade can change the leader's release."""
+        if envelope.start_time is not None:
+            return envelope
+        start_time = await self.convert_arrival_time(arrival_time)
+        waited_seconds = time.monotonic() - arrival_time.earliest
+        return replace(envelope, start_time=start_time, waited_seconds=waited_seconds)
+
     async def call_leader(
         self, envelope: Envelope, arrival_time: TimeBounds | None = None
     ) -> bytes:
@@ -117,11 +125,11 @@ class LeaderForwarder:
         `arrival_time` is the monotonic time at which the request reached this coordinator. It is
         the start of an action whose caller has stated none.
         """
-        if arrival_time and envelope.start_time is None and envelope.operation in self._actions:
-            envelope = replace(envelope, start_time=await self.convert_arrival_time(arrival_time))
         try:
             async with asyncio.timeout(LEADER_TIMEOUT_SECONDS):
                 while True:
+                    if arrival_time and envelope.operation in self._actions:
+                        envelope = await self._add_start_time(envelope, arrival_time)
                     response = await self._attempt_call(self.get_leader(), envelope)
                     if response is not None:
                         return response
