@@ -113,6 +113,50 @@ def test_change_of_the_ranking_keeps_the_best_model(scenario, patch):
     assert [x.number for x in scenario.state.tasks["task"].versions if x.model_id] == [5]
 
 
+@pytest.mark.parametrize("format_version", [2, 3])
+@pytest.mark.parametrize(("first_count", "last_count"), [(3, 1), (1, 3)])
+@pytest.mark.parametrize("improved_number", [1, 3])
+def test_change_of_evaluation_box_count_makes_no_result_missing(
+    scenario, format_version, first_count, last_count, improved_number
+):
+    upgrade_state(scenario.context, format_version)
+    scenario.submit(evaluation_box_count=first_count, **RANKED)
+    for number in range(7):
+        if number == 2:
+            upgrade_state(scenario.context, 3)
+            change_task(scenario, evaluation_box_count=last_count)
+        losses = [0.5 if number == improved_number else 1.0, 1.0, 4.0]
+        run_round(scenario, *losses[: first_count if number < 2 else last_count])
+
+    versions = scenario.state.tasks["task"].versions[:-1]
+    assert get_best_number(scenario) == min(versions, key=lambda x: get_result(x)[0]).number
+
+
+def test_member_that_is_split_off_needs_only_its_own_evaluation_box_count(scenario):
+    scenario.submit(evaluation_box_count=1, **RANKED, **FAMILY)
+    scenario.submit("other", evaluation_box_count=3, **FAMILY)
+    scenario.compose("task")
+    for box, loss in zip("abc", (1.0, 1.0, 4.0), strict=True):
+        send_evaluation(scenario, lease := scenario.grant(box), loss)
+        scenario.upload(lease)
+    scenario.apply(commands.SplitJob([["task"], ["other"]]))
+    scenario.publish()
+    for loss in (0.1, 0.5, 0.5):
+        run_round(scenario, loss)
+
+    assert get_best_number(scenario) == 1
+
+
+def test_lower_evaluation_box_count_completes_the_latest_version(scenario):
+    scenario.submit(evaluation_box_count=3, max_versions=1, **RANKED)
+    run_round(scenario, 1.0, 1.0, 4.0)
+    run_evaluation_lease(scenario, "a", 0.1)
+    assert get_best_number(scenario) == 0
+
+    change_task(scenario, evaluation_box_count=1)
+    assert get_best_number(scenario) == 1
+
+
 def test_lower_retain_versions_keeps_the_best_model_of_a_waiting_change(scenario):
     scenario.submit()
     for loss in (1.0, 2.0, 3.0):

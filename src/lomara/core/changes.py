@@ -19,7 +19,11 @@ from lomara.core.demand import (
     is_complete,
     refresh_demand,
 )
-from lomara.core.evaluations import end_evaluation, readmit_failed_evaluators
+from lomara.core.evaluations import (
+    end_evaluation,
+    mark_if_fully_evaluated,
+    readmit_failed_evaluators,
+)
 from lomara.core.families import SHARED_KEYS
 from lomara.core.jobs import create_job_spec, get_last_version, list_scalars
 from lomara.core.leases import (
@@ -214,6 +218,7 @@ def apply_due_changes(context: Context, job: Job) -> None:
         is_extended = job.spec.max_versions != latest_version
         if state.format_version >= 3:
             _update_rankings(task, previous)
+            mark_if_fully_evaluated(job, task.versions[-1])
             is_extended = not is_complete(task, job)
         apply_retention(context, task)
         if task.status == "finished" and is_extended:

@@ -38,6 +38,12 @@ def is_final(task: Task, version: Version) -> bool:
     return version is not task.versions[-1] and not version.pending_count
 
 
+def mark_if_fully_evaluated(job: Job, version: Version) -> None:
+    """The mark stays, since a change or a split can give the job another evaluation_box_count."""
+    if 0 < job.spec.evaluation_box_count <= version.evaluation_count:
+        version.is_fully_evaluated = True
+
+
 def forget_evaluated_boxes(task: Task, version: Version) -> None:
     if is_final(task, version):
         version.evaluated_boxes.clear()
@@ -111,6 +117,7 @@ def count_evaluation(
             add_site_scalars(job, version.site_evaluations, box, scalars, weight)
         version.evaluated_boxes.add(box.name)
         version.evaluation_count += 1
+        mark_if_fully_evaluated(job, version)
         if finish_if_complete(state, task, job):
             refresh_demand(context, job, changed=True)
     for task in incomplete_tasks if is_usable else ():

@@ -9,7 +9,7 @@ from lomara.core.demand import (
     is_waiting_for_members,
     refresh_demand,
 )
-from lomara.core.evaluations import start_evaluation
+from lomara.core.evaluations import mark_if_fully_evaluated, start_evaluation
 from lomara.core.jobs import split_job
 from lomara.core.leases import get_base_version, get_job_leases
 from lomara.core.lost_versions import release_placeholders
@@ -73,6 +73,8 @@ def _record_evaluators(state: ClusterState, job: Job) -> None:
     for name in job.tasks:
         if (latest := state.tasks[name].versions[-1]).evaluation_count:
             latest.evaluated_boxes = set(job.evaluators)
+        for version in list_versions(state.tasks[name]):
+            mark_if_fully_evaluated(job, version)
     recompute_contributors(job)
 
 

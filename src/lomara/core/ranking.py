@@ -35,6 +35,14 @@ def _count_results(version: Version, ranking: Ranking) -> int:
     return get_evaluation_range(version, ranking.metric).count if ranking.uses_evaluation else 0
 
 
+def _measure_completeness(version: Version, ranking: Ranking) -> float:
+    """Versions that have every result that was requested are equal, whatever their number."""
+    count = _count_results(version, ranking)
+    report_count = count + ranking.get_mean(version).non_finite_count
+    has_all_results = version.is_fully_evaluated and report_count == version.evaluation_count
+    return math.inf if ranking.uses_evaluation and has_all_results else count
+
+
 def _is_better_with_fewer_results(version: Version, rival: Version, ranking: Ranking) -> bool:
     """Give the samples that `version` lacks the worst value that a box reported for either."""
     if version.pending_count:
@@ -54,13 +62,13 @@ def select_best(versions: Iterable[Version], ranking: Ranking) -> Version | None
     ranked = [x for x in ranked if ranking.get_mean(x).non_finite_count == min_count]
     best = None
     while ranked:  # The comparison is not transitive, so it starts with the most results.
-        max_count = max(_count_results(version, ranking) for version in ranked)
-        peers = (version for version in ranked if _count_results(version, ranking) == max_count)
+        completeness = max(_measure_completeness(version, ranking) for version in ranked)
+        peers = (x for x in ranked if _measure_completeness(x, ranking) == completeness)
         best = min(peers, key=lambda version: _compute_score(version, ranking))
         ranked = [
             version
             for version in ranked
-            if _count_results(version, ranking) < max_count
+            if _measure_completeness(version, ranking) < completeness
             and _is_better_with_fewer_results(version, best, ranking)
         ]
     return best

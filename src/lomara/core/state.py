@@ -276,6 +276,7 @@ class Version(Struct):
     evaluated_boxes: set[str] = set()  # Those in `evaluation`, until no further one can report.
     evaluation_ranges: dict[str, ValueRange] = {}
     pooled_counts: dict[str, int] = {}  # The results that gateways will report, by pool ID.
+    is_fully_evaluated: bool = False  # It has reached an evaluation_box_count of its job.
 
     @property
     def pending_count(self) -> int:
