@@ -69,6 +69,17 @@ def test_box_without_samples_of_a_member_does_not_count_for_its_minimum():
     assert len(scenario.get_job("y").sealed_round.entries) == 3
 
 
+def test_member_can_end_before_a_round_that_lacks_its_own_minimum():
+    scenario = create_family()
+    upload_update(scenario, scenario.grant("a", "x"))
+    scenario.publish("x")
+    upload_update(scenario, scenario.grant("a", "x"), y=0)
+    scenario.apply(commands.SplitJob([["x"], ["y"]]))
+    scenario.apply(commands.UpdateTask("y", {"max_versions": 1}, None))
+
+    assert scenario.state.tasks["y"].status == "finished"
+
+
 def test_variance_of_one_head_is_no_rule_for_another():
     scenario = create_family()
     task = scenario.state.tasks["x"]

@@ -33,6 +33,7 @@ from lomara.core.leases import (
     list_sibling_jobs,
     revoke_lease,
 )
+from lomara.core.members import count_member_boxes
 from lomara.core.ranking import record_ranking
 from lomara.core.retention import apply_retention
 from lomara.core.rounds import advance_round, revoke_unusable_leases
@@ -117,7 +118,8 @@ def _check_last_version(state: ClusterState, job: Job, spec: TaskSpec) -> int:
     if spec.max_versions is None or spec.max_versions >= number or not can_publish(state, job):
         return 0
     min_updates = min(job.spec.min_updates, spec.min_updates)
-    if current.box_count >= max(min_updates, current.min_box_count):
+    box_count = max(count_member_boxes(current, name) for name in job.tasks)
+    if box_count >= max(min_updates, current.min_box_count):
         raise LomaraError(
             "conflict",
             f"version {number} of task {spec.name!r} already has {len(current.entries)} "
