@@ -45,3 +45,26 @@ def test_incomplete_family_stalls():
     scenario = Scenario()
     scenario.submit(merge_size=2, **FAMILY)
     assert get_stall(scenario) == "its merge family has 1 of merge_size=2 tasks"
+
+
+def test_merged_model_that_is_not_composed_stalls():
+    scenario = Scenario()
+    scenario.advance(1000)
+    for name in ("task", "other"):
+        scenario.submit(name, merge_size=2, abort_seconds=100, **FAMILY)
+    scenario.advance(60)
+    assert get_stall(scenario) == ""
+    for seconds in range(110, 400, 50):
+        scenario.advance(50)
+        assert get_stall(scenario) == f"its model has waited {seconds} s for the aggregators"
+    scenario.compose("task")
+    assert get_stall(scenario) == ""
+
+
+def test_abort_does_not_hide_the_stall_of_a_task_that_only_evaluates():
+    scenario = Scenario()
+    scenario.submit(max_versions=0, evaluation_box_count=2, abort_seconds=100)
+    for _ in range(5):
+        assert get_stall(scenario) == ""
+        scenario.advance(50)
+    assert "after 250 s, it has 0 of" in get_stall(scenario)

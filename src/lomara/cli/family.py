@@ -24,7 +24,7 @@ def list_families(profile: ProfileOption = None, as_json: JsonOption = False) ->
         [
             (
                 family.name,
-                "measuring" if family.measuring else "decided",
+                "waiting" if family.is_waiting else "measuring" if family.measuring else "decided",
                 [",".join(group) for group in family.groups],
             )
             for family in families

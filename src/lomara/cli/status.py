@@ -88,7 +88,7 @@ def list_sites(profile: ProfileOption = None, as_json: JsonOption = False) -> No
                 site.online_box_count,
                 site.online_slot_count,
                 site.busy_slot_count,
-                sum(site.update_counts.values()),
+                site.update_count or sum(site.update_counts.values()),
             )
             for site in sites
         ],

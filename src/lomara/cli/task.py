@@ -57,9 +57,10 @@ def submit_tasks(
 def describe_outlook(outlook: Outlook) -> str:
     text = (
         f"{outlook.expected_share:.0%} of an entitlement of {outlook.entitled_slot_count:,.1f} "
-        f"slots ({outlook.fleet_fraction:.1%} of the online fleet), "
-        f"limited by `{outlook.limiting_setting}`"
+        f"slots ({outlook.fleet_fraction:.1%} of the online fleet)"
     )
+    if outlook.limiting_setting:
+        text += f", limited by `{outlook.limiting_setting}`"
     names = ", ".join(outlook.conflicting_tasks)
     return f"{text}; it conflicts with {names}" if names else text
 

@@ -86,6 +86,7 @@ def create_job(state: ClusterState, task_names: Sequence[str]) -> Job:
         model_id=tasks[0].versions[-1].model_id if len(tasks) == 1 else None,
         model_norm=max(task.info.norm for task in tasks),
         open_round=create_round(state),
+        demand_time=state.time if state.format_version >= 3 else 0.0,
         task_ids=tuple(task.id for task in tasks),
     )
     set_max_sample_count(state, job)

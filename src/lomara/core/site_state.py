@@ -19,6 +19,9 @@ class SiteUse(Record):
     update_count: int
     first_wall_time: float | None  # None for the leases that preceded the records.
     last_wall_time: float | None
+    # Those of update_count that an earlier task of a merged job also counts.
+    shared_update_count: int = 0
+    tenant_shared_update_count: int = 0  # Likewise, for an earlier task of the same tenant.
 
 
 class Usage(Record):

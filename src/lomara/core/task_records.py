@@ -1,5 +1,7 @@
 """The permanent record of which tasks ran at which sites, with which spec."""
 
+from collections.abc import Collection
+
 from msgspec.structs import replace
 
 from lomara.core.site_state import SiteUse, TaskRecord, get_record_key
@@ -48,6 +50,9 @@ def list_lease_records(state: ClusterState, lease: Lease) -> list[TaskRecord]:
     ]
 
 
-def record_update(record: TaskRecord, site: str) -> None:
+def record_update(record: TaskRecord, site: str, earlier_tenants: Collection[str]) -> None:
+    """earlier_tenants are those of the merged tasks whose records already count this update."""
     use = record.sites.get(site) or record.sites.setdefault(site, SiteUse(1, 0, None, None))
     use.update_count += 1
+    use.shared_update_count += bool(earlier_tenants)
+    use.tenant_shared_update_count += record.spec.tenant in earlier_tenants

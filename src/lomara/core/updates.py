@@ -141,12 +141,15 @@ def _add_sum(state: ClusterState, job: Job, report: SumStored, leases: list[Leas
         if has_affinity:
             _add_affinity(current, update, len(job.tasks))
     sites = [state.boxes[name].site for name in box_names]
+    earlier_tenants: set[str] = set()
     for name in job.tasks:
         task = state.tasks[name]
         task.acknowledged_count += len(leases)
         for lease, site in zip(leases, sites, strict=True):
-            record_update(get_lease_record(state, lease, task), site)
+            record_update(get_lease_record(state, lease, task), site, earlier_tenants)
             task.site_update_counts[site] = task.site_update_counts.get(site, 0) + 1
+        if state.format_version >= 3:
+            earlier_tenants.add(task.spec.tenant)
         for update, box_name in zip(report.updates, box_names, strict=True):
             scalars, weight = update.scalars.get(name), update.get_member_weight(name)
             if scalars and len(job.tasks) > 1 and state.format_version >= 3:

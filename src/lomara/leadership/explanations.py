@@ -4,7 +4,9 @@ import math
 
 import numpy as np
 
-from lomara.leadership.obstacles import find_obstacles
+from lomara.core.demand import is_waiting_for_members
+from lomara.core.state import Job
+from lomara.leadership.obstacles import find_obstacle
 from lomara.leadership.outlook import get_outlook
 from lomara.protocol.api import ShareStatus
 from lomara.scheduling import policy
@@ -15,6 +17,8 @@ from lomara.scheduling.scheduler import Scheduler
 
 RESOURCE_NAMES = ("slots", "compute", "uplink")
 FAILURE_STREAK = 3
+# A job is failing if this many boxes have failed for each other box that holds one of its leases.
+FAILED_BOX_RATIO = 5
 
 
 def explain_share(scheduler: Scheduler, task_name: str) -> ShareStatus:
@@ -29,7 +33,7 @@ def explain_share(scheduler: Scheduler, task_name: str) -> ShareStatus:
         running_slot_count=slot_count,
         entitled_slot_count=ledger.entitled_slot_count * fraction,
         window_share=received / entitled if entitled > 1e-6 else None,
-        eligible_box_count=job.supply.box_count,
+        eligible_box_count=_count_eligible_boxes(scheduler, job),
         window_device_seconds=received * fraction,
         window_entitled_seconds=entitled * fraction,
         dominant_resource=RESOURCE_NAMES[shares.argmax()],
@@ -37,11 +41,36 @@ def explain_share(scheduler: Scheduler, task_name: str) -> ShareStatus:
     )
     if job.is_pending:
         fleet = scheduler.planner.supply_table.fleet
-        obstacles = [] if job.can_publish else find_obstacles(job.requirements, fleet)
-        status.reason = obstacles[0] if obstacles else _describe_wait(job, now)
+        obstacle = None if job.can_publish else find_obstacle(scheduler, job.requirements, fleet)
         status.floor_slot_count = _count_floor_slots(job) * fraction
-        status.outlook = get_outlook(scheduler, job, task.spec, status)
+        status.reason = obstacle.description if obstacle else _describe_wait(job, now, status)
+        status.failure_streak = job.failure_count if _is_failing(job) else 0
+        status.outlook = get_outlook(scheduler, job, status, obstacle)
     return status
+
+
+def _count_eligible_boxes(scheduler: Scheduler, job: JobState) -> int:
+    """The job's supply omits the boxes that can finish only a part of the local work."""
+    needs, fleet = job.requirements, scheduler.planner.supply_table.fleet
+    if needs.spec.min_work_fraction == 1:
+        return job.supply.box_count
+    eligible = needs.find_offering_boxes(fleet) & needs.find_large_enough_boxes(fleet)
+    eligible &= needs.compute_durations(fleet, needs.spec.min_work_fraction) <= needs.time_limit
+    return int(eligible.sum())
+
+
+def describe_incomplete_family(job: Job) -> str:
+    return f"its merge family has {len(job.tasks)} of merge_size={job.spec.merge_size} tasks"
+
+
+def _is_failing(job: JobState) -> bool:
+    """Whether the job fails wherever it runs, and not on a few boxes while the others train."""
+    if job.failure_count < FAILURE_STREAK:
+        return False
+    undecided_count = len(job.job.leases.keys() - job.failed_boxes)
+    if undecided_count:
+        return len(job.failed_boxes) >= FAILED_BOX_RATIO * undecided_count
+    return len(job.failed_boxes) >= min(FAILURE_STREAK, job.supply.box_count)
 
 
 def _count_floor_slots(job: JobState) -> float:
@@ -50,9 +79,15 @@ def _count_floor_slots(job: JobState) -> float:
     return max(0.0, job.ledger.slot_count + excess * job.unit_slot_count)
 
 
-def _describe_wait(job: JobState, now: float) -> str:
-    core, spec, ledger = job.job, job.job.spec, job.ledger
+def _describe_wait(job: JobState, now: float, status: ShareStatus) -> str:
+    """The slots in `status` are one task's part of the job's."""
+    core, spec = job.job, job.job.spec
     used_count = len(core.leases) + len(core.excluded_boxes)
+    subject = "it" if len(core.tasks) == 1 else "its merged group"
+    if is_waiting_for_members(core):
+        return describe_incomplete_family(core)
+    if core.model_id is None:
+        return "its model is being composed after a merge or a split"
     if job.failure_count >= FAILURE_STREAK:
         return (
             f"its last {job.failure_count} leases failed, expired or were refused, so each box "
@@ -63,11 +98,11 @@ def _describe_wait(job: JobState, now: float) -> str:
     if core.demand == "none":
         return "the next model version is being aggregated"
     if job.lease_count >= (spec.max_leases or math.inf):
-        return f"it holds max_leases={spec.max_leases} leases"
-    if used_count >= job.supply.box_count:
+        return f"{subject} holds max_leases={spec.max_leases} leases"
+    if used_count >= status.eligible_box_count:
         return (
-            f"all {job.supply.box_count} eligible boxes hold a lease or have contributed to the "
-            f"latest version"
+            f"all {status.eligible_box_count} eligible boxes hold a lease or have contributed to "
+            f"the latest version"
         )
     if job.finish_time - now < job.supply.lease_seconds and not job.is_round_late(now):
         return (
@@ -78,12 +113,13 @@ def _describe_wait(job: JobState, now: float) -> str:
         return f"no aggregator has spool space for an update of {core.upload_bytes} bytes"
     if job.lease_count >= job.paced_lease_count:
         return (
-            f"it is paced at {job.lease_count} leases, so that each {WINDOW_SECONDS:.0f} s window "
-            f"gets its part of the round"
+            f"{subject} is paced at {job.lease_count} leases, so that each {WINDOW_SECONDS:.0f} s "
+            f"window gets its part of the round"
         )
     if job.projected_lag > policy.FLOOR_LAG_SECONDS:
+        held, floor = status.running_slot_count, status.floor_slot_count
         return (
-            f"it holds {ledger.slot_count:.0f} of the {_count_floor_slots(job):.0f} slots of its "
+            f"it holds {round(held, 1):g} of the {round(floor, 1):g} slots of its "
             f"floor, and its other boxes are too slow or run leases that cannot be suspended"
         )
     return "it is above its floor, and shares the remaining capacity by dominant resource fairness"

@@ -1,17 +1,25 @@
 """Why a fleet cannot run a task, with the required and the available amounts."""
 
 from collections import Counter
+from typing import NamedTuple
 
 import numpy as np
 
+from lomara.core.sites import get_site_rules
+from lomara.protocol.box import Capacity
 from lomara.protocol.eligibility import find_unmet_condition, get_bundle_key, has_code, is_withdrawn
 from lomara.protocol.tasks import TaskSpec
-from lomara.scheduling.requirements import FleetSnapshot, Requirements
+from lomara.scheduling.requirements import MEGABITS_PER_BYTE, FleetSnapshot, Requirements
 from lomara.scheduling.scheduler import Scheduler
 
 # A snapshot of a large fleet costs as much as 100 leases, so submissions share one until this
 # fraction of the boxes has changed.
 SNAPSHOT_TOLERANCE = 0.01
+
+
+class Obstacle(NamedTuple):
+    setting: str  # The key of the task file that is at fault. Empty if none is.
+    description: str
 
 
 def check_feasibility(
@@ -21,64 +29,133 @@ def check_feasibility(
     job = Requirements(spec, (spec.tenant,), (spec.name,), download_bytes, upload_bytes)
     fleet = scheduler.fleet
     recent = fleet.take_snapshot(include_offline=True, tolerance=SNAPSHOT_TOLERANCE)
-    if not find_obstacles(job, recent):
+    if _find_unmet_requirement(job, recent) is None:
         return []
     # A single new box can remove an obstacle, so only a current snapshot may report one.
-    return find_obstacles(job, fleet.take_snapshot(include_offline=True))
+    current = fleet.take_snapshot(include_offline=True)
+    obstacle = find_obstacle(scheduler, job, current, includes_offline=True)
+    return [obstacle.description] if obstacle else []
 
 
-def find_obstacles(job: Requirements, fleet: FleetSnapshot) -> list[str]:
+def find_obstacle(
+    scheduler: Scheduler, job: Requirements, fleet: FleetSnapshot, *, includes_offline: bool = False
+) -> Obstacle | None:
     """Return why no box of `fleet` can run the job, or too few for a round to publish."""
+    if _find_unmet_requirement(job, fleet) is None:
+        return None
+    dataset = job.spec.dataset
+    counts: Counter[str] = Counter()
+    for (site, datasets), count in scheduler.fleet.count_unavailable_boxes().items():
+        rules = get_site_rules(scheduler.state, site)
+        if dataset not in datasets:
+            continue
+        if rules.is_paused or rules.is_outside_hours:
+            counts["at a paused site" if rules.is_paused else "at a site outside its hours"] += (
+                count
+            )
+        elif not includes_offline:
+            counts["offline"] += count
+    obstacle = _find_unmet_requirement(job, fleet, has_unavailable_boxes=bool(counts))
+    assert obstacle is not None
+    notes = [f"{count} with dataset {dataset!r} are {cause}" for cause, count in counts.items()]
+    return Obstacle(obstacle.setting, "; ".join([obstacle.description, *notes]))
+
+
+def _find_unmet_requirement(
+    job: Requirements, fleet: FleetSnapshot, *, has_unavailable_boxes: bool = False
+) -> Obstacle | None:
+    """has_unavailable_boxes: some boxes declare the job's dataset, but cannot offer it now."""
     spec = job.spec
     box_count = len(fleet.uplinks)
     if box_count == 0:
-        return [f"no box is connected; a round needs min_updates={spec.min_updates} boxes"]
+        return Obstacle(
+            "", f"no box is connected; a round needs min_updates={spec.min_updates} boxes"
+        )
     offering = job.find_offering_boxes(fleet)
     if not offering.any():
-        return [_describe_missing_offer(job, fleet)]
+        return _explain_missing_offer(job, fleet, has_unavailable_boxes=has_unavailable_boxes)
     large_enough = offering & job.find_large_enough_boxes(fleet)
     if not large_enough.any():
         uplink = f" and uplink_mbps={spec.uplink_mbps:g}" if spec.uplink_mbps else ""
-        return [
+        max_compute_units = fleet.compute_units[offering].max()
+        return Obstacle(
+            "compute_units" if max_compute_units < spec.compute_units else "uplink_mbps",
             f"a lease needs compute_units={spec.compute_units:g}{uplink}, but the boxes with "
-            f"dataset {spec.dataset!r} declare at most {fleet.compute_units[offering].max():g} "
-            f"compute units and {fleet.uplinks[offering].max():g} Mbps"
-        ]
+            f"dataset {spec.dataset!r} declare at most {max_compute_units:g} "
+            f"compute units and {fleet.uplinks[offering].max():g} Mbps",
+        )
     durations = job.compute_durations(fleet, spec.min_work_fraction)[large_enough]
     eligible_count = int((durations <= job.time_limit).sum())
     if eligible_count == 0:
-        return [
+        return Obstacle(
+            _find_slow_setting(job, durations.min()),
             f"the fastest box needs {durations.min():.0f} s to download, train and upload, but "
-            f"(max_staleness + 1) * round_seconds is {job.time_limit:g} s"
-        ]
-    if eligible_count < spec.min_updates:
-        return [
+            f"(max_staleness + 1) * round_seconds is {job.time_limit:g} s",
+        )
+    if eligible_count < spec.min_updates and spec.max_versions != 0:
+        return Obstacle(
+            "min_updates",
             f"a round needs min_updates={spec.min_updates} boxes, but only {eligible_count} can "
             f"run the task: {int(offering.sum())} of {box_count} offer it, {len(durations)} fit "
-            f"its slice, and {eligible_count} can finish within {job.time_limit:g} s"
-        ]
-    return []
+            f"its slice, and {eligible_count} can finish within {job.time_limit:g} s",
+        )
+    return None
 
 
-def _describe_missing_offer(job: Requirements, fleet: FleetSnapshot) -> str:
+def _find_slow_setting(job: Requirements, lease_seconds: float) -> str:
+    """Return the key behind most of lease_seconds, or round_seconds if the boxes' links are."""
+    spec = job.spec
+    seconds = {"train_seconds": spec.train_seconds * spec.min_work_fraction}
+    if spec.uplink_mbps:
+        seconds["uplink_mbps"] = job.upload_bytes * MEGABITS_PER_BYTE / spec.uplink_mbps
+    seconds["round_seconds"] = lease_seconds - sum(seconds.values())
+    return max(seconds, key=seconds.__getitem__)
+
+
+def _find_refusal(job: Requirements, capacity: Capacity) -> Obstacle | None:
+    """Return why boxes that have the job's dataset would refuse it even with its code."""
+    spec = job.spec
+    if is_withdrawn(capacity, job.tenants, job.tasks):
+        return Obstacle("", "have withdrawn from it")
+    if capacity.tenants is not None and not set(job.tenants).issubset(capacity.tenants):
+        return Obstacle("tenant", "do not accept its tenant")
+    if (condition := find_unmet_condition(capacity, spec)) is None:
+        return None
+    setting = "config" if "[config]" in condition else "privacy"
+    rules = capacity.privacy
+    if rules and spec.min_updates < rules.min_boxes:
+        setting = (
+            "privacy" if rules.find_violation(spec.privacy, rules.min_boxes) else "min_updates"
+        )
+    return Obstacle(setting, f"cannot run it because {condition}")
+
+
+def _explain_missing_offer(
+    job: Requirements, fleet: FleetSnapshot, *, has_unavailable_boxes: bool
+) -> Obstacle:
     spec = job.spec
     counts = np.bincount(fleet.group_indices, minlength=len(fleet.groups)).tolist()
-    groups = list(zip(fleet.groups, counts, strict=True))
-    dataset_count = sum(count for group, count in groups if spec.dataset in group.datasets)
+    groups = [(group, count) for group, count in zip(fleet.groups, counts, strict=True) if count]
+    with_dataset = [(group, count) for group, count in groups if spec.dataset in group.datasets]
     code_count = sum(count for group, count in groups if has_code(group, spec))
-    code = f"have trainer {spec.trainer!r}"
+    setting, offers = "trainer", f"{code_count} have trainer {spec.trainer!r}"
     if spec.bundle is not None:
-        code = (
-            f"may run bundle {get_bundle_key(spec.bundle)}, which needs the site's approval and "
-            f"[bundles] in the box's policy"
+        setting = "bundle"
+        offers = (
+            f"{code_count} may run bundle {get_bundle_key(spec.bundle)}, which needs the site's "
+            f"approval and [bundles] in the box's policy"
         )
+    if with_dataset or not has_unavailable_boxes:
+        dataset_count = sum(count for _, count in with_dataset)
+        offers = f"{dataset_count} offer dataset {spec.dataset!r} and {offers}"
+        setting = setting if with_dataset else "dataset"
+    else:
+        setting = ""
     refusals: Counter[str] = Counter()
-    for group, count in groups:
-        if is_withdrawn(group, job.tenants, job.tasks):
-            refusals["have withdrawn from it"] += count
-        elif spec.dataset in group.datasets and (condition := find_unmet_condition(group, spec)):
-            refusals[f"cannot run it because {condition}"] += count
-    return (
-        f"none of {sum(counts)} boxes offers the task to tenant {spec.tenant!r}: "
-        f"{dataset_count} offer dataset {spec.dataset!r} and {code_count} {code}"
-    ) + "".join(f"; {count} {refusal}" for refusal, count in refusals.items() if count)
+    for group, count in with_dataset:
+        if refusal := _find_refusal(job, group):
+            refusals[refusal.description] += count
+            setting = refusal.setting if has_code(group, spec) else setting
+    summary = f"none of {sum(counts)} boxes offers the task to tenant {spec.tenant!r}: {offers}"
+    notes = [f"{count} {description}" for description, count in refusals.items()]
+    return Obstacle(setting, "; ".join([summary, *notes]))

@@ -4,8 +4,9 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from lomara.core.demand import is_waiting_for_members
 from lomara.core.rounds import MAX_ROUND_FACTOR
-from lomara.leadership.obstacles import SNAPSHOT_TOLERANCE
+from lomara.leadership.obstacles import SNAPSHOT_TOLERANCE, Obstacle, find_obstacle
 from lomara.protocol.api import Outlook, ShareStatus
 from lomara.protocol.tasks import TaskSpec
 from lomara.scheduling import policy
@@ -50,11 +51,12 @@ def forecast_outlook(
     demands = list(
         zip(specs, [*(job.supply for job in jobs), supply], counts.tolist(), strict=True)
     )
-    return _create_outlook(demands[-1], demands[:-1], slot_count)
+    obstacle = find_obstacle(scheduler, requirements, supply_table.fleet)
+    return _create_outlook(demands[-1], demands[:-1], slot_count, obstacle)
 
 
 def get_outlook(
-    scheduler: Scheduler, job: JobState, spec: TaskSpec, status: ShareStatus
+    scheduler: Scheduler, job: JobState, status: ShareStatus, obstacle: Obstacle | None
 ) -> Outlook:
     """Return the forecast for a running task, or what it has met if it lags."""
     others = [
@@ -62,9 +64,15 @@ def get_outlook(
         for other in (scheduler.fleet.jobs if job.is_synchronous else ())
         if other.is_pending and other is not job
     ]
-    demand = (spec, job.supply, status.entitled_slot_count)
-    outlook = _create_outlook(demand, others, float(scheduler.planner.capacity[0]))
-    if (
+    # The limits apply to a merged job as a whole, and the task is entitled to its part.
+    demand = (job.job.spec, job.supply, job.ledger.entitled_slot_count)
+    slot_count = float(scheduler.planner.capacity[0])
+    outlook = _create_outlook(demand, others, slot_count, obstacle)
+    outlook.entitled_slot_count = status.entitled_slot_count
+    outlook.fleet_fraction = status.entitled_slot_count / max(slot_count, 1.0)
+    if is_waiting_for_members(job.job) and obstacle is None:
+        outlook.limiting_setting, outlook.expected_share = "merge_size", 0.0
+    elif (
         status.window_share is not None
         and job.lag_seconds > policy.FLOOR_LAG_SECONDS
         and job.can_publish
@@ -90,7 +98,9 @@ def _get_duty(spec: TaskSpec, supply: Supply, slot_count: float) -> float:
     return max(min(fraction, 1.0), 1 - fraction / factor / 2)
 
 
-def _create_outlook(demand: Demand, others: Sequence[Demand], slot_count: float) -> Outlook:
+def _create_outlook(
+    demand: Demand, others: Sequence[Demand], slot_count: float, obstacle: Obstacle | None
+) -> Outlook:
     """Forecast by declared values alone. `slot_count` is the online fleet's."""
     spec, supply, entitled = demand
     setting, share, conflicts = "weight", 1.0, []
@@ -110,6 +120,8 @@ def _create_outlook(demand: Demand, others: Sequence[Demand], slot_count: float)
         share = min(1.0, shared, limit * duty / entitled)
         setting = "max_staleness" if shared < 1 else "max_leases" if share < 1 else setting
         conflicts = sorted(peaks) if shared < 1 else []
-    if supply.box_count < spec.min_updates:
-        setting, share = "min_updates", 0.0
+    if obstacle is not None:
+        setting, share = obstacle.setting, 0.0
+    elif supply.box_count < spec.min_updates and spec.max_versions != 0:
+        setting, share = "train_seconds", 0.0  # Only min_work_fraction lets enough boxes finish.
     return Outlook(entitled, entitled / max(slot_count, 1.0), share, setting, conflicts)

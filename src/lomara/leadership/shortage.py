@@ -56,7 +56,8 @@ class CreditAllocator:
     def describe_limit(self, job_name: str) -> str:
         cause = f"the servers are short of credits for {self.resource}"
         if job_name in self.lease_limits:
-            return f"{cause}, and its part by weight is {self.lease_limits[job_name]} leases"
+            owner = "its" if len(self._state.jobs[job_name].tasks) == 1 else "its merged group's"
+            return f"{cause}, and {owner} part by weight is {self.lease_limits[job_name]} leases"
         size = self._state.jobs[job_name].upload_bytes
         return f"{cause}: no worker can take an update of {size} bytes"
 

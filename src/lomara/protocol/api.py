@@ -157,6 +157,7 @@ class SiteStatus(Struct):
     update_counts: dict[str, int]  # Acknowledged updates, by task.
     is_paused: bool = False
     is_outside_hours: bool = False
+    update_count: int | None = None  # In all. An update of merged tasks counts once.
 
 
 class SiteList(Struct):
@@ -176,7 +177,7 @@ class Outlook(Struct):
     entitled_slot_count: float
     fleet_fraction: float  # Of the online slots.
     expected_share: float  # Of the entitlement.
-    limiting_setting: str  # The key of the task file that limits one of those.
+    limiting_setting: str  # The key of the task file that limits one of those. Empty: none.
     conflicting_tasks: list[str]  # The tasks that keep expected_share under 1.
 
 
@@ -194,6 +195,7 @@ class ShareStatus(Struct):
     dominant_share: float = 0.0  # The fraction of the online fleet's total that it holds.
     floor_slot_count: float = 0.0  # With fewer slots, it suspends the leases of other tasks.
     outlook: Outlook | None = None  # None unless the task is running.
+    failure_streak: int = 0  # Leases that failed in a row. 0 if only a few of its boxes fail.
 
 
 class RoundStatus(Struct):
@@ -369,6 +371,7 @@ class FamilyStatus(Struct):
     affinity: list[list[float]]  # [recipient][source], in the order of affinity_tasks.
     splits: list[Split] = []  # Oldest first.
     tenants: list[str] = []  # Unrelated tenants can each have a family of this name.
+    is_waiting: bool = False  # It has fewer than merge_size tasks, so it does not train yet.
 
 
 class FamilyList(Struct):
@@ -394,10 +397,18 @@ class ShareSeries(Struct):
     window_shares: list[float | None]
 
 
+class TenantSeries(Struct):
+    """One total for each of ShareHistory.times, with the tasks that have been deleted since."""
+
+    tenant: str
+    running_slot_counts: list[float]
+
+
 class ShareHistory(Struct):
     times: list[float]
     series: list[ShareSeries]
     wall_times: list[float | None] = []
+    tenant_series: list[TenantSeries] = []
 
 
 # Versions.

@@ -2,12 +2,14 @@
 
 import math
 from array import array
+from collections import Counter
 from collections.abc import Sequence
 
 import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
+from lomara.core.sites import get_declared_capacity
 from lomara.core.state import Box, Lease
 from lomara.protocol.box import Capacity
 from lomara.scheduling.drf import FloatArray
@@ -95,6 +97,7 @@ class Fleet:
         self._free_indices: list[int] = []  # Of groups.
         self._snapshots: dict[bool, FleetSnapshot] = {}  # The last ones, by include_offline.
         self._rows = array("d")  # For each box: is_online, its group's index, uplink and downlink.
+        self._unavailable_counts: Counter[tuple[str, tuple[str, ...]]] | None = None
 
     def set_jobs(self, jobs: Sequence[JobState]) -> None:
         self.jobs, self.offering_counts = jobs, np.zeros(len(jobs))
@@ -118,6 +121,7 @@ class Fleet:
         row = (state.is_online, group.index, capacity.uplink_mbps, capacity.downlink_mbps)
         self._rows[4 * state.index : 4 * state.index + 4] = array("d", row)
         self.change_count += 1
+        self._unavailable_counts = None
         return state
 
     def remove_box(self, name: str) -> BoxState:
@@ -128,7 +132,18 @@ class Fleet:
         self._rows[4 * state.index : 4 * state.index + 4] = self._rows[-4:]
         del self.indexed_boxes[-1], self._rows[-4:]
         self._snapshots.clear()
+        self._unavailable_counts = None
         return state
+
+    def count_unavailable_boxes(self) -> Counter[tuple[str, tuple[str, ...]]]:
+        """Count the boxes that are offline or may offer no dataset, by site and declared ones."""
+        if self._unavailable_counts is None:
+            self._unavailable_counts = Counter(
+                (state.box.site, get_declared_capacity(state.box).datasets)
+                for state in self.indexed_boxes
+                if not (state.is_online and state.capacity.datasets)
+            )
+        return self._unavailable_counts
 
     def take_snapshot(
         self, *, include_offline: bool = False, tolerance: float = 0.0

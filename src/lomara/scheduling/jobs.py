@@ -61,6 +61,7 @@ class JobState:
         self.duration_factor = 1.0  # The time that its leases took, over the planned time.
         self.grant_count = self.measurement_count = 0
         self.failure_count = 0  # Since the last acknowledged update.
+        self.failed_boxes: set[str] = set()  # Those of failure_count.
 
         # From the plan.
         self.supply = Supply()

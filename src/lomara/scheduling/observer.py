@@ -168,6 +168,7 @@ class SchedulingObserver(StateObserver):
                 box.failures.pop(lease.job, None)
             if job:
                 job.failure_count = 0
+                job.failed_boxes.clear()
         elif box.box.rejections.get(parse_lease_id(lease.id)[1]) not in ("lease_ended", "stale"):
             self._record_failure(box, lease)
 
@@ -176,6 +177,7 @@ class SchedulingObserver(StateObserver):
         if job and job.job.leases.get(lease.box) == lease.id:  # Not a later job of the same name.
             estimates.record_failure(box, lease.job, self.state.time)
             job.failure_count += 1
+            job.failed_boxes.add(lease.box)
 
     def on_job_changed(self, job: Job) -> None:
         now, tasks = self.state.time, self.state.tasks

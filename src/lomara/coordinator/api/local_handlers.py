@@ -143,7 +143,8 @@ class LocalHandlers:
             for record in task_records
             if can_access_tenant(identity, record.spec.tenant)
         )
-        sites = list_sites(state, await self._fleet.get_totals(state), records)
+        totals = await self._fleet.get_totals(state)
+        sites = list_sites(state, totals, records, is_one_tenant=identity.role == "member")
         return api.SiteList([site for site in sites if can_access_site(identity, site.name)])
 
     async def list_tenants(self, request: web.Request, identity: Identity | None) -> TenantList:
@@ -161,7 +162,11 @@ class LocalHandlers:
         query = decode_query(request, api.ShareHistoryQuery)
         await self._confirm_access(identity)
         tasks = list_accessible_tasks(self._driver.controller.state, identity)
-        return self._shares.get_history(tasks, query.point_count)
+        history = self._shares.get_history(tasks, query.point_count)
+        history.tenant_series = [
+            item for item in history.tenant_series if can_access_tenant(identity, item.tenant)
+        ]
+        return history
 
     async def probe_self(self, request: web.Request, identity: Identity | None) -> Probe:
         return self._create_probe()

@@ -124,7 +124,9 @@ def _describe_box(state: ClusterState, name: str, is_revoked: bool) -> site_api.
         datasets=declared.datasets,
         trainers=declared.trainers,
         runs_bundles=declared.bundles != (),
-        running_tasks=[name for x in box.leases.values() if x.running for name in x.tasks],
+        running_tasks=[
+            name for x in box.leases.values() if x.running and not x.suspended for name in x.tasks
+        ],
     )
 
 

@@ -4,6 +4,7 @@ from lomara.core.demand import get_latest_version, is_waiting_for_members
 from lomara.core.members import count_member_boxes, find_member_below_minimum
 from lomara.core.rounds import list_sum_ids
 from lomara.core.state import ClusterState, Job, Task
+from lomara.leadership.explanations import describe_incomplete_family
 from lomara.protocol.api import ShareStatus
 
 # Real seconds after which a round's aggregation counts as stalled.
@@ -21,6 +22,17 @@ def _count_lost_inputs(state: ClusterState, job: Job) -> int:
     return sum(not state.blobs[blob_id].copies for blob_id in blob_ids if blob_id)
 
 
+def _describe_overdue_work(state: ClusterState, subject: str, start_time: float) -> str:
+    waited_seconds = state.time - start_time
+    if waited_seconds > state.clock.to_cluster_seconds(MAX_AGGREGATION_SECONDS):
+        return f"{subject} has waited {waited_seconds:.0f} s for the aggregators"
+    return ""
+
+
+def _describe_failures(share: ShareStatus) -> str:
+    return f"its last {share.failure_streak} leases failed, expired or were refused; see its errors"
+
+
 def _describe_evaluation_stall(
     state: ClusterState, task: Task, job: Job, share: ShareStatus
 ) -> str:
@@ -29,7 +41,10 @@ def _describe_evaluation_stall(
     progress = f"it has {count} of evaluation_box_count={required_count} evaluations"
     if share.eligible_box_count < required_count and not task.running_count:
         return f"{progress}, and {share.eligible_box_count} boxes can run it"
-    idle_seconds = state.time - job.open_round.open_time
+    if share.failure_streak and count == 0:
+        return _describe_failures(share)
+    # An abort restarts open_time, and a failed lease can restart demand_time.
+    idle_seconds = state.time - min(job.open_round.open_time, job.demand_time)
     if idle_seconds > (spec.max_staleness + 2) * spec.round_seconds:
         return f"after {idle_seconds:.0f} s, {progress}"
     return ""
@@ -45,15 +60,14 @@ def describe_stall(state: ClusterState, task: Task, share: ShareStatus) -> str:
             "bring back a disk that has them, or cancel and delete the task"
         )
     if sealed is not None:
-        waited_seconds = state.time - (sealed.due_time or state.time)
-        if waited_seconds > state.clock.to_cluster_seconds(MAX_AGGREGATION_SECONDS):
-            number = get_latest_version(state, job) + 1
-            return f"version {number} has waited {waited_seconds:.0f} s for the aggregators"
-        return ""
+        subject = f"version {get_latest_version(state, job) + 1}"
+        return _describe_overdue_work(state, subject, sealed.due_time or state.time)
     if task.status != "running":
         return ""
     if is_waiting_for_members(job):
-        return f"its merge family has {len(job.tasks)} of merge_size={spec.merge_size} tasks"
+        return describe_incomplete_family(job)
+    if job.model_id is None:
+        return _describe_overdue_work(state, "its model", job.demand_time or current.open_time)
     if spec.max_versions == 0:
         return _describe_evaluation_stall(state, task, job, share)
     required_count = max(spec.min_updates, current.min_box_count)
@@ -62,6 +76,8 @@ def describe_stall(state: ClusterState, task: Task, share: ShareStatus) -> str:
         return ""
     if share.eligible_box_count < required_count:
         return f"a version needs {required_count} boxes, and {share.eligible_box_count} can run it"
+    if share.failure_streak:
+        return _describe_failures(share)
     if not job.leases and current.box_count < required_count <= len(current.boxes):
         return (
             f"the round has {current.box_count} of the {required_count} boxes that it needs, and "

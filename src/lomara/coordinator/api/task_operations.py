@@ -13,6 +13,7 @@ from lomara.coordinator.api.stalls import describe_stall
 from lomara.coordinator.api.version_operations import describe_version
 from lomara.core.changes import plan_change
 from lomara.core.commands import ChangeTask, SetWeight, SplitJob, TaskAction, UpdateTask
+from lomara.core.demand import is_waiting_for_members
 from lomara.core.families import find_affinity, find_rejoinable_job
 from lomara.core.retention import find_best_version
 from lomara.core.rounds import count_open_updates
@@ -261,10 +262,15 @@ def _list_splits(members: dict[str, Task]) -> list[api.Split]:
 def _describe_family(call: Call, name: str, members: dict[str, Task]) -> api.FamilyStatus:
     jobs = {task.job: call.state.jobs[task.job] for task in members.values()}.values()
     measured = find_affinity(call.state, name, members)
+    is_waiting = any(
+        task.status in ("running", "paused") and is_waiting_for_members(call.state.jobs[task.job])
+        for task in members.values()
+    )
     return api.FamilyStatus(
         name=name,
         groups=[[task for task in job.tasks if task in members] for job in jobs],
-        measuring=any(job.measure_affinity and len(job.tasks) > 1 for job in jobs),
+        is_waiting=is_waiting,
+        measuring=is_waiting or any(job.measure_affinity and len(job.tasks) > 1 for job in jobs),
         affinity_tasks=measured.tasks,
         affinity=measured.affinity,
         splits=_list_splits(members),

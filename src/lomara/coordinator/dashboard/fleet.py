@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable
 
 from msgspec.structs import replace
@@ -68,19 +68,24 @@ class FleetCounter:
 
 
 def list_sites(
-    state: ClusterState, totals: FleetTotals, records: Iterable[TaskRecord]
+    state: ClusterState, totals: FleetTotals, records: Iterable[TaskRecord], *, is_one_tenant: bool
 ) -> list[api.SiteStatus]:
-    """Return each site's totals, with its update counts in `records`."""
+    """Return each site's totals, with its update counts in `records`, of one tenant or all."""
+    total_counts: Counter[str] = Counter()
     update_counts: defaultdict[str, dict[str, int]] = defaultdict(dict)
     for record in records:
         for site, use in record.sites.items():
             if use.update_count:
                 counts, name = update_counts[site], record.spec.name
                 counts[name] = counts.get(name, 0) + use.update_count
+                total_counts[site] += use.update_count - (
+                    use.tenant_shared_update_count if is_one_tenant else use.shared_update_count
+                )
     return [
         replace(
             status,
             update_counts=update_counts[site],
+            update_count=total_counts[site],
             is_paused=get_site_rules(state, site).is_paused,
             is_outside_hours=get_site_rules(state, site).is_outside_hours,
         )

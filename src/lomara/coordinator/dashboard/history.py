@@ -6,7 +6,7 @@ that it has missed from the others, so that neither a failover nor a restart los
 
 import math
 from bisect import bisect_left
-from collections import deque
+from collections import defaultdict, deque
 
 from lomara.core.state import Task
 from lomara.leadership.controller import Controller
@@ -20,6 +20,7 @@ class _Share(Record):
     running_slot_count: float
     entitled_slot_count: float
     window_share: float | None
+    tenant: str = ""  # Empty in a sample that a coordinator of an earlier release handled.
 
 
 class ShareSample(Record):
@@ -38,6 +39,7 @@ def create_sample(controller: Controller) -> ShareSample:
             round(status.running_slot_count, 2),
             round(status.entitled_slot_count, 2),
             None if status.window_share is None else round(status.window_share, 4),
+            task.spec.tenant,
         )
     return ShareSample(controller.state.time, shares, controller.state.find_wall_time())
 
@@ -85,4 +87,17 @@ class ShareRecorder:
                 )
             )
         wall_times = [sample.wall_time for sample in samples]
-        return api.ShareHistory([sample.time for sample in samples], series, wall_times)
+        times = [sample.time for sample in samples]
+        return api.ShareHistory(times, series, wall_times, _sum_by_tenant(samples, tasks))
+
+
+def _sum_by_tenant(samples: list[ShareSample], tasks: list[Task]) -> list[api.TenantSeries]:
+    totals: defaultdict[str, list[float]] = defaultdict(lambda: [0.0] * len(samples))
+    tasks_by_name = {task.spec.name: task for task in tasks}
+    for index, sample in enumerate(samples):
+        for name, share in sample.shares.items():
+            if share.tenant:
+                totals[share.tenant][index] += share.running_slot_count
+            elif (task := tasks_by_name.get(name)) and sample.time >= task.submit_time:
+                totals[task.spec.tenant][index] += share.running_slot_count
+    return [api.TenantSeries(tenant, counts) for tenant, counts in sorted(totals.items())]

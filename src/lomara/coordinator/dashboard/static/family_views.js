@@ -54,9 +54,9 @@ function createFamilyCard(family) {
       "row",
       createElement("h3", "", family.name),
       createElement("span", "muted", tenants),
-      createBadge(family.measuring ? "measuring affinity" : "decided"),
+      createBadge(family.is_waiting ? "waiting for members" : family.measuring ? "measuring affinity" : "decided"),
     ),
-    createElement("p", "", createElement("span", "muted", "Training as "), createGroupBadges(family.groups)),
+    createElement("p", "", createElement("span", "muted", "Grouped as "), createGroupBadges(family.groups)),
     family.affinity.length ? createAffinityMatrix(family) : createNote("No affinity is measured yet."),
     family.splits.length > 0 && createSplitList(family.splits),
   );

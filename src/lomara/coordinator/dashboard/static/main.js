@@ -32,6 +32,8 @@ const SITE_ADMIN_VIEWS = [
 
 const viewElement = document.getElementById("view");
 let cluster = null; // The latest status and gateways.
+let clusterTime = null;
+let clusterFailure = null; // Of the last attempt to refresh `cluster`.
 let updateTime = null;
 let latestRefreshId = 0;
 let refreshTimer;
@@ -51,6 +53,16 @@ async function fetchCluster() {
   const canListGateways = status.caller.role !== "member" && status.leader !== null;
   const listing = canListGateways ? await fetchJson("gateways").catch(() => null) : null;
   return { status, gateways: listing?.gateways ?? cluster?.gateways ?? [] };
+}
+
+async function refreshCluster() {
+  try {
+    cluster = await fetchCluster();
+    [clusterTime, clusterFailure] = [Date.now() / 1000, null];
+  } catch (error) {
+    clusterFailure = error;
+    throw error;
+  }
 }
 
 function patchRegion(selector, ...children) {
@@ -78,11 +90,11 @@ function showContent(path, content) {
 async function refreshPage(isNavigation = false) {
   const refreshId = ++latestRefreshId;
   clearTimeout(refreshTimer);
-  const [path, query] = location.hash.slice(1).split("?");
+  const [path, query = ""] = location.hash.slice(1).split("?");
   const [viewName, item] = path.split("/");
   let content, failure;
   try {
-    if (!isNavigation || !cluster) cluster = await fetchCluster();
+    if (!isNavigation || !cluster) await refreshCluster();
     if (refreshId !== latestRefreshId) return;
     const { caller } = cluster.status;
     const views = caller.role === "site_admin" ? SITE_ADMIN_VIEWS : CONSORTIUM_VIEWS;
@@ -99,19 +111,23 @@ async function refreshPage(isNavigation = false) {
     failure !== undefined &&
     !FINAL_ERROR_CODES.includes(failure.code) &&
     viewElement.dataset.path === path &&
+    viewElement.dataset.query === query &&
     updateTime !== null;
+  // A navigation renders the last `cluster`, so the page is only as recent as that.
+  if (!isStale) updateTime = failure ? null : clusterTime;
+  const refreshFailure = isStale ? failure : !failure && clusterFailure;
   patchRegion(
     "#alerts",
     cluster && renderAlerts(cluster.status, cluster.gateways),
-    isStale &&
+    refreshFailure &&
       createAlert(
         "warning",
-        `This page is from ${formatTime(updateTime)}, and cannot be refreshed: ${failure.message}.`,
+        `This page is from ${formatTime(updateTime)}, and cannot be refreshed: ${refreshFailure.message}.`,
       ),
   );
   if (!isStale) {
     showContent(path, content ?? [createEmptyState(`This page cannot be shown: ${failure.message}.`)]);
-    updateTime = failure ? null : Date.now() / 1000;
+    viewElement.dataset.query = query;
   }
   if (!document.hidden) refreshTimer = setTimeout(refreshPage, REFRESH_INTERVAL_MS);
 }

@@ -17,15 +17,15 @@ function patchAttributes(current, next) {
 
 export function patchNode(current, next) {
   if (current.nodeType === Node.TEXT_NODE) {
-    const selection = getSelection();
-    if (current.data !== next.data && (selection.isCollapsed || !selection.containsNode(current, true))) {
-      current.data = next.data;
-    }
+    if (current.data !== next.data) current.data = next.data;
     return;
   }
   current.chartOptions = next.chartOptions;
   patchAttributes(current, next);
+  const nextValue = next.value;
   patchChildren(current, [...next.childNodes]);
+  // An option that the user has chosen ignores its `selected` attribute.
+  if (current.nodeName === "SELECT" && current.value !== nextValue) current.value = nextValue;
 }
 
 export function patchChildren(parent, nextChildren) {

@@ -22,7 +22,9 @@ import { compareText, formatCount, formatPercent, formatPlural, formatRatio, for
 const SHORT_DIGEST_LENGTH = 12;
 
 const compareNames = (first, second) => compareText(first.name, second.name);
-const countUpdates = (site) => Object.values(site.update_counts).reduce((total, count) => total + count, 0);
+// During an upgrade, a coordinator of the previous release answers without update_count.
+const countUpdates = (site) =>
+  site.update_count ?? Object.values(site.update_counts).reduce((total, count) => total + count, 0);
 const formatList = (items) => items.join(", ") || MISSING;
 
 // `rules` has is_paused and is_outside_hours.
@@ -73,7 +75,9 @@ function createBoxTable(boxes) {
 
 function createTaskTable(tasks) {
   const createState = (task) => {
-    if (task.is_withdrawn) return createBadge("withdrawn", "warning");
+    if (task.is_withdrawn) {
+      return [task.status !== "running" && createBadge(task.status), createBadge("withdrawn", "warning")];
+    }
     return task.needs_approval
       ? createBadge("needs approval", "warning")
       : createBadge(task.status, task.status === "running" ? "good" : "");

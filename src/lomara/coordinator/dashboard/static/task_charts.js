@@ -18,11 +18,17 @@ export function createTaskBadge(task) {
   return task.status === "running" ? createShareBadge(task.share.window_share) : createBadge(task.status);
 }
 
+// A task has no samples while it is finished or cancelled, and then holds and is owed no slots.
+function fillEndedSamples(values = []) {
+  const firstIndex = values.findIndex((value) => value !== null);
+  return values.map((value, index) => value ?? (firstIndex >= 0 && index > firstIndex ? 0 : null));
+}
+
 export function createShareChart(status, history, task, className) {
   const series = history.series.find((candidate) => candidate.task === task.name);
   const lines = [
-    { label: "held", className: "primary", values: series?.running_slot_counts ?? [] },
-    { label: "entitled", className: "secondary dashed", values: series?.entitled_slot_counts ?? [] },
+    { label: "held", className: "primary", values: fillEndedSamples(series?.running_slot_counts) },
+    { label: "entitled", className: "secondary dashed", values: fillEndedSamples(series?.entitled_slot_counts) },
   ];
   const emptyText = task.status === "running" ? "Waiting for the first sample." : "No recent leases.";
   return createSlotChart(status, history, { key: `${task.name}/slots`, title: "Slots", lines, className, emptyText });

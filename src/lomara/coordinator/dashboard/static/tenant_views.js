@@ -1,6 +1,7 @@
 // The tenants' shares of the fleet, and the account of their usage.
 
 import {
+  createBadge,
   createBar,
   createElement,
   createEmptyState,
@@ -47,16 +48,22 @@ function createDivision(label, tenants, field, slotCount) {
   return [createElement("span", "muted", label), createElement("div", "bar stacked", fills)];
 }
 
-function createTenantLine(tenant, tasks, history) {
-  const names = new Set(tasks.filter((task) => task.tenant === tenant.name).map((task) => task.name));
-  const series = history.series.filter((item) => names.has(item.task));
-  const values = history.times.map((_, index) => computeTotal(series, (item) => item.running_slot_counts[index] ?? 0));
-  return { label: tenant.name, className: tenant.className, values };
+const getColorClass = (index) => `color-${index % COLOR_COUNT}`;
+
+// A tenant keeps its line after its last task is deleted.
+function createTenantLines(tenants, { times, tenant_series: series }) {
+  if (!series) return []; // During an upgrade, a coordinator of the previous release may answer.
+  const counts = new Map(series.map((item) => [item.tenant, item.running_slot_counts]));
+  return [...new Set([...tenants.map((tenant) => tenant.name), ...counts.keys()])].map((name, index) => ({
+    label: name,
+    className: getColorClass(index),
+    values: counts.get(name) ?? times.map(() => 0),
+  }));
 }
 
 export async function renderTenants({ status, fetchJson }) {
-  const [listing, { tasks }, history] = await Promise.all(["tenants", "tasks", "shares"].map(fetchJson));
-  const tenants = listing.tenants.map((tenant, index) => ({ ...tenant, className: `color-${index % COLOR_COUNT}` }));
+  const [listing, history] = await Promise.all(["tenants", "shares"].map(fetchJson));
+  const tenants = listing.tenants.map((tenant, index) => ({ ...tenant, className: getColorClass(index) }));
   if (tenants.length === 0) return [createSection("Tenants", "", createEmptyState("No tenant has a task."))];
   const slotCount = listing.online_slot_count;
   const largestShare = Math.max(...tenants.map((tenant) => tenant.dominant_share));
@@ -78,7 +85,7 @@ export async function renderTenants({ status, fetchJson }) {
       "number",
     ]),
   ];
-  const lines = tenants.map((tenant) => createTenantLine(tenant, tasks, history));
+  const lines = createTenantLines(tenants, history);
   const scope = status.caller.role === "member" ? " Other tenants are not shown to a member." : "";
   return [
     createSection(
@@ -100,10 +107,18 @@ export async function renderTenants({ status, fetchJson }) {
   ];
 }
 
-function createUsageTable(rows, dimensions) {
+// Returns "name/ID" for each task that is not deleted.
+async function fetchTaskKeys(fetchJson, { role, scope }) {
+  const { tasks } = await fetchJson(role === "site_admin" ? `sites/${encodeURIComponent(scope)}/tasks` : "tasks");
+  const getKey = (task) => `${task.name ?? task.spec.name}/${task.id}`;
+  return new Set(tasks.filter((task) => task.status !== "deleted").map(getKey));
+}
+
+function createUsageTable(rows, dimensions, taskKeys) {
+  const createTaskCell = (row) => [row.task, !taskKeys.has(`${row.task}/${row.task_id}`) && [" ", createBadge("deleted")]];
   const largestSeconds = rows.reduce((largest, row) => Math.max(largest, row.device_seconds), 0);
   const columns = [
-    dimensions.includes("task") && ["Task", (row) => row.task],
+    dimensions.includes("task") && ["Task", createTaskCell],
     dimensions.includes("tenant") && ["Tenant", (row) => row.tenant],
     dimensions.includes("site") && ["Site", (row) => row.site ?? "all (private tasks)"],
     ["Slot-hours", (row) => createBar(row.device_seconds / largestSeconds, formatHours(row.device_seconds))],
@@ -114,13 +129,14 @@ function createUsageTable(rows, dimensions) {
   return createTable(columns, rows, (row) => [row.tenant, row.task, row.task_id, row.site].join("/"));
 }
 
-export async function renderUsage({ fetchJson, query }) {
+export async function renderUsage({ status, fetchJson, query }) {
   const grouping = query.get("by") ?? "tenant,task";
   const parameters = new URLSearchParams({
     group_by: grouping,
     ...(query.has("month") && { month: query.get("month") }),
   });
   const { month, rows, recorded_months: recordedMonths } = await fetchJson(`usage?${parameters}`);
+  const taskKeys = rows.some((row) => row.task) ? await fetchTaskKeys(fetchJson, status.caller) : new Set();
   const months = [...new Set([month, ...recordedMonths])].sort().reverse();
   const getPath = (month, grouping) => `usage?month=${month}&by=${grouping}`;
   const getTotal = (field) => computeTotal(rows, (row) => row[field]);
@@ -147,7 +163,7 @@ export async function renderUsage({ fetchJson, query }) {
         createTile("Downloaded", formatBytes(getTotal("download_bytes")), "models, to boxes"),
       ),
       rows.length
-        ? createUsageTable(rows, grouping.split(","))
+        ? createUsageTable(rows, grouping.split(","), taskKeys)
         : createEmptyState(`No lease ended in ${formatMonth(month)}.`),
     ),
   ];
