@@ -35,6 +35,7 @@ def upgrade_state(context: Context, format_version: int) -> None:
             job.max_sample_count = 0
     if previous_version < 3 <= format_version:
         mark_format_2_answers_forgotten(state)
+        _clear_times_without_origin(state)
         _record_initial_digests(state)
         for job in state.jobs.values():
             _record_evaluators(state, job)
@@ -76,6 +77,17 @@ def _record_evaluators(state: ClusterState, job: Job) -> None:
         for version in list_versions(state.tasks[name]):
             mark_if_fully_evaluated(job, version)
     recompute_contributors(job)
+
+
+def _clear_times_without_origin(state: ClusterState) -> None:
+    """A snapshot of format 2 counts the times of format 1's leases from the Unix epoch."""
+    max_time = state.clock.to_real_seconds(state.time)
+    for record in (record for records in state.task_records.values() for record in records):
+        for use in record.sites.values():
+            if (use.first_wall_time or 0.0) <= max_time:
+                use.first_wall_time = None
+            if (use.last_wall_time or 0.0) <= max_time:
+                use.last_wall_time = None
 
 
 def _record_initial_digests(state: ClusterState) -> None:

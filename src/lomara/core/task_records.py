@@ -27,7 +27,7 @@ def record_lease(state: ClusterState, task: Task, site: str) -> int:
     records = state.task_records.setdefault(get_record_key(task.spec.name, task.id), [])
     if not records or not is_current_record(records[-1], task, state.format_version):
         records.append(TaskRecord(task.spec))
-    record, wall_time = records[-1], state.wall_time
+    record, wall_time = records[-1], state.wall_time if state.format_version > 1 else None
     record.spec = task.spec
     use = record.sites.get(site) or record.sites.setdefault(site, SiteUse(0, 0, wall_time, None))
     use.lease_count += 1

@@ -230,7 +230,8 @@ def _record_format_2_evaluation(context: Context, lease: Lease, evaluation: Eval
     state = context.state
     lease.evaluate = False
     for job in get_lease_jobs(state, lease):
-        weight = min(evaluation.sample_count, job.spec.max_sample_count or evaluation.sample_count)
+        max_count = job.max_sample_count or job.spec.max_sample_count or evaluation.sample_count
+        weight = min(evaluation.sample_count, max_count)
         for name in job.tasks:
             versions = state.tasks[name].versions
             index = get_base_version(lease) - versions[0].number
