@@ -5,6 +5,7 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 from core.test_lease_states import LEASE_STATES, WORKING, apply_actions, create_lease
+from core.test_members import create_family, upload_update
 from core.test_state_machine import Scenario
 
 from lomara.client.client import _has_ended
@@ -31,5 +32,13 @@ def test_cancelled_task_ends_with_its_last_version(lease_state):
         assert not _has_ended(get_detail(scenario))
         scenario.upload(lease)
         scenario.publish()
+
+    assert _has_ended(get_detail(scenario))
+
+
+def test_cancelled_member_ends_if_too_few_boxes_had_its_samples():
+    scenario = create_family(["other", "task"])
+    upload_update(scenario, scenario.grant("a"), task=0)
+    apply_actions(scenario, "cancel")
 
     assert _has_ended(get_detail(scenario))

@@ -240,3 +240,13 @@ async def test_change_warns_of_a_task_key_that_it_adds_to_the_config(api_cluster
     reply = await api_cluster.call(routes.UPDATE_TASK, body, task="xray")
 
     assert any("config.max_versions goes to the trainer" in x for x in reply.json["warnings"])
+
+
+async def test_site_task_has_no_unset_key_that_an_earlier_client_would_refuse(api_cluster):
+    api_cluster.join_boxes({"north-1": "north"})
+    await api_cluster.submit()
+
+    (task,) = (await api_cluster.call(routes.LIST_SITE_TASKS, site="north")).json["tasks"]
+
+    assert "variance_tensors" not in task["spec"]
+    assert task["spec"].keys() >= {"bundle", "privacy", "best_metric", "best_mode"}

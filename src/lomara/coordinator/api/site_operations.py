@@ -17,9 +17,12 @@ from lomara.protocol import site_api
 from lomara.protocol.eligibility import get_withdrawal_key
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.site_api import SiteRules
+from lomara.protocol.spec_encoding import convert_to_table
 from lomara.protocol.tasks import TaskSpec
 
 MAX_WITHDRAWAL_COUNT = 256
+# Every release's list of a site's tasks has these keys, which convert_to_table omits if null.
+_NULLABLE_SPEC_KEYS = ("bundle", "privacy", "best_metric", "best_mode")
 
 
 def check_site_exists(state: ClusterState, site: str, advice: str) -> None:
@@ -175,7 +178,7 @@ def _describe_task(
     return site_api.SiteTask(
         id=task_id,
         status=status,
-        spec=spec,
+        spec=dict.fromkeys(_NULLABLE_SPEC_KEYS) | convert_to_table(spec),
         is_withdrawn=get_withdrawal_key(spec.tenant, spec.name) in rules.withdrawals,
         needs_approval=status in ("running", "paused") and not is_approved,
         lease_count=use.lease_count,

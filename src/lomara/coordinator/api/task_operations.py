@@ -15,6 +15,7 @@ from lomara.core.changes import plan_change
 from lomara.core.commands import ChangeTask, SetWeight, SplitJob, TaskAction, UpdateTask
 from lomara.core.demand import is_waiting_for_members
 from lomara.core.families import find_affinity, find_rejoinable_job
+from lomara.core.members import count_member_boxes
 from lomara.core.retention import find_best_version
 from lomara.core.rounds import count_open_updates
 from lomara.core.spec_limits import check_change_limits, check_settings_size, measure_job_settings
@@ -112,7 +113,7 @@ def get_task(call: Call) -> api.TaskDetail:
             open_time=job.open_round.open_time,
             due_time=job.open_round.due_time,
             update_count=len(job.open_round.entries),
-            box_count=job.open_round.box_count,
+            box_count=count_member_boxes(job.open_round, task.spec.name),
             outlier_box_count=len(job.open_round.outlier_boxes),
             merging=job.sealed_round is not None,
             abort_count=job.abort_count,
