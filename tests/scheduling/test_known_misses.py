@@ -3,6 +3,8 @@
 The failures are strict, so a scheduler that keeps the share must move the case to test_share.py.
 """
 
+from pathlib import Path
+
 import pytest
 from msgspec.structs import replace
 from support.scheduling import create_boxes, create_task, create_workload
@@ -25,7 +27,10 @@ def create_synchronous_workload(task_count, speed_sigma, dropout_probability=0.0
 
 
 def create_generated_workload(seed, seconds, **box_keys):
-    workload = generate_workload(seed)
+    return edit_workload(generate_workload(seed), seconds, **box_keys)
+
+
+def edit_workload(workload, seconds, **box_keys):
     classes = tuple(replace(item, **box_keys) for item in workload.fleet.classes)
     return replace(
         workload, fleet=replace(workload.fleet, classes=classes), duration_seconds=seconds
@@ -54,6 +59,11 @@ WORKLOADS = {
         load_workload("unreliable-declarations", Scale(0.2)), duration_seconds=1200
     ),
     "whole-boxes-without-room": create_generated_workload(24, 900, max_suspended_leases=0),
+    "long-leases-arriving-without-room": edit_workload(
+        load_workload(str(Path(__file__).parent / "workloads" / "large-task-arrives.toml")),
+        800,
+        max_suspended_leases=0,
+    ),
     "unequal-slices": create_generated_workload(40, 1350),
     "throttled-links": create_generated_workload(67, 1300),
     "raised-weight": create_generated_workload(74, 1250),
