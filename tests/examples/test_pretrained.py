@@ -16,6 +16,8 @@ RUN_SCRIPT = Path(__file__).parents[2] / "examples" / "run.py"
 def test_bundle_trains_a_pinned_private_version_with_a_changed_learning_rate(cluster):
     pytest.importorskip("transformers")
     environment = {**os.environ, "LOMARA_PROFILE": str(cluster.directory.operator_directory)}
+    # An inherited timeout of over 24 days overflows the HTTP client's poll of a new connection.
+    environment["HF_HUB_ETAG_TIMEOUT"] = "300"
 
     command = [sys.executable, RUN_SCRIPT, "pretrained_private"]
     output = subprocess.check_output(command, env=environment, text=True)
