@@ -200,3 +200,15 @@ async def test_malformed_start_time_is_refused_by_name(api_cluster, value):
     headers = {api.START_TIME_HEADER: value}
     reply = await api_cluster.call(routes.PAUSE_TASK, headers=headers, task="xray")
     assert reply.code == "invalid" and api.START_TIME_HEADER in reply.json["message"]
+
+
+async def test_refusals_of_one_caller_do_not_expire_the_request_of_another(
+    api_cluster, monkeypatch
+):
+    monkeypatch.setattr(requests, "MAX_REFUSAL_COUNT", 3)
+    await api_cluster.submit()
+    headers = await get_start_headers(api_cluster)
+    for _ in range(5):
+        await api_cluster.call(routes.RESUME_TASK, None, MEMBER, task="missing")
+
+    assert (await api_cluster.call(routes.PAUSE_TASK, headers=headers, task="xray")).code == "ok"

@@ -16,14 +16,13 @@ def record_audit(state: ClusterState, entry: AuditEntry) -> None:
 def record_refusal(state: ClusterState, request_id: str, refusal: Refusal) -> None:
     state.refusals.setdefault(request_id, refusal)
     if len(state.refusals) > MAX_REFUSAL_COUNT:
-        del state.refusals[next(iter(state.refusals))]
+        oldest = state.refusals.pop(next(iter(state.refusals)))
+        state.refusal_horizons[oldest.caller] = oldest.cluster_time
 
 
-def get_request_horizon(state: ClusterState) -> float:
-    """Return the cluster time after which every answer is still recorded."""
-    times = []
+def get_request_horizon(state: ClusterState, caller: str) -> float:
+    """Return the cluster time after which every answer to `caller` is still recorded."""
+    horizon = state.refusal_horizons.get(caller, -math.inf)
     if len(state.audit_log) >= MAX_AUDIT_ENTRY_COUNT:
-        times.append(state.audit_log[0].cluster_time)
-    if len(state.refusals) >= MAX_REFUSAL_COUNT:
-        times.append(next(iter(state.refusals.values())).cluster_time)
-    return max(times, default=-math.inf)
+        return max(horizon, state.audit_log[0].cluster_time)
+    return horizon

@@ -382,6 +382,7 @@ class Refusal(Record):
     cluster_time: float
     code: ErrorCode
     message: str
+    caller: str
 
 
 class EnrolmentToken(Struct):
@@ -434,6 +435,7 @@ class ClusterState(Struct):
     gateway_sites: dict[str, int] = {}
     format_version: int = FORMAT_VERSION  # Of the batch being applied, which selects the rules.
     refusals: dict[str, Refusal] = {}  # The latest ones in order, by request ID.
+    refusal_horizons: dict[str, float] = {}  # The time of each caller's last forgotten refusal.
     log_gap: LogGap | None = None
     evaluation_pools: dict[str, EvaluationPool] = {}  # By ID.
     pool_review_time: float = 0.0  # Of their next review.

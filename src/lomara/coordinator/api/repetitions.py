@@ -27,7 +27,8 @@ def list_refusal_commands(
     """An anonymous caller can only enrol, which is harmless to repeat, and gets no record."""
     if not envelope.request_id or not envelope.identity:
         return []
-    refusal = Refusal(cluster_time, error.code, error.message[:MAX_STORED_MESSAGE_LENGTH])
+    message = error.message[:MAX_STORED_MESSAGE_LENGTH]
+    refusal = Refusal(cluster_time, error.code, message, envelope.identity.name)
     return [RecordRefusal(envelope.request_id, refusal)]
 
 
@@ -39,7 +40,8 @@ def check_not_outdated(call: Call, change: Change) -> None:
     """
     if (start := call.envelope.start_time) is None:
         return
-    if start.latest < get_request_horizon(call.state):
+    caller = call.identity.name if call.envelope.identity else ""
+    if start.latest < get_request_horizon(call.state, caller):
         raise LomaraError(
             "conflict",
             "the cluster no longer records the requests that it answered when this one began, so "
