@@ -11,7 +11,7 @@ from lomara.config import load_node_config
 from lomara.coordinator import access_recorder
 from lomara.coordinator.driver import Driver
 from lomara.core.access_record import ACCESS_RECORD_FILE_NAME, AccessRecord
-from lomara.core.commands import SetRevoked, SetSiteRules
+from lomara.core.commands import EnrolBox, SetRevoked, SetSiteRules
 from lomara.protocol import api, routes
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.site_api import Approval, SiteRules
@@ -75,6 +75,17 @@ async def test_record_is_saved_on_a_majority_before_a_snapshot_is_returned(
 
     assert reply.code == "ok"
     assert count_records(api_cluster, lambda _: True) >= 2
+
+
+async def test_record_of_a_full_fleet_is_replicated(disable_periodic_saving, api_cluster):
+    """With names of the maximum length, the record exceeds aiohttp's default body limit."""
+    commands = [EnrolBox(f"{index:064}", "s" * 64) for index in range(12_000)]
+    await api_cluster.drivers[api_cluster.leader].execute(*commands)
+
+    body = {"kind": "user", "name": "maya", "force": True}
+    await call_until_success(api_cluster, routes.SET_REVOCATION, body)
+
+    assert count_records(api_cluster, lambda rules: len(rules.enrolled_boxes) == 12_000) >= 2
 
 
 def intercept_writes(monkeypatch, callback):

@@ -223,7 +223,8 @@ class _ApiServer:
         return await self._forwarder.run_operation(envelope)
 
     async def _save_access_record(self, request: web.Request, identity: Identity | None) -> Result:
-        update = msgspec.msgpack.decode(await request.read(), type=AccessUpdate)
+        # request.read() refuses over 1 MiB, and the record grows with the fleet.
+        update = msgspec.msgpack.decode(await request.content.read(), type=AccessUpdate)
         await self._forwarder.access_recorder.save_update(update)
         return b""
 
