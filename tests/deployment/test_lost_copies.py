@@ -40,6 +40,13 @@ def test_drain_is_refused_for_a_last_copy_but_not_for_a_lost_blob(tmp_path: Path
         shutil.rmtree(cluster.get_node_directory(holder) / "data")
         wait_until(lambda: "blob directory is missing" in get_holder_status().problem)
         wait_until(lambda: "1 blobs have no known copy" in " ".join(client.get_status().advice))
+        # An unmounted disk also has no directory, and keeps its files when the node stops.
+        with pytest.raises(LomaraError, match="may hold the last copy of 1 blobs"):
+            drain_node(client, holder, timeout=1)
+        cluster.kill_nodes([holder])
+        wait_until(lambda: get_holder_status().problem == "down")
+        assert get_holder_status().last_copy_count == 1
+        cluster.start_node(holder)
         drain_node(client, holder, timeout=30)
 
         with pytest.MonkeyPatch.context() as patch, pytest.raises(LomaraError, match="was undone"):

@@ -36,8 +36,15 @@ MAX_COPY_COUNT = 128
 class Redundancy:
     under_replicated_count: int
     unavailable_count: int  # Of those blobs, the ones that no live node can read.
-    # By node, the unavailable blobs of which its disk may hold a copy.
+    # By node, the unavailable blobs of which it has a recorded copy or an unverified file.
     last_copy_counts: Counter[str] = field(default_factory=Counter)
+    confirmed_nodes: set[str] = field(default_factory=set)  # Those with a current inventory.
+
+    def get_last_copy_count(self, node: str) -> int:
+        """An aggregator without a current inventory may hold any of the unavailable blobs."""
+        if node in self.confirmed_nodes:
+            return self.last_copy_counts[node]
+        return self.unavailable_count
 
 
 @dataclass
@@ -110,15 +117,14 @@ class Repairer:
         confirmed_nodes = inventories.find_confirmed_nodes(responsive_workers)
         counted_nodes = confirmed_nodes - set(state.draining_nodes)
         usable_nodes, unverified = self._find_usable_nodes(), inventories.find_unverified_files()
-        pending_nodes = usable_nodes - confirmed_nodes  # Their next inventory may list any blob.
-        redundancy = Redundancy(0, 0)
+        redundancy = Redundancy(0, 0, confirmed_nodes=confirmed_nodes)
         for blob in state.blobs.values():
             nodes = counted_nodes.intersection(blob.copies)
             if inventories.count_files(blob, nodes) < state.copy_count:
                 redundancy.under_replicated_count += 1
                 if usable_nodes.isdisjoint(blob.copies):
                     redundancy.unavailable_count += 1
-                    holders = {*blob.copies, *unverified.get(blob.id, ()), *pending_nodes}
+                    holders = {*blob.copies, *unverified.get(blob.id, ())}
                     redundancy.last_copy_counts.update(holders)
         return redundancy
 

@@ -64,7 +64,9 @@ def summarize_cluster(
                 worker_count=worker_counts[spec.name],
                 blob_count=blob_counts[spec.name],
                 blob_bytes=blob_bytes[spec.name],
-                last_copy_count=redundancy.last_copy_counts[spec.name],
+                last_copy_count=(
+                    redundancy.get_last_copy_count(spec.name) if spec.is_aggregator else 0
+                ),
                 certificate_expiry_wall_time=expiry_times.get(spec.name),
                 problem=_describe_missing_workers(spec, worker_counts[spec.name])
                 or controller.inventories.describe_problem(spec.name)
