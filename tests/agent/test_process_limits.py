@@ -113,6 +113,24 @@ async def test_fractional_leases_and_children_of_an_import_share_one_core(worker
         await wait_until(lambda: len(set().union(*map(os.sched_getaffinity, process_ids))) == 1)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="affinity cannot divide a core")
+async def test_box_with_a_fraction_of_a_unit_uses_that_fraction_of_a_core(worker, tmp_path):
+    source = """
+    def train(model, context):
+        start_time, end_cpu_seconds = time.monotonic(), time.process_time() + 0.3
+        while time.process_time() < end_cpu_seconds:
+            pass
+        Path("core_fraction").write_text(str(0.3 / (time.monotonic() - start_time)))
+        return TrainResult(model, 1)
+    """
+    compute_units = 0.01  # Far less than a process gets on a busy machine.
+    path = install_trainer(tmp_path, source, capacity=ONE_SLOT | {"compute_units": compute_units})
+    async with run_site(worker, path):
+        await run_lease(worker, "box:1", compute_units=compute_units)
+
+    assert float((tmp_path / "code/core_fraction").read_text()) <= 1.5 * compute_units
+
+
 async def test_idle_trainer_is_stopped_and_keeps_the_children_of_its_import(worker, tmp_path):
     source = """
     import multiprocessing

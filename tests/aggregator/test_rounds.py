@@ -1,15 +1,20 @@
 """The order in which a worker runs the orders on a job's rounds."""
 
 import asyncio
+import tracemalloc
 from types import SimpleNamespace
 from unittest import mock
 
+import numpy as np
 import pytest
 
+from lomara.aggregation import Term, accumulate_terms, get_sum_layout
 from lomara.aggregator.rounds import RoundAggregator
 from lomara.protocol.clock import REAL_TIME_CLOCK
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import AggregateRound, ComposeJob, RoundInputs, SumInput
+from lomara.protocol.tasks import OptimizerSpec
+from lomara.protocol.tensors import encode_update, parse_layout, serialize_tensors
 from lomara.protocol.values import Blob
 from lomara.runtime.concurrency import BackgroundTasks
 from lomara.transport.messages import PrefetchModel
@@ -80,3 +85,46 @@ async def test_concurrent_aggregations_fit_the_memory_budget(model_bytes, expect
     assert aggregate.call_count == expected_count
     assert len(aggregator.get_aggregating_round_ids()) == 14
     await context.tasks.close()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the total and both models are whole in memory"
+)
+async def test_one_aggregation_fits_the_memory_budget():
+    model = serialize_tensors({"weight": np.zeros(10**6, np.float32)})
+    update, _ = encode_update(model, {"weight": np.ones(10**6, np.float32)})
+    layout, budget_bytes = parse_layout(model), int(2.5 * len(model))
+
+    async def compute_total(_):
+        total = bytearray(get_sum_layout(layout).size)
+        accumulate_terms(total, layout, [Term(update, 1)])
+        return total
+
+    async def run_inline(function, *arguments, **keywords):
+        return function(*arguments, **keywords)
+
+    context = mock.MagicMock()
+    context.get_memory_share = lambda share: int(share * budget_bytes)
+    context.buffers.allocate = lambda size: memoryview(bytearray(size))  # mmap is not traced.
+    context.compute_threads.run = run_inline
+    aggregator = RoundAggregator(context, mock.Mock())
+    aggregator._reducer.compute_total = compute_total
+    aggregator._load_model = mock.AsyncMock(side_effect=lambda *_: bytearray(model))
+    aggregator._store = mock.AsyncMock()
+    order = mock.Mock(
+        inputs=RoundInputs("job", 1, [], Blob("0-model", "", len(model), []), []),
+        total_weight=1.0,
+        noise_deviation=0.0,
+        optimizer=OptimizerSpec(),
+        **dict.fromkeys(["optimizer_state", "integer_limits", "head_rules"]),
+        **dict.fromkeys(["optimizer_members", "variance_tensors", "other_manifests"], ()),
+    )
+
+    tracemalloc.start()
+    try:
+        await aggregator._aggregate_round(order)
+        _, peak_bytes = tracemalloc.get_traced_memory()
+    finally:
+        tracemalloc.stop()
+
+    assert peak_bytes <= budget_bytes

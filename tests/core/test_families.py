@@ -161,3 +161,17 @@ def test_member_that_resumes_after_its_family_has_started_trains_apart():
         apply_actions(scenario, "cancel", task=name)
     apply_actions(scenario, "resume", task="x")
     assert scenario.get_job("x").demand == "train"
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="one receipt holds for every task of its lease"
+)
+@pytest.mark.parametrize("patch", [{"max_versions": 2}, {"max_staleness": 0}])
+def test_limit_of_one_group_revokes_no_lease_of_the_other(patch):
+    scenario, lease = create_shared_lease()
+    change_task(scenario, "x", **patch)
+    scenario.upload(scenario.grant("b", "x"))
+    scenario.publish("x")
+
+    assert scenario.upload(lease.id).acknowledged == [lease.id]
+    assert scenario.publish("y") == [lease.id]

@@ -6,6 +6,7 @@ from core.test_state_machine import FAMILY, WORKER, Scenario
 from msgspec.structs import replace
 
 from lomara.core import commands, retention
+from lomara.core.migration import upgrade_state
 from lomara.core.task_records import get_records
 from lomara.leadership.grants import GrantWriter
 from lomara.protocol import link
@@ -131,3 +132,22 @@ def test_submission_can_be_repeated_after_the_record_of_version_0_is_dropped(sce
     for spec, blob in ((other_spec, model), (task.spec, scenario.create_blob())):
         with pytest.raises(LomaraError, match="exists and is running"):
             scenario.apply(commands.SubmitTask(spec, task.info, blob))
+
+
+@pytest.mark.xfail(strict=True, raises=LomaraError, reason="log format 2 dropped the digest")
+def test_submission_can_be_repeated_if_version_0_was_dropped_before_the_upgrade(
+    scenario, monkeypatch
+):
+    monkeypatch.setattr(retention, "MAX_VERSION_RECORD_COUNT", 2)
+    scenario.state.format_version = 2
+    scenario.submit(retain_versions=1)
+    task = scenario.state.tasks["task"]
+    model = replace(scenario.create_blob(), digest=task.versions[0].digest)
+    for _ in range(3):
+        scenario.upload(scenario.grant("a"))
+        scenario.publish()
+    upgrade_state(scenario.context, 3)
+
+    scenario.apply(commands.SubmitTask(task.spec, task.info, model))
+
+    assert scenario.state.tasks["task"].versions[-1].number == 3

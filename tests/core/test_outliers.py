@@ -197,6 +197,24 @@ def test_each_update_of_a_sum_gets_its_own_verdict(sizes, expected, batch_size):
     assert [scenario.run_round(sizes, batch_size) for _ in range(2)] == [expected] * 2
 
 
+@pytest.mark.parametrize(
+    "batch_size",
+    [
+        1,
+        pytest.param(
+            2,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="a similar first pair stays in one sum"
+            ),
+        ),
+    ],
+)
+def test_first_two_boxes_of_a_task_get_their_own_verdicts(batch_size):
+    sizes = [(300, 60.0), (100, 200.0)] + [(100, 1.0)] * 8
+
+    assert OutlierScenario(len(sizes)).run_round(sizes, batch_size) == [1]
+
+
 @pytest.mark.parametrize("norms", [[1, 3], [1, 2, 3, 5, 20]])
 def test_sum_of_ordinary_updates_is_not_divided(norms):
     scenario = OutlierScenario(len(norms))
