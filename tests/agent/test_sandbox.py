@@ -11,6 +11,7 @@ from support.sites import run_site
 
 from lomara.agent.site.mounts import MAX_REBUILT_ENTRY_COUNT
 from lomara.protocol.box import Release
+from lomara.protocol.tasks import Member
 from lomara.protocol.tensors import serialize_tensors
 
 pytestmark = pytest.mark.skipif(not shutil.which("bwrap"), reason="needs bubblewrap")
@@ -121,3 +122,29 @@ async def test_import_path_shows_only_code(
 
     async with run_site(worker, write_bundle_policy(tmp_path, {"data": "samples.txt"})):
         assert await read_files(root=str(home)) == expected_contents
+
+
+LOG_READING_TRAINER = """
+import os
+from lomara.trainer import TrainResult
+
+def train(model, context):
+    with open(os.open("/proc/self/fd/1", os.O_RDONLY | os.O_NONBLOCK), "rb") as output:
+        (context.state_directory / "contents").write_bytes(output.read() or b"")
+    print("x" * 200_000, context.config["marker"])
+    return TrainResult(model, 1)
+"""
+
+
+async def test_trainer_cannot_read_another_tenants_output(worker, tmp_path):
+    worker.model = bytes(serialize_tensors({"weight": np.zeros(1, np.float32)}))
+    write_files(tmp_path, {f"state/bundles/{DIGEST}/trainer.py": LOG_READING_TRAINER, "data/a": ""})
+    async with run_site(worker, write_bundle_policy(tmp_path, {"data": tmp_path / "data"})):
+        for index, name in enumerate(["first", "second"], start=1):
+            fields = {"tenants": [name], "members": [Member(name)], "configs": [{"marker": name}]}
+            await worker.send_grant(f"box:{index}", trainer=f"bundle:{DIGEST}", **fields)
+            assert (await worker.receive_message(Release)).outcome == "uploaded"
+
+    assert (tmp_path / "state/tasks/second/bundle/contents").stat().st_size == 0
+    log_path = tmp_path / f"state/trainer-logs/bundle-{DIGEST[:12]}-data.log"
+    assert log_path.read_text().split()[1::2] == ["first", "second"]

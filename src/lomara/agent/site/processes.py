@@ -14,6 +14,7 @@ from pathlib import Path
 
 import msgspec
 
+from lomara.agent.site.output import OutputRelay
 from lomara.agent.site.programs import Program
 from lomara.agent.site.sandbox import receive_outputs, send_inputs
 from lomara.agent.site.sources import SourceFiles
@@ -78,7 +79,9 @@ class TrainerProcess:
         arguments, variables = create_subreaper_command(
             [*command, str(child_channel.fileno())], policy.directory, child_link.fileno()
         )
-        with child_channel, child_link, log_path.open("ab") as log_file:
+        self._relay = None if sandbox is None else OutputRelay(log_path)
+        log_file = self._relay.writer if self._relay else log_path.open("ab")
+        with child_channel, child_link, log_file:
             try:
                 self._process = subprocess.Popen(
                     arguments,
@@ -238,6 +241,9 @@ class TrainerProcess:
             raise WorkError("trainer_exited") from None
         except msgspec.DecodeError:
             raise WorkError("invalid_result") from None
+        finally:
+            if self._relay:
+                self._relay.copy_output()  # The caller may quote the log's last line.
         self._sources.add_files(reply.sources)
         return reply
 

@@ -79,7 +79,6 @@ class Programs:
         trainer = TrainerPolicy(
             entry=entry, directory=str(code_directory.resolve()), python=rules.python
         )
-        # A trainer can read its own log, so two datasets never share one.
         log_name = f"bundle-{get_bundle_key(digest)}-{grant.dataset}"
         if not rules.sandbox:
             return Program(log_name, trainer, None, by_task), directories

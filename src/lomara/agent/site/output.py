@@ -1,0 +1,36 @@
+"""The pipe from a sandboxed trainer to its log.
+
+A process can reopen its stdout through /proc, so with the file itself a trainer could read and
+truncate the output of other tenants.
+"""
+
+import asyncio
+import contextlib
+import os
+from pathlib import Path
+
+_READ_BYTES = 1 << 20  # The default of fs.pipe-max-size, so one read empties the pipe.
+
+
+class OutputRelay:
+    """Copies until every descriptor of `writer` is closed, including the caller's."""
+
+    def __init__(self, log_path: Path) -> None:
+        self._log_file = log_path.open("ab", buffering=0)
+        self._reader, descriptor = os.pipe()
+        os.set_blocking(self._reader, False)
+        self.writer = os.fdopen(descriptor, "wb")
+        self._loop = asyncio.get_running_loop()
+        self._loop.add_reader(self._reader, self.copy_output)
+
+    def copy_output(self) -> None:
+        """Append what the pipe holds. A full disk discards it, and does not stop the trainer."""
+        if self._log_file.closed:
+            return
+        with contextlib.suppress(OSError):
+            if content := os.read(self._reader, _READ_BYTES):
+                self._log_file.write(content)
+            else:
+                self._loop.remove_reader(self._reader)
+                os.close(self._reader)
+                self._log_file.close()
