@@ -6,17 +6,20 @@ import math
 import time
 from types import SimpleNamespace
 
+import aiohttp
 import msgspec
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from api.cluster import AGGREGATORS, OPERATOR, wait_until
+from api.cluster import AGGREGATORS, MEMBER, OPERATOR, wait_until
 from api.test_credentials import create_token, enrol_box
 from lomara.aggregator.access import AccessPolicy, Peer
 from lomara.config import CLUSTER_FILE_NAME
 from lomara.coordinator.api import credential_operations
 from lomara.protocol import link, routes
 from lomara.protocol.errors import LomaraError
+from lomara.protocol.tensors import serialize_tensors
 from lomara.runtime.toml import save_toml
 from lomara.security.identity import Identity
 
@@ -62,3 +65,19 @@ def test_worker_refuses_a_revoked_operator():
     with pytest.raises(LomaraError, match="is revoked"):
         policy.check_role(peer, "operator")
     policy.check_role(Peer(Identity("box", OPERATOR.name, "north"), math.inf), "box")
+
+
+@pytest.mark.parametrize("role", ["leader", "follower"])
+async def test_revocation_ends_a_download_in_progress(api_cluster, role):
+    model = bytes(serialize_tensors({"weight": np.zeros(16_000_000, np.float32)}))
+    assert (await api_cluster.submit(model=model)).code == "ok"
+    path = routes.PULL_MODEL.format_path(task="xray", version="0")
+    url = f"https://{api_cluster.get_address(getattr(api_cluster, role))}{path}"
+    async with api_cluster.session.get(url, ssl=api_cluster.get_context(MEMBER)) as response:
+        assert response.status == 200
+        revocation = {"kind": "user", "name": MEMBER.name, "force": True}
+        assert (await api_cluster.call(routes.SET_REVOCATION, revocation)).code == "ok"
+        await api_cluster.wait_for_replicas()
+
+        with pytest.raises(aiohttp.ClientPayloadError):
+            await response.read()

@@ -126,7 +126,7 @@ class _ApiServer:
         self._metrics = ApiMetrics(driver, node)
         self._forwarder = LeaderForwarder(driver, node, _QUERIES, _ACTIONS)
         self._local = local = LocalHandlers(driver, node, self._forwarder)
-        self._transfers = transfers = BlobTransfers(self._forwarder, node)
+        self._transfers = transfers = BlobTransfers(self._forwarder, node, local.refuse_if_revoked)
         snapshots = SnapshotExporter(driver, node, self._forwarder)
         # Every other route runs the leader's operation of the same name.
         self._handlers: dict[Route[object], Handler] = {

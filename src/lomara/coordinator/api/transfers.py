@@ -8,7 +8,7 @@ import asyncio
 import logging
 import mmap
 import tempfile
-from collections.abc import AsyncGenerator, Iterator
+from collections.abc import AsyncGenerator, Awaitable, Callable, Iterator
 from contextlib import aclosing, contextmanager, suppress
 from pathlib import Path
 from typing import IO
@@ -72,7 +72,13 @@ class _ConcurrencyLimit:
 
 
 class BlobTransfers:
-    def __init__(self, forwarder: LeaderForwarder, node: NodeConfig) -> None:
+    def __init__(
+        self,
+        forwarder: LeaderForwarder,
+        node: NodeConfig,
+        refuse_if_revoked: Callable[[Identity | None], Awaitable[None]],
+    ) -> None:
+        self._refuse_if_revoked = refuse_if_revoked
         self._forwarder = forwarder
         self._node = node
         self._peers = BlobPeers(node)
@@ -183,6 +189,7 @@ class BlobTransfers:
             try:
                 async with aclosing(self._read_blob(location)) as chunks:
                     async for chunk in chunks:
+                        await self._refuse_if_revoked(identity)
                         async with asyncio.timeout(CLIENT_TIMEOUT_SECONDS):
                             await response.prepare(request)
                             await response.write(chunk)
