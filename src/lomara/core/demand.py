@@ -70,6 +70,8 @@ def needs_evaluation(state: ClusterState, job: Job) -> bool:
     for name in job.tasks:
         task = state.tasks[name]
         latest = task.versions[-1]
+        if latest.number == 0 and task.has_replaced_trunk:
+            continue
         if latest.evaluation_count + latest.pending_count < task.spec.evaluation_box_count:
             return True
     return False

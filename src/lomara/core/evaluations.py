@@ -106,7 +106,7 @@ def count_evaluation(
         is_usable = True
         if version is task.versions[-1]:
             job.evaluators.add(box.name)
-        if box.name in version.evaluated_boxes:
+        if box.name in version.evaluated_boxes or (version.number == 0 and task.has_replaced_trunk):
             continue
         weight = min(weight, spec.max_sample_count or weight)
         add_evaluation_ranges(job, version, scalars)

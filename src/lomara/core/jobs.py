@@ -94,6 +94,9 @@ def create_job(state: ClusterState, task_names: Sequence[str]) -> Job:
     retain_blob(state, job.model_id)
     for task in tasks:
         task.job = job.name
+        if task.versions[-1].number == 0 and state.format_version >= 3:
+            digests = {task.info.trunk_digest, tasks[0].info.trunk_digest}
+            task.has_replaced_trunk = len(digests - {""}) > 1
     return job
 
 
@@ -146,9 +149,10 @@ def split_job(context: Context, job: Job, groups: list[list[str]]) -> None:
 
 def replace_job(context: Context, job: Job, groups: list[list[str]]) -> None:
     """Split the job now. Each group aggregates its own copy of a sealed round."""
+    replaced = {name for name in job.tasks if context.state.tasks[name].has_replaced_trunk}
     children = [_create_child(context.state, job, group) for group in groups]
     for child in children if context.state.format_version >= 3 else ():
-        _inherit_trunk(context, job, child)
+        _inherit_trunk(context, job, child, replaced)
     remove_job(context, job)
     for child in children:
         refresh_demand(context, child, changed=True)
@@ -157,13 +161,15 @@ def replace_job(context: Context, job: Job, groups: list[list[str]]) -> None:
         advance_round(context, child)
 
 
-def _inherit_trunk(context: Context, parent: Job, child: Job) -> None:
+def _inherit_trunk(context: Context, parent: Job, child: Job, replaced_tasks: set[str]) -> None:
     """The inherited deltas are those of the parent's trunk, which a member's version 0 may lack."""
     state = context.state
     source = state.tasks[parent.tasks[0]].versions[-1]
     trunk_id = parent.trunk_id or source.model_id
     is_started = parent.trunk_id or parent.sealed_round or parent.open_round.entries or child.leases
     has_trunk = source.number > 0 or trunk_id == state.tasks[child.tasks[0]].versions[-1].model_id
+    for name in child.tasks if is_started else ():
+        state.tasks[name].has_replaced_trunk = name in replaced_tasks
     if is_started and not has_trunk:
         retain_blob(state, trunk_id)
         release_blob(context, child.model_id)

@@ -22,6 +22,7 @@ from lomara.core.magnitudes import (
     MagnitudeComparison,
     merge_magnitudes,
 )
+from lomara.core.metrics import add_scalars
 from lomara.core.state import ClusterState, HeldSum, Job, Round, Sum
 from lomara.protocol.link import Update
 from lomara.protocol.values import parse_lease_id
@@ -262,6 +263,9 @@ def _list_boxes(current: Round, held: HeldSum) -> list[str]:
 def _admit_sum(job: Job, comparison: MagnitudeComparison, members: Sequence[HeldSum]) -> None:
     _append_sum(job.open_round, members[0], 1.0)
     job.open_round.total_weight += members[0].weight
+    for task, scalars, weight in members[0].scalar_reports:
+        if task in job.tasks:
+            add_scalars(job, job.open_round.metrics.setdefault(task, {}), scalars, weight)
     for member in members:
         if magnitude := job.magnitudes.get(member.box):
             ratio = max(magnitude.max_per_sample_ratio, comparison.compute_per_sample_ratio(member))

@@ -137,6 +137,8 @@ class HeldSum(Record):
     previous_sample_count: int = 0  # Of the box's update before this one. 0: unknown.
     had_other_boxes: bool = False  # In its job, at the commit.
     max_weight: float = 0.0  # Of the update's trunk and heads. 0 in a sum that format 2 held.
+    # The task, scalars and weight of each report. They enter the round's metrics on admission.
+    scalar_reports: tuple[tuple[str, dict[str, float], float], ...] = ()
 
     @property
     def entry_indexes(self) -> range:
@@ -336,6 +338,7 @@ class Task(Struct):
     was_paused: bool = False  # When it last finished. An extension restores that status.
     rankings: list[Ranking] = []  # Earlier and scheduled ones, whose best versions are retained.
     initial_digest: str = ""  # Of version 0. Empty if an earlier release dropped that record.
+    has_replaced_trunk: bool = False  # Its leases of version 0 have another member's trunk.
 
 
 class Family(Struct):

@@ -118,6 +118,7 @@ def _add_sum(state: ClusterState, job: Job, report: SumStored, leases: list[Leas
     # Workers that report no origin did not keep outliers in separate sums.
     may_hold = report.origin is not None and job.spec.privacy is None
     add_sum(state, job, item, base_version, report.updates, may_hold=may_hold)
+    held = next((x for x in current.held_sums[-1:] if x.sum is item), None)
     box_names = [lease.box for lease in leases]
     for update, box_name in zip(report.updates, box_names, strict=True):
         record_empty_members(job, box_name, update)
@@ -156,7 +157,11 @@ def _add_sum(state: ClusterState, job: Job, report: SumStored, leases: list[Leas
                 scalars = select_declared_scalars(task.spec, scalars)
             if scalars and weight:
                 means, best_metric = current.metrics.setdefault(name, {}), task.spec.best_metric
-                add_scalars(job, means, scalars, weight)
+                if held is not None and state.format_version >= 3:
+                    declared = {key: scalars[key] for key in job.scalars if key in scalars}
+                    held.scalar_reports += ((name, declared, weight),)
+                else:
+                    add_scalars(job, means, scalars, weight)
                 if best_metric and count_non_finite([best_metric], means, scalars):
                     record_error(task, state.boxes[box_name], "not_finite", state.time)
                 by_site = current.site_metrics.setdefault(name, {})

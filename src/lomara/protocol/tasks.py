@@ -158,6 +158,7 @@ class ModelInfo(Record):
     mean_tensors: tuple[str, ...] = ()
     variance_tensors: tuple[str, ...] = ()
     privacy: PrivacyBudget | None = None
+    trunk_digest: str = ""  # Of the trunk's values. Empty from an earlier release.
 
 
 class Member(Struct, frozen=True):

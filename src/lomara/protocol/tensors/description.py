@@ -58,6 +58,8 @@ def describe_model(model: Buffer, spec: TaskSpec) -> ModelInfo:
         trunk = _get_trunk_types(layout, spec)
         info.trunk_update_bytes = get_update_layout(create_layout(trunk), spec.encoding).size
         info.trunk_signature = compute_digest(msgspec.json.encode(sorted(trunk.items())))
+        entries = [layout.tensors[name] for name in sorted(trunk)]
+        info.trunk_digest = compute_digest(*(memoryview(model)[x.start : x.end] for x in entries))
     return info
 
 
