@@ -3,6 +3,7 @@
 import contextlib
 import time
 from pathlib import Path
+from unittest import mock
 
 import pytest
 
@@ -43,6 +44,16 @@ def test_recovery_is_undone_after_a_crash_at_any_rename(
         member.read_disk()
     member.read_disk()
     assert member.history == History(1)
+
+
+def test_log_is_read_again_only_after_it_changes(member: LocalMember) -> None:
+    path = member.directory / "member/wal/0.wal"
+    path.parent.mkdir(parents=True)
+    with mock.patch("lomara.consensus.member.read_log_summary", side_effect=["first", "second"]):
+        path.write_bytes(b"1")
+        assert [member.read_disk(), member.read_disk()] == ["first", "first"]
+        path.write_bytes(b"12")
+        assert member.read_disk() == "second"
 
 
 def test_recovery_is_final_once_the_member_has_voted(member: LocalMember) -> None:

@@ -1,11 +1,14 @@
 """A command applies whole or not at all, and a loaded snapshot equals the state that was saved."""
 
+from unittest import mock
+
 import msgspec
 import pytest
 from core.test_spec_limits import create_call
 from core.test_state_machine import FAMILY, Scenario
 from msgspec.structs import replace
 
+from lomara.client.client import Client
 from lomara.client.specs import compare_specs
 from lomara.coordinator.api.task_operations import get_task
 from lomara.core import commands
@@ -45,6 +48,9 @@ def test_task_file_reverts_a_change_that_waits_for_an_aggregation():
     detail = msgspec.json.decode(msgspec.json.encode(detail), type=TaskDetail)
 
     assert compare_specs(detail, detail.spec, from_version=None) == {"config": {"rate": 1.0}}
+    client, spec = mock.Mock(get_task=lambda _: detail), replace(detail.spec, config={"rate": 10.0})
+    response = Client.update_task(client, "task", spec)
+    assert (response.from_version, response.warnings) == (2, ["the task already has this spec"])
 
 
 def test_task_file_is_compared_with_a_pending_change_that_has_an_outdated_weight():

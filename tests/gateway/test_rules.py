@@ -7,6 +7,7 @@ from unittest import mock
 
 import pytest
 
+from lomara.aggregator.sums import SumWriter
 from lomara.gateway.evaluations import HeldEvaluations
 from lomara.gateway.flush import GatewayFlushRule, compute_send_time
 from lomara.gateway.policy import GatewayPolicy, load_gateway_policy
@@ -190,6 +191,21 @@ def test_every_update_of_the_largest_family_finds_a_sum(min_sum_size, box_count)
             writer._members[update.lease] = SimpleNamespace(ticket=ticket)
 
         assert sum(map(len, writer._partition_updates(updates))) == box_count
+
+
+async def test_update_is_saved_for_a_restart_with_its_members_sample_counts():
+    context, held = mock.Mock(policy=GatewayPolicy(), get_memory_share=round), mock.Mock()
+    update = create_update("a:1")
+    update.members = {"rare": MemberWeight(3, 3.0)}
+    with (
+        contextlib.closing(GatewaySumWriter(context, held, None)) as writer,
+        mock.patch.object(SumWriter, "commit_update"),
+    ):
+        writer.set_deadlines(SimpleNamespace(deadlines={}))
+        await writer.commit_update(mock.Mock(lease="a:1"), mock.Mock(), mock.Mock(), "", update)
+
+    record, _ = held.save_update.call_args.args
+    assert record.upload.member_sample_counts == {"rare": 3}
 
 
 @pytest.mark.parametrize(("worker_count", "now", "expected"), [(2, 11, 1), (2, 9, 0), (1, 11, 0)])

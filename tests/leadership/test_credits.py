@@ -21,6 +21,11 @@ def load_consortium():
     return replace(load_workload("consortium", Scale(fleet_scale=0.04)), duration_seconds=800)
 
 
+def list_window_shares(report):
+    windows = [task.worst_window for task in report.tasks.values()]
+    return sorted(window.device_seconds / window.entitled_seconds for window in windows)
+
+
 @pytest.mark.parametrize(
     ("servers", "resource"),
     [
@@ -44,9 +49,17 @@ def test_short_resource_is_used_fully_and_divided_by_weight(servers, resource):
     # The rates include the leases that end in the drain.
     assert report.updates_per_second <= 1.25 * (servers.leases_per_second or math.inf)
     assert 8 * report.ingest_mb_per_second <= 1.25 * (servers.mbps or math.inf)
-    windows = [task.worst_window for task in report.tasks.values()]
-    shares = sorted(window.device_seconds / window.entitled_seconds for window in windows)
+    shares = list_window_shares(report)
     assert 0.8 * shares[len(shares) // 2] < shares[0] < 0.5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the least is 0.87 of the median")
+def test_tenfold_overload_is_divided_equally():
+    simulator = Simulator(load_consortium(), servers=ServerCapacity(leases_per_second=1))
+
+    shares = list_window_shares(create_report(simulator.run(), include_bound=False))
+
+    assert shares[0] >= 0.9 * shares[len(shares) // 2]
 
 
 def test_synchronous_tasks_keep_their_part_of_a_shortage():
