@@ -1,6 +1,7 @@
 """The operator's commands on a cluster that is training."""
 
 import json
+import resource
 import shutil
 from collections.abc import Callable
 
@@ -114,3 +115,20 @@ def test_forced_recovery_resumes_from_one_survivor(start_cluster: StartCluster) 
         cluster.start()  # The lost nodes return with disks from before the recovery.
         wait_for_voters(cluster)
         assert digests.items() <= wait_for_new_version(cluster).items()
+
+
+def test_copy_count_rises_although_the_leader_cannot_write_its_node_list(
+    start_cluster: StartCluster,
+) -> None:
+    cluster = start_cluster().cluster
+    run_command(cluster, "add", "node3", "--coordinator")
+    cluster.start_node("node3")
+    wait_for_voters(cluster)
+    wait_until(lambda: len(cluster.get_status().nodes) == 4)
+    # The node's servers already run, so they do not inherit the limit.
+    leader_pid = cluster.get_node_pid(cluster.get_status().leader)
+    resource.prlimit(leader_pid, resource.RLIMIT_FSIZE, (0, 0))
+
+    run_command(cluster, "add", "node4", "--coordinator")
+
+    wait_until(lambda: cluster.get_status().copy_count == 3)

@@ -10,6 +10,7 @@ from aiohttp import web
 from lomara.config import COORDINATOR_PORT, load_node_config
 from lomara.consensus.log import ReplicatedLog
 from lomara.coordinator.api.routes import add_routes
+from lomara.coordinator.copy_count import follow_copy_count
 from lomara.coordinator.driver import Driver
 from lomara.coordinator.link_handler import handle_link
 from lomara.coordinator.node_audit import collect_node_changes
@@ -32,6 +33,7 @@ async def serve_coordinator(node_directory: Path) -> None:
     add_routes(app, driver, config)
     tasks = BackgroundTasks()
     tasks.start(collect_node_changes(driver, config))
+    tasks.start(follow_copy_count(driver, config))
     try:
         async with serve_application(
             app,

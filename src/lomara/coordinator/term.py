@@ -158,6 +158,9 @@ class Term:
         if epoch - self._controller.state.epoch >= RECOVERY_EPOCH_INCREMENT:
             self._controller.apply(RestoreBackup(create_history_id()))
         self._controller.start_epoch(epoch, self._config.name)
+        # The file may be outdated, so only follow_copy_count lowers copy_count.
+        if self._controller.state.copy_count < (copy_count := self._config.cluster.copy_count):
+            self._controller.apply(SetCopyCount(copy_count))
         try:
             self._plan()
             while self._failure is None:
@@ -209,8 +212,6 @@ class Term:
         controller, state = self._controller, self._controller.state
         self._wakeup.clear()
         self._advance_time()
-        if state.copy_count != self._config.cluster.copy_count:
-            controller.apply(SetCopyCount(self._config.cluster.copy_count))
         if (now := asyncio.get_running_loop().time()) >= self._next_wall_clock_time:
             self._next_wall_clock_time = now + WALL_CLOCK_INTERVAL_SECONDS
             for command in list_clock_commands(state, time.time()):
