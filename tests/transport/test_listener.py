@@ -2,8 +2,11 @@ import asyncio
 import contextlib
 import socket
 
+import pytest
 import uvloop
+from aiohttp import web
 
+from lomara.runtime.http import serve_application
 from lomara.transport.listener import KEPT_CLIENT_COUNT, MAX_HANDSHAKE_COUNT, Listener
 
 
@@ -58,3 +61,16 @@ def test_client_that_hung_up_in_the_backlog_gets_no_handshake() -> None:
 
 def test_lasting_backlog_is_shed_except_for_its_newest_clients() -> None:
     assert uvloop.run(list_served_clients(200, 0, 0.0)) == [0, *range(200 - KEPT_CLIENT_COUNT, 200)]
+
+
+@pytest.mark.skipif(not socket.has_dualstack_ipv6(), reason="needs IPv6")
+async def test_ipv6_wildcard_accepts_ipv4():
+    async def close_connection(accepted: socket.socket) -> None:
+        accepted.close()
+
+    listener = Listener("::", 0, close_connection)
+    async with serve_application(web.Application(), "::", 0, shutdown_seconds=0.1) as http_port:
+        for port in (listener.port, http_port):
+            with socket.socket() as client:
+                assert client.connect_ex(("127.0.0.1", port)) == 0
+    await listener.close()

@@ -14,6 +14,7 @@ from lomara.config import COORDINATOR_PORT, NodeConfig, get_bulk_offset, load_no
 from lomara.protocol.addresses import parse_address
 from lomara.protocol.gateways import get_worker_protocol_name
 from lomara.runtime.process import run_process
+from lomara.runtime.sockets import create_listening_socket
 
 HELLO_TIMEOUT_SECONDS = 10.0
 _RECORD_HEADER_BYTES = 5  # Of TLS: the type, the version, and the length in the last two.
@@ -52,10 +53,10 @@ async def _forward_connection(
 
 async def serve_shared_port(directory: Path) -> None:
     config = load_node_config(directory)
+    assert config.settings.shared_port is not None
     server = await asyncio.start_server(
         partial(_forward_connection, config),
-        config.listen_host,
-        config.settings.shared_port,
+        sock=create_listening_socket(config.listen_host, config.settings.shared_port),
         limit=_BUFFER_BYTES,
     )
     await server.serve_forever()

@@ -7,6 +7,8 @@ from contextlib import asynccontextmanager
 import msgspec
 from aiohttp import web
 
+from lomara.runtime.sockets import create_listening_socket
+
 
 @asynccontextmanager
 async def serve_application(
@@ -22,7 +24,8 @@ async def serve_application(
     runner = web.AppRunner(app, access_log=None, shutdown_timeout=shutdown_seconds)
     await runner.setup()
     try:
-        await web.TCPSite(runner, host, port, ssl_context=ssl_context, backlog=backlog).start()
+        listener = create_listening_socket(host, port, backlog)
+        await web.SockSite(runner, listener, ssl_context=ssl_context, backlog=backlog).start()
         yield runner.addresses[0][1]
     finally:
         await runner.cleanup()

@@ -10,6 +10,7 @@ from collections import deque
 from collections.abc import Awaitable, Callable, Iterable
 
 from lomara.runtime.concurrency import AdmissionPacer, BackgroundTasks
+from lomara.runtime.sockets import create_listening_socket
 
 logger = logging.getLogger(__name__)
 
@@ -26,10 +27,9 @@ _POLLRDHUP: int = getattr(select, "POLLRDHUP", select.POLLHUP)
 
 def find_listen_error(host: str, ports: Iterable[int]) -> str | None:
     """Describe the first of `ports` on which a server cannot listen."""
-    family = socket.AF_INET6 if ":" in host else socket.AF_INET
     for port in ports:
         try:
-            socket.create_server((host, port), family=family).close()
+            create_listening_socket(host, port).close()
         except OSError as error:
             return f"cannot listen on {host} port {port}: {error.strerror}"
     return None
@@ -51,8 +51,7 @@ class Listener:
         open_connection: Callable[[socket.socket], Awaitable[object]],
         max_queue_seconds: float = HANDSHAKE_TIMEOUT_SECONDS / 2,
     ) -> None:
-        family = socket.AF_INET6 if ":" in host else socket.AF_INET
-        self._socket = socket.create_server((host, port), family=family, backlog=LISTEN_BACKLOG)
+        self._socket = create_listening_socket(host, port, LISTEN_BACKLOG)
         self._socket.setblocking(False)
         self.port: int = self._socket.getsockname()[1]
         self._open_connection = open_connection
