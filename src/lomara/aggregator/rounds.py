@@ -27,7 +27,7 @@ from lomara.protocol.link import (
     SumsCompacted,
 )
 from lomara.protocol.tasks import Member
-from lomara.protocol.tensors import Buffer
+from lomara.protocol.tensors import Buffer, get_update_layout, parse_layout
 from lomara.protocol.values import Blob, get_blob_creation_time
 from lomara.runtime.concurrency import ByteLimiter
 from lomara.transport.messages import PrefetchModel
@@ -136,6 +136,9 @@ class RoundAggregator:
                 )
                 blob = await self._store(model, order.job)
                 composed = JobComposed(order.job, order.round_id, blob, trunk is not None)
+                if order.encoding is not None:
+                    layout = get_update_layout(parse_layout(model), order.encoding)
+                    composed.update_bytes = layout.size
                 context.link.send_report(composed)
 
     @contextlib.asynccontextmanager

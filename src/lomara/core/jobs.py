@@ -128,6 +128,8 @@ def set_composed_model(context: Context, report: JobComposed) -> None:
         return
     job.model_id = add_blob(context.state, report.model)
     job.download_bytes = report.model.size
+    if report.update_bytes and context.state.format_version >= 3:
+        job.upload_bytes = report.update_bytes
     # Orders are identified by round ID, and the round's aggregation is a different order.
     (job.sealed_round or job.open_round).id = create_round(context.state).id
     refresh_demand(context, job, changed=True)

@@ -183,6 +183,7 @@ class JobComposed(Tagged):
     round_id: int
     model: Blob
     has_trunk: bool = False  # A worker of an earlier release ignores ComposeJob.trunk.
+    update_bytes: int = 0  # The size of one encoded update. 0: unknown.
 
 
 class OrderFailed(Tagged):
@@ -471,6 +472,7 @@ class ComposeJob(Tagged):
     members: list[Member]
     models: list[Blob]  # One per member.
     trunk: Blob | None = None  # A model whose trunk replaces that of the first.
+    encoding: Encoding | None = None  # None from a leader of an earlier release.
 
 
 class CopyBlob(Tagged):

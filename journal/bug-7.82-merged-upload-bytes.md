@@ -1,0 +1,8 @@
+# 7.82: a merged job's upload_bytes was too low
+
+- **Found by** a tester, a model, as a lead.
+- **Symptom.** Three small members were accounted 1,496 bytes for an update of 1,544.
+- **Cause.** The size was added up from the members' own updates, whose headers lack the `task/` prefixes.
+- **Fix.** The worker that composes the model reports the size of its update.
+- **Tests.** `aggregator/test_composition.py`.
+- **Cost.** One optional field in `ComposeJob` and in `JobComposed`. A job that an earlier release composed keeps its estimate.
