@@ -67,17 +67,28 @@ def test_worker_refuses_a_revoked_operator():
     policy.check_role(Peer(Identity("box", OPERATOR.name, "north"), math.inf), "box")
 
 
-@pytest.mark.parametrize("role", ["leader", "follower"])
-async def test_revocation_ends_a_download_in_progress(api_cluster, role):
+STALE_REPLICA = pytest.mark.xfail(
+    strict=True, reason="a partitioned follower does not learn of the revocation"
+)
+
+
+@pytest.mark.parametrize(
+    ("role", "is_partitioned"),
+    [("leader", False), ("follower", False), pytest.param("follower", True, marks=STALE_REPLICA)],
+)
+async def test_revocation_ends_a_download_in_progress(api_cluster, role, is_partitioned):
     model = bytes(serialize_tensors({"weight": np.zeros(16_000_000, np.float32)}))
     assert (await api_cluster.submit(model=model)).code == "ok"
     path = routes.PULL_MODEL.format_path(task="xray", version="0")
-    url = f"https://{api_cluster.get_address(getattr(api_cluster, role))}{path}"
+    node = getattr(api_cluster, role)
+    url = f"https://{api_cluster.get_address(node)}{path}"
     async with api_cluster.session.get(url, ssl=api_cluster.get_context(MEMBER)) as response:
         assert response.status == 200
+        api_cluster.logs[node].is_partitioned = is_partitioned
         revocation = {"kind": "user", "name": MEMBER.name, "force": True}
         assert (await api_cluster.call(routes.SET_REVOCATION, revocation)).code == "ok"
-        await api_cluster.wait_for_replicas()
+        if not is_partitioned:
+            await api_cluster.wait_for_replicas()
 
         with pytest.raises(aiohttp.ClientPayloadError):
             await response.read()

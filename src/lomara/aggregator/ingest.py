@@ -101,6 +101,7 @@ class IngestWorker(ABC, Generic[_Context, _Sums]):
             stack.push_async_callback(self._spool.close)
             await self.start(stack)
             stack.push_async_callback(context.tasks.close)
+            stack.callback(self._sums.stop_batches)
             await self._listen(stack)
             async with asyncio.TaskGroup() as group:
                 group.create_task(context.clock.run())

@@ -100,6 +100,11 @@ class SumWriter:
         self._limiter = ByteLimiter(memory_bytes)
         self._steps = StepRunner()
         self._timers: dict[SumKey, tuple[float, asyncio.TimerHandle]] = {}  # With their times.
+        self._is_stopped = False
+
+    def stop_batches(self) -> None:
+        """Call before the uploads are cancelled, which releases their slots."""
+        self._is_stopped = True
 
     def expect_update(self, ticket: Ticket) -> None:
         """Make the lease's batch wait for its update, because one of its transfers has started."""
@@ -155,6 +160,8 @@ class SumWriter:
             future.set_result(answer)
 
     def _start_batches(self, key: SumKey) -> None:
+        if self._is_stopped:
+            return
         now = time.monotonic()
         for batch in self._committer.take_batches(key, now, self._rule.is_full(key)):
             self._context.tasks.start(self._commit_batch(batch))

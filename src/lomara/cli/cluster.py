@@ -122,6 +122,8 @@ def drain_node(
 
     with Client(profile) as client:
         if undo:
+            if all(node.name != name for node in client.get_status().nodes):
+                raise LomaraError("not_found", f"the cluster has no node named {name!r}")
             client.admin.drain_node(name, draining=False)
         else:
             membership.drain_node(client, name, timeout)

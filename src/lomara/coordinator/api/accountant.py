@@ -67,7 +67,11 @@ def plan_budget(privacy: PrivacySpec, max_versions: int | None) -> PrivacyBudget
     while number < last_version:
         numbers.add(number)
         number = max(number + 1, int(number * _VERSION_RATIO))
-    epsilons = [(number, get_epsilon(number)) for number in sorted(numbers)]
+    versions = sorted(numbers)
+    # OpenDP takes ten times as long for an epsilon of 0 as for another.
+    zero_count = bisect_right(versions, 0.0, key=get_epsilon)
+    epsilons = [(version, 0.0) for version in versions[:zero_count]]
+    epsilons += [(version, get_epsilon(version)) for version in versions[zero_count:]]
     return PrivacyBudget(noise_multiplier, epsilons, last_version)
 
 
