@@ -328,7 +328,9 @@ class CommandSequence:
             commands.EnrolBox(choose(BOXES), choose(["site", "other"]), self.draw_bool(0.3)),
             commands.RemoveBoxes(list(BOXES)),
             commands.RecordAudit(AuditEntry("2027-01-01T00:00:00", "operator", "action", "target")),
-            commands.RecordRefusal(str(number), Refusal(self.state.time, "conflict", "refused")),
+            commands.RecordRefusal(
+                str(number), Refusal(self.state.time, "conflict", "refused", caller="")
+            ),
             commands.RestoreBackup(10**6 + number),
         ]
         self.request(command := choose(choices))
