@@ -153,6 +153,29 @@ async def test_write_that_outlasts_an_attempt_confirms_the_next(
     await call_until_success(api_cluster, *arguments, headers=headers)
 
 
+async def test_records_do_not_accumulate_behind_a_stalled_disk(
+    disable_periodic_saving, api_cluster, monkeypatch
+):
+    follower, updates, is_repaired = api_cluster.follower, [], asyncio.Event()
+    save_update = access_recorder.AccessRecorder.save_update
+
+    async def stall_follower(recorder, update):
+        if recorder._node.name == follower:
+            updates.append(update)
+            await is_repaired.wait()
+        await save_update(recorder, update)
+
+    monkeypatch.setattr(access_recorder.AccessRecorder, "save_update", stall_follower)
+    monkeypatch.setattr(access_recorder, "INTERVAL_SECONDS", 60)
+    for index in range(5):
+        body = {"kind": "user", "name": f"user{index}", "force": True}
+        await call_until_success(api_cluster, routes.SET_REVOCATION, body)
+    await wait_until(lambda: updates)
+    is_repaired.set()
+
+    assert len(updates) == 1
+
+
 def create_recorder(cluster, driver, name):
     config = load_node_config(cluster.directory.get_node_directory(name))
     return access_recorder.AccessRecorder(driver, config, None)

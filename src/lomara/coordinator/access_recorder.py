@@ -74,6 +74,7 @@ class AccessRecorder:
         self._replicated = (0, 0)  # The epoch and _change_count that a majority has saved.
         self._replication: asyncio.Task[None] | None = None
         self._errors: dict[str, str] = {}  # Of the coordinators that the replication waits for.
+        self._requests: dict[str, asyncio.Task[None]] = {}  # The latest to each coordinator.
         self._has_failed = False
         self._lock = asyncio.Lock()
         self.background_tasks = BackgroundTasks()
@@ -134,21 +135,30 @@ class AccessRecorder:
             names = [node.name for node in self._node.cluster.coordinators]
             errors = self._errors = dict.fromkeys(names, "no answer")
             await term.wait_for_commit()
-            body, finished = msgspec.msgpack.encode(update), asyncio.Event()
+            body = msgspec.msgpack.encode(update)
+
+            async def send_update(name: str) -> None:
+                try:
+                    if name == self._node.name:
+                        await self._save_if_later(update)
+                    else:
+                        await self._post_to_coordinator(
+                            name, ACCESS_RECORD_PATH, body, SAVE_TIMEOUT_SECONDS
+                        )
+                    del errors[name]
+                except (aiohttp.ClientError, OSError, LomaraError) as error:
+                    errors[name] = str(error)
 
             async def save_on(name: str) -> None:
-                while name in errors and not finished.is_set():
-                    try:
-                        if name == self._node.name:
-                            await self._save_if_later(update)
-                        else:
-                            await self._post_to_coordinator(
-                                name, ACCESS_RECORD_PATH, body, SAVE_TIMEOUT_SECONDS
-                            )
-                        del errors[name]
-                    except (aiohttp.ClientError, OSError, LomaraError) as error:
-                        errors[name] = str(error)
-                        await asyncio.sleep(INTERVAL_SECONDS)
+                # Each request to a stalled disk keeps a whole record in memory on both nodes.
+                if (previous := self._requests.get(name)) and not previous.done():
+                    await asyncio.wait([previous], timeout=INTERVAL_SECONDS)
+                while True:
+                    self._requests[name] = self.background_tasks.start(send_update(name))
+                    await asyncio.wait([self._requests[name]])
+                    if name not in errors:
+                        return
+                    await asyncio.sleep(INTERVAL_SECONDS)
 
             tasks = {self.background_tasks.start(save_on(name)) for name in names}
             try:
@@ -157,7 +167,8 @@ class AccessRecorder:
                         _, tasks = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
                 self._replicated = (update.order.epoch, change_count)
             finally:
-                finished.set()
+                for task in tasks:
+                    task.cancel()  # Its request continues.
 
     async def save_update(self, update: AccessUpdate) -> None:
         """Return once the file has the rules of this update from a leader, or later ones."""
