@@ -16,6 +16,7 @@ from lomara.aggregation import (
 )
 from lomara.core import commands
 from lomara.core.metrics import compute_means
+from lomara.core.splits import plan_member_split
 from lomara.protocol import api, link
 from lomara.protocol.box import Evaluation, Release
 from lomara.protocol.tensors import encode_update, parse_layout, serialize_tensors, view_tensors
@@ -67,6 +68,37 @@ def test_box_without_samples_of_a_member_does_not_count_for_its_minimum():
 
     upload_update(scenario, scenario.grant("c", "x"), y=1)
     assert len(scenario.get_job("y").sealed_round.entries) == 3
+
+
+def test_member_without_samples_leaves_a_stalled_job():
+    scenario = create_family("xyz")
+    job, running = scenario.get_job("x"), scenario.grant("b", "x")
+    upload_update(scenario, scenario.grant("a", "x"), y=0)
+    scenario.advance(241)
+    assert plan_member_split(scenario.state, job) is None
+    scenario.report(link.BoxSent(Release(running, "uploaded")))
+    assert plan_member_split(scenario.state, job) is None
+
+    upload_update(scenario, running, y=0)
+    scenario.apply(plan_member_split(scenario.state, job))
+    scenario.compose("x")
+
+    assert len(scenario.publish("x")) == 2
+    assert (scenario.get_job("x").tasks, scenario.get_job("x").measure_affinity) == (
+        ("x", "z"),
+        True,
+    )
+    assert scenario.get_job("y").sealed_round is None
+
+
+@pytest.mark.parametrize(("seconds", "empty_members"), [(239, "yy"), (241, "xy")])
+def test_job_stays_merged_before_it_stalls_or_if_no_member_could_publish(seconds, empty_members):
+    scenario = create_family(x={"min_updates": 2}, y={"min_updates": 2})
+    for box, member in zip("ab", empty_members, strict=True):
+        upload_update(scenario, scenario.grant(box, "x"), **{member: 0})
+    scenario.advance(seconds)
+
+    assert plan_member_split(scenario.state, scenario.get_job("x")) is None
 
 
 def test_member_can_end_before_a_round_that_lacks_its_own_minimum():

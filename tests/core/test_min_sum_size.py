@@ -12,12 +12,13 @@ from lomara.core import commands
 from lomara.core.evaluation_pools import INCOMPLETE_SECONDS, LOST_SECONDS
 from lomara.core.leases import find_lease
 from lomara.gateway.evaluations import HeldEvaluations
-from lomara.gateway.privacy import compute_sum_id
+from lomara.gateway.privacy import SumGroups, compute_sum_id
 from lomara.leadership.formats import decode_snapshot, encode_snapshot
 from lomara.leadership.gateways import create_round_deadlines
 from lomara.protocol import link
 from lomara.protocol.box import Evaluation
 from lomara.protocol.gateways import MAX_HOLD_SECONDS
+from lomara.protocol.site_api import SiteRules
 
 
 class Site(Scenario):
@@ -137,6 +138,21 @@ def test_training_task_reports_the_lost_results_and_counts_the_others(lost_boxes
     assert site.task.error_counts == {"evaluate.no_evaluation": 3 - expected_count}
 
 
+def test_leases_that_a_change_revokes_do_not_hold_back_their_pool():
+    site = Site(2, "abcd")
+    site.submit(max_versions=0, evaluation_box_count=2)
+    revoked = list(map(site.grant, "ab"))
+    site.apply(commands.UpdateTask("task", {"config": {"step": 2}}, None))
+    site.evaluate(revoked[0], 100.0)
+    send_release(site, revoked[1], "revoked")
+    for box in "cd":
+        site.evaluate(site.grant(box), 1.0)
+
+    assert (get_result(site.task.versions[0]), site.task.status) == ((1, 2), "finished")
+    site.deliver_orders()
+    assert not site.state.evaluation_pools
+
+
 def test_pool_passes_on_a_result_that_is_not_finite():
     site = Site(2, "abc")
     site.submit(max_versions=0, evaluation_box_count=3)
@@ -166,6 +182,45 @@ def test_sum_leaves_before_it_expires_if_the_other_boxes_suffice():
 
     site.advance(MAX_HOLD_SECONDS)
     assert not site.is_deferred(leases)
+
+
+@pytest.mark.parametrize("has_offline_box", [False, True])
+@pytest.mark.parametrize("absence", ["offline", "is_paused", "is_outside_hours"])
+def test_sum_does_not_expire_while_another_site_is_absent(absence, has_offline_box):
+    site = Site(2, "abcde" if has_offline_box else "abcd")
+    for box in "cd":
+        site.state.boxes[box].site = "other"
+    for box in "cd" * (absence == "offline") + "e" * has_offline_box:
+        site.report(link.BoxLeft(box, 1, 0.0))
+    if absence != "offline":
+        site.apply(commands.SetSiteRules("other", SiteRules(**{absence: True})))
+    site.submit(min_updates=3)
+    leases = site.hold_updates("ab")
+    site.advance(MAX_HOLD_SECONDS)
+
+    assert not site.is_deferred(leases)
+
+
+@pytest.mark.parametrize(("norm", "expected_sum_count"), [(2.0, 1), (20.0, 0)])
+def test_unequal_pair_is_compared_with_the_updates_of_other_boxes(norm, expected_sum_count):
+    site = Site(2, "abcd")
+    site.submit(min_updates=4)
+    first, second = site.hold_updates("ab")
+    pair = [link.Update(first, 10, 10, norm, {}), link.Update(second, 10, 10, 0.001, {})]
+
+    def count_sums():
+        (deadline,) = create_round_deadlines(site.state).deadlines.values()
+        return len(SumGroups(2).partition(pair, 100, deadline.norm_limits))
+
+    assert count_sums() == 1
+    others = [link.Update(site.grant(box), 10, 10, 0.2, {}) for box in "cd"]
+    assert count_sums() == 0
+
+    for update in others:
+        send_release(site, update.lease, "uploaded")
+    origin = link.SumOrigin(site.get_job().model_id, site.get_job().task_ids)
+    site.report(link.SumStored(site.create_blob(), others, origin))
+    assert count_sums() == expected_sum_count
 
 
 @pytest.mark.xfail(strict=True, reason="a sum that has left cannot take the site's last box")

@@ -196,6 +196,7 @@ class Box:
         self._connector.control_addresses = welcome.control_addresses or [address]
         self._context.clock = self._host.clock = clock
         self._context.home_bulk_address = welcome.bulk_address
+        self._context.accepts_member_sample_counts = welcome.accepts_member_sample_counts
         self.connected.set()
         self.disconnect_reason = ""
         logger.info("connected", extra={"worker": address})
@@ -237,6 +238,8 @@ class Box:
 
     async def _send_evaluation(self, evaluation: Evaluation) -> None:
         await self.connected.wait()
+        if not self._context.accepts_member_sample_counts:
+            evaluation.member_sample_counts = None
         self._send_message(evaluation)
 
     # Leases.

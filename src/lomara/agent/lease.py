@@ -35,6 +35,7 @@ class LeaseContext:
     send_evaluation: Callable[[Evaluation], Awaitable[None]]
     clock: ClusterClock = REAL_TIME_CLOCK
     home_bulk_address: str = ""
+    accepts_member_sample_counts: bool = False  # As in the latest Welcome.
     requires_gateway: bool = False  # No transfer goes to the cluster's own nodes.
     # An update goes to one gateway once, because two sums with it could reveal it.
     has_min_sum_size: bool = False
@@ -155,7 +156,8 @@ class Lease:
             raise LomaraError("forbidden", "the policy's rules for the update have changed")
 
         def get_addresses() -> list[str]:
-            return sorted(self._get_bulk_addresses(), key=lambda item: item == failed_address)
+            addresses = self._prepare_upload_attempt(request)
+            return sorted(addresses, key=lambda item: item == failed_address)
 
         context.host.record_resend_start(self.grant, update)
         try:
@@ -244,6 +246,12 @@ class Lease:
                 raise LomaraError("forbidden", "the site requires a gateway, and the box has none")
         return addresses
 
+    def _prepare_upload_attempt(self, request: Upload) -> list[str]:
+        """Return the addresses, and remove from `request` what the box's own worker refuses."""
+        if not self._context.accepts_member_sample_counts:
+            request.member_sample_counts = None
+        return self._get_bulk_addresses()
+
     async def _download_model(self, work: Work) -> None:
         grant, context = self.grant, self._context
         hasher = create_hasher()
@@ -302,7 +310,7 @@ class Lease:
         try:
             with pacer:
                 upload = await context.transfers.upload(
-                    self._get_bulk_addresses,
+                    partial(self._prepare_upload_attempt, request),
                     request,
                     update.body,
                     pacer.acquire,

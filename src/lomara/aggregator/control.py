@@ -205,6 +205,7 @@ class ControlService:
                 addresses,
                 self._gateways.get(connection.site),
                 is_multiplexed=True,
+                accepts_member_sample_counts=True,
             )
         )
 

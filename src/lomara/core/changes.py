@@ -20,16 +20,15 @@ from lomara.core.demand import (
     refresh_demand,
 )
 from lomara.core.evaluations import (
-    end_evaluation,
     mark_if_fully_evaluated,
     readmit_failed_evaluators,
 )
 from lomara.core.families import SHARED_KEYS
 from lomara.core.jobs import create_job_spec, get_last_version, list_scalars
 from lomara.core.leases import (
+    cancel_evaluation,
     get_base_version,
     get_job_leases,
-    get_lease_jobs,
     list_sibling_jobs,
     revoke_lease,
 )
@@ -254,7 +253,7 @@ def _revoke_latest_leases(context: Context, job: Job) -> None:
         if list_sibling_jobs(state, lease, job):
             continue  # Its receipt holds for every group, so plan_change counts it as earlier.
         if state.format_version >= 3:
-            end_evaluation(context, lease, get_lease_jobs(state, lease))
+            cancel_evaluation(context, lease)
         if state.format_version >= 3 or lease.holding:
             revoke_lease(context, lease)
     readmit_failed_evaluators(state, job)

@@ -147,6 +147,7 @@ class SplitJob(Tagged):
 
     groups: list[list[str]]
     reason: str = ""
+    is_final: bool = True  # False: each group of several tasks continues to measure affinity.
 
 
 class SetDraining(Tagged):

@@ -3,10 +3,12 @@
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterator, Sequence
 
+from msgspec.structs import replace
+
 from lomara.core.demand import get_latest_version
 from lomara.core.leases import get_base_version, get_job_leases
 from lomara.core.members import count_member_boxes
-from lomara.core.state import ClusterState, Job, Lease
+from lomara.core.state import Box, ClusterState, Job, Lease
 from lomara.protocol.eligibility import is_job_offered
 from lomara.protocol.gateways import MAX_HOLD_SECONDS
 
@@ -42,6 +44,14 @@ def is_minimum_uploaded(state: ClusterState, job: Job) -> bool:
     return _count_missing_boxes(state, job, set(_iterate_deliverable_boxes(state, job, ()))) <= 0
 
 
+def _is_job_offered_in_hours(box: Box, job: Job) -> bool:
+    """Like is_job_offered, but regardless of the pause and the hours of the box's site."""
+    capacity = box.capacity
+    if box.declared_capacity and not capacity.datasets:
+        capacity = replace(capacity, datasets=box.declared_capacity.datasets)
+    return is_job_offered(capacity, job.spec, job.tenants, job.tasks)
+
+
 def is_sum_premature(state: ClusterState, job: Job, leases: Sequence[Lease]) -> bool:
     """Whether the round may need further boxes of the site, too few for a sum of their own.
 
@@ -58,19 +68,26 @@ def is_sum_premature(state: ClusterState, job: Job, leases: Sequence[Lease]) -> 
     site, sizes = state.boxes[leases[0].box].site, state.gateway_sites
     ample_count = 2 * missing_count + sum(sizes.values())
     own_count = known_count = 0
+    is_own_box_online = False
     online_counts: Counter[str] = Counter()  # Of the other sites.
+    offline_counts: Counter[str] = Counter()
     for box in state.boxes.values():
         is_used = box.name in uploaded or box.name in job.open_round.boxes
-        if is_used or not is_job_offered(box.capacity, job.spec, job.tenants, job.tasks):
+        if is_used or not _is_job_offered_in_hours(box, job):
             continue
         known_count += 1
         if box.site == site:
             own_count += 1
-        elif box.worker is not None:
+            is_own_box_online |= box.worker is not None
+        elif box.worker is None:
+            offline_counts[box.site] += 1
+        else:
             online_counts[box.site] += 1
             if (ample_count := ample_count - 1) == 0:
                 return False
-    other_count = sum(count for name, count in online_counts.items() if count >= sizes.get(name, 1))
+    # Sites that are never online together must not each wait until their updates expire.
+    counts = online_counts if is_own_box_online else online_counts + offline_counts
+    other_count = sum(count for name, count in counts.items() if count >= sizes.get(name, 1))
     min_size, may_be_needed = sizes.get(site, 1), own_count > 0 and missing_count <= known_count
     if other_count < missing_count and (
         missing_count < min_size or (may_be_needed and own_count < min_size)

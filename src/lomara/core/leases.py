@@ -13,7 +13,7 @@ from lomara.core.commands import GrantLease
 from lomara.core.context import Context
 from lomara.core.demand import get_latest_version, needs_evaluation, refresh_demand
 from lomara.core.error_counts import record_error
-from lomara.core.evaluation_pools import set_pool_status
+from lomara.core.evaluation_pools import remove_pooled_box, set_pool_status
 from lomara.core.evaluations import (
     end_evaluation,
     exclude_evaluators,
@@ -215,6 +215,13 @@ def _report_missing_evaluation(context: Context, lease: Lease, release: Release)
     if lease.train:
         return replace(release, error_type="evaluate.no_evaluation")
     return replace(release, outcome="failed", error_type="no_evaluation")
+
+
+def cancel_evaluation(context: Context, lease: Lease) -> None:
+    """Count no result of the lease, also if its gateway already holds one."""
+    if lease.evaluate:
+        end_evaluation(context, lease, get_lease_jobs(context.state, lease))
+        remove_pooled_box(context, lease)
 
 
 def _add_running_count(state: ClusterState, lease: Lease, increment: int) -> None:

@@ -83,8 +83,8 @@ def apply_command(context: Context, command: commands.Command) -> None:
             retention.pin_version(context, tasks.get_task(state, name), number, is_pinned)
         case commands.SetWeight():
             tasks.set_weight(context, command)
-        case commands.SplitJob(groups, reason):
-            tasks.request_split(context, groups, reason)
+        case commands.SplitJob(groups, reason, is_final):
+            tasks.request_split(context, groups, reason, is_final)
         case commands.SetDraining(node, draining):
             state.draining_nodes = _set_membership(state.draining_nodes, node, draining)
         case commands.SetRevoked(kind, name, revoked):

@@ -80,11 +80,16 @@ def count_member_boxes(current: Round, task: str) -> int:
     return len(current.boxes) - len(current.outlier_boxes.union(current.empty_boxes.get(task, ())))
 
 
-def find_member_below_minimum(state: ClusterState, job: Job) -> str | None:
-    """Return a member of which too few of the open round's boxes had samples."""
+def list_members_below_minimum(state: ClusterState, job: Job) -> list[str]:
+    """Return the members of which too few of the open round's boxes had samples."""
     current = job.open_round
-    for name in current.empty_boxes:
-        required_count = max(state.tasks[name].spec.min_updates, current.min_box_count)
-        if count_member_boxes(current, name) < required_count:
-            return name
-    return None
+    return [
+        name
+        for name in current.empty_boxes
+        if count_member_boxes(current, name)
+        < max(state.tasks[name].spec.min_updates, current.min_box_count)
+    ]
+
+
+def find_member_below_minimum(state: ClusterState, job: Job) -> str | None:
+    return next(iter(list_members_below_minimum(state, job)), None)

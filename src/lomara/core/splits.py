@@ -1,6 +1,9 @@
-"""Each task's record of when and why its merged job was split."""
+"""Each task's record of its merged job's splits, and the split that ends a stall."""
 
+from lomara.core.commands import SplitJob
 from lomara.core.demand import get_open_version
+from lomara.core.held_updates import is_minimum_uploaded
+from lomara.core.members import list_members_below_minimum
 from lomara.core.state import ClusterState, Job
 from lomara.protocol.api import Split
 
@@ -12,3 +15,23 @@ def record_split(state: ClusterState, job: Job, groups: list[list[str]], reason:
         split = Split(groups, last_version, state.find_wall_time(), reason)
         for name in job.tasks:
             state.tasks[name].splits.append(split)
+
+
+def plan_member_split(state: ClusterState, job: Job) -> SplitJob | None:
+    """Split off the members without enough boxes with samples, once they stall the others."""
+    current, spec = job.open_round, job.spec
+    if not current.empty_boxes or job.demand != "train":
+        return None
+    task, members = state.tasks[job.tasks[0]], list_members_below_minimum(state, job)
+    others = [name for name in job.tasks if name not in members]
+    idle_seconds = state.time - max(task.versions[-1].publish_time, job.demand_time)
+    if (
+        not (members and others)
+        or idle_seconds <= (spec.max_staleness + 2) * spec.round_seconds
+        or current.box_count < max(spec.min_updates, current.min_box_count)
+        or task.running_count
+        or is_minimum_uploaded(state, job)
+    ):
+        return None
+    groups = [others, *([name] for name in members)]
+    return SplitJob(groups, "too few boxes had samples of a member", is_final=False)

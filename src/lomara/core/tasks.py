@@ -8,7 +8,6 @@ from lomara.core.changes import reopen_round
 from lomara.core.commands import ChangeTask, SetWeight, SubmitTask
 from lomara.core.context import Context
 from lomara.core.demand import finish_if_complete, refresh_demand
-from lomara.core.evaluations import end_evaluation
 from lomara.core.families import (
     find_joinable_job,
     find_rejoinable_job,
@@ -18,7 +17,7 @@ from lomara.core.families import (
     validate_family_member,
 )
 from lomara.core.jobs import create_job, remove_job, replace_job, split_job
-from lomara.core.leases import get_job_leases, get_lease_jobs, revoke_lease
+from lomara.core.leases import cancel_evaluation, get_job_leases, get_lease_jobs, revoke_lease
 from lomara.core.retention import list_versions, release_version
 from lomara.core.rounds import advance_round
 from lomara.core.splits import record_split
@@ -124,7 +123,7 @@ def start_complete_family(context: Context, family: str) -> None:
 
 def _revoke_leases(context: Context, job: Job) -> None:
     for lease in get_job_leases(context.state, job):
-        end_evaluation(context, lease, get_lease_jobs(context.state, lease))
+        cancel_evaluation(context, lease)
         revoke_lease(context, lease)
 
 
@@ -216,7 +215,7 @@ def set_weight(context: Context, command: SetWeight) -> None:
     context.observer.on_weights_changed()
 
 
-def request_split(context: Context, groups: list[list[str]], reason: str) -> None:
+def request_split(context: Context, groups: list[list[str]], reason: str, is_final: bool) -> None:
     state = context.state
     if not groups or not all(groups):
         raise LomaraError("invalid", f"{groups=} must be a list of non-empty groups")
@@ -226,7 +225,7 @@ def request_split(context: Context, groups: list[list[str]], reason: str) -> Non
     if job.pending_split:
         raise LomaraError("unavailable", f"job {job.name!r} is already splitting")
     record_split(state, job, groups, reason)
-    job.measure_affinity = False
+    job.measure_affinity &= not is_final
     job.summaries = []
     if len(groups) > 1:
         split_job(context, job, groups)

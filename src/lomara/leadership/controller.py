@@ -28,6 +28,7 @@ from lomara.core.log_repair import replay_format_2_command
 from lomara.core.machine import apply_command
 from lomara.core.migration import upgrade_state
 from lomara.core.observer import ObserverPair
+from lomara.core.splits import plan_member_split
 from lomara.core.state import FORMAT_VERSION, ClusterState, Job, Lease
 from lomara.grouping.decision import decide_split, explain_split
 from lomara.leadership.aggregation import AggregationDispatcher
@@ -292,6 +293,9 @@ class Controller:
         return worker_name
 
     def _plan_splits(self) -> None:
+        for job in list(self.state.jobs.values()):
+            if split := plan_member_split(self.state, job):
+                self._apply_decision(split)
         for job in [job for job in self.state.jobs.values() if job.summaries]:
             round_id = (job.sealed_round or job.open_round).id
             if self._evaluated_splits.get(job.name) == round_id:

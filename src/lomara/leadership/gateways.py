@@ -13,9 +13,11 @@ from msgspec.structs import replace
 from lomara.core.demand import can_publish, get_open_version
 from lomara.core.evaluation_pools import list_due_evaluations
 from lomara.core.magnitudes import (
+    BOXES_PER_SKIPPED_NORM,
     MIN_WITNESS_COUNT,
     MODEL_NORM_FRACTION,
     NORM_FACTOR,
+    MagnitudeComparison,
     compute_scale_limit,
 )
 from lomara.core.rounds import get_end_time, is_abort_due
@@ -172,8 +174,22 @@ def _create_norm_limits(state: ClusterState, job: Job) -> link.NormLimits:
     limit = max(job.spec.max_update_norm or 0.0, MODEL_NORM_FRACTION * job.model_norm)
     norms = [item.accepted_norm for item in job.magnitudes.values() if item.accepted_norm]
     if len(norms) >= MIN_WITNESS_COUNT:
-        # Rounded down to a power of two, because every change is sent to every gateway.
-        limit = max(limit, math.ldexp(0.5, math.frexp(NORM_FACTOR * median_low(norms))[1]))
+        limit = max(limit, _compute_norm_limit(median_low(norms)))
     if job.spec.privacy:
         limit = math.inf
-    return link.NormLimits(limit, compute_scale_limit(state, job))
+    return link.NormLimits(limit, _compute_pair_limit(state, job))
+
+
+def _compute_pair_limit(state: ClusterState, job: Job) -> float:
+    """Return the limit on an update whose gateway has fewer than MIN_WITNESS_COUNT others."""
+    witnesses = list(MagnitudeComparison(state, job, job.magnitudes).list_witnesses("").values())
+    if len(witnesses) >= MIN_WITNESS_COUNT:
+        return _compute_norm_limit(witnesses[len(witnesses) // BOXES_PER_SKIPPED_NORM].norm)
+    if state.tasks[job.tasks[0]].running_count and state.time < get_end_time(job):
+        return 0.0  # The running leases may supply witnesses.
+    return compute_scale_limit(state, job)
+
+
+def _compute_norm_limit(reference_norm: float) -> float:
+    """Round down to a power of two, because every change is sent to every gateway."""
+    return math.ldexp(0.5, math.frexp(NORM_FACTOR * reference_norm)[1])

@@ -149,6 +149,7 @@ class Welcome(Message, tag="welcome"):
     gateways: SiteGateways | None = None  # None: the site has never had one.
     # This connection can carry channels to bulk_address, and the answers to uploads there.
     is_multiplexed: bool = False
+    accepts_member_sample_counts: bool = False  # A worker of an earlier release refuses the field.
 
 
 class Grant(Message, tag="grant"):
