@@ -8,6 +8,7 @@ import ml_dtypes
 import numpy as np
 import psutil
 import pytest
+from agent.test_failures import install_trainer
 from support.policies import MARKER, write_policy
 from support.scripted_worker import ScriptedWorker, wait_until
 from support.sites import get_delta, has_exited, run_lease, run_site
@@ -152,6 +153,30 @@ async def test_single_task_trainer_serves_a_merged_job(worker, tmp_path):
     delta = get_delta(worker, "box:1")
     assert {name: delta[name][0] for name in delta} == {"weight": 1, "a/head": 3, "b/head": -1}
     np.testing.assert_allclose(worker.uploads["box:1"][0].affinity, [[1, -1], [-1, 1]])
+
+
+async def test_complex_integer_and_boolean_trunks_take_the_members_mean(worker, tmp_path):
+    source = """
+    def train(model, context):
+        step = context.config["step"]
+        model["complex"] += step * 1j
+        model["count"] += step
+        model["mask"] |= step > 0
+        return TrainResult(model, 1)
+    """
+    dtypes = {"complex": np.complex64, "count": np.int64, "mask": np.bool_}
+    worker.model = bytes(serialize_tensors({name: np.zeros(1, dtypes[name]) for name in dtypes}))
+    async with run_site(worker, install_trainer(tmp_path, source)):
+        await run_lease(
+            worker,
+            "box:1",
+            members=list(map(Member, "abc")),
+            base_versions=[0] * 3,
+            configs=[{"step": step} for step in (0, 2, 7)],
+        )
+
+    delta = get_delta(worker, "box:1")
+    assert {name: delta[name][0] for name in delta} == {"complex": 3j, "count": 3, "mask": 1}
 
 
 async def test_affinity_excludes_normalization_statistics(worker, tmp_path):

@@ -108,6 +108,30 @@ def test_small_evaluation_box_count_leases_only_min_sum_size_boxes():
     assert (get_result(site.task.versions[0]), site.get_job().demand) == ((1, 3), "none")
 
 
+@pytest.mark.parametrize(
+    "delay_seconds",
+    [
+        MAX_HOLD_SECONDS - 10,
+        pytest.param(
+            MAX_HOLD_SECONDS + 10,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="a sent mean takes no further box"
+            ),
+        ),
+    ],
+)
+def test_late_box_completes_an_evaluation(delay_seconds):
+    site = Site(2, "abc")
+    site.submit(max_versions=0, evaluation_box_count=3)
+    for loss, box in enumerate("ab"):
+        site.evaluate(site.grant(box), loss)
+    site.deliver_orders(delay_seconds)
+    site.evaluate(site.grant("c"), 2)
+    site.deliver_orders()
+
+    assert (get_result(site.task.versions[0]), site.task.status) == ((1, 3), "finished")
+
+
 def test_boxes_evaluate_again_after_their_gateway_loses_a_result():
     site = Site(2, "abc")
     site.submit(max_versions=0, evaluation_box_count=3)
