@@ -12,7 +12,8 @@
   content in its state directory. Rotated egress logs are hidden too.
 - **Test:** `tests/agent/test_sandbox.py`.
 - **Cost:** Large directories with hidden paths need bubblewrap 0.11, or the lease fails. Namespace
-  packages on `PYTHONPATH` need `read_paths`. A file added to a rebuilt directory appears at the
+  packages on `PYTHONPATH` that no installer recorded need `read_paths`.
+  A file added to a rebuilt directory appears at the
   next lease.
   Without root, a sandbox started in 3.7 s with 990 rebuilt entries, and in 0.09 s with an overlay of
   20,000 (one run each).

@@ -10,7 +10,8 @@
   fail, with its name and a value for the new key `variance_tensors`, which replaces all inference from values. Each
   tensor is read once: `describe_model` for 55,000 vectors went from 9 to 11 s to 1.5 s.
 - **Tests:** `tests/protocol/test_normalization.py`, in which 13 new cases failed before the fix. The case `keras_prelu`
-  moved to the ambiguous models, since two LayerNorms around a zero vector have the same tensors.
+  moved to the ambiguous models, since two LayerNorms around a zero vector have the same tensors. That broke a
+  released model, and [7.66](bug-7.66-keras-prelu-is-refused.md) moved it back.
 - **Check:** Of 3,000 random stacks of PyTorch layers, new and trained, with and without counters, none was
   misclassified. About half were refused. A first version missed a trained variance whose elements were all equal.
 - **Cost and limits:** Some positional models need the key, among them a pretrained Keras BatchNorm whose means are all

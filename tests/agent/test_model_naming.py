@@ -1,5 +1,6 @@
 """Order, tied names and node IDs, as PyTorch trainers and Flower apps see them."""
 
+import pickle
 from pathlib import Path
 
 import numpy as np
@@ -204,3 +205,10 @@ def test_pulled_model_with_ties_gains_no_order(tmp_path):
 
     with pytest.raises(LomaraError, match="does not record the order"):
         run_lease(tmp_path, "DoublingClient", encode_model(pulled.to_state_dict()))
+
+
+def test_unpickled_arrays_record_their_order(tmp_path):
+    arrays = {name: x.numpy() for name, x in torch_apps.SquareNetwork().state_dict().items()}
+    model = encode_model(pickle.loads(pickle.dumps(arrays, protocol=5)))
+
+    assert_doubled(model, run_lease(tmp_path, "SquareClient", model)[1])

@@ -214,3 +214,84 @@ async def test_hung_and_slow_imports_share_one_process_with_leases(worker, tmp_p
         hung_check.cancel()
         await asyncio.wait([hung_check])
         await pool.close()
+
+
+async def test_hung_check_backs_off_after_it_has_delayed_a_lease(tmp_path, monkeypatch):
+    monkeypatch.setattr("lomara.agent.site.pool._CHECK_TIME_SLICE_SECONDS", 0.2)
+    monkeypatch.setattr("lomara.agent.site.pool._CHECK_BACKOFF_FACTOR", 10_000, raising=False)
+    install_trainer(tmp_path, "")
+    (tmp_path / "code/hung.py").write_text("import time; time.sleep(120)")
+    hung, working = (
+        Program(name, TrainerPolicy(entry=name, directory=str(tmp_path / "code")))
+        for name in ("hung", "main")
+    )
+    pool = TrainerPool(tmp_path)
+    hung_check = asyncio.create_task(pool.find_load_error(hung))
+    try:
+        await asyncio.sleep(0)
+        process = await pool.acquire_process(working, 1, frozenset())
+        await process.wait_until_loaded()
+        process.request_count = 1  # A check never evicts a process before its first request.
+        pool.release_process(process)
+        await asyncio.sleep(0.3)
+
+        assert process.is_alive
+    finally:
+        hung_check.cancel()
+        await asyncio.wait([hung_check])
+        await pool.close()
+
+
+async def test_trainer_that_deletes_a_generated_module_is_reused(worker, tmp_path):
+    source = """
+    import sys, tempfile
+    with tempfile.TemporaryDirectory() as directory:
+        Path(directory, "generated.py").touch()
+        sys.path.append(directory)
+        import generated
+    with open("imports", "a") as file:
+        file.write("x")
+    """
+    async with run_site(worker, install_trainer(tmp_path, source)):
+        for index in (1, 2):
+            assert (await run_lease(worker, f"box:{index}")).outcome == "uploaded"
+
+    assert (tmp_path / "code/imports").read_text() == "x"
+
+
+@pytest.mark.parametrize("is_child_joined", [True, False])
+async def test_forkserver_alone_does_not_prevent_reuse(worker, tmp_path, is_child_joined):
+    source = f"""
+    import multiprocessing
+
+    def train(model, context):
+        child = multiprocessing.get_context("forkserver").Process(target=time.sleep, args=[120])
+        child.start()
+        if {is_child_joined}:
+            child.kill()
+            child.join()
+        Path(f"pid-{{os.getpid()}}").touch()
+        return TrainResult(model, 1)
+    """
+    async with run_site(worker, install_trainer(tmp_path, source)):
+        for index in (1, 2):
+            assert (await run_lease(worker, f"box:{index}")).outcome == "uploaded"
+
+    assert len(list(tmp_path.glob("code/pid-*"))) == (1 if is_child_joined else 2)
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a check keeps its whole time slice")
+async def test_lease_does_not_wait_for_a_hung_check(tmp_path, monkeypatch):
+    monkeypatch.setattr("lomara.agent.site.pool._CHECK_TIME_SLICE_SECONDS", 600)
+    install_trainer(tmp_path, "time.sleep(600)")
+    program = Program("main", TrainerPolicy(entry="main", directory=str(tmp_path / "code")))
+    pool = TrainerPool(tmp_path)
+    hung_check = asyncio.create_task(pool.find_load_error(program))
+    try:
+        await asyncio.sleep(0)
+        async with asyncio.timeout(1):
+            pool.release_process(await pool.acquire_process(program, 1, frozenset()))
+    finally:
+        hung_check.cancel()
+        await asyncio.wait([hung_check])
+        await pool.close()

@@ -2,10 +2,12 @@
 
 import asyncio
 import contextlib
+import itertools
 import json
 import math
 import os
 import threading
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -228,3 +230,24 @@ async def test_trainer_is_not_offered_while_it_is_broken(worker, tmp_path, caplo
         assert "trainers.trainer is not offered" in caplog.text
         os.rename(tmp_path / name, tmp_path / "code" / name)
         assert (await worker.welcome_box()).capacity.trainers == ("trainer",)
+
+
+async def test_policy_with_a_128_bit_option_applies(worker, tmp_path):
+    write_trainer(tmp_path / "code", "context.data_options['seed'] - 2**127")
+    (tmp_path / "proceed").touch()
+    async with run_reloading_site(worker, write_policy(tmp_path, trainers=TRAINERS)) as site:
+        await change_policy(site, tmp_path, trainers=TRAINERS, options={"seed": 2**127 + 5})
+        await run_lease(worker, "box:1")
+
+    assert get_delta(worker, "box:1")["weight"] == 5
+
+
+async def test_wait_for_a_vacancy_does_not_delay_the_next_check(worker, tmp_path, monkeypatch):
+    times = itertools.count(step=1000)  # Each check seems to have waited that many seconds.
+    monkeypatch.setattr(availability, "time", SimpleNamespace(monotonic=times.__next__))
+    write_trainer(tmp_path / "code")
+    trainers = {**TRAINERS, "other": {"entry": "trainer", "directory": "other"}}
+    async with run_reloading_site(worker, write_policy(tmp_path, trainers=trainers)) as site:
+        assert site.get_capacity().trainers == ("trainer",)
+        write_trainer(tmp_path / "other")
+        await wait_until(lambda: "other" in site.get_capacity().trainers)

@@ -148,3 +148,38 @@ async def test_trainer_cannot_read_another_tenants_output(worker, tmp_path):
     assert (tmp_path / "state/tasks/second/bundle/contents").stat().st_size == 0
     log_path = tmp_path / f"state/trainer-logs/bundle-{DIGEST[:12]}-data.log"
     assert log_path.read_text().split()[1::2] == ["first", "second"]
+
+
+def write_large_dataset(directory):
+    if b"--ro-overlay" not in subprocess.check_output(["bwrap", "--help"]):
+        pytest.skip("needs bubblewrap 0.11")
+    write_files(directory, dict.fromkeys(map(str, range(MAX_REBUILT_ENTRY_COUNT + 1)), "sample"))
+
+
+async def test_directory_created_in_a_large_dataset_stays_hidden(worker, tmp_path, read_files):
+    write_large_dataset(data := tmp_path / "data")
+    path = write_bundle_policy(tmp_path, {"data": data}, [f"{data}/ids", f"{data}/new/ids"])
+    files = {"ids/1": "secret", "new/ids/1": "nested-secret"}
+
+    async with run_site(worker, path):
+        assert await read_files(lambda: write_files(data, files)) == {"sample"}
+
+
+async def test_large_dataset_may_contain_the_agent_state(worker, tmp_path, read_files):
+    write_large_dataset(tmp_path)
+    write_files(tmp_path, {"state/notes": "secret"})
+
+    async with run_site(worker, write_bundle_policy(tmp_path, {"data": tmp_path})):
+        assert await read_files() & {"sample", "secret"} == {"sample"}
+
+
+async def test_installed_namespace_package_is_visible(worker, tmp_path, monkeypatch, read_files):
+    home = tmp_path / "home"
+    files = {"vendor/library/__init__.py": "package", "gpu/blas/lib/libblas.so.12": "library"}
+    write_files(home, {**files, "vendor/notes": "secret"})
+    record = [f"{name},," for name in (*files, "../outside.py")]
+    write_files(home, {"library-1.dist-info/RECORD": "\n".join(record)})
+    monkeypatch.setenv("PYTHONPATH", str(home))
+
+    async with run_site(worker, write_bundle_policy(tmp_path, {"data": "samples.txt"})):
+        assert await read_files(root=str(home)) == {"package", "library", *record}

@@ -27,6 +27,7 @@ SIGNED, POSITIVE = np.float32([-1, 2, 0.5, 1]), np.float32([0.1, 0, 3, 2])
         ([KERNEL, ONES, ONES, ONES, ONES], []),
         ([KERNEL, SIGNED, KERNEL, SIGNED], []),
         ([KERNEL, POSITIVE, SIGNED, SIGNED, POSITIVE, POSITIVE, KERNEL], [4]),
+        ([KERNEL, ONES, ZEROS, ZEROS, ONES, ZEROS, KERNEL], [4]),
         ([KERNEL, ONES, ZEROS, POSITIVE, KERNEL], []),
         ([KERNEL, SIGNED, SIGNED, ONES, KERNEL], []),
         ([KERNEL, ONES, ZEROS, ONES / 4, KERNEL], []),
@@ -43,6 +44,7 @@ SIGNED, POSITIVE = np.float32([-1, 2, 0.5, 1]), np.float32([0.1, 0, 3, 2])
         "rms_norms",
         "dense",
         "prelu_after_statistics",
+        "keras_prelu",
         "trained_prelu_after_new_group_norm",
         "scale_after_lstm",
         "prelu_after_group_norm",
@@ -79,7 +81,6 @@ def describe_arrays(arrays, **keys):
         pytest.param([KERNEL, ONES, ZEROS, ONES, KERNEL], 3, id="rms_norm_after_layer_norm"),
         pytest.param([KERNEL, POSITIVE, SIGNED, POSITIVE], 3, id="prelu_after_group_norm"),
         pytest.param([KERNEL, SIGNED, SIGNED, POSITIVE], 3, id="trained_scale_after_lstm"),
-        pytest.param([ONES, ZEROS, ZEROS, ONES, ZEROS], 3, id="keras_prelu_or_two_layer_norms"),
         pytest.param([KERNEL, SIGNED, POSITIVE, np.array(7)], 2, id="step_count_after_rms_norm"),
     ],
 )
@@ -95,6 +96,11 @@ def test_ambiguous_model_is_refused_until_its_variances_are_declared(arrays, ind
 def test_refusal_suggests_a_value_that_keeps_the_certain_variances():
     with pytest.raises(LomaraError, match=r'tensors \["7"\].*variance_tensors = \["3"\]'):
         describe_arrays([ONES, ZEROS, ZEROS, ONES, COUNTER, ONES, ZEROS, ONES])
+
+
+def test_variance_is_not_taken_for_the_scale_of_the_next_batch_norm():
+    with pytest.raises(LomaraError, match=r'tensors \["6"\].*variance_tensors = \["3"\]'):
+        describe_arrays([ONES, ZEROS, ZEROS, ONES, ZEROS, ZEROS, ONES])
 
 
 def test_buffer_tensors_also_settle_an_ambiguous_model():

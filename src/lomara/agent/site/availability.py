@@ -3,6 +3,7 @@
 import asyncio
 import functools
 import logging
+import math
 import os
 import time
 from collections.abc import Awaitable, Callable
@@ -32,9 +33,11 @@ class _Monitor:
         entry: _Entry,
         find_error: Callable[[], Awaitable[str | None]],
         is_outdated: Callable[[], bool],
+        get_import_seconds: Callable[[], float],
     ) -> None:
         self.entry = entry
         self._is_outdated = is_outdated  # Whether a passed check needs repeating.
+        self._get_import_seconds = get_import_seconds  # Without the waits for a process.
         self.error: str | None = f"{key} is not checked yet"
         self.checked = asyncio.Event()
         self._key = key
@@ -53,7 +56,7 @@ class _Monitor:
             self.checked.set()
             if error is None and isinstance(self.entry, BundlePolicy):
                 return  # From now on, a sandbox that does not start is the error of a lease.
-            duration = time.monotonic() - start_time
+            duration = min(time.monotonic() - start_time, self._get_import_seconds())
             await asyncio.sleep(max(_CHECK_INTERVAL_SECONDS, duration / _MAX_CHECK_TIME_FRACTION))
             while error is None and not await asyncio.to_thread(self._is_outdated):
                 await asyncio.sleep(_CHECK_INTERVAL_SECONDS)
@@ -81,7 +84,8 @@ class Availability:
                 name = key.partition(".")[2]
                 find_error = functools.partial(self._find_error, name, entry)
                 is_outdated = functools.partial(self._is_check_outdated, name, entry)
-                self._monitors[key] = _Monitor(key, entry, find_error, is_outdated)
+                get_seconds = functools.partial(self._get_import_seconds, name, entry)
+                self._monitors[key] = _Monitor(key, entry, find_error, is_outdated, get_seconds)
 
     async def wait_for_checks(self, timeout_seconds: float) -> bool:
         """Return whether every entry has been checked once."""
@@ -118,6 +122,11 @@ class Availability:
         if isinstance(entry, TrainerPolicy):
             return self._pool.is_load_outdated(Program(name, entry))
         return True
+
+    def _get_import_seconds(self, name: str, entry: _Entry) -> float:
+        if isinstance(entry, TrainerPolicy):
+            return self._pool.get_load_seconds(Program(name, entry))
+        return math.inf
 
     async def _find_error(self, name: str, entry: _Entry) -> str | None:
         if isinstance(entry, DatasetPolicy):

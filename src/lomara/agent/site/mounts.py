@@ -6,7 +6,9 @@ rebuilt from its other entries.
 """
 
 import contextlib
+import functools
 import os
+import tempfile
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
@@ -110,15 +112,33 @@ class _Planner:
             for path in paths:
                 self._bind_path(path, access)
             return
-        mask = self._mask_root / compute_digest(os.fsencode("/".join(sorted(omitted_names))))
+        mask_root = self._mask_root
+        if mask_root.is_relative_to(directory):  # Linux refuses a layer inside another.
+            mask_root = _prepare_temporary_root()
+        mask = mask_root / compute_digest(os.fsencode("/".join(sorted(omitted_names))))
         mask.mkdir(exist_ok=True)
-        for name in omitted_names:
-            if self._get_access(directory / name) == "hidden" or not (directory / name).is_file():
-                (mask / name).mkdir(exist_ok=True)
         status = directory.stat()  # An overlay caches the directory's entries.
         self._file_ids.append((status.st_ino, status.st_ctime_ns))
         self._options += ["--overlay-src", str(directory), "--overlay-src", str(mask)]
         self._options += ["--ro-overlay", str(directory)]
+        for path in sorted(directory / name for name in omitted_names):
+            if self._get_access(path) == "hidden" or not os.path.isfile(path):
+                (mask / path.name).mkdir(exist_ok=True)
+                if not os.path.isdir(path):  # A directory created later would merge with the mask.
+                    self._create_empty_directory(path)
+
+
+@functools.cache
+def _create_temporary_root() -> tempfile.TemporaryDirectory[str]:
+    """The directory is deleted when the agent exits."""
+    return tempfile.TemporaryDirectory(prefix="lomara-masks-", ignore_cleanup_errors=True)
+
+
+def _prepare_temporary_root() -> Path:
+    path = Path(_create_temporary_root().name)
+    if not path.exists() or path.lstat().st_uid != os.geteuid():  # A cleaner has deleted it.
+        _create_temporary_root.cache_clear()
+    return Path(_create_temporary_root().name)
 
 
 def _resolve_parent(path: Path) -> Path:

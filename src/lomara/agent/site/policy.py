@@ -1,12 +1,13 @@
 """The site's policy file: what a box offers, what it runs and what may leave it."""
 
+import json
 import os
 import sys
 from functools import partial
 from pathlib import Path
 from typing import Annotated, Literal
 
-from msgspec import Meta, Struct, msgpack
+from msgspec import Meta, Struct, to_builtins
 from msgspec.structs import replace
 
 from lomara.protocol.box import (
@@ -158,9 +159,9 @@ class Policy(_Table):
         )
 
 
-def encode_settings(settings: object) -> bytes:
+def encode_settings(settings: object) -> str:
     """Return a form to compare. With `==`, nan differs from itself, and 1 equals 1.0 and true."""
-    return msgpack.encode(settings, order="deterministic")
+    return json.dumps(to_builtins(settings), sort_keys=True)
 
 
 def load_policy(path: Path) -> Policy:

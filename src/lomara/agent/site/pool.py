@@ -18,6 +18,8 @@ _FIRST_USE_SECONDS = 900.0
 # For how long a check's first import cannot be preempted. Each retry has twice as long, so a slow
 # import finishes and a hung one does not block the others.
 _CHECK_TIME_SLICE_SECONDS = 10.0
+# A check that is preempted while a lease runs waits for this many of its time slices.
+_CHECK_BACKOFF_FACTOR = 4
 _CAPACITY_POLL_SECONDS = 0.05
 
 
@@ -50,10 +52,17 @@ class TrainerPool:
         time_slice_seconds = _CHECK_TIME_SLICE_SECONDS
         try:
             while not await self._run_check(program, log_path, time_slice_seconds):
+                if self._leased:
+                    await asyncio.sleep(_CHECK_BACKOFF_FACTOR * time_slice_seconds)
                 time_slice_seconds *= 2
         except WorkError as error:
             return f"{read_last_line(log_path) or error.error_type} (see {log_path})"
         return None
+
+    def get_load_seconds(self, program: Program) -> float:
+        """Return the duration of the newest import, or 0 if it has not ended or never started."""
+        process = self._newest.get(program.log_name)
+        return process.load_seconds if process else 0.0
 
     def is_load_outdated(self, program: Program) -> bool:
         """Return whether find_load_error may now give another answer. It reads the disk."""

@@ -39,10 +39,15 @@ _PIN_INTERVAL_SECONDS = 1.0  # A trainer or its libraries may change their CPU a
 _EXIT_POLL_SECONDS = 0.005
 
 
-def _is_resource_tracker(process_id: int) -> bool:
-    """multiprocessing starts this idle process on first use, and a trainer cannot end it."""
+def _is_multiprocessing_server(process_id: int) -> bool:
+    """multiprocessing starts these idle processes on first use, and a trainer cannot end them."""
     with contextlib.suppress(OSError):
         arguments = Path(f"/proc/{process_id}/cmdline").read_bytes()
+        if b"from multiprocessing.forkserver import " in arguments:
+            # The server's workers are its children, and have its arguments.
+            status = Path(f"/proc/{process_id}/stat").read_bytes()
+            parent_id = int(status.rpartition(b")")[2].split()[1])
+            return Path(f"/proc/{parent_id}/cmdline").read_bytes() != arguments
         return b"\0from multiprocessing.resource_tracker import " in arguments
     return False
 
@@ -116,12 +121,6 @@ class TrainerProcess:
         """Return whether the process is alive and its code is still the installed code."""
         return self.is_alive and self._sources.is_current()
 
-    def has_name_conflict(self, task_directories: dict[str, Path]) -> bool:
-        """Return whether it has served another task under one of these names."""
-        return self.request_count > 0 and any(
-            self.task_directories.get(name, path) != path for name, path in task_directories.items()
-        )
-
     def is_load_outdated(self) -> bool:
         """Return whether its import failed, or no longer shows that the installed code loads."""
         return self._has_load_failed or self._sources.has_replaced_file()
@@ -129,7 +128,7 @@ class TrainerProcess:
     def has_new_descendants(self) -> bool:
         """Return whether a process that a request started is still alive."""
         process_ids = self._list_process_ids() if self.request_count else set()
-        return not all(map(_is_resource_tracker, process_ids - self._import_process_ids))
+        return not all(map(_is_multiprocessing_server, process_ids - self._import_process_ids))
 
     def add_load_callback(self, callback: Callable[[], None]) -> None:
         self._loading.add_done_callback(lambda _: callback())

@@ -1,7 +1,9 @@
 """What a lease's trainer process runs: installed code, or a bundle in its sandbox."""
 
 import asyncio
+import contextlib
 import os
+import re
 import shutil
 import subprocess
 import tempfile
@@ -41,6 +43,8 @@ print(json.dumps([site.getuserbase(), sorted(paths), list(filter(os.path.isabs, 
 """
 # The suffixes of modules, and of the metadata and shared libraries that pip installs beside them.
 _CODE_SUFFIXES = (".py", ".pyc", ".so", ".dist-info", ".egg-info", ".libs")
+# In a RECORD file, the first two components of the path of a module or a shared library.
+_RECORDED_CODE_PATTERN = re.compile(rb"^(?=[^,\n]*\.(?:py|so[.\d]*),)(\w+/\w[^/,\n]*)", re.M)
 
 
 class _Interpreter(msgspec.Struct, array_like=True):
@@ -149,9 +153,23 @@ def _list_modules(directories: list[str], hidden_paths: list[str]) -> list[str]:
         str(path)
         for directory in directories
         if not any(map(Path(os.path.realpath(directory)).is_relative_to, real_hidden_paths))
-        for path in Path(directory).glob("*")
-        if path.name.endswith(_CODE_SUFFIXES) or os.path.exists(path / "__init__.py")
+        for path in sorted(_find_code_paths(Path(directory)))
     ]
+
+
+def _find_code_paths(directory: Path) -> set[Path]:
+    """Only an installer's record tells a namespace package from a directory of data."""
+    paths = {
+        path
+        for path in directory.glob("*")
+        if path.name.endswith(_CODE_SUFFIXES) or os.path.exists(path / "__init__.py")
+    }
+    names: set[bytes] = set()
+    for record_path in directory.glob("*.dist-info/RECORD"):
+        with contextlib.suppress(OSError):  # The package is being replaced.
+            names.update(_RECORDED_CODE_PATTERN.findall(record_path.read_bytes()))
+    recorded_paths = (directory / os.fsdecode(name) for name in names)
+    return paths | {path for path in recorded_paths if path.parent not in paths}
 
 
 async def _run_check(command: list[str], environment: dict[str, str]) -> str:

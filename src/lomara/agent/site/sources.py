@@ -21,9 +21,11 @@ class SourceFiles:
     def add_files(self, sources: Mapping[str, Signature | None]) -> None:
         """`sources` has each file's signature at its import, if that is known."""
         for path, import_signature in sources.items():
-            if (signature := import_signature or read_signature(path)) is None:
+            if (signature := read_signature(path)) is None:
+                # A temporary module has been deleted. Only its return would be a change.
+                self._signatures[path] = None
                 continue
-            self._signatures[path] = signature
+            self._signatures[path] = import_signature or signature
             # The file may have changed since its import. Elsewhere, libraries generate modules.
             if import_signature is None and path.startswith(self._real_directory + os.sep):
                 self._has_changed |= self._start_time_ns <= signature[-1] <= time.time_ns()

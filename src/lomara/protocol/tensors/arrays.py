@@ -48,7 +48,8 @@ def _has_file_order(tensors: Mapping[str, object], arrays: Mapping[str, Array]) 
 def _wraps_own_buffer(tensor: Any) -> bool:
     if isinstance(tensor, np.ndarray | np.generic):
         buffer = getattr(getattr(tensor.base, "base", None), "obj", None)
-        return isinstance(buffer, bytearray) and len(buffer) == tensor.nbytes
+        is_unpickled = not tensor.dtype.isbuiltin  # Its buffer is alike, but its dtype is a copy.
+        return isinstance(buffer, bytearray) and len(buffer) == tensor.nbytes and not is_unpickled
     is_view = tensor._base is not None and tensor._base.shape == (tensor.numel(),)
     return not tensor.numel() or (is_view and not tensor.untyped_storage().resizable())
 

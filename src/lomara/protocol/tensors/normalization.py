@@ -135,7 +135,7 @@ def _find_positional_variances(runs: list[_Run]) -> tuple[set[str], set[str]]:
             is_plausible = _may_be_statistics(preceding[-1], variance)
             # With an offset next, it may be the scale of a layer without statistics.
             is_scale = index + 1 < len(vectors) and not vectors[index + 1].is_non_negative
-            if is_complete and is_plausible and not is_scale and not has_counters:
+            if is_complete and is_plausible and not has_counters:
                 variances.add(variance.name)
                 candidates.pop(index - 3, None)
                 start_index = index + 1
