@@ -9,3 +9,4 @@
   and the family published.
 - **Tests.** `core/test_spec_limits.py`.
 - **Cost.** A job with 3.5 to 4.2 MB of settings, which an agent could read, is refused too.
+- **Without the fix.** Removing any one of the three checks, or the pause at the upgrade, fails one test.

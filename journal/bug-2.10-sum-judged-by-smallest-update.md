@@ -12,3 +12,5 @@
   Such a pair now stays together if it is within 4-fold, and shares its verdict. Admitting it at once would let two diverged boxes in.
 - **Open.** With `min_sum_size` above 1, two sums that differ in one member would reveal it, so the sum keeps one verdict:
   `test_outlier_in_a_pooled_sum_gets_its_own_verdict` is a strict xfail.
+- **Expected failure.** `test_first_two_boxes_of_a_task_get_their_own_verdicts`: in one sum, the correct box of the pair
+  is an outlier too.

@@ -16,3 +16,7 @@
 - **Rejected.** Scaling the head's delta on the box needs no change in the sums, but cannot represent an integer
   delta. Head patterns in the ticket would make its size unbounded, so workers find heads by the `task/` prefix,
   and the composed model lists any trunk tensor that has such a prefix.
+- **Without the fix.** The arithmetic test fails in all three modes if the worker ignores the counts, or the agent omits
+  them from an upload or an evaluation. The two core tests fail without a head's own total and a member's own minimum.
+  The arithmetic test passed when a gateway saved a held update without the counts; the added
+  `gateway/test_rules.py::test_update_is_saved_for_a_restart_with_its_members_sample_counts` then fails.

@@ -12,3 +12,7 @@ caller that still waits retries and succeeds, and one that gave up causes nothin
 
 **Tests.** `tests/api/test_late_requests.py`: `test_request_that_may_have_followed_a_deletion_can_be_retried`, and the
 last step of `test_delayed_action_does_not_reach_the_next_task`.
+
+**Without the fix.** The first test gets `conflict` for `unavailable` without the interval. If the SDK omits its start,
+that file still passes, and `client/test_failover.py::test_retries_repeat_the_whole_request_with_one_idempotency_key`
+fails.

@@ -9,3 +9,4 @@
   gets `conflict`. Accepting any model would be a wrong answer.
 - **Tests.** `core/test_lease_identity.py::test_submission_can_be_repeated_after_the_record_of_version_0_is_dropped`.
 - **Cost.** One field.
+- **Expected failure.** `test_submission_can_be_repeated_if_version_0_was_dropped_before_the_upgrade` gets that refusal.

@@ -18,3 +18,5 @@ Found by the dashboard tester, a model, in a browser. The tests are `tests/api/t
 **Cost.** Two counters for each task and site, in log format 3. A number that changes loses its selection. Usage by task makes one more request.
 
 **Limit.** Formats 1 and 2 did not store which updates were shared, so the merged uploads from before the upgrade still count once for each task.
+
+**Expected failure.** `test_merged_upload_from_before_the_upgrade_counts_once` counts 2 for 1.

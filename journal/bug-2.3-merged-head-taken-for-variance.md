@@ -8,3 +8,5 @@
   alone.
 - **Tests.** `core/test_members.py::test_variance_of_one_head_is_no_rule_for_another`.
 - **Cost.** During a rolling upgrade such a round waits for an upgraded aggregator.
+- **Without the fix.** The test gets 0 for -1, whether the leader omits `head_rules` or the aggregation ignores their
+  patterns.

@@ -7,3 +7,5 @@
   mean delta. A member's tensor of another shape is `invalid_tensors`.
 - **Tests.** `gateway/test_merged_arithmetic.py`.
 - **Cost.** None.
+- **Without the fix.** That test fails if complex tensors are skipped, but passed when integer and Boolean ones were.
+  The added `agent/test_trainers.py::test_complex_integer_and_boolean_trunks_take_the_members_mean` fails in both cases.

@@ -8,3 +8,4 @@
   `Job.trunk_id`, also through further splits and that task's deletion, and is composed from it.
 - **Tests.** `core/test_members.py::test_groups_continue_from_the_merged_trunk_before_version_1`.
 - **Cost.** One composition for such a group. A split that an earlier release made is not corrected.
+- **Without the fix.** Both cases fail if no group keeps `trunk_id`: the group is not composed.

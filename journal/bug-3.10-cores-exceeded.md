@@ -11,3 +11,5 @@
 - **Cost and limits:** Imports share the declared cores, so several at once take longer. A scan of `/proc` each second
   for each running trainer. Affinity cannot express less than one core, and code that keeps resetting its affinity can
   evade it.
+- **Expected failure:** `test_box_with_a_fraction_of_a_unit_uses_that_fraction_of_a_core`: a box with 0.01 units uses a
+  whole core.

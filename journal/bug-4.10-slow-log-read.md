@@ -7,3 +7,5 @@
   the longest timeout serves a later attempt. The preallocated rest of a segment is no longer read.
 - **Test.** `test_timeout_grows_until_a_slow_disk_reports`. The tester's case now restarts in 24 s (one run).
 - **Cost.** None measured.
+- **Without the fix.** That test fails without the doubling, but passed without the cache. The added
+  `test_log_is_read_again_only_after_it_changes` fails without the cache.

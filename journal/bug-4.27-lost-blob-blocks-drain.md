@@ -11,3 +11,5 @@ This file covers the drain. The task's deletion and status are a separate fix.
 - **Tests.** `deployment/test_lost_copies.py` and
   `leadership/test_inventories.py::test_blob_without_any_file_is_no_nodes_last_copy`.
 - **Cost.** Two fields in the status, and one option.
+- **Without the fix.** The first test's drain times out if it waits for unreadable blobs, and the second test fails if
+  they are not counted.

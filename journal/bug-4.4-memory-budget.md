@@ -13,3 +13,5 @@
   `aggregator/test_rounds.py::test_concurrent_aggregations_fit_the_memory_budget` and
   `aggregator/test_subtotals.py::test_subtotal_is_dropped_only_if_an_aggregation_needs_its_memory`.
 - **Cost.** Large aggregations on one worker run one at a time, and a dropped subtotal is added again at the seal.
+- **Expected failure.** `aggregator/test_rounds.py::test_one_aggregation_fits_the_memory_budget`: a 4 MB model peaks at
+  14 MB with a budget of 10.

@@ -6,3 +6,4 @@
 - **Fix:** It shares the box's downlink with the models.
 - **Test:** `tests/agent/test_connector.py`: `test_download_stays_within_the_downlink`.
 - **Cost:** A bundle's first lease takes longer, and may expire; the download continues.
+- **Without the fix:** The test fails: the download takes 0.006 s, and it requires 0.4 s.

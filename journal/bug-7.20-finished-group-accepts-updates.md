@@ -9,3 +9,5 @@
   lease.
 - **Tests.** `core/test_families.py::test_no_receipt_for_an_update_that_an_unchanged_group_cannot_publish`.
 - **Cost.** The other groups lose that lease's work, as they would have in the merged job.
+- **Without the fix.** The `max_versions` case fails, as the lease still runs. The `max_staleness` case passes, because
+  a stale lease is revoked by another rule.

@@ -13,3 +13,4 @@
   hold for a task that may not publish the update.
 - **Failed attempt.** Detaching the lease from the changed task alone. A random run of the core tester's checker then
   reported 17 receipts that were in no version of one of their tasks.
+- **Expected failure.** `test_limit_of_one_group_revokes_no_lease_of_the_other`: the shared lease gets no receipt.

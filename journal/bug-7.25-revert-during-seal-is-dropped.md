@@ -7,3 +7,5 @@
 - **Fix.** It and `Client.update_task` add the sealed round.
 - **Tests.** `core/test_atomic_commands.py::test_task_file_reverts_a_change_that_waits_for_an_aggregation`.
 - **Cost.** None.
+- **Without the fix.** The test gets an empty patch from `compare_specs`. It passed without the change to
+  `Client.update_task`, so it now checks that answer's version too, and gets 1 for 2.

@@ -7,3 +7,4 @@
   changes.
 - **Tests.** `core/test_lease_states.py::test_limit_applies_to_a_round_that_opens_during_an_aggregation`.
 - **Cost.** None.
+- **Without the fix.** 10 of the 12 cases fail if `get_open_limit` ignores waiting changes.

@@ -6,3 +6,4 @@
 - **Fix.** It calls `finish_if_complete`.
 - **Tests.** `core/test_evaluations.py::test_resumption_finishes_a_task_whose_evaluation_box_count_was_lowered`.
 - **Cost.** None.
+- **Without the fix.** The test gets `running` for `finished`.
