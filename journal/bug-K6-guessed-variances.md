@@ -18,3 +18,6 @@
   positive. Two readings remain conventions, because the files are identical and a refusal would affect every Keras
   BatchNorm or every LayerNorm: four vectors in exactly a BatchNorm's order are one, and a bias, a non-negative vector
   and a signed one are not. The key overrides both. Stored tasks keep their classification.
+- **Too wide at first:** The refusal also stopped tasks in which a variance and a trained tensor get the same result, among
+  them the script of 2.1. It now applies only to settings under which they differ, at submission and at each change
+  (`tests/api/test_ambiguous_models.py`).

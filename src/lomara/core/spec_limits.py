@@ -13,6 +13,7 @@ from lomara.protocol.api import TaskChange
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.patches import apply_change
 from lomara.protocol.tasks import ModelInfo, TaskSpec
+from lomara.protocol.tensors.normalization import needs_known_statistics
 
 # An agent reads a message of up to 4 MiB. A grant's other fields take less than 0.6 MB.
 MAX_SETTINGS_BYTES = 3_500_000
@@ -37,6 +38,14 @@ def check_change_limits(state: ClusterState, task: Task, plan: ChangePlan) -> No
         added = TaskChange(plan.from_version, plan.patches.get(name, {}), state.time)
         changes = insert_change(member.pending_changes, added)
         byte_count += _measure_settings(member.spec, member.info, changes)
+        specs = accumulate(changes, apply_change, initial=member.spec)
+        if member.info.has_unknown_statistics and any(map(needs_known_statistics, specs)):
+            raise LomaraError(
+                "conflict",
+                f"task {name!r} may have running variances that are not recognized, so it needs "
+                "plain fedavg and max_staleness = 0; for other settings, pull its model and submit "
+                "it with key `variance_tensors`",
+            )
     if byte_count > measure_job_settings(state, job):
         check_settings_size(task.spec.name, byte_count)
 

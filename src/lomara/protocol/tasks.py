@@ -159,6 +159,7 @@ class ModelInfo(Record):
     variance_tensors: tuple[str, ...] = ()
     privacy: PrivacyBudget | None = None
     trunk_digest: str = ""  # Of the trunk's values. Empty from an earlier release.
+    has_unknown_statistics: bool = False  # Further tensors may be statistics.
 
 
 class Member(Struct, frozen=True):

@@ -19,7 +19,11 @@ from lomara.protocol.tensors.layout import (
     view_components,
 )
 from lomara.protocol.tensors.members import matches_any
-from lomara.protocol.tensors.normalization import find_unnamed_statistics
+from lomara.protocol.tensors.normalization import (
+    AmbiguousModelError,
+    find_unnamed_statistics,
+    needs_known_statistics,
+)
 from lomara.protocol.tensors.norms import sum_squares
 from lomara.protocol.tensors.updates import SCALES_TENSOR, get_update_layout
 
@@ -51,9 +55,15 @@ def describe_model(model: Buffer, spec: TaskSpec) -> ModelInfo:
         parameter_count=parameter_count,
         norm=compute_model_norm(model),
     )
-    info.mean_tensors, info.variance_tensors = find_unnamed_statistics(
-        model, spec.optimizer.buffer_tensors, spec.variance_tensors
-    )
+    buffer_tensors = spec.optimizer.buffer_tensors
+    try:
+        statistics = find_unnamed_statistics(model, buffer_tensors, spec.variance_tensors)
+    except AmbiguousModelError as error:
+        if needs_known_statistics(spec):
+            raise
+        statistics = find_unnamed_statistics(model, buffer_tensors, error.certain_variances)
+        info.has_unknown_statistics = True
+    info.mean_tensors, info.variance_tensors = statistics
     if spec.merge_family is not None:
         trunk = _get_trunk_types(layout, spec)
         info.trunk_update_bytes = get_update_layout(create_layout(trunk), spec.encoding).size

@@ -10,6 +10,7 @@ from itertools import groupby, pairwise
 from typing import NamedTuple
 
 from lomara.protocol.errors import LomaraError
+from lomara.protocol.tasks import TaskSpec
 from lomara.protocol.tensors.dtypes import is_integer
 from lomara.protocol.tensors.layout import Buffer, TensorEntry, parse_layout, view_tensor
 from lomara.protocol.tensors.members import matches_any
@@ -22,6 +23,12 @@ STATISTIC_TENSORS = VARIANCE_TENSORS + MEAN_TENSORS
 
 _INITIAL_PRELU_SLOPE = 0.25  # PyTorch's.
 _MAX_REPORTED_NAME_COUNT = 300
+
+
+class AmbiguousModelError(LomaraError):
+    def __init__(self, message: str, certain_variances: tuple[str, ...]) -> None:
+        super().__init__("invalid", message)
+        self.certain_variances = certain_variances
 
 
 @dataclass
@@ -63,12 +70,20 @@ def is_statistic(name: str, buffer_tensors: tuple[str, ...]) -> bool:
     return matches_any(name, STATISTIC_TENSORS + buffer_tensors)
 
 
+def needs_known_statistics(spec: TaskSpec) -> bool:
+    """False if each version is the plain mean of trained models, whose variances are valid."""
+    is_plain_mean = spec.optimizer.name == "fedavg" and spec.optimizer.learning_rate in (None, 1)
+    is_exact = spec.encoding == "native" and spec.privacy is None and spec.merge_family is None
+    is_fresh = spec.max_staleness == 0 or spec.max_versions == 1
+    return spec.max_versions != 0 and not (is_plain_mean and is_exact and is_fresh)
+
+
 def find_unnamed_statistics(
     model: Buffer, buffer_tensors: tuple[str, ...], variance_tensors: tuple[str, ...] | None = None
 ) -> tuple[tuple[str, ...], tuple[str, ...]]:
     """Return fnmatch patterns of the means and of the variances that lack the usual names.
 
-    variance_tensors replaces all inference. Without it, an ambiguous model is a LomaraError.
+    variance_tensors replaces all inference. Without it, this can raise AmbiguousModelError.
     """
     layout = parse_layout(model)
     naming = read_naming(layout)
@@ -186,10 +201,10 @@ def _create_ambiguity_error(ambiguous: set[str], variances: set[str]) -> LomaraE
         suffix = f" and {excess_count} more" if excess_count > 0 else ""
         return json.dumps(sorted(names, key=int)[:_MAX_REPORTED_NAME_COUNT]) + suffix
 
-    return LomaraError(
-        "invalid",
+    return AmbiguousModelError(
         f"the model is ambiguous: each of the tensors {format_positions(ambiguous)} may be a "
         "running variance, as in BatchNorm, or a trained tensor, as in RMSNorm or PReLU. List all "
         "of the model's running variances in key `variance_tensors`. If these tensors are all "
         f"trained, that is variance_tensors = {format_positions(variances)}",
+        tuple(variances),
     )
