@@ -156,8 +156,7 @@ class Lease:
             raise LomaraError("forbidden", "the policy's rules for the update have changed")
 
         def get_addresses() -> list[str]:
-            addresses = self._prepare_upload_attempt(request)
-            return sorted(addresses, key=lambda item: item == failed_address)
+            return sorted(self._get_bulk_addresses(), key=lambda item: item == failed_address)
 
         context.host.record_resend_start(self.grant, update)
         try:
@@ -165,7 +164,12 @@ class Lease:
                 with Pacer(link, 0.0, update.size, self._deadline, context.clock) as pacer:
                     pacer.start_recovery()
                     return await context.transfers.upload(
-                        get_addresses, request, update.body, pacer.acquire, pacer.set_offset
+                        get_addresses,
+                        request,
+                        update.body,
+                        pacer.acquire,
+                        pacer.set_offset,
+                        is_earlier_release=self._is_earlier_release,
                     )
         except TimeoutError:
             raise LomaraError("forbidden", "the lease was abandoned during a resend") from None
@@ -246,11 +250,13 @@ class Lease:
                 raise LomaraError("forbidden", "the site requires a gateway, and the box has none")
         return addresses
 
-    def _prepare_upload_attempt(self, request: Upload) -> list[str]:
-        """Return the addresses, and remove from `request` what the box's own worker refuses."""
-        if not self._context.accepts_member_sample_counts:
-            request.member_sample_counts = None
-        return self._get_bulk_addresses()
+    def _is_earlier_release(self, bulk_address: str) -> bool:
+        """Only the box's own worker states this, so a site's other gateways are taken to match."""
+        context = self._context
+        return not context.accepts_member_sample_counts and (
+            bulk_address == context.home_bulk_address
+            or bool(split_gateway_address(bulk_address)[0])
+        )
 
     async def _download_model(self, work: Work) -> None:
         grant, context = self.grant, self._context
@@ -310,13 +316,14 @@ class Lease:
         try:
             with pacer:
                 upload = await context.transfers.upload(
-                    partial(self._prepare_upload_attempt, request),
+                    self._get_bulk_addresses,
                     request,
                     update.body,
                     pacer.acquire,
                     resume_upload,
                     grant.lease,
                     is_exclusive=context.has_min_sum_size,
+                    is_earlier_release=self._is_earlier_release,
                 )
         finally:
             self._is_body_sent |= pacer.moved_bytes >= size

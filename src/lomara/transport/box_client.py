@@ -211,13 +211,14 @@ class BoxTransferClient:
         on_resume: Callable[[int], None] = lambda offset: None,
         lease_id: str | None = None,
         is_exclusive: bool = False,
+        is_earlier_release: Callable[[str], bool] = lambda address: False,
     ) -> CompletedUpload:
         """Send the concatenation of `body`; return once a worker has it or has answered.
 
         on_resume gets the offset at which each attempt after the first starts. With a lease_id, the
         answer may come through deliver_answer, which frees the connection for the next lease.
         With is_exclusive, only one address gets the last byte, and UploadOrphanedError is raised if
-        get_addresses then omits it.
+        get_addresses then omits it. An is_earlier_release address gets no member_sample_counts.
         """
         parts = [memoryview(part).cast("B") for part in body if part]
         if is_exclusive:
@@ -252,6 +253,8 @@ class BoxTransferClient:
 
         async def send_update(address: str, header: Upload) -> tuple[Connection, AnyReply]:
             nonlocal body_count, exclusive_address
+            if header.member_sample_counts and is_earlier_release(address):
+                header = msgspec.structs.replace(header, member_sample_counts=None)
             channel = self._open_channel(address, header.size)
             connection, reply = await self._pool.send_request(address, header, channel)
             with self._pool.abort_on_error(connection):
