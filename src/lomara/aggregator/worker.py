@@ -114,7 +114,8 @@ class Worker(IngestWorker[WorkerContext, SumWriter]):
         self._context.access.check_role(peer, "node")
         connection.stream.weight = NODE_STREAM_WEIGHT
         if isinstance(request, BlobRequest):
-            await self._blob_service.handle_request(connection, request)
+            sender = peer.identity.name if peer.identity else ""
+            await self._blob_service.handle_request(connection, request, sender)
         elif isinstance(request, PrefetchModel):
             if request.previous_id in self._context.layouts:
                 self._rounds.prefetch_model(request.model, request.job)

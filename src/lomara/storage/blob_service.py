@@ -6,8 +6,8 @@ from contextlib import AsyncExitStack
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tensors import compute_digest
 from lomara.protocol.values import Blob
-from lomara.runtime.concurrency import ByteLimiter
 from lomara.storage.buffers import BufferPool
+from lomara.storage.copy_limiter import CopyLimiter
 from lomara.storage.node_blobs import NodeBlobs
 from lomara.storage.peers import check_digest, receive_blob
 from lomara.transport.connection import Connection
@@ -34,19 +34,22 @@ class BlobService:
     def __init__(self, blobs: NodeBlobs, buffers: BufferPool, receive_bytes: int) -> None:
         self._blobs = blobs
         self._buffers = buffers
-        self._limiter = ByteLimiter(receive_bytes)
+        self._limiter = CopyLimiter(receive_bytes)
         # A version waits for a striped copy, so that does not wait for the copies of sums.
-        self._striped_limiter = ByteLimiter(receive_bytes)
+        self._striped_limiter = CopyLimiter(receive_bytes)
         self._striped_copies: dict[str, memoryview] = {}  # Those being received, by blob ID.
 
-    async def handle_request(self, connection: Connection, request: BlobRequest) -> None:
+    async def handle_request(
+        self, connection: Connection, request: BlobRequest, sender: str = ""
+    ) -> None:
+        """`sender` is the name of the requesting node, which is unknown without TLS."""
         if isinstance(request, PutStripe):
             await self._receive_stripe(connection, request)
             return
         if request.size > MAX_BLOB_BYTES:
             raise LomaraError("too_large", f"{request.size=} exceeds {MAX_BLOB_BYTES}")
         if isinstance(request, PutBlob):
-            await self._receive_copy(connection, request)
+            await self._receive_copy(connection, request, sender)
             return
         blob = Blob(request.id, request.digest, request.size, request.fetch_nodes)
         with send_pending_frames(connection):
@@ -57,12 +60,12 @@ class BlobService:
         connection.send_header(Body(len(data)))
         await connection.send_body(data)
 
-    async def _receive_copy(self, connection: Connection, request: PutBlob) -> None:
+    async def _receive_copy(self, connection: Connection, request: PutBlob, sender: str) -> None:
         blob = Blob(request.id, request.digest, request.size, [])
         limiter = self._striped_limiter if isinstance(request, PutStripedBlob) else self._limiter
         async with AsyncExitStack() as stack:
             with send_pending_frames(connection):
-                await stack.enter_async_context(limiter.reserve(blob.size))
+                await limiter.reserve(stack, sender, blob.size)
             data = self._buffers.allocate(blob.size)
             connection.send_header(Continue(0))
             # A paused sender must not hold the memory that other copies wait for.

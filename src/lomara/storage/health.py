@@ -1,7 +1,10 @@
 """Deciding from the outcomes of its operations whether a worker is slow or failing."""
 
+import asyncio
 import math
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 
 from lomara.runtime.backoff import Backoff
 
@@ -20,10 +23,25 @@ class SlownessDetector:
     def __init__(self) -> None:
         self._backoff = Backoff(MIN_SLOW_SECONDS, MAX_SLOW_SECONDS)
         self._end_time = -math.inf
+        self._overdue_operations: set[object] = set()
 
     @property
     def is_slow(self) -> bool:
-        return time.monotonic() < self._end_time
+        return bool(self._overdue_operations) or time.monotonic() < self._end_time
+
+    @contextmanager
+    def track_operation(self, max_seconds: float) -> Iterator[None]:
+        """If the block outlasts max_seconds, the state starts to expire only at its end."""
+        key = object()
+        loop = asyncio.get_running_loop()
+        timer = loop.call_later(max_seconds, self._overdue_operations.add, key)
+        try:
+            yield
+        finally:
+            timer.cancel()
+            if key in self._overdue_operations:
+                self._overdue_operations.remove(key)
+                self.record_slow_operation()
 
     def record_slow_operation(self) -> None:
         now = time.monotonic()

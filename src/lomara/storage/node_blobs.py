@@ -125,19 +125,15 @@ class NodeBlobs:
         self, data: memoryview, cluster_time: float, key: str, *, is_urgent: bool = False
     ) -> Blob:
         """Fsync `data`, which must never change again, on f+1 nodes; or raise "unavailable"."""
-        timer = asyncio.get_running_loop().call_later(
-            get_transfer_timeout(len(data)), self._slowness.record_slow_operation
-        )
+        max_seconds = get_transfer_timeout(len(data))
         try:
-            with self.hold_horizon(cluster_time):
+            with self.hold_horizon(cluster_time), self._slowness.track_operation(max_seconds):
                 blob = await self._store_copies(data, cluster_time, key, is_urgent)
         except LomaraError as error:
             directory = self._get_directory()
             if len({worker.node for worker in directory.workers}) >= directory.copy_count:
                 self._failures.record_failure(error.message)
             raise
-        finally:
-            timer.cancel()
         self._failures.record_success()
         return blob
 
@@ -320,7 +316,11 @@ class NodeBlobs:
         is_shared: bool,
         record_progress: Callable[[], None] | None = None,
     ) -> memoryview:
-        workers = self._get_directory().workers
+        directory = self._get_directory()
+        workers = directory.workers
+        for worker in workers:
+            if worker.node in directory.excluded_nodes:  # It is then asked last.
+                self.peers.record_failure(worker)
         data = self._buffers.allocate(blob.size)
         if is_shared and await self._fetch_from_relay(blob, data, workers):
             return data

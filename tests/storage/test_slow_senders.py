@@ -1,0 +1,112 @@
+"""A node with a slow link delays only its own copies, and reports that it is slow."""
+
+import asyncio
+import contextlib
+from unittest import mock
+
+import pytest
+from storage.test_replication import DATA, nodes
+from support.waiting import wait_until_async
+
+from lomara.aggregator.sums import ReplicatedSumStore, UnusableUpdatesError
+from lomara.protocol.tensors import compute_digest
+from lomara.storage import copy_limiter, health, node_blobs, peers
+from lomara.storage.blob_service import BlobService
+from lomara.storage.buffers import BufferPool
+from lomara.storage.peers import create_blob
+from lomara.transport.messages import Continue, PutBlob, PutStripedBlob
+
+__all__ = ["nodes"]
+
+
+@pytest.fixture(autouse=True)
+def shorten_timeout(monkeypatch):
+    monkeypatch.setattr(copy_limiter, "MIN_SLOW_COPY_SECONDS", 0.0)
+
+
+async def wait_forever(*_):
+    await asyncio.Event().wait()
+
+
+@pytest.mark.parametrize("request_type", [PutBlob, PutStripedBlob])
+async def test_copy_overtakes_those_of_a_slow_sender(request_type):
+    service = BlobService(mock.Mock(), BufferPool(0), 1000)
+    senders = ["slow", "slow", "slow", "healthy"]
+    connections = [
+        mock.MagicMock(receive_into=wait_forever, receive_header=wait_forever) for _ in senders
+    ]
+    copies = [
+        asyncio.create_task(service.handle_request(x, request_type("0-a", "0" * 32, 1000), sender))
+        for x, sender in zip(connections, senders, strict=True)
+    ]
+
+    def list_started():
+        return [mock.call(Continue(0)) in x.send_header.mock_calls for x in connections]
+
+    await wait_until_async(lambda: list_started()[-1], timeout=10)
+
+    assert list_started() == [True, False, False, True]
+    assert not any(copy.done() for copy in copies)
+    for copy in copies:
+        copy.cancel()
+
+
+async def test_copies_of_many_slow_senders_all_finish_within_twice_the_limit():
+    limiter, running, counts = copy_limiter.CopyLimiter(1000), set(), []
+
+    async def receive_copy(index):
+        async with contextlib.AsyncExitStack() as stack:
+            await limiter.reserve(stack, f"node{index % 4}", 1000)
+            running.add(index)
+            counts.append(len(running))
+            await asyncio.sleep(0.02)
+            running.remove(index)
+
+    async with asyncio.timeout(30):
+        await asyncio.gather(*map(receive_copy, range(12)))
+
+    assert max(counts) == 2
+
+
+async def test_worker_is_slow_for_as_long_as_a_store_is_overdue(nodes, monkeypatch):
+    monkeypatch.setattr(node_blobs, "get_transfer_timeout", lambda size: 0.0)
+    monkeypatch.setattr(health, "MIN_SLOW_SECONDS", 0.0)
+    await nodes["node1"].start_fault("slow")
+    await nodes["node2"].start_fault("slow")
+    blobs = nodes["node0"].create_worker()
+
+    store = asyncio.create_task(blobs.store(DATA, 0.0, "job"))
+    await wait_until_async(lambda: blobs.get_health().slowness, timeout=10)
+    store.cancel()
+    await asyncio.wait([store])
+
+    assert not blobs.get_health().slowness
+    await blobs.close()
+
+
+async def test_reader_asks_an_excluded_holder_last(nodes):
+    nodes["node0"].directory.excluded_nodes = ("node1",)
+    for _ in range(20):  # Otherwise the order of the holders is random.
+        blob = create_blob(0.0, compute_digest(DATA), len(DATA))
+        for name in ("node0", "node1"):
+            nodes[name].blobs.memory_cache.add(blob.id, DATA)
+            blob.nodes.append(name)
+        assert await nodes["node2"].blobs.load(blob, "job") == DATA
+
+    assert nodes["node1"].get_count == 0
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="only a failed store returns updates")
+async def test_excluded_worker_returns_the_updates_of_an_overdue_sum(nodes, monkeypatch):
+    monkeypatch.setattr(peers, "MIN_TRANSFER_TIMEOUT_SECONDS", 0.0)
+    await nodes["node1"].start_fault("slow")
+    await nodes["node2"].start_fault("slow")
+    node = nodes["node0"]
+    node.directory.excluded_nodes = ("node0",)
+    node.blobs.peers.client.set_timeout(60)
+    context = mock.Mock(node="node0", blobs=node.blobs, directory=node.directory)
+    context.link.get_cluster_time.return_value = 0.0
+
+    with pytest.raises(UnusableUpdatesError):
+        async with asyncio.timeout(2):
+            await ReplicatedSumStore(context).store_sum(DATA, [mock.Mock(job="a", lease="b")], [])
