@@ -1,5 +1,7 @@
 """A transfer leaves a coordinator that has stopped, and no other."""
 
+import asyncio
+import contextlib
 import threading
 import time
 from collections.abc import Iterator
@@ -16,6 +18,8 @@ from client.test_failover import (
 
 from lomara.client import session
 from lomara.protocol import routes
+from lomara.security.credentials import Credentials
+from lomara.transport.proxies import parse_proxy
 
 SEND_MODEL = create_reply(200, MODEL, MODEL_HEADERS)
 STALL_SECONDS = 3.0
@@ -75,3 +79,33 @@ def test_upload_continues_after_a_stall(servers, monkeypatch) -> None:
     client.session.send("POST", "/", lambda reply: reply.read(), [body], is_transfer=True)
 
     assert [content == body for _, content in servers.requests] == [True]
+
+
+async def test_transfer_through_an_https_proxy_outlasts_the_read_timeout(servers, monkeypatch):
+    async def copy_bytes(reader, writer) -> None:
+        with contextlib.closing(writer), contextlib.suppress(OSError):
+            while data := await reader.read(65_536):
+                writer.write(data)
+
+    async def open_tunnel(reader, writer) -> None:
+        port = int((await reader.readuntil(b"\r\n\r\n")).split()[1].rpartition(b":")[2])
+        server_reader, server_writer = await asyncio.open_connection("127.0.0.1", port)
+        writer.write(b"HTTP/1.1 200 OK\r\n\r\n")
+        tunnels.append(
+            asyncio.gather(copy_bytes(reader, server_writer), copy_bytes(server_reader, writer))
+        )
+
+    def send_late(handler: Handler) -> None:
+        time.sleep(STALL_SECONDS)
+        SEND_MODEL(handler)
+
+    tunnels, credentials = [], Credentials(servers.cluster.get_node_directory("node0"))
+    context = credentials.create_server_context(require_certificate=False)
+    monkeypatch.setenv("SSL_CERT_FILE", str(credentials.authority_path))
+    server = await asyncio.start_server(open_tunnel, "127.0.0.1", 0, ssl=context)
+    proxy = parse_proxy(f"https://127.0.0.1:{server.sockets[0].getsockname()[1]}", "", ("https",))
+    monkeypatch.setattr(session, "find_environment_proxy", lambda address: proxy)
+
+    with contextlib.closing(server), servers.start(send_late) as client:
+        assert (await asyncio.to_thread(client.pull_model, "triage")).version == 7
+    await asyncio.gather(*tunnels)

@@ -199,9 +199,15 @@ def _create_pool(address: str, context: ssl.SSLContext) -> urllib3.PoolManager:
     proxy = find_environment_proxy(address)
     if proxy is None:
         return urllib3.PoolManager(ssl_context=context, maxsize=_MAX_IDLE_CONNECTIONS)
+    proxy_context = None
+    if proxy.url.scheme == "https":  # The tunnel's TLS has no socket, so this one times out.
+        proxy_context = urllib3.util.create_urllib3_context()
+        proxy_context.load_default_certs()
+        proxy_context.sslsocket_class = ExtendedTimeoutSocket
     return urllib3.ProxyManager(
         str(proxy.url),
         proxy_headers=proxy.headers,
+        proxy_ssl_context=proxy_context,
         ssl_context=context,
         maxsize=_MAX_IDLE_CONNECTIONS,
     )

@@ -6,8 +6,9 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from contextvars import ContextVar
 from functools import partial
-from typing import Any
+from typing import Any, TypeVar
 
+_Result = TypeVar("_Result")
 # Called after each timeout with the seconds without progress. Returns whether to keep waiting.
 StallHandler = Callable[[float], bool]
 _stall_handler: ContextVar[StallHandler | None] = ContextVar("stall_handler", default=None)
@@ -26,6 +27,9 @@ def handle_stalls(handler: StallHandler | None) -> Iterator[None]:
 class ExtendedTimeoutSocket(ssl.SSLSocket):
     """OpenSSL allows repeating a call that timed out. The HTTP layers above it do not."""
 
+    def recv(self, *args: Any, **kwargs: Any) -> bytes:
+        return _repeat_after_timeout(partial(super().recv, *args, **kwargs))
+
     def recv_into(self, *args: Any, **kwargs: Any) -> int:
         return _repeat_after_timeout(partial(super().recv_into, *args, **kwargs))
 
@@ -33,7 +37,7 @@ class ExtendedTimeoutSocket(ssl.SSLSocket):
         return _repeat_after_timeout(partial(super().send, *args, **kwargs))
 
 
-def _repeat_after_timeout(operation: Callable[[], int]) -> int:
+def _repeat_after_timeout(operation: Callable[[], _Result]) -> _Result:
     start_time = time.monotonic()
     while True:
         try:
