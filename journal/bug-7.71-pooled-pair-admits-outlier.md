@@ -6,3 +6,4 @@
 - **Fix:** `leadership/gateways.py:_create_norm_limits` derives that limit from the largest recent norms. While it has too few, the limit is 0 until no lease runs or the round is due.
 - **Test:** `tests/core/test_min_sum_size.py:test_unequal_pair_is_compared_with_the_updates_of_other_boxes`.
 - **Cost:** The outlier's only partner gets no receipt either. An unequal pair waits in a task's first round. If no two other boxes have reported by its end, the pair is still compared only with the model's scale.
+- **Open:** That last case is the strict xfail `test_outlier_of_a_pair_that_precedes_all_other_boxes_stays_at_the_gateway`.

@@ -292,3 +292,14 @@ def test_min_sum_size_ends_with_the_last_session_that_has_it_if_another_is_live(
 
     site.apply(commands.EndSession(WORKER))
     assert site.state.gateway_sites == {"site": 2}
+
+
+@pytest.mark.xfail(strict=True, reason="a pair that left without witnesses corroborates itself")
+def test_outlier_of_a_pair_that_precedes_all_other_boxes_stays_at_the_gateway():
+    site = Site(2, "abcd")
+    site.submit(min_updates=2)
+    first, second = site.hold_updates("ab")
+    pair = [link.Update(first, 10, 10, 20.0, {}), link.Update(second, 10, 10, 0.001, {})]
+    (deadline,) = create_round_deadlines(site.state).deadlines.values()
+
+    assert not SumGroups(2).partition(pair, 100, deadline.norm_limits)
