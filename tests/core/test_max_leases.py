@@ -32,3 +32,17 @@ def test_replacement_that_reconnects_last_is_revoked_in_its_welcome():
 
     assert welcome.revoked == [leases["b"]]
     assert scenario.state.tasks["task"].running_count == 1
+
+
+def test_replacement_keeps_its_device_time_after_a_long_outage():
+    scenario = Scenario()
+    scenario.submit(max_leases=1)
+    original = scenario.grant("a")
+    scenario.report(link.BoxLeft("a", 1, 0.0))
+    replacement = scenario.grant("b")
+    scenario.state.time += 21
+    (welcome,) = scenario.join("a", running=[original], connection=2)
+
+    assert welcome.revoked == [original]
+    assert find_lease(scenario.state, replacement).running
+    assert scenario.state.tasks["task"].running_count == 1

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from support.scheduling import create_boxes, create_task, create_workload, start_simulation
 
 from lomara.core.commands import ChangeTask, UpdateTask
+from lomara.leadership.controller import Controller
 from lomara.simulation.virtual.simulator import Simulator
 from lomara.simulation.workload import WorkloadEvent, load_workload
 from lomara.verification.history import LeaseEnd, VersionPublished
@@ -115,3 +116,36 @@ def test_revocations_together_keep_the_last_window_of_a_paused_task():
     simulator.controller.apply(ChangeTask("paused", "pause"))
     count = sum(isinstance(e, LeaseEnd) and e.outcome == "revoked" for e in simulator.run())
     assert 0 < count * 200 <= 0.1 * 60 * 600  # Each lease ran for 200 s of that window.
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("pause_time", [130, 340])
+def test_rounds_wait_for_the_leases_of_a_paused_task(pause_time, restarts):
+    task = create_task("a", train_seconds=100, max_staleness=1)
+    simulator = start_simulation(create_workload([create_boxes(40)], [task], speed_sigma=0.1), 0)
+    simulator.run_until(pause_time)
+    simulator.controller.apply(ChangeTask("a", "pause"))
+    if restarts:
+        simulator.run_until(pause_time + 1)
+        simulator.controller = Controller.load(simulator.controller.save())
+        simulator.controller.start_epoch(2, "node1")
+    ends = [e for e in simulator.run() if isinstance(e, LeaseEnd) and e.time > pause_time]
+    outcomes = Counter(end.outcome for end in ends)
+    assert outcomes["revoked"] == 0
+    assert outcomes["uploaded"] >= 20
+
+
+SYNCHRONOUS_MISS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-7.89-target-updates-round-size.md"
+)
+
+
+@pytest.mark.parametrize("max_staleness", [pytest.param(0, marks=SYNCHRONOUS_MISS), 1])
+def test_max_leases_keeps_rounds_near_target_updates(max_staleness):
+    keys = {"train_seconds": 20, "round_seconds": 150, "max_leases": 5}
+    task = create_task("a", max_staleness=max_staleness, **keys)
+    simulator = start_simulation(create_workload([create_boxes(200)], [task], speed_sigma=0.3), 0)
+    simulator.controller.apply(UpdateTask("a", {"target_updates": 5}))
+    events = simulator.run()
+    assert_promises_kept(events)
+    assert max(len(e.leases) for e in events if isinstance(e, VersionPublished)) <= 7

@@ -18,6 +18,9 @@ from lomara.protocol.box import Release
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import BoxJoined, BoxLeft, DisconnectBox, WelcomeBox, WorkerInfo
 
+# A revoked lease counts for no device time, which a task at max_leases cannot make up.
+_MAX_REVOKED_REPLACEMENT_SECONDS = 20.0
+
 
 def enrol_box(state: ClusterState, command: EnrolBox) -> None:
     """Boxes and gateways share one set of names, by which either is revoked."""
@@ -119,14 +122,15 @@ def join_box(context: Context, worker: Worker, report: BoxJoined) -> None:
 
 
 def _enforce_max_leases(context: Context, resumed: Lease) -> None:
-    """Another lease may have replaced `resumed`. The youngest ends, since it loses least work."""
+    """Another lease may have replaced `resumed`. End the youngest if it is new, else `resumed`."""
     state = context.state
     for job in get_lease_jobs(state, resumed):
         limit, running_count = job.spec.max_leases, state.tasks[job.tasks[0]].running_count
         if limit and running_count > limit and resumed.running:
             leases = (state.boxes[box].leases[job.leases[box]] for box in reversed(job.leases))
             youngest = next((x for x in leases if x.running and x.is_interruptible), None)
-            if youngest is resumed:
+            min_start_time = state.time - _MAX_REVOKED_REPLACEMENT_SECONDS
+            if youngest and (youngest is resumed or youngest.start_time < min_start_time):
                 _drop_lease(context, resumed)
             elif youngest:
                 revoke_lease(context, youngest)

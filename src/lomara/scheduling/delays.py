@@ -32,10 +32,13 @@ class LateLease(NamedTuple):
     end_time: float  # Of a round that accepts its update.
 
 
-def plan_delays(state: ClusterState, fleet: Fleet, queue: BoxQueue) -> Iterator[DelayRound]:
+def plan_delays(
+    state: ClusterState, all_jobs: Iterable[JobState], fleet: Fleet, queue: BoxQueue
+) -> Iterator[DelayRound]:
     now = state.time
     jobs = [job for job in fleet.jobs if job.is_pending and job.can_publish]
-    for job in jobs:
+    paused_jobs = [job for job in all_jobs if state.tasks[job.job.tasks[0]].status == "paused"]
+    for job in jobs + paused_jobs:
         if now >= job.wait_check_time and (job.job.spec.target_updates or not job.is_synchronous):
             job.wait_check_time = now + (not job.job.spec.target_updates) * policy.SWEEP_SECONDS
             if end_time := _compute_wait_time(state, fleet, job):

@@ -101,7 +101,7 @@ class Scheduler(SchedulingObserver):
         # When many leases end together, their successors' deadlines must include any delay.
         if self._are_delays_due or 4 * len(queue.changed) > len(self.fleet.boxes):
             self._are_delays_due = False
-            yield from plan_delays(self.state, self.fleet, queue)
+            yield from plan_delays(self.state, self.jobs.values(), self.fleet, queue)
         decide, idle_visit_count = self._dispatcher.decide, 0
         for box in queue.iterate(self.jobs.values(), now):
             decisions = decide(box, now) if box and box.is_online else ()
