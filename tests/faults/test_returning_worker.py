@@ -6,6 +6,7 @@ import contextlib
 import numpy as np
 from support.held_boxes import UPDATE, HeldHost, start_box, submit_task
 from support.scripted_worker import wait_until
+from support.waiting import run_ready_callbacks
 
 from lomara.leadership.sessions import SESSION_TIMEOUT_SECONDS
 from lomara.protocol.box import Receipt
@@ -76,6 +77,7 @@ async def test_box_stops_resending_an_update_with_which_its_gateway_returns(star
         injector.end_fault("kill", [gateway])
 
         await wait_until(lambda: host.answers)
+        await run_ready_callbacks()  # The answer has cancelled the resend's task.
         assert host.answers[0] == Receipt(host.grants[0].lease) and not box.uplink.pacers
         # The connection that finds the gateway also carries the box's return.
         await wait_until(lambda: client.list_gateways()[0].box_count == 2)

@@ -26,3 +26,9 @@ async def wait_until_async(
             return result
         assert loop.time() < deadline, f"the condition is false after {timeout} s"
         await asyncio.sleep(interval)
+
+
+async def run_ready_callbacks(iteration_count: int = 10) -> None:
+    """Let cancellations and done callbacks propagate, without waiting for a timer or for input."""
+    for _ in range(iteration_count):
+        await asyncio.sleep(0)

@@ -125,6 +125,8 @@ class WorkerSelector:
             try:
                 if not connector.gateway_authority:
                     await connector.refresh_control_addresses()
+                if not connector.gateway_authority:  # A follower's list can be behind the worker's.
+                    raise LomaraError("unavailable", "no coordinator has sent its CA yet")
                 self.gateway_connection = await connector.open_control_connection(
                     address, MIN_CONNECT_TIMEOUT_SECONDS
                 )
