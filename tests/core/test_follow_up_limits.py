@@ -1,10 +1,8 @@
-"""Open bugs in the fixes of 7.71 and 7.75."""
+"""Open bugs in the fix of 7.71."""
 
 import pytest
-from core.test_members import create_family, upload_update
 from core.test_min_sum_size import Site, send_release
 
-from lomara.core.splits import plan_member_split
 from lomara.gateway.privacy import SumGroups, pool_updates
 from lomara.leadership.gateways import create_round_deadlines
 from lomara.protocol import link
@@ -23,18 +21,6 @@ def count_pair_sums(site, norms, sample_count=10):
     updates = [link.Update(lease, sample_count, sample_count, x, {}) for lease, x in pairs]
     (deadline,) = create_round_deadlines(site.state).deadlines.values()
     return len(SumGroups(2).partition(updates, 100, deadline.norm_limits))
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.93")
-def test_box_without_samples_of_a_member_can_train_it_after_the_split():
-    scenario = create_family()
-    for box in "abc":
-        upload_update(scenario, scenario.grant(box, "x"), y=0)
-    scenario.advance(241)
-    scenario.apply(plan_member_split(scenario.state, scenario.get_job("x")))
-    scenario.advance(241)
-
-    assert set("abc") - scenario.get_job("y").contributors
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.94")

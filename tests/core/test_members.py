@@ -15,10 +15,13 @@ from lomara.aggregation import (
     get_sum_layout,
 )
 from lomara.core import commands
+from lomara.core.held_updates import is_minimum_uploaded
+from lomara.core.leases import find_lease
 from lomara.core.metrics import compute_means
 from lomara.core.splits import plan_member_split
 from lomara.protocol import api, link
 from lomara.protocol.box import Evaluation, Release
+from lomara.protocol.errors import LomaraError
 from lomara.protocol.tensors import encode_update, parse_layout, serialize_tensors, view_tensors
 
 
@@ -35,7 +38,8 @@ def upload_update(scenario, lease, sample_count=10, scalars=None, **member_count
     if member_counts:
         update.members = {task: link.MemberWeight(x, x) for task, x in member_counts.items()}
     scenario.report(link.BoxSent(Release(lease, "uploaded")))
-    scenario.report(link.SumStored(scenario.create_blob(), [update]))
+    origin = link.SumOrigin(find_lease(scenario.state, lease).model_id, ())
+    scenario.report(link.SumStored(scenario.create_blob(), [update], origin))
 
 
 def test_head_keeps_its_weights_in_the_round_that_a_split_passes_on():
@@ -91,14 +95,51 @@ def test_member_without_samples_leaves_a_stalled_job():
     assert scenario.get_job("y").sealed_round is None
 
 
-@pytest.mark.parametrize(("seconds", "empty_members"), [(239, "yy"), (241, "xy")])
-def test_job_stays_merged_before_it_stalls_or_if_no_member_could_publish(seconds, empty_members):
+@pytest.mark.parametrize("empty_members", ["yy", "xy"])
+def test_box_without_samples_of_a_member_can_train_it_after_the_split(empty_members):
     scenario = create_family(x={"min_updates": 2}, y={"min_updates": 2})
     for box, member in zip("ab", empty_members, strict=True):
         upload_update(scenario, scenario.grant(box, "x"), **{member: 0})
-    scenario.advance(seconds)
-
+    scenario.advance(239)
     assert plan_member_split(scenario.state, scenario.get_job("x")) is None
+    scenario.advance(2)
+    scenario.apply(plan_member_split(scenario.state, scenario.get_job("x")))
+    scenario.compose("y")
+
+    for box, member in zip("ab", empty_members, strict=True):
+        assert scenario.get_job(member).sealed_round is None
+        upload_update(scenario, scenario.grant(box, member))
+        with pytest.raises(LomaraError, match="has contributed"):
+            scenario.grant(box, member)
+    for name in "xy":
+        assert len(scenario.publish(name)) == 2 + empty_members.count(name)
+
+
+def test_update_without_samples_of_a_group_that_arrives_after_the_split_excludes_no_box():
+    scenario = create_family()
+    lease = scenario.grant("a", "x")
+    scenario.apply(commands.SplitJob([["y"], ["x"]]))
+    scenario.compose("y")
+    upload_update(scenario, lease, y=0)
+    assert scenario.get_job("x").contributors == {"a"}
+
+    own_lease = scenario.grant("a", "y")
+    scenario.report(link.BoxSent(Release(own_lease, "uploaded")))
+    assert is_minimum_uploaded(scenario.state, scenario.get_job("y"))
+    upload_update(scenario, own_lease)
+    assert scenario.publish("y") == [lease, own_lease]
+
+
+def test_update_without_samples_does_not_make_an_outlier_of_its_box_count():
+    scenario = create_family(y={"min_updates": 3})
+    for box, count in zip("abc", (0, 10, 10), strict=True):
+        upload_update(scenario, scenario.grant(box, "x"), y=count)
+    scenario.apply(commands.SplitJob([["x"], ["y"]]))
+    scenario.compose("y")
+    upload_update(scenario, scenario.grant("a", "y"), 10**15)
+    scenario.advance(1000)
+
+    assert scenario.get_job("y").open_round.box_count == 2
 
 
 def test_member_can_end_before_a_round_that_lacks_its_own_minimum():

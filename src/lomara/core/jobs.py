@@ -12,6 +12,7 @@ from lomara.core.context import Context
 from lomara.core.demand import is_waiting_for_members, refresh_demand
 from lomara.core.format_1_limits import set_max_sample_count
 from lomara.core.leases import get_job_leases
+from lomara.core.members import find_empty_boxes
 from lomara.core.rounds import advance_round, create_round, list_sum_ids, revoke_unusable_leases
 from lomara.core.state import ClusterState, Job, Round, Task
 from lomara.protocol.link import JobComposed
@@ -181,13 +182,17 @@ def _inherit_trunk(context: Context, parent: Job, child: Job, replaced_tasks: se
 def _inherit_round(state: ClusterState, inherited: Round, round_id: int, group: list[str]) -> Round:
     for blob_id in list_sum_ids(inherited):
         retain_blob(state, blob_id)
+    empty_boxes = find_empty_boxes(inherited, group)
     return replace(
         inherited,
         id=round_id,
         sums=list(inherited.sums),
         entries=list(inherited.entries),
-        boxes=set(inherited.boxes),
-        empty_boxes={x: set(boxes) for x, boxes in inherited.empty_boxes.items() if x in group},
+        boxes=inherited.boxes - empty_boxes,
+        empty_boxes={
+            x: boxes - empty_boxes for x, boxes in inherited.empty_boxes.items() if x in group
+        },
+        outlier_boxes=inherited.outlier_boxes - empty_boxes,
         held_sums=list(inherited.held_sums),
         integer_changes=dict(inherited.integer_changes),
         metrics={name: copy.deepcopy(inherited.metrics.get(name, {})) for name in group},
@@ -208,7 +213,8 @@ def _create_child(state: ClusterState, parent: Job, group: list[str]) -> Job:
         for lease in get_job_leases(state, parent)
         if not set(group).isdisjoint(lease.tasks)
     }
-    child.contributors, child.evaluators = set(parent.contributors), set(parent.evaluators)
+    child.contributors = parent.contributors - find_empty_boxes(parent.open_round, group)
+    child.evaluators = set(parent.evaluators)
     child.evaluation_count = parent.evaluation_count
     child.model_norm = parent.model_norm
     set_max_sample_count(state, child, parent.max_sample_count)

@@ -1,6 +1,6 @@
 """What each member of a merged job keeps as its own: weights, tensor rules and its minimum."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from itertools import chain
 
 from msgspec.structs import replace
@@ -66,14 +66,30 @@ def create_head_rules(state: ClusterState, job: Job, sealed: Round) -> dict[str,
     }
 
 
-def record_empty_members(job: Job, box_name: str, update: Update) -> None:
-    """Call before the box is added to the open round's `boxes`."""
+def has_samples(update: Update | ManifestEntry, tasks: Iterable[str]) -> bool:
+    """False for an update from before a split whose box had samples only of other groups."""
+    members = update.members
+    return not members or any(task not in members or members[task].weight for task in tasks)
+
+
+def record_contributor(job: Job, box_name: str, update: Update, *, is_latest: bool) -> None:
+    """A box without samples of any member counts for nothing, and may train the version again."""
+    if not has_samples(update, job.tasks):
+        return
     current = job.open_round
     for task in job.tasks if update.members or current.empty_boxes else ():
         if update.get_member_weight(task):
             current.empty_boxes.get(task, set()).discard(box_name)
         elif box_name not in current.boxes:
             current.empty_boxes.setdefault(task, set()).add(box_name)
+    current.boxes.add(box_name)
+    if is_latest:
+        job.contributors.add(box_name)
+
+
+def find_empty_boxes(source: Round, tasks: Iterable[str]) -> set[str]:
+    """Return the round's boxes that had no sample of any of `tasks`."""
+    return source.boxes.intersection(*(source.empty_boxes.get(task, ()) for task in tasks))
 
 
 def count_member_boxes(current: Round, task: str) -> int:

@@ -22,6 +22,7 @@ from lomara.core.magnitudes import (
     MagnitudeComparison,
     merge_magnitudes,
 )
+from lomara.core.members import has_samples
 from lomara.core.metrics import add_scalars
 from lomara.core.state import ClusterState, HeldSum, Job, Round, Sum
 from lomara.protocol.link import Update
@@ -142,7 +143,7 @@ def review_held_sums(state: ClusterState, job: Job) -> None:
     }
     is_counted: dict[str, bool] = {}
     for index, entry in enumerate(current.entries):
-        if entry.lease.startswith(prefixes):
+        if entry.lease.startswith(prefixes) and has_samples(entry, job.tasks):
             box_name = parse_lease_id(entry.lease)[0]
             if index in outlier_indexes:
                 is_counted.setdefault(box_name, False)

@@ -18,7 +18,10 @@ def record_split(state: ClusterState, job: Job, groups: list[list[str]], reason:
 
 
 def plan_member_split(state: ClusterState, job: Job) -> SplitJob | None:
-    """Split off the members without enough boxes with samples, once they stall the others."""
+    """Split off the members without enough boxes with samples, once they stall the job.
+
+    Apart, each can lease the boxes again that had samples only of the others.
+    """
     current, spec = job.open_round, job.spec
     if not current.empty_boxes or job.demand != "train":
         return None
@@ -26,12 +29,12 @@ def plan_member_split(state: ClusterState, job: Job) -> SplitJob | None:
     others = [name for name in job.tasks if name not in members]
     idle_seconds = state.time - max(task.versions[-1].publish_time, job.demand_time)
     if (
-        not (members and others)
+        not members
         or idle_seconds <= (spec.max_staleness + 2) * spec.round_seconds
         or current.box_count < max(spec.min_updates, current.min_box_count)
         or task.running_count
         or is_minimum_uploaded(state, job)
     ):
         return None
-    groups = [others, *([name] for name in members)]
+    groups = [group for group in (others, *([name] for name in members)) if group]
     return SplitJob(groups, "too few boxes had samples of a member", is_final=False)

@@ -16,7 +16,7 @@ from lomara.core.leases import (
     get_lease_jobs,
     revoke_lease,
 )
-from lomara.core.members import STALENESS_EXPONENT, record_empty_members
+from lomara.core.members import STALENESS_EXPONENT, record_contributor
 from lomara.core.metrics import (
     add_scalars,
     add_site_scalars,
@@ -120,11 +120,9 @@ def _add_sum(state: ClusterState, job: Job, report: SumStored, leases: list[Leas
     add_sum(state, job, item, base_version, report.updates, may_hold=may_hold)
     held = next((x for x in current.held_sums[-1:] if x.sum is item), None)
     box_names = [lease.box for lease in leases]
+    is_latest = base_version == get_latest_version(state, job)
     for update, box_name in zip(report.updates, box_names, strict=True):
-        record_empty_members(job, box_name, update)
-    current.boxes.update(box_names)
-    if base_version == get_latest_version(state, job):
-        job.contributors.update(box_names)
+        record_contributor(job, box_name, update, is_latest=is_latest)
     first_task = state.tasks[job.tasks[0]]
     has_affinity = job.measure_affinity and leases[0].tasks == job.tasks
     for update, lease, box_name in zip(report.updates, leases, box_names, strict=True):
