@@ -1,6 +1,7 @@
 """A lease that resumes after a reconnection never takes its task over max_leases."""
 
 import pytest
+from core.test_families import create_shared_lease
 from core.test_state_machine import Scenario
 
 from lomara.core.leases import find_lease
@@ -46,3 +47,17 @@ def test_replacement_keeps_its_device_time_after_a_long_outage():
     assert welcome.revoked == [original]
     assert find_lease(scenario.state, replacement).running
     assert scenario.state.tasks["task"].running_count == 1
+
+
+@pytest.mark.parametrize(("other_limit", "expected_boxes"), [(None, "ac"), (2, "ac"), (1, "bc")])
+def test_limit_of_one_group_ends_no_lease_that_the_other_can_keep(other_limit, expected_boxes):
+    scenario, shared = create_shared_lease(x={"max_leases": 1}, y={"max_leases": other_limit})
+    scenario.report(link.BoxLeft("a", 1, 0.0))
+    leases = {"a": shared.id, "b": scenario.grant("b", "x"), "c": scenario.grant("c", "y")}
+    scenario.state.time += 21
+    scenario.join("a", running=[shared.id], connection=2)
+
+    running = [box for box, lease in leases.items() if find_lease(scenario.state, lease)]
+    running = [box for box in running if find_lease(scenario.state, leases[box]).running]
+    assert running == list(expected_boxes)
+    assert scenario.state.tasks["x"].running_count == 1

@@ -150,6 +150,9 @@ class Box:
                 self._stop_lease(message["lease"])
             case "receipt" | "rejection":
                 self._record_answer(message)
+            case "no_answer" if message.get("is_forgotten"):
+                self._record.leases[message["lease"]].is_forgotten = True
+                self._uploaded.discard(message["lease"])
 
     def _start_lease(self, grant: Json) -> None:
         """Accept even a grant beyond the capacity: the checker reports it."""
@@ -312,7 +315,7 @@ class Box:
     async def resolve_lease(self, lease: Lease) -> None:
         """Return once a `resolve` is answered."""
         answer_count, retry_time = len(lease.answers), 0.0
-        while len(lease.answers) == answer_count:
+        while len(lease.answers) == answer_count and not lease.is_forgotten:
             if time.monotonic() > retry_time:
                 self._outbox.put_nowait({"type": "resolve", "lease": lease.grant["lease"]})
                 retry_time = time.monotonic() + 1

@@ -12,7 +12,6 @@ from independent.arithmetic import check_noise, check_tensors
 from independent.bulk_client import compute_digest
 from independent.record import Lease, Record
 
-ANSWER_HISTORY_LENGTH = 64
 SHARE_WINDOW_SECONDS = 600.0
 MIN_SHARE = 0.9
 
@@ -43,31 +42,24 @@ def _list_published(record: Record) -> list[tuple[str, str, int]]:
 
 
 def check_answers(record: Record) -> Iterator[str]:
-    """A lease has one answer, until 64 later leases of its box have ended without a receipt."""
+    """An acknowledged lease gets no rejection, however old it is."""
     yield from record.protocol_errors
-    for leases in _group_leases(record, lambda lease: (lease.box, lease.grant["history_id"])):
-        sequences = {int(lease.grant["lease"].rpartition(":")[2]): lease for lease in leases}
-        last_sequence, receipt_count = max(sequences), 0
-        for sequence, lease in sorted(sequences.items(), reverse=True):
-            end_time = lease.restore.time if lease.restore else math.inf
-            answers = {answer for time, answer in lease.answers if time < end_time}
-            if last_sequence - sequence - receipt_count >= ANSWER_HISTORY_LENGTH:
-                answers.discard("not_found")
-            receipt_count += "receipt" in answers
-            if "receipt" in answers and len(answers) > 1:
-                yield f"{lease.grant['lease']} was answered {lease.answers}"
-            if "receipt" in answers and not (lease.update and lease.is_valid):
-                yield f"{lease.grant['lease']} has a receipt without a valid update"
-            if "invalid" in answers and lease.is_valid:
-                yield f"the valid update of {lease.grant['lease']} was rejected as invalid"
+    for lease_id, lease in record.leases.items():
+        end_time = lease.restore.time if lease.restore else math.inf
+        answers = {answer for time, answer in lease.answers if time < end_time}
+        if "receipt" in answers and len(answers) > 1:
+            yield f"{lease_id} was answered {lease.answers}"
+        if "receipt" in answers and not (lease.update and lease.is_valid):
+            yield f"{lease_id} has a receipt without a valid update"
+        if "invalid" in answers and lease.is_valid:
+            yield f"the valid update of {lease_id} was rejected as invalid"
 
 
 def check_exactly_once(record: Record) -> Iterator[str]:
     stored = Counter((lease_id, task) for lease_id, task, _ in _list_published(record))
     stored.update((lease_id, task) for task, ids in record.pending.items() for lease_id in ids)
     for lease_id, lease in record.leases.items():
-        is_forgotten = {answer for _, answer in lease.answers} == {"not_found"}
-        may_be_stored = is_forgotten
+        may_be_stored = lease.is_forgotten and not lease.answers
         if lease.restore:  # The backup can have an update whose receipt had not arrived.
             may_be_stored = lease.start_time < lease.restore.backup_end_time
         for task in lease.tasks:

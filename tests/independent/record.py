@@ -89,6 +89,7 @@ class Lease:
     answers: list[tuple[float, str]] = field(default_factory=list)  # "receipt" or an error code.
     slices: list[tuple[float, float]] = field(default_factory=list)  # (time, Mbps) of each change.
     restore: Restore | None = None  # The first one after its grant.
+    is_forgotten: bool = False  # A `resolve` got `no_answer` with is_forgotten.
 
     @property
     def tasks(self) -> list[str]:

@@ -35,6 +35,18 @@ def reject_acknowledged_update(record: Record) -> None:
     get_published_lease(record).answers.append((record.end_time, "lease_ended"))
 
 
+def reject_acknowledged_update_after_failures(record: Record) -> None:
+    lease = get_published_lease(record)
+    lease.answers.append((record.end_time, "not_found"))
+    later = copy.copy(lease)
+    later.grant, later.answers = lease.grant | {"lease": f"{lease.box}:100000"}, []
+    record.leases[later.grant["lease"]] = later
+
+
+def reject_published_update(record: Record) -> None:
+    get_published_lease(record).answers = [(record.end_time, "not_found")]
+
+
 def replace_update(record: Record) -> None:
     first, second = record.versions["buffered"][1].manifest["updates"][:2]
     record.leases[first["lease"]].update = record.leases[second["lease"]].update
@@ -84,6 +96,8 @@ def test_promises_hold_through_faults(record: Record) -> None:
         (lose_update, checker.check_exactly_once),
         (count_update_twice, checker.check_exactly_once),
         (reject_acknowledged_update, checker.check_answers),
+        (reject_acknowledged_update_after_failures, checker.check_answers),
+        (reject_published_update, checker.check_exactly_once),
         (replace_update, checker.check_tensors),
         (postpone_update, checker.check_inclusion_deadline),
         (change_digest, checker.check_versions),

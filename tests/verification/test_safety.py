@@ -175,6 +175,11 @@ BROKEN_CASES = {
 KEPT_CASES = {
     "two rounds": [LEASE, VERSION, SECOND_LEASE, SECOND_VERSION, create_read(2, 41, 42)],
     "pending": [LEASE, history.Pending(101, "a", ["box-0:1"])],
+    "pending outlier": [LEASE, history.Pending(601, "a", ["box-0:1"], outliers=["box-0:1"])],
+    "outlier of a cancelled task": [
+        LEASE,
+        history.Pending(101, "a", ["box-0:1"], is_cancelled=True, outliers=["box-0:1"]),
+    ],
     "lost receipt": [LEASE[:2], VERSION],
     "repeated receipt": [LEASE, VERSION, history.Ack(90, "box-0:1")],
     "right tensors": create_sketched_round([7.0]),

@@ -5,6 +5,7 @@ from lomara.core.context import Context
 from lomara.core.leases import (
     get_lease_jobs,
     has_free_capacity,
+    list_sibling_jobs,
     recompute_free_capacity,
     release_lease,
     revoke_lease,
@@ -13,7 +14,7 @@ from lomara.core.leases import (
 )
 from lomara.core.receipts import archive_receipts
 from lomara.core.sites import set_declared_capacity
-from lomara.core.state import Box, ClusterState, Lease, Worker
+from lomara.core.state import Box, ClusterState, Job, Lease, Worker
 from lomara.protocol.box import Release
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import BoxJoined, BoxLeft, DisconnectBox, WelcomeBox, WorkerInfo
@@ -122,18 +123,33 @@ def join_box(context: Context, worker: Worker, report: BoxJoined) -> None:
 
 
 def _enforce_max_leases(context: Context, resumed: Lease) -> None:
-    """Another lease may have replaced `resumed`. End the youngest if it is new, else `resumed`."""
+    """Another lease may have replaced `resumed`. End the youngest if it is new, else `resumed`.
+
+    If another group of a split can keep only one of the two, that one continues.
+    """
     state = context.state
     for job in get_lease_jobs(state, resumed):
-        limit, running_count = job.spec.max_leases, state.tasks[job.tasks[0]].running_count
-        if limit and running_count > limit and resumed.running:
-            leases = (state.boxes[box].leases[job.leases[box]] for box in reversed(job.leases))
-            youngest = next((x for x in leases if x.running and x.is_interruptible), None)
-            min_start_time = state.time - _MAX_REVOKED_REPLACEMENT_SECONDS
-            if youngest and (youngest is resumed or youngest.start_time < min_start_time):
-                _drop_lease(context, resumed)
-            elif youngest:
-                revoke_lease(context, youngest)
+        if not (resumed.running and _exceeds_max_leases(state, job)):
+            continue
+        leases = (state.boxes[box].leases[job.leases[box]] for box in reversed(job.leases))
+        youngest = next((x for x in leases if x.running and x.is_interruptible), None)
+        if youngest is None:
+            continue
+        is_youngest_kept = _is_kept_by_sibling(state, youngest, job)
+        if is_youngest_kept == _is_kept_by_sibling(state, resumed, job):
+            is_youngest_kept = youngest.start_time < state.time - _MAX_REVOKED_REPLACEMENT_SECONDS
+        if is_youngest_kept or youngest is resumed:
+            _drop_lease(context, resumed)
+        else:
+            revoke_lease(context, youngest)
+
+
+def _exceeds_max_leases(state: ClusterState, job: Job) -> bool:
+    return 0 < (job.spec.max_leases or 0) < state.tasks[job.tasks[0]].running_count
+
+
+def _is_kept_by_sibling(state: ClusterState, lease: Lease, job: Job) -> bool:
+    return not all(_exceeds_max_leases(state, x) for x in list_sibling_jobs(state, lease, job))
 
 
 def _exceeds_declaration(box: Box, lease: Lease) -> bool:

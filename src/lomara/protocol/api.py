@@ -361,6 +361,7 @@ class PendingLeases(Struct):
     task: str
     latest_version: int
     leases: list[str]  # Acknowledged, stored, and in no version up to latest_version.
+    outliers: list[str] = []  # Those of the open round's boxes that have only outliers so far.
 
 
 class FamilyStatus(Struct):

@@ -166,6 +166,11 @@ class Pending(Line, tag="pending", omit_defaults=True):
     task: str
     leases: list[str]
     is_cancelled: bool = False  # The drain cancelled the task and waited for its last round.
+    outliers: list[str] = []  # Those of `leases` that do not count toward min_updates.
+
+    @property
+    def counted_leases(self) -> set[str]:
+        return set(self.leases).difference(self.outliers)
 
 
 Event = (

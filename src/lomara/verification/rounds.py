@@ -40,7 +40,7 @@ def check_overdue_rounds(run: Run) -> Iterator[str]:
         overdue_time = pending.time - (task.max_staleness + 2) * task.round_seconds - margin
         boxes = {
             lease.start.box
-            for lease in map(run.leases.get, pending.leases)
+            for lease in map(run.leases.get, pending.counted_leases)
             if lease and lease.ack_time is not None and lease.ack_time < overdue_time
         }
         is_idle = max(recovery_time, publish_times.get(pending.task, -math.inf)) < overdue_time

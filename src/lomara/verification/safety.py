@@ -106,7 +106,7 @@ def _check_final_rounds(run: Run) -> Iterator[str]:
             continue
         waiting = [
             lease
-            for lease in map(run.leases.get, pending.leases)
+            for lease in map(run.leases.get, pending.counted_leases)
             if lease and lease.ack_time is not None and lease.ack_time < stop_time
         ]
         box_count = _count_boxes(waiting, len(waiting))

@@ -25,6 +25,7 @@ from lomara.protocol import api
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.spec_encoding import convert_to_table
 from lomara.protocol.tasks import TaskSpec
+from lomara.protocol.values import parse_lease_id
 
 # A key appended to a task file lands in [config]. Trainers commonly have the excluded settings.
 _DISTINCTIVE_TASK_KEYS = frozenset(TaskSpec.__struct_fields__) - {
@@ -136,10 +137,14 @@ def get_task(call: Call) -> api.TaskDetail:
 
 def list_pending_leases(call: Call) -> api.PendingLeases:
     task = call.get_task()
-    entries = _get_pending_entries(call.state.jobs[task.job])
-    return api.PendingLeases(
-        task.spec.name, task.versions[-1].number, [entry.lease for entry in entries]
-    )
+    job = call.state.jobs[task.job]
+    current, leases = job.open_round, [entry.lease for entry in _get_pending_entries(job)]
+    outliers = [
+        entry.lease
+        for entry in current.entries
+        if parse_lease_id(entry.lease)[0] in current.outlier_boxes
+    ]
+    return api.PendingLeases(task.spec.name, task.versions[-1].number, leases, outliers)
 
 
 def update_task(call: Call) -> Change:
