@@ -5,6 +5,7 @@ and the ticket secret. It contains no absolute path, so it can be copied to anot
 """
 
 import contextlib
+import os
 import time
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -22,6 +23,8 @@ from lomara.security.identity import Identity
 
 DEFAULT_BASE_PORT = 7400
 CLUSTER_FILE_NAME = "cluster.toml"
+# Set by a node process: a file in memory that has the node list until cluster.toml does.
+UNSAVED_CLUSTER_VARIABLE = "_LOMARA_UNSAVED_CLUSTER"
 NODE_FILE_NAME = "node.toml"
 NODES_DIRECTORY_NAME = "nodes"  # In a cluster directory.
 # In a node directory: the default data_directory, and the only one that init and restore fill.
@@ -215,8 +218,8 @@ class ClusterFile:
 
     def __init__(self, directory: Path) -> None:
         self._path = directory / CLUSTER_FILE_NAME
-        self._config = load_cluster_config(directory)
-        self._modification_time = 0
+        self._config = load_toml(self._select_path(), ClusterConfig)
+        self._version: tuple[Path, int] | None = None
         self._check_time = time.monotonic()
 
     def get_config(self) -> ClusterConfig:
@@ -224,11 +227,18 @@ class ClusterFile:
             self._check_time = time.monotonic()
             # A running node keeps its configuration if the file becomes unreadable.
             with contextlib.suppress(OSError, LomaraError):
-                modification_time = self._path.stat().st_mtime_ns
-                if modification_time != self._modification_time:
-                    self._config = load_toml(self._path, ClusterConfig)
-                    self._modification_time = modification_time
+                path = self._select_path()
+                version = (path, path.stat().st_mtime_ns)
+                if version != self._version:
+                    self._config = load_toml(path, ClusterConfig)
+                    self._version = version
         return self._config
+
+    def _select_path(self) -> Path:
+        with contextlib.suppress(KeyError, OSError):
+            if (path := Path(os.environ[UNSAVED_CLUSTER_VARIABLE])).stat().st_size:
+                return path
+        return self._path
 
 
 @dataclass(frozen=True)

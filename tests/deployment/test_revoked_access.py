@@ -11,11 +11,13 @@ from support.waiting import wait_until
 
 from lomara.client import Client
 from lomara.config import (
+    CLUSTER_FILE_NAME,
     COORDINATOR_PORT,
     ETCD_CLIENT_PORT,
     ETCD_PEER_PORT,
     SUPERVISOR_PORT,
     get_control_offset,
+    load_cluster_config,
 )
 from lomara.core.access_record import ACCESS_RECORD_FILE_NAME
 from lomara.deployment.backup import create_backup, restore_backup
@@ -80,6 +82,21 @@ def is_refused(url: str, context: ssl.SSLContext) -> bool:
     return False
 
 
+def list_node_urls(cluster: LocalCluster) -> list[str]:
+    paths = {
+        COORDINATOR_PORT: LINK_PATH,
+        ETCD_CLIENT_PORT: "/version",
+        ETCD_PEER_PORT: "/version",
+        SUPERVISOR_PORT: "/v1/status",
+        get_control_offset(0): "/v1/statistics",
+    }
+    return [
+        f"https://{node.get_public_address(offset)}{path}"
+        for node in cluster.config.coordinators
+        for offset, path in paths.items()
+    ]
+
+
 async def test_removed_node_is_refused_on_every_port(tmp_path: Path) -> None:
     with LocalCluster.create(tmp_path / "cluster", aggregator_count=4) as cluster:
         node_directory = cluster.get_node_directory("node3")
@@ -89,18 +106,7 @@ async def test_removed_node_is_refused_on_every_port(tmp_path: Path) -> None:
             credentials.create_client_context()
             for credentials in (first_credentials, Credentials(node_directory))
         ]
-        paths = {
-            COORDINATOR_PORT: LINK_PATH,
-            ETCD_CLIENT_PORT: "/version",
-            ETCD_PEER_PORT: "/version",
-            SUPERVISOR_PORT: "/v1/status",
-            get_control_offset(0): "/v1/statistics",
-        }
-        urls = [
-            f"https://{node.get_public_address(offset)}{path}"
-            for node in cluster.config.coordinators
-            for offset, path in paths.items()
-        ]
+        urls = list_node_urls(cluster)
         assert not any(is_refused(url, context) for url in urls for context in contexts)
 
         cluster.kill_nodes(["node3"])
@@ -113,3 +119,23 @@ async def test_removed_node_is_refused_on_every_port(tmp_path: Path) -> None:
         cluster.start_node("node3")
         wait_until(lambda: cluster.get_node_pid("node3") is None)
         assert "node3 was removed" in cluster.get_log_path("node3").read_text()
+
+
+async def test_node_that_cannot_save_its_node_list_refuses_a_removed_node(tmp_path: Path) -> None:
+    with LocalCluster.create(tmp_path / "cluster", 1, aggregator_count=2) as cluster:
+        context = Credentials(cluster.get_node_directory("node1")).create_client_context()
+        urls = list_node_urls(cluster)
+        assert not any(is_refused(url, context) for url in urls)
+        path = cluster.get_node_directory("node0") / CLUSTER_FILE_NAME
+        path.unlink()
+        path.mkdir()  # No file can replace it.
+
+        cluster.kill_nodes(["node1"])
+        async with connect_operator(cluster.directory) as operator:
+            await operator.remove_node("node1", drain_timeout=30)
+
+        wait_until(lambda: all(is_refused(url, context) for url in urls))
+        wait_until(lambda: f"cannot save {path}" in cluster.get_log_path("node0").read_text())
+        path.rmdir()
+        wait_until(path.exists)
+        assert load_cluster_config(path.parent) == cluster.config

@@ -1,4 +1,4 @@
-"""Detection and replacement of an etcd member whose database is corrupt.
+"""Detection of an etcd member whose database is corrupt.
 
 etcd has no checksums in its database, and each member evaluates a transaction's comparisons on its
 own copy. See journal/bug-2.7-etcd-bit-flip.md.
@@ -8,16 +8,19 @@ import asyncio
 import contextlib
 from collections.abc import Sequence
 from pathlib import Path
+from typing import TypeVar
+
+import msgspec
 
 from lomara.config import NodeConfig
 from lomara.consensus.client import NO_OPERATION, EtcdClient, EtcdError
-from lomara.consensus.endpoints import get_client_url
 from lomara.consensus.history import ETCD_DIRECTORY_NAME
-from lomara.consensus.membership import read_membership
-from lomara.consensus.messages import Empty, KeyValue, MemberList, get_key
+from lomara.consensus.messages import KeyValue, MemberList, get_key
 from lomara.protocol.errors import LomaraError
 
 TIMEOUT_SECONDS = 1.0
+
+Value = TypeVar("Value")
 
 
 class LogCorrupt(LomaraError):
@@ -32,7 +35,16 @@ def get_corruption_marker_path(config: NodeConfig) -> Path:
     return config.data_directory / ETCD_DIRECTORY_NAME / "corrupt"
 
 
-async def read_confirmed_values(client: EtcdClient, keys: Sequence[bytes]) -> list[KeyValue | None]:
+def decode_json_value(stored: KeyValue, value_type: type[Value]) -> Value:
+    try:
+        return msgspec.json.decode(stored.value, type=value_type)
+    except (msgspec.DecodeError, UnicodeError) as error:
+        raise LogCorrupt(f"cannot decode the value of {stored.key!r}: {error}") from error
+
+
+async def read_confirmed_values(
+    client: EtcdClient, keys: Sequence[bytes], extra_endpoints: Sequence[str] = ()
+) -> list[KeyValue | None]:
     """Return the values of `keys` that two members, or the only voter, have.
 
     Raises LogCorrupt if a majority contradicts the member that answered, and otherwise no_quorum.
@@ -40,13 +52,14 @@ async def read_confirmed_values(client: EtcdClient, keys: Sequence[bytes]) -> li
     reads = [get_key(key) for key in keys]
     result = await client.read(reads, TIMEOUT_SECONDS)
     values = [result.get_value(index) for index in range(len(keys))]
-    source, endpoints = client.last_endpoint, client.list_endpoints()
+    source, endpoints = client.last_endpoint, {*client.list_endpoints(), *extra_endpoints}
 
     async def compare_values(endpoint: str) -> bool | None:
         request = {"success": [*reads, NO_OPERATION]}
         with contextlib.suppress(EtcdError):
             other = await client.run_transaction(endpoint, request, TIMEOUT_SECONDS)
-            if other.header.cluster_id == result.header.cluster_id:
+            is_alias = endpoint != source and other.header.member_id == result.header.member_id
+            if other.header.cluster_id == result.header.cluster_id and not is_alias:
                 return values == [other.get_value(index) for index in range(len(keys))]
         return None
 
@@ -67,27 +80,3 @@ async def read_confirmed_values(client: EtcdClient, keys: Sequence[bytes]) -> li
         if listing.voter_count == 1:
             return values
     raise LomaraError("no_quorum", f"no quorum: no member confirms the answer of {source}")
-
-
-async def remove_corrupt_member(client: EtcdClient, config: NodeConfig) -> bool:
-    """Remove the node's member if it is marked corrupt and the others have a quorum without it."""
-    try:
-        intact_name = get_corruption_marker_path(config).read_text()
-    except OSError:
-        return False
-    urls = {node.name: get_client_url(config, node) for node in config.cluster.coordinators}
-    if intact_name not in urls:
-        return False
-    membership = await read_membership(client, urls[intact_name], config.cluster)
-    # A learner copies the database of etcd's leader. The other members refuse this request.
-    for request in [{"targetID": x.id} for x in membership.members if x.name == intact_name]:
-        for url in urls.values():
-            with contextlib.suppress(EtcdError):
-                method = "maintenance/transfer-leadership"
-                await client.call(url, method, request, Empty, TIMEOUT_SECONDS)
-    other_urls = [url for name, url in urls.items() if name != config.name]
-    votes = await asyncio.gather(*(client.check_quorum(url, TIMEOUT_SECONDS) for url in other_urls))
-    if sum(votes) <= len(urls) // 2:
-        return False
-    await membership.remove_member(config.spec)
-    return True

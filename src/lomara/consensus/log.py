@@ -34,6 +34,7 @@ from lomara.consensus.messages import (
     put_key,
 )
 from lomara.consensus.snapshots import Seed, SnapshotStore
+from lomara.leadership.checksums import lacks_checksum
 from lomara.protocol.errors import LomaraError
 from lomara.runtime.files import write_file_atomically
 
@@ -48,7 +49,7 @@ CHUNKS_PER_READ = 100
 # A restore or a forced recovery skips at least this many epochs, more than any history has.
 RECOVERY_EPOCH_INCREMENT = 1_000_000
 SEED_FILE_NAME = "seed"  # A Seed, in the data directory of a restored coordinator.
-_CHUNK_HEADER = struct.Struct("<I")  # The number of chunks in the batch.
+CHUNK_HEADER = struct.Struct("<I")  # The number of chunks in the batch.
 
 
 class LogCompacted(Exception):
@@ -142,6 +143,7 @@ class ReplicatedLog:
         """Read the head and, if any exist, at least one batch after after_index, linearizably."""
         batches: list[bytes] = []
         chunks: list[bytes] = []
+        stored_chunks: list[KeyValue] = []
         while True:
             head, page = await self._read_page(after_index + 1, len(chunks))
             if head.index < after_index:
@@ -157,12 +159,21 @@ class ReplicatedLog:
                     break
                 if (index, chunk_index) != (after_index + len(batches) + 1, len(chunks)):
                     continue
-                chunks.append(item.value[_CHUNK_HEADER.size :])
-                if (len(chunks),) == _CHUNK_HEADER.unpack_from(item.value):
+                stored_chunks.append(item)
+                chunks.append(item.value[CHUNK_HEADER.size :])
+                if (len(chunks),) == CHUNK_HEADER.unpack_from(item.value):
                     batches.append(b"".join(chunks))
                     chunks = []
             if batches:
+                if any(map(lacks_checksum, batches)):
+                    await self._confirm_chunks(stored_chunks)
                 return LogTail(head.epoch, head.leader, head.index, batches)
+
+    async def _confirm_chunks(self, chunks: list[KeyValue]) -> None:
+        for start in range(0, len(chunks), CHUNKS_PER_READ):
+            page = chunks[start : start + CHUNKS_PER_READ]
+            if await read_confirmed_values(self._client, [item.key for item in page]) != page:
+                raise LomaraError("no_quorum", f"no quorum: no member confirms {page[0].key!r}")
 
     async def _read_page(self, index: int, chunk_index: int) -> tuple[Head, list[KeyValue]]:
         # etcd visits every key of a range, whatever the limit, so the range is bounded too.
@@ -210,7 +221,7 @@ class ReplicatedLog:
             raise LeadershipLost(f"cannot append at {epoch=}, {index=}; this node owns {head}")
         new_head = msgspec.structs.replace(head, index=index)
         offsets = range(0, max(len(batch), 1), CHUNK_BYTES)
-        header = _CHUNK_HEADER.pack(len(offsets))
+        header = CHUNK_HEADER.pack(len(offsets))
         operations = [
             put_key(get_batch_key(index, chunk_index), header + batch[start : start + CHUNK_BYTES])
             for chunk_index, start in enumerate(offsets)

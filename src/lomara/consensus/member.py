@@ -26,7 +26,7 @@ from lomara.consensus.connections import ConnectionPool
 from lomara.consensus.endpoints import get_advertised_client_url, get_client_url, get_peer_url
 from lomara.consensus.history import ETCD_DIRECTORY_NAME, History, read_history, write_history
 from lomara.consensus.output import EtcdOutput
-from lomara.consensus.revocations import update_revocation_list
+from lomara.consensus.revocations import RevocationList
 from lomara.consensus.wal import LogSummary, list_segments, read_log_summary
 from lomara.protocol.addresses import format_address
 from lomara.runtime.children import ChildProcess, start_child, stop_children
@@ -68,6 +68,7 @@ class LocalMember:
     def __init__(self, node_config: NodeConfig, binary: EtcdBinary) -> None:
         self._node_config = node_config
         self.binary = binary
+        self.revocation_list = RevocationList(node_config)
         self.directory = node_config.data_directory / ETCD_DIRECTORY_NAME
         self._bootstrap_path = node_config.data_directory / BOOTSTRAP_FILE_NAME
         self.recovered_directory = self.directory.with_suffix(".recovered")
@@ -264,7 +265,8 @@ class LocalMember:
             "initial-cluster": ",".join(f"{name}={url}" for name, url in peer_urls.items()),
             "initial-cluster-token": config.cluster.cluster_id + token_suffix,
         }
-        options["client-crl-file"] = options["peer-crl-file"] = str(update_revocation_list(config))
+        self.revocation_list.update_entries()
+        options["client-crl-file"] = options["peer-crl-file"] = self.revocation_list.path
         for prefix in ("", "peer-"):
             options[f"{prefix}cert-file"] = str(config.credentials.certificate_path)
             options[f"{prefix}key-file"] = str(config.credentials.key_path)
@@ -276,7 +278,7 @@ class LocalMember:
             # Nothing is inherited: an ETCD_* or proxy variable would change etcd's behavior.
             env=_GO_ENVIRONMENT,
             timer_slack_seconds=TIMER_SLACK_SECONDS,
-            pass_fds=[self._lock_descriptor],
+            pass_fds=[self._lock_descriptor, self.revocation_list.descriptor],
             stderr=subprocess.PIPE,
         )
         assert self._process.stderr is not None

@@ -13,6 +13,7 @@ import msgspec
 
 from lomara.config import ClusterConfig, NodeSpec
 from lomara.consensus.client import NO_OPERATION, EtcdClient
+from lomara.consensus.corruption import decode_json_value
 from lomara.consensus.endpoints import get_peer_url
 from lomara.consensus.keys import CLUSTER_KEY, GENERATION_KEY, MEMBERSHIP_LOCK_KEY
 from lomara.consensus.messages import (
@@ -53,7 +54,7 @@ class Membership:
         return MemberList(self.members).voter_count
 
     def get_lock_holder(self) -> str | None:
-        lock = self._decode_lock()
+        lock = decode_lock(self.stored_lock)
         is_retired = not any(item.id in lock.retired_ids for item in self.members)
         is_settled = (
             self._find_coordinator(lock.node) is None
@@ -69,7 +70,7 @@ class Membership:
         `promote` finds no member. A placeholder, a voter that has not started, takes its peer URL,
         so a delayed `add` fails too. It also keeps the next removal from shrinking the quorum.
         """
-        holder = self._decode_lock().node
+        holder = decode_lock(self.stored_lock).node
         await self._retire_members(MembershipLock(holder, [], is_cancelled=True))
         node = self._find_coordinator(holder)
         # With an odd count, as when the holder is new, a placeholder would enlarge the quorum.
@@ -117,11 +118,6 @@ class Membership:
         if not result.succeeded:
             raise LomaraError("unavailable", "another membership change committed first")
 
-    def _decode_lock(self) -> MembershipLock:
-        if self.stored_lock is None:
-            return MembershipLock("", [])
-        return msgspec.json.decode(self.stored_lock.value, type=MembershipLock)
-
     def _find_coordinator(self, name: str) -> NodeSpec | None:
         return next((node for node in self.cluster.coordinators if node.name == name), None)
 
@@ -136,7 +132,7 @@ class Membership:
         self, lock: MembershipLock, operations: Sequence[Operation] = ()
     ) -> None:
         """Commit lock and remove its members, those of the last lock, and every learner."""
-        listed_ids = {*lock.retired_ids, *self._decode_lock().retired_ids}
+        listed_ids = {*lock.retired_ids, *decode_lock(self.stored_lock).retired_ids}
         # A learner can only be the remainder of an interrupted rejoin.
         lock.retired_ids = [m.id for m in self.members if m.is_learner or m.id in listed_ids]
         await self.commit([put_key(MEMBERSHIP_LOCK_KEY, msgspec.json.encode(lock)), *operations])
@@ -166,7 +162,7 @@ async def read_membership(
         client,
         endpoint,
         decode_cluster(stored_cluster) or initial_cluster,
-        int(stored_generation.value) if stored_generation else 0,
+        decode_generation(stored_generation),
         listing.members,
         stored_lock,
         stored_cluster,
@@ -174,4 +170,12 @@ async def read_membership(
 
 
 def decode_cluster(stored_cluster: KeyValue | None) -> ClusterConfig | None:
-    return msgspec.json.decode(stored_cluster.value, type=ClusterConfig) if stored_cluster else None
+    return decode_json_value(stored_cluster, ClusterConfig) if stored_cluster else None
+
+
+def decode_lock(stored_lock: KeyValue | None) -> MembershipLock:
+    return decode_json_value(stored_lock, MembershipLock) if stored_lock else MembershipLock("", [])
+
+
+def decode_generation(stored_generation: KeyValue | None) -> int:
+    return decode_json_value(stored_generation, int) if stored_generation else 0

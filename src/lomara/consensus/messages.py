@@ -30,6 +30,7 @@ class ResponseHeader(Struct):
     cluster_id: int = 0
     revision: int = 0
     raft_term: int = 0
+    member_id: int = 0
 
 
 class TransactionResult(Struct):

@@ -9,7 +9,7 @@ from typing import Literal
 import msgspec
 
 from lomara.consensus.client import EtcdClient
-from lomara.consensus.corruption import LogCorrupt
+from lomara.consensus.corruption import LogCorrupt, decode_json_value
 from lomara.consensus.keys import (
     GENERATION_KEY,
     HEAD_KEY,
@@ -62,7 +62,7 @@ class SnapshotStore:
 
     async def load(self) -> tuple[bytes | None, int]:
         while stored := await self._client.get(SNAPSHOT_KEY, TIMEOUT_SECONDS):
-            record = _decode_record(stored)
+            record = decode_record(stored)
             chunks = []
             for chunk_index in range(record.chunk_count):
                 chunk = await self._client.get(record.get_chunk_key(chunk_index), TIMEOUT_SECONDS)
@@ -80,11 +80,11 @@ class SnapshotStore:
 
     async def save(self, index: int, data: bytes, generation: KeyValue | None) -> None:
         previous = await self._client.get(SNAPSHOT_KEY, TIMEOUT_SECONDS)
-        if previous and _decode_record(previous).index >= index:
+        if previous and decode_record(previous).index >= index:
             return
         record = await self._upload(index, data)
         # The deletion also takes the chunks of earlier uploads that failed or lost a race.
-        while not previous or _decode_record(previous).index < index:
+        while not previous or decode_record(previous).index < index:
             await self._client.write(
                 [
                     compare_unchanged(SNAPSHOT_KEY, previous),
@@ -146,8 +146,5 @@ class SnapshotStore:
             await self._client.write([], [operation], timeout=TIMEOUT_SECONDS)
 
 
-def _decode_record(stored: KeyValue) -> SnapshotRecord:
-    try:
-        return msgspec.json.decode(stored.value, type=SnapshotRecord)
-    except (msgspec.DecodeError, UnicodeError) as error:
-        raise LogCorrupt(f"cannot decode the snapshot record: {error}") from error
+def decode_record(stored: KeyValue) -> SnapshotRecord:
+    return decode_json_value(stored, SnapshotRecord)

@@ -26,7 +26,6 @@ from lomara.consensus.advice import (
 from lomara.consensus.binary import EtcdBinary, find_node_etcd
 from lomara.consensus.client import EtcdError
 from lomara.consensus.cold_start import ColdStart
-from lomara.consensus.corruption import remove_corrupt_member
 from lomara.consensus.endpoints import create_etcd_client, get_client_url
 from lomara.consensus.groups import get_minimum_report_count, list_diverged_nodes
 from lomara.consensus.history import History
@@ -45,7 +44,8 @@ from lomara.consensus.peers import (
     get_advice_path,
 )
 from lomara.consensus.recovery import rebuild_as_sole_voter
-from lomara.consensus.revocations import update_revocation_list
+from lomara.consensus.repair import MemberRepair
+from lomara.consensus.scrub import find_intact_endpoint
 from lomara.consensus.versions import EtcdVersion
 from lomara.protocol.errors import LomaraError
 from lomara.runtime.backoff import Backoff
@@ -85,6 +85,7 @@ class Supervisor:
         self._config = node_config
         self._member = LocalMember(node_config, binary)
         self._etcd = create_etcd_client(node_config)
+        self._repair = MemberRepair(self._etcd, node_config)
         self._supervisors = SupervisorClient(
             lambda node: node_config.get_address(node, SUPERVISOR_PORT),
             node_config.credentials.create_client_context(),
@@ -144,8 +145,8 @@ class Supervisor:
 
     async def _follow_removals(self) -> None:
         while True:
-            with contextlib.suppress(OSError, LomaraError):  # As on a full disk.
-                await asyncio.to_thread(update_revocation_list, self._config)
+            with contextlib.suppress(OSError, LomaraError):  # The key may be unreadable.
+                self._member.revocation_list.update_entries()
             await asyncio.sleep(REVOCATION_INTERVAL_SECONDS)
 
     async def _maintain_member(self) -> None:
@@ -156,6 +157,7 @@ class Supervisor:
                 if self._member.is_running:
                     await reclaim_space(self._etcd, self._member.client_url)
                 if self._is_voter:
+                    await self._repair.scrub_member()
                     await self._finish_removal()
 
     async def _finish_removal(self) -> None:
@@ -217,11 +219,13 @@ class Supervisor:
 
     async def _reconcile(self) -> None:
         if self._is_voter and self._member.is_running:
-            if await remove_corrupt_member(self._etcd, self._config):
+            if await self._repair.remove_corrupt_member():
                 logger.warning("replacing the member, whose database is corrupt")
                 async with self._member_lock:
                     await self._member.stop()
             return
+        if not self._member.is_running:
+            self._repair.reset_scrub()
         others = [node for node in self._get_coordinators() if node.name != self._config.name]
         endpoints = [get_client_url(self._config, node) for node in others]
         endpoint = await self._etcd.find_quorum(endpoints, QUORUM_CHECK_SECONDS)
@@ -230,6 +234,8 @@ class Supervisor:
             await self._restore_quorum()
             return
         self._quorum_time = time.monotonic()
+        cluster = self._config.cluster
+        endpoint = await find_intact_endpoint(self._etcd, [endpoint, *endpoints], cluster)
         advice = (
             f"the etcd member of {self._config.name} does not vote, so the cluster tolerates one "
             "failure less. If this lasts, check that node's log and its free disk space"
@@ -275,6 +281,8 @@ class Supervisor:
             logger.warning("cancelling the stalled membership change of %s", self._lock_holder)
             await membership.cancel_change()
             membership = await read_membership(self._etcd, membership.endpoint, membership.cluster)
+        if membership.get_lock_holder() in (None, node.name):
+            await self._repair.ensure_intact_leader(membership)
         # The disk is needed for a cold start until the removal has committed.
         await membership.remove_member(node)
         self._lock_holder = None

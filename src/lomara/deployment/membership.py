@@ -40,6 +40,7 @@ from lomara.consensus.keys import AUDIT_PREFIX, CLUSTER_KEY
 from lomara.consensus.membership import Membership, read_membership
 from lomara.consensus.messages import Operation, put_key
 from lomara.consensus.peers import SupervisorClient, SupervisorStatus
+from lomara.consensus.scrub import find_intact_endpoint
 from lomara.core.state import AuditEntry
 from lomara.deployment.initialize import ClusterDirectory
 from lomara.deployment.ports import PortAllocator
@@ -329,6 +330,7 @@ class ClusterOperator:
         endpoints = _list_endpoints([n for n in cluster.coordinators if n.name != excluded_name])
         for _ in range(QUORUM_CHECK_COUNT):
             if endpoint := await self._etcd.find_quorum(endpoints, QUORUM_CHECK_SECONDS):
+                endpoint = await find_intact_endpoint(self._etcd, [endpoint, *endpoints], cluster)
                 return await read_membership(self._etcd, endpoint, cluster)
             await asyncio.sleep(0.3)
         raise LomaraError("no_quorum", "no quorum; see `lomara cluster members`")

@@ -14,15 +14,14 @@ from lomara.config import CLUSTER_FILE_NAME, SUPERVISOR_PORT, NodeConfig, load_n
 from lomara.consensus.binary import find_node_etcd
 from lomara.consensus.endpoints import create_etcd_client
 from lomara.consensus.keys import CLUSTER_KEY, GENERATION_KEY
-from lomara.consensus.membership import decode_cluster
 from lomara.consensus.messages import get_key
 from lomara.consensus.peers import SupervisorClient
+from lomara.deployment.node_list import NodeListWriter, confirm_node_list
 from lomara.deployment.staged_data import install_staged_data
 from lomara.protocol.errors import LomaraError
 from lomara.runtime.children import stop_children
 from lomara.runtime.process import run_process
 from lomara.runtime.services import Service
-from lomara.runtime.toml import save_toml
 from lomara.security.expiry import NODE_REMEDY, list_expiry_warnings
 from lomara.transport.listener import find_listen_error
 
@@ -44,6 +43,7 @@ async def serve_node(directory: Path) -> None:
         if listen_error := find_listen_error(config.listen_host, config.listen_ports):
             raise LomaraError("conflict", listen_error)
         config.credentials.create_client_context()  # Names an expired certificate at once.
+        writer = NodeListWriter(config)
         supervisors, servers = [], []
         if config.spec.is_coordinator:
             await asyncio.to_thread(find_node_etcd, config)
@@ -58,7 +58,8 @@ async def serve_node(directory: Path) -> None:
             async with asyncio.TaskGroup() as group:
                 tasks = [group.create_task(item.keep_running()) for item in supervisors + servers]
                 tasks.append(group.create_task(_warn_of_expiry(config)))
-                await _follow_cluster(config, servers)
+                tasks.append(group.create_task(writer.save_lists()))
+                await _follow_cluster(config, servers, writer)
                 for task in tasks:
                     task.cancel()
         finally:
@@ -74,7 +75,9 @@ async def _warn_of_expiry(config: NodeConfig) -> None:
         await asyncio.sleep(EXPIRY_CHECK_SECONDS)
 
 
-async def _follow_cluster(config: NodeConfig, servers: list[Service]) -> None:
+async def _follow_cluster(
+    config: NodeConfig, servers: list[Service], writer: NodeListWriter
+) -> None:
     """Apply committed changes of the node list. Returns when this node is no longer in it."""
     operations = [get_key(CLUSTER_KEY), get_key(GENERATION_KEY)]
     previous = None
@@ -88,11 +91,11 @@ async def _follow_cluster(config: NodeConfig, servers: list[Service]) -> None:
             await asyncio.sleep(CLUSTER_POLL_SECONDS)
             try:
                 result = await client.read(operations, CLUSTER_POLL_SECONDS)
-                cluster = decode_cluster(result.get_value(0)) or config.cluster
+                cluster = await confirm_node_list(client, config, result.get_value(0))
                 if config.spec not in cluster.nodes:
                     break
                 if cluster != config.cluster:
-                    save_toml(config.directory / CLUSTER_FILE_NAME, cluster)
+                    writer.publish_list(cluster)
             except (LomaraError, OSError):
                 # etcd refuses a removed node without a reason.
                 await supervisors.get_statuses(config.cluster.coordinators)

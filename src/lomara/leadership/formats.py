@@ -6,15 +6,12 @@ Every earlier version is readable, because fields are only ever appended.
 from typing import TypeVar
 
 import msgspec
-import xxhash
 
 from lomara.core.commands import Command
 from lomara.core.migration import complete_format_1_snapshot
 from lomara.core.state import FORMAT_VERSION, ClusterState
+from lomara.leadership.checksums import add_header, extract_payload
 from lomara.protocol.errors import LomaraError
-
-_FIRST_CHECKSUM_VERSION = 3
-_HEADER_BYTES = 9
 
 Value = TypeVar("Value")
 
@@ -24,8 +21,7 @@ _snapshot_decoder = msgspec.msgpack.Decoder(tuple[ClusterState, bytes])
 
 
 def _encode_versioned(value: object) -> bytes:
-    payload = _encoder.encode(value)
-    return bytes([FORMAT_VERSION]) + xxhash.xxh3_64_digest(payload) + payload
+    return add_header(FORMAT_VERSION, _encoder.encode(value))
 
 
 def get_format_version(data: bytes) -> int:
@@ -39,12 +35,9 @@ def get_format_version(data: bytes) -> int:
 
 
 def _decode_versioned(decoder: msgspec.msgpack.Decoder[Value], data: bytes) -> Value:
-    has_checksum = get_format_version(data) >= _FIRST_CHECKSUM_VERSION
-    payload = memoryview(data)[_HEADER_BYTES if has_checksum else 1 :]
-    if has_checksum and xxhash.xxh3_64_digest(payload) != data[1:_HEADER_BYTES]:
-        raise LomaraError("corrupt", "the stored state does not match its checksum")
+    get_format_version(data)
     try:
-        return decoder.decode(payload)
+        return decoder.decode(extract_payload(data))
     except msgspec.DecodeError as error:
         raise LomaraError("corrupt", f"the stored state cannot be decoded: {error}") from error
 

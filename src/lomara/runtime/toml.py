@@ -75,9 +75,13 @@ def load_toml(path: Path, target_type: type[T]) -> T:
     return convert_table(read_toml(path), target_type, path)
 
 
+def encode_toml(value: msgspec.Struct) -> bytes:
+    """TOML has no null, so fields that are None are omitted."""
+    return tomli_w.dumps(_drop_nulls(msgspec.to_builtins(value))).encode()
+
+
 def save_toml(path: Path, value: msgspec.Struct) -> None:
-    """Write a struct atomically. TOML has no null, so fields that are None are omitted."""
-    write_file_atomically(path, tomli_w.dumps(_drop_nulls(msgspec.to_builtins(value))).encode())
+    write_file_atomically(path, encode_toml(value))
 
 
 def _drop_nulls(value: Any) -> Any:

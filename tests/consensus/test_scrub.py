@@ -1,0 +1,192 @@
+"""Corruption in a running etcd member's database that no coordinator reads."""
+
+import asyncio
+import contextlib
+import mmap
+import re
+import zlib
+
+import msgspec
+import pytest
+from support.etcd import acquire_log, run_etcd_cluster, wait_until, write_etcd_wrapper
+
+from lomara.consensus.client import NO_OPERATION, EtcdError
+from lomara.consensus.corruption import LogCorrupt
+from lomara.consensus.endpoints import create_etcd_client, get_client_url
+from lomara.consensus.keys import CLUSTER_KEY
+from lomara.consensus.messages import Empty, KeyValue, TransactionResult, get_range, put_key
+from lomara.consensus.repair import MemberRepair
+from lomara.consensus.scrub import compare_members
+from lomara.core.commands import EnrolBox
+from lomara.deployment.node_list import confirm_node_list
+from lomara.leadership.formats import encode_batch
+from lomara.protocol.errors import LomaraError
+
+BATCH = encode_batch([EnrolBox("first", "north")])
+FORMAT_2_BATCH = b"\2" + msgspec.msgpack.encode([EnrolBox("second", "south")])
+SNAPSHOT = bytes(range(100))
+# Stored bytes, whose last one is changed.
+TARGETS = {
+    "batch": BATCH,
+    "format_2_batch": FORMAT_2_BATCH[: FORMAT_2_BATCH.index(b"outh")],
+    "snapshot": zlib.compress(SNAPSHOT, 1)[:50],
+    "node_list": b'"copy_count":2',
+    "node_list_key": CLUSTER_KEY,
+}
+
+
+@pytest.fixture
+def etcd(tmp_path):
+    with run_etcd_cluster(tmp_path / "cluster", 3) as cluster:
+        asyncio.run(write_records(cluster))
+        yield cluster
+
+
+async def retry_request(send_request):
+    async with asyncio.timeout(90):
+        while True:
+            with contextlib.suppress(EtcdError, LomaraError):
+                return await send_request()
+            await asyncio.sleep(0.1)
+
+
+async def write_records(etcd):
+    config = etcd.get_config("node0")
+    for batch in (encode_batch([]), BATCH, FORMAT_2_BATCH):
+        await retry_request(lambda batch=batch: etcd.commit("node0", batch))
+    async with create_etcd_client(config) as client, etcd.open_log("node0") as log:
+        operation = put_key(CLUSTER_KEY, msgspec.json.encode(config.cluster))
+        await client.write([], [operation], timeout=60)
+        await acquire_log(log)
+        await retry_request(lambda: log.save_snapshot(1, SNAPSHOT))
+
+
+def get_url(etcd, name):
+    return get_client_url(config := etcd.get_config(name), config.spec)
+
+
+def flip_last_bit(data):
+    return data[:-1] + bytes([data[-1] ^ 1])
+
+
+async def call_member(etcd, name, method, request, response_type):
+    async with create_etcd_client(etcd.get_config(name)) as client:
+        return await client.call(get_url(etcd, name), method, request, response_type, 5)
+
+
+async def is_corrupt(etcd, name, target):
+    request = {"success": [get_range(b"/", b"0", 1000), NO_OPERATION]}
+    result = await retry_request(
+        lambda: call_member(etcd, name, "kv/txn", request, TransactionResult)
+    )
+    return any(flip_last_bit(TARGETS[target]) in x.key + x.value for x in result.get_values(0))
+
+
+async def corrupt_first_member(etcd, target):
+    """etcd maps its database, so it sees the change. It may not have written the record yet."""
+    path = etcd.get_config("node0").data_directory / "etcd/member/snap/db"
+
+    async def try_corruption():
+        with path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as content:
+            for match in re.finditer(re.escape(TARGETS[target]), bytes(content)):
+                content[match.end() - 1] ^= 1
+        return await is_corrupt(etcd, "node0", target)
+
+    await wait_until(try_corruption)
+
+
+async def wait_for_repair(etcd, name, target):
+    async def is_repaired():
+        return not await is_corrupt(etcd, name, target)
+
+    await wait_until(is_repaired)
+
+
+async def transfer_leadership_to_first_member(etcd):
+    members = (await etcd.read_membership("node0")).members
+    request = {"targetID": next(member.id for member in members if member.name == "node0")}
+    with contextlib.suppress(EtcdError):  # node0 may already lead.
+        await call_member(etcd, "node1", "maintenance/transfer-leadership", request, Empty)
+
+
+@pytest.mark.parametrize("target", ["node_list", "node_list_key"])
+async def test_member_with_a_corrupt_node_list_is_replaced(etcd, target):
+    await corrupt_first_member(etcd, target)
+
+    await wait_for_repair(etcd, "node0", target)
+
+
+@pytest.mark.parametrize("target", ["batch", "snapshot"])
+async def test_intact_member_leads_before_a_rejoin(etcd, target):
+    config = etcd.get_config("node2")
+    etcd.kill("node2")
+    await transfer_leadership_to_first_member(etcd)
+    await corrupt_first_member(etcd, target)
+
+    async def is_intact_member_leader():
+        async with create_etcd_client(config) as client:
+            membership = await etcd.read_membership("node0")
+            await MemberRepair(client, config).ensure_intact_leader(membership)
+        status = await call_member(etcd, "node1", "maintenance/status", {}, dict)
+        return status.get("leader") == status["header"]["member_id"]
+
+    await wait_until(lambda: retry_request(is_intact_member_leader))
+
+
+async def test_rejoined_node_does_not_keep_the_corruption_of_a_leader(etcd, tmp_path):
+    target = "batch"
+    # After a Raft snapshot and a restart, a leader sends its database instead of its log.
+    wrapper = write_etcd_wrapper(tmp_path / "etcd", 'exec "$etcd" "$@" --snapshot-count=1')
+    for name in etcd.names:
+        etcd.set_binary(name, wrapper)
+    for _ in range(2):
+        etcd.kill(*etcd.names)
+        etcd.start(*etcd.names)
+        await etcd.wait_for_voters(*etcd.names)
+    etcd.kill("node2")
+    await transfer_leadership_to_first_member(etcd)
+    await corrupt_first_member(etcd, target)
+
+    etcd.start("node2")
+    await etcd.wait_for_voters("node2")
+
+    await wait_for_repair(etcd, "node2", target)
+
+
+async def test_node_does_not_adopt_a_list_that_only_one_member_has(etcd):
+    config = etcd.get_config("node0")
+    corrupt_list = msgspec.structs.replace(config.cluster, copy_count=3)
+    stored = KeyValue(CLUSTER_KEY, msgspec.json.encode(corrupt_list))
+    etcd.kill("node2")  # Without it, the member is not replaced.
+    await corrupt_first_member(etcd, "node_list")
+
+    async with create_etcd_client(config) as client:
+        with pytest.raises(LomaraError, match="no quorum"):
+            await confirm_node_list(client, config, stored)
+
+
+async def test_batch_without_a_checksum_needs_a_second_copy(etcd):
+    await corrupt_first_member(etcd, "format_2_batch")
+
+    async with etcd.open_log("node0") as log:
+
+        async def read_tail():
+            try:
+                return await log.read(2)
+            except LogCorrupt as error:
+                log.avoid_corrupt_member(error.message)
+                raise
+
+        assert (await retry_request(read_tail)).batches == [FORMAT_2_BATCH]
+
+
+@pytest.mark.xfail(strict=True, reason="2.7: two copies without a checksum have no majority")
+async def test_corrupt_one_of_two_members_is_identified_without_a_checksum(etcd):
+    config, urls = etcd.get_config("node0"), [get_url(etcd, name) for name in etcd.names]
+    etcd.kill("node2")
+    await corrupt_first_member(etcd, "format_2_batch")
+
+    async with create_etcd_client(config) as client:
+        result = await compare_members(client, urls, config.cluster, include_log=True)
+
+    assert result.corrupt_endpoints == urls[:1]
