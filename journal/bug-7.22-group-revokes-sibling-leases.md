@@ -14,3 +14,19 @@
 - **Failed attempt.** Detaching the lease from the changed task alone. A random run of the core tester's checker then
   reported 17 receipts that were in no version of one of their tasks.
 - **Expected failure.** `test_limit_of_one_group_revokes_no_lease_of_the_other`: the shared lease gets no receipt.
+
+## Why the rest has no fix
+
+Let a lease of x and y still run when x's round is due and has its minimum, and let that round be x's last, or the
+last within its `max_staleness`. A lease has one answer, and each choice gives up a released promise.
+
+| Choice | What it breaks |
+| --- | --- |
+| x waits for the lease | A round publishes when it is due. One tenant would delay another for a whole lease. |
+| A receipt, and x publishes the update later | An update beyond `max_staleness` is rejected, and a task ends at `max_versions`. |
+| A receipt, and x omits the update or gives it no weight | An acknowledged update enters a version of each of its lease's tasks. That was [7.20](bug-7.20-finished-group-accepts-updates.md). |
+| No receipt | Running leases continue in each group. |
+
+Only the last loses nothing that was confirmed and changes no version, and the merged job would have ended the lease too. A
+receipt that names its tasks is the third choice with a weaker promise. `max_leases` forces no such choice:
+see [7.97](bug-7.97-max-leases-ends-sibling-lease.md).

@@ -21,3 +21,21 @@
 - **Too wide at first:** The refusal also stopped tasks in which a variance and a trained tensor get the same result, among
   them the script of 2.1. It now applies only to settings under which they differ, at submission and at each change
   (`tests/api/test_ambiguous_models.py`).
+
+## Second attempt
+
+Generated stacks of up to three PyTorch or Keras layers, new and trained, were grouped by their tensors.
+
+- **Fixed:** A trained PyTorch BatchNorm without scale was refused, as its counter might count something else. It is now
+  accepted if another layer has the same positive counter (`pytorch_pretrained_without_scale`, which failed first).
+- **No longer silent:** Submission names the tensors that one of the two conventions decides, and the value of
+  `variance_tensors` that it assumed (`test_submission_names_the_tensors_that_only_their_order_classifies`).
+- **Rejected:** Taking every vector without a counter for trained once the model has a counter. An input normalization
+  with buffers for its mean and variance has no counter, and would be missed silently.
+
+## Why the rest has no fix
+
+A new Keras BatchNorm is the vectors 1, 0, 0, 1. So are a LayerNorm, a PReLU and an RMSNorm. Let the boxes of both tasks
+send the same deltas. Under `fedavgm`, the fourth vector must take the plain mean in one task and momentum in the other, so
+any rule that accepts the file is wrong in one. A refusal is right for both, but stops every Keras BatchNorm, which the
+released documents say is recognized. The same holds for 0, 1, 0: a bias and a LayerNorm, or statistics and a PReLU.

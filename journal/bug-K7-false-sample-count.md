@@ -17,3 +17,10 @@ version. Training time does not help, because a trainer may take a fixed number 
 proportion to the count, which K5 requires to be accepted: the limit that a false count buys rose from 750 to 20,000 times the
 reference. Only outside knowledge, `max_sample_count`, separates the runs.
 `test_sample_count_that_is_always_false_is_an_outlier` is a strict xfail.
+
+A second attempt looked for a signal that differs between the two runs, and found none.
+
+- The box's history, and its counts in other tasks, are equal in both, because the count is always false.
+- The agent cannot count the samples: only the trainer reads the dataset, whose path may lead to a database or a stream.
+- A cap on one box's part of the weight changes the honest mean. The xfail's counts, 1, 2 and 5e7, are exactly a case of
+  the honest test.

@@ -31,6 +31,7 @@ SIGNED, POSITIVE = np.float32([-1, 2, 0.5, 1]), np.float32([0.1, 0, 3, 2])
         ([KERNEL, ONES, ZEROS, POSITIVE, KERNEL], []),
         ([KERNEL, SIGNED, SIGNED, ONES, KERNEL], []),
         ([KERNEL, ONES, ZEROS, ONES / 4, KERNEL], []),
+        ([KERNEL, SIGNED, POSITIVE, np.array(900)] * 2, [2, 6]),
     ],
     ids=[
         "pytorch",
@@ -48,6 +49,7 @@ SIGNED, POSITIVE = np.float32([-1, 2, 0.5, 1]), np.float32([0.1, 0, 3, 2])
         "trained_prelu_after_new_group_norm",
         "scale_after_lstm",
         "prelu_after_group_norm",
+        "pytorch_pretrained_without_scale",
     ],
 )
 def test_positional_statistics_are_found(arrays, expected_variances):
@@ -101,6 +103,11 @@ def test_refusal_suggests_a_value_that_keeps_the_certain_variances():
 def test_variance_is_not_taken_for_the_scale_of_the_next_batch_norm():
     with pytest.raises(LomaraError, match=r'tensors \["6"\].*variance_tensors = \["3"\]'):
         describe_arrays([ONES, ZEROS, ZEROS, ONES, ZEROS, ZEROS, ONES])
+
+
+def test_integer_that_differs_from_every_layers_counter_settles_nothing():
+    with pytest.raises(LomaraError, match=r'tensors \["7"\]'):
+        describe_arrays([ONES, ZEROS, ZEROS, ONES, COUNTER, KERNEL, SIGNED, POSITIVE, np.array(7)])
 
 
 def test_buffer_tensors_also_settle_an_ambiguous_model():

@@ -160,6 +160,7 @@ class ModelInfo(Record):
     privacy: PrivacyBudget | None = None
     trunk_digest: str = ""  # Of the trunk's values. Empty from an earlier release.
     has_unknown_statistics: bool = False  # Further tensors may be statistics.
+    warnings: tuple[str, ...] = ()  # For the response to the submission.
 
 
 class Member(Struct, frozen=True):

@@ -111,6 +111,7 @@ def submit_task(call: Call) -> Change:
     scheduler = call.controller.scheduler
     warnings = check_feasibility(scheduler, spec, model.size, command.info.update_bytes)
     warnings += describe_misplaced_keys(spec.config)
+    warnings += command.info.warnings
     budget = command.info.privacy
     if budget and budget.last_version < (spec.max_versions or 0):
         warnings.append(f"the privacy budget ends the task at version {budget.last_version}")

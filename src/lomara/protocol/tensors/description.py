@@ -56,14 +56,16 @@ def describe_model(model: Buffer, spec: TaskSpec) -> ModelInfo:
         norm=compute_model_norm(model),
     )
     buffer_tensors = spec.optimizer.buffer_tensors
+    warnings: list[str] = []
     try:
-        statistics = find_unnamed_statistics(model, buffer_tensors, spec.variance_tensors)
+        statistics = find_unnamed_statistics(model, buffer_tensors, spec.variance_tensors, warnings)
     except AmbiguousModelError as error:
         if needs_known_statistics(spec):
             raise
         statistics = find_unnamed_statistics(model, buffer_tensors, error.certain_variances)
         info.has_unknown_statistics = True
     info.mean_tensors, info.variance_tensors = statistics
+    info.warnings = tuple(warnings) if spec.max_versions != 0 else ()
     if spec.merge_family is not None:
         trunk = _get_trunk_types(layout, spec)
         info.trunk_update_bytes = get_update_layout(create_layout(trunk), spec.encoding).size

@@ -3,6 +3,7 @@
 import glob
 import json
 import math
+from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass
 from functools import cached_property
@@ -62,7 +63,7 @@ class _Tensor:
 
 class _Run(NamedTuple):
     vectors: list[_Tensor]  # Consecutive, and of one size.
-    has_counter: bool  # The last is non-negative, and one integer follows it.
+    counter: int | None  # The single integer that follows the last, if that is non-negative.
 
 
 def is_statistic(name: str, buffer_tensors: tuple[str, ...]) -> bool:
@@ -79,11 +80,15 @@ def needs_known_statistics(spec: TaskSpec) -> bool:
 
 
 def find_unnamed_statistics(
-    model: Buffer, buffer_tensors: tuple[str, ...], variance_tensors: tuple[str, ...] | None = None
+    model: Buffer,
+    buffer_tensors: tuple[str, ...],
+    variance_tensors: tuple[str, ...] | None = None,
+    warnings: list[str] | None = None,
 ) -> tuple[tuple[str, ...], tuple[str, ...]]:
     """Return fnmatch patterns of the means and of the variances that lack the usual names.
 
-    variance_tensors replaces all inference. Without it, this can raise AmbiguousModelError.
+    variance_tensors replaces all inference. Without it, this can raise AmbiguousModelError, or
+    append to `warnings` which tensors only their order has classified.
     """
     layout = parse_layout(model)
     naming = read_naming(layout)
@@ -91,11 +96,19 @@ def find_unnamed_statistics(
     tensors = [_Tensor(name, model, layout.tensors[name]) for name in names]
     runs = list(_split_runs(tensors)) if is_positional(naming.names) else []
     if variance_tensors is None:
-        layer_variances, ambiguous = _find_positional_variances(runs)
-        variances = layer_variances | _find_listed_variances(tensors, buffer_tensors)
+        layer_variances, ambiguous, assumed = _find_positional_variances(runs)
+        listed = _find_listed_variances(tensors, buffer_tensors)
+        variances = layer_variances | listed
         ambiguous -= variances | {mean for mean, name in pairwise(names) if name in variances}
         if ambiguous:
             raise _create_ambiguity_error(ambiguous, variances)
+        if (assumed := assumed - listed) and warnings is not None:
+            warnings.append(
+                f"each of the tensors {_format_positions(assumed)} may be a running variance or a "
+                "trained tensor. By the order of BatchNorm and LayerNorm, the task runs with "
+                f"variance_tensors = {_format_positions(variances)}; if the model has other "
+                "running variances than these, submit it with that key"
+            )
     else:
         layer_variances = variances = _find_declared_variances(tensors, variance_tensors)
     means = {
@@ -122,22 +135,32 @@ def _split_runs(tensors: list[_Tensor]) -> Iterator[_Run]:
         if shape is not None and len(vectors) > 1:
             following = [tensor.entry for tensor in tensors[end_index : end_index + 1]]
             has_counter = any(x.element_count == 1 and is_integer(x.dtype) for x in following)
-            yield _Run(vectors, has_counter and vectors[-1].is_non_negative)
+            counter = None
+            if has_counter and vectors[-1].is_non_negative:
+                counter = int(view_tensor(vectors[-1].model, following[0]).item())
+            yield _Run(vectors, counter)
 
 
-def _find_positional_variances(runs: list[_Run]) -> tuple[set[str], set[str]]:
-    """Return the variances of complete layers, and the tensors that may or may not be variances.
+def _find_positional_variances(runs: list[_Run]) -> tuple[set[str], set[str], set[str]]:
+    """Return the variances of complete layers, and two sets of tensors that may be variances.
+
+    Those of the first are in no usual order. A BatchNorm's or LayerNorm's decides the second.
 
     A complete layer is scale, offset, mean and variance. PyTorch appends a counter to each, and
     Keras to none.
     """
     variances: set[str] = set()
     ambiguous: set[str] = set()
-    has_counters = any(run.has_counter for run in runs)
-    for vectors, has_counter in runs:
-        if has_counter:
+    assumed: set[str] = set()
+    # Every BatchNorm of a model counts the same batches.
+    layer_counts = Counter(run.counter for run in runs if run.counter is not None)
+    has_counters = bool(layer_counts)
+    for vectors, counter in runs:
+        has_counter = counter is not None
+        if counter is not None:
             mean, variance = vectors[-2:]
-            is_certain = len(vectors) >= 4 or (mean.constant, variance.constant) == (0, 1)
+            is_initial = (mean.constant, variance.constant) == (0, 1)
+            is_certain = len(vectors) >= 4 or is_initial or (counter and layer_counts[counter] > 1)
             (variances if is_certain else ambiguous).add(variance.name)
         start_index = 0  # Of the first vector after the last complete layer.
         candidates: dict[int, bool] = {}  # By index: whether it makes the run ambiguous.
@@ -150,6 +173,8 @@ def _find_positional_variances(runs: list[_Run]) -> tuple[set[str], set[str]]:
             is_plausible = _may_be_statistics(preceding[-1], variance)
             # With an offset next, it may be the scale of a layer without statistics.
             is_scale = index + 1 < len(vectors) and not vectors[index + 1].is_non_negative
+            if is_plausible and not has_counters:
+                assumed.add(variance.name)
             if is_complete and is_plausible and not has_counters:
                 variances.add(variance.name)
                 candidates.pop(index - 3, None)
@@ -158,7 +183,7 @@ def _find_positional_variances(runs: list[_Run]) -> tuple[set[str], set[str]]:
                 candidates[index] = not is_scale or (len(signs) == 3 and not signs[1])
         if any(candidates.values()):
             ambiguous.update(vectors[index].name for index in candidates)
-    return variances, ambiguous
+    return variances, ambiguous, assumed
 
 
 def _may_be_statistics(mean: _Tensor, variance: _Tensor) -> bool:
@@ -195,16 +220,17 @@ def _find_declared_variances(tensors: list[_Tensor], patterns: tuple[str, ...]) 
     return {tensor.name for tensor in variances}
 
 
-def _create_ambiguity_error(ambiguous: set[str], variances: set[str]) -> LomaraError:
-    def format_positions(names: set[str]) -> str:
-        excess_count = len(names) - _MAX_REPORTED_NAME_COUNT
-        suffix = f" and {excess_count} more" if excess_count > 0 else ""
-        return json.dumps(sorted(names, key=int)[:_MAX_REPORTED_NAME_COUNT]) + suffix
+def _format_positions(names: set[str]) -> str:
+    excess_count = len(names) - _MAX_REPORTED_NAME_COUNT
+    suffix = f" and {excess_count} more" if excess_count > 0 else ""
+    return json.dumps(sorted(names, key=int)[:_MAX_REPORTED_NAME_COUNT]) + suffix
 
+
+def _create_ambiguity_error(ambiguous: set[str], variances: set[str]) -> LomaraError:
     return AmbiguousModelError(
-        f"the model is ambiguous: each of the tensors {format_positions(ambiguous)} may be a "
+        f"the model is ambiguous: each of the tensors {_format_positions(ambiguous)} may be a "
         "running variance, as in BatchNorm, or a trained tensor, as in RMSNorm or PReLU. List all "
         "of the model's running variances in key `variance_tensors`. If these tensors are all "
-        f"trained, that is variance_tensors = {format_positions(variances)}",
+        f"trained, that is variance_tensors = {_format_positions(variances)}",
         tuple(variances),
     )
