@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from lomara.core import commands, retention
 from lomara.core.migration import upgrade_state
+from lomara.core.state import AuditEntry
 from lomara.core.task_records import get_records
 from lomara.leadership.grants import GrantWriter
 from lomara.protocol import link
@@ -134,20 +135,43 @@ def test_submission_can_be_repeated_after_the_record_of_version_0_is_dropped(sce
             scenario.apply(commands.SubmitTask(spec, task.info, blob))
 
 
-@pytest.mark.xfail(strict=True, raises=LomaraError, reason="log format 2 dropped the digest")
-def test_submission_can_be_repeated_if_version_0_was_dropped_before_the_upgrade(
-    scenario, monkeypatch
-):
+def create_format_2_task(scenario, monkeypatch):
+    """Return the initial models of a deleted task, and of its successor that lost version 0."""
     monkeypatch.setattr(retention, "MAX_VERSION_RECORD_COUNT", 2)
-    scenario.state.format_version = 2
-    scenario.submit(retain_versions=1)
-    task = scenario.state.tasks["task"]
-    model = replace(scenario.create_blob(), digest=task.versions[0].digest)
+    scenario.state.format_version, models = 2, []
+    for actions in (("cancel", "delete"), ()):
+        scenario.submit(retain_versions=1)
+        digest = scenario.state.tasks["task"].versions[0].digest
+        models.append(replace(scenario.create_blob(), digest=digest))
+        entry = AuditEntry(
+            "", "operator:a", "submit_task", "task", f"tenant=tenant digest={digest}"
+        )
+        scenario.apply(commands.RecordAudit(entry))
+        for action in actions:
+            scenario.apply(commands.ChangeTask("task", action))
     for _ in range(3):
         scenario.upload(scenario.grant("a"))
         scenario.publish()
-    upgrade_state(scenario.context, 3)
+    return models
 
+
+AUDIT_ENTRY_IS_DROPPED = pytest.mark.xfail(
+    strict=True, raises=LomaraError, reason="log format 2 dropped both copies of the digest"
+)
+
+
+@pytest.mark.parametrize("is_audited", [True, pytest.param(False, marks=AUDIT_ENTRY_IS_DROPPED)])
+def test_submission_can_be_repeated_if_version_0_was_dropped_before_the_upgrade(
+    scenario, monkeypatch, is_audited
+):
+    deleted_model, model = create_format_2_task(scenario, monkeypatch)
+    if not is_audited:
+        scenario.state.audit_log.clear()
+    upgrade_state(scenario.context, 3)
+    task = scenario.state.tasks["task"]
+
+    with pytest.raises(LomaraError, match="exists and is running"):
+        scenario.apply(commands.SubmitTask(task.spec, task.info, deleted_model))
     scenario.apply(commands.SubmitTask(task.spec, task.info, model))
 
-    assert scenario.state.tasks["task"].versions[-1].number == 3
+    assert task.versions[-1].number == 3

@@ -91,9 +91,12 @@ def _clear_times_without_origin(state: ClusterState) -> None:
 
 
 def _record_initial_digests(state: ClusterState) -> None:
-    for task in state.tasks.values():
-        if (first := list_versions(task)[0]).number == 0:
-            task.initial_digest = first.digest
+    """Format 2 dropped the record of version 0, but also audited each accepted model's digest."""
+    submissions = (entry for entry in state.audit_log if entry.action == "submit_task")
+    digests = {entry.target: entry.detail.partition(" digest=")[2] for entry in submissions}
+    for name, task in state.tasks.items():
+        first = list_versions(task)[0]
+        task.initial_digest = first.digest if first.number == 0 else digests.get(name, "")
 
 
 def complete_format_1_snapshot(state: ClusterState) -> None:
