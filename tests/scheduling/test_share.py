@@ -11,8 +11,8 @@ from support.scheduling import create_boxes, create_task, create_workload, start
 from lomara.core.commands import ChangeTask, UpdateTask
 from lomara.leadership.controller import Controller
 from lomara.simulation.virtual.simulator import Simulator
-from lomara.simulation.workload import WorkloadEvent, load_workload
-from lomara.verification.history import LeaseEnd, VersionPublished
+from lomara.simulation.workload import WorkloadEvent, create_task_spec, load_workload
+from lomara.verification.history import End, LeaseEnd, VersionPublished
 from lomara.verification.report import create_report
 
 WORKLOAD_DIRECTORY = Path(__file__).parent / "workloads"
@@ -31,6 +31,12 @@ def assert_promises_kept(events):
 def list_round_seconds(events, task):
     times = [e.time for e in events if isinstance(e, VersionPublished) and e.task == task]
     return [later - earlier for earlier, later in pairwise([0, *times])]
+
+
+def list_update_counts(events):
+    """Omit the rounds after the workload's end, which wait for the leases of a paused task."""
+    end_time = next(e.time for e in events if isinstance(e, End))
+    return [len(e.leases) for e in events if isinstance(e, VersionPublished) and e.time <= end_time]
 
 
 @pytest.mark.parametrize(
@@ -103,8 +109,8 @@ def test_task_with_device_time_to_spare_publishes_at_target_updates():
     task = create_task("a", train_seconds=20, round_seconds=600, max_staleness=0)
     simulator = start_simulation(create_workload([create_boxes(10)], [task], speed_sigma=0.5), 0)
     simulator.controller.apply(UpdateTask("a", {"target_updates": 5}))
-    counts = Counter(len(e.leases) for e in simulator.run() if isinstance(e, VersionPublished))
-    assert counts.total() > 20
+    counts = list_update_counts(simulator.run())
+    assert len(counts) > 20
     assert max(counts) <= 7
 
 
@@ -133,6 +139,47 @@ def test_rounds_wait_for_the_leases_of_a_paused_task(pause_time, restarts):
     outcomes = Counter(end.outcome for end in ends)
     assert outcomes["revoked"] == 0
     assert outcomes["uploaded"] >= 20
+
+
+@pytest.mark.parametrize(("max_staleness", "pause_time"), [(1, 100), (1, 400), (2, 400)])
+def test_early_seal_waits_for_the_leases_of_a_paused_task(max_staleness, pause_time):
+    keys = {"train_seconds": 90, "round_seconds": 135}
+    tasks = [create_task("a", max_staleness=max_staleness, **keys), create_task("b", **keys)]
+    workload = create_workload([create_boxes(60, 1)], tasks, 900, speed_sigma=0.1)
+    simulator = start_simulation(workload, 0)
+    simulator.controller.apply(UpdateTask("a", {"target_updates": 5}))
+    simulator.run_until(pause_time)
+    lease_ids = set(simulator.controller.state.jobs["a"].leases.values())
+    simulator.controller.apply(ChangeTask("a", "pause"))
+    ends = [e for e in simulator.run() if isinstance(e, LeaseEnd) and e.lease in lease_ids]
+    assert {end.outcome for end in ends if end.time > pause_time} == {"uploaded"}
+
+
+@pytest.mark.parametrize("fast_box_count", [1, 10])
+def test_task_has_its_share_of_the_boxes_that_do_partial_work(fast_box_count):
+    keys = {"train_seconds": 100, "update_mb": 20, "max_staleness": 1, "min_updates": 5}
+    tasks = [create_task("a", min_work_fraction=0.2, **keys), create_task("b")]
+    classes = [create_boxes(40, 1, uplink_mbps=5), create_boxes(fast_box_count, 1, uplink_mbps=50)]
+    events = Simulator(create_workload(classes, tasks, 900, speed_sigma=0.1)).run()
+    assert_promises_kept(events)
+    window = create_report(events, include_bound=False).tasks["a"].worst_window
+    assert window.entitled_seconds == pytest.approx(600 * (40 + fast_box_count) / 2)
+
+
+@pytest.mark.parametrize("max_staleness", [0, 2])
+def test_min_updates_does_not_change_the_slots_of_an_evaluation(max_staleness, monkeypatch):
+    def create_spec(workload, task):
+        keys = {"max_versions": 0, "evaluation_box_count": 100} if task.name == "a" else {}
+        return replace(create_task_spec(workload, task), **keys)
+
+    def count_leases(min_updates):
+        task = create_task("a", min_updates=min_updates, max_staleness=max_staleness)
+        tasks = [replace(task, train_seconds=50), create_task("b")]
+        simulator = start_simulation(create_workload([create_boxes(100, 1)], tasks))
+        return len(simulator.controller.state.jobs["a"].leases)
+
+    monkeypatch.setattr("lomara.simulation.virtual.simulator.create_task_spec", create_spec)
+    assert count_leases(1000) == count_leases(1) >= 45
 
 
 SYNCHRONOUS_MISS = pytest.mark.xfail(

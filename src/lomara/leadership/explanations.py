@@ -33,7 +33,7 @@ def explain_share(scheduler: Scheduler, task_name: str) -> ShareStatus:
         running_slot_count=slot_count,
         entitled_slot_count=ledger.entitled_slot_count * fraction,
         window_share=received / entitled if entitled > 1e-6 else None,
-        eligible_box_count=_count_eligible_boxes(scheduler, job),
+        eligible_box_count=job.supply.box_count,
         window_device_seconds=received * fraction,
         window_entitled_seconds=entitled * fraction,
         dominant_resource=RESOURCE_NAMES[shares.argmax()],
@@ -47,16 +47,6 @@ def explain_share(scheduler: Scheduler, task_name: str) -> ShareStatus:
         status.failure_streak = job.failure_count if _is_failing(job) else 0
         status.outlook = get_outlook(scheduler, job, status, obstacle)
     return status
-
-
-def _count_eligible_boxes(scheduler: Scheduler, job: JobState) -> int:
-    """The job's supply omits the boxes that can finish only a part of the local work."""
-    needs, fleet = job.requirements, scheduler.planner.supply_table.fleet
-    if needs.spec.min_work_fraction == 1:
-        return job.supply.box_count
-    eligible = needs.find_offering_boxes(fleet) & needs.find_large_enough_boxes(fleet)
-    eligible &= needs.compute_durations(fleet, needs.spec.min_work_fraction) <= needs.time_limit
-    return int(eligible.sum())
 
 
 def describe_incomplete_family(job: Job) -> str:

@@ -122,6 +122,4 @@ def _create_outlook(
         conflicts = sorted(peaks) if shared < 1 else []
     if obstacle is not None:
         setting, share = obstacle.setting, 0.0
-    elif supply.box_count < spec.min_updates and spec.max_versions != 0:
-        setting, share = "train_seconds", 0.0  # Only min_work_fraction lets enough boxes finish.
     return Outlook(entitled, entitled / max(slot_count, 1.0), share, setting, conflicts)

@@ -75,6 +75,8 @@ def _compute_wait_time(state: ClusterState, fleet: Fleet, job: JobState) -> floa
     end_time = min(end_time, job.open_time + MAX_ROUND_FACTOR * spec.round_seconds)
     if not spec.target_updates:
         return end_time if end_time > job.end_time else None
+    if not job.is_pending:  # A pause lets every running lease finish.
+        return end_time if end_time > job.job.open_round.delayed_end_time else None
     # The seal comes only after the updates that the round still lacks, and the oldest end first.
     saved_count = max(spec.target_updates - len(job.job.open_round.boxes), 0)
     if saved_count >= len(leases):

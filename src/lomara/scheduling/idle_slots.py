@@ -30,7 +30,8 @@ def _is_upcoming(job: JobState, now: float) -> bool:
     is_near = abs(job.version_time - now) < max(
         job.lease_seconds / 2, is_behind * spec.round_seconds
     )
-    return is_near and job.is_pending and job.can_publish and not job.may_seal_early
+    is_publishing = job.is_pending and job.can_publish and job.has_rounds
+    return is_near and is_publishing and not job.may_seal_early
 
 
 def _compute_lag(job: JobState, wait_seconds: float) -> float:

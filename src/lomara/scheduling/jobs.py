@@ -32,7 +32,9 @@ class JobState:
         self.declared_uplink = spec.uplink_mbps or 0.0
         self.download_megabits = job.download_bytes * MEGABITS_PER_BYTE
         self.upload_megabits = job.upload_bytes * MEGABITS_PER_BYTE
-        self.is_synchronous = spec.max_staleness == 0
+        self.has_rounds = spec.max_versions != 0  # Otherwise it only evaluates.
+        self.min_updates = spec.min_updates if self.has_rounds else 0
+        self.is_synchronous = spec.max_staleness == 0 and self.has_rounds
 
         # From the rounds.
         self.open_time = job.open_round.open_time
@@ -146,7 +148,7 @@ class JobState:
         return int(self.count_missing_updates() * policy.OVER_SELECTION) > self.lease_count
 
     def count_missing_updates(self) -> int:
-        return self.job.spec.min_updates - self.job.open_round.box_count - len(self.uploaded_boxes)
+        return self.min_updates - self.job.open_round.box_count - len(self.uploaded_boxes)
 
     def count_lease_slots(self, capacity: Capacity) -> int:
         """A lease holds every slot of a box whose compute or uplink its declared slice fills."""

@@ -107,7 +107,7 @@ class Planner:
         self.capacity = np.sum([fleet.slot_counts, fleet.compute_units, fleet.uplinks], axis=1)
         for job in jobs:
             job.supply = table.supplies[job.requirements]
-            job.can_publish = job.supply.box_count >= job.job.spec.min_updates
+            job.can_publish = job.supply.box_count >= max(job.min_updates, 1)
             if job.grant_count == 0:
                 job.lease_seconds = job.supply.lease_seconds
                 job.squared_seconds = job.lease_seconds**2

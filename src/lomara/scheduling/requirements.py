@@ -61,9 +61,9 @@ class Requirements:
 
     def compute_lease_rates(self, fleet: FleetSnapshot) -> tuple[FloatArray, FloatArray]:
         """Return the fraction of time for which each box can hold a lease, and its seconds."""
-        durations = self.compute_durations(fleet)
         eligible = self.find_offering_boxes(fleet) & self.find_large_enough_boxes(fleet)
-        eligible &= durations <= self.time_limit
+        eligible &= self.compute_durations(fleet, self.spec.min_work_fraction) <= self.time_limit
+        durations = np.minimum(self.compute_durations(fleet), self.time_limit)
         return np.clip(durations / self.spec.round_seconds, 1e-6, 1.0) * eligible, durations
 
     def compute_least_uplinks(self, fleet: FleetSnapshot) -> FloatArray:

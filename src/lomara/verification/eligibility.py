@@ -64,6 +64,11 @@ def compute_eligibility(run: Run) -> Eligibility:
 
     fixed_seconds = megabits / downlink_mbps + [task.train_seconds for task in tasks]
     lease_seconds = fixed_seconds + megabits / np.where(task_uplink > 0, task_uplink, uplink_mbps)
+    # A slow box omits the training that does not fit, down to min_work_fraction.
+    excess_seconds = (lease_seconds - limit_seconds).clip(0)
+    can_finish = excess_seconds <= [t.train_seconds * (1 - t.min_work_fraction) for t in tasks]
+    fixed_seconds -= excess_seconds * can_finish
+    lease_seconds -= excess_seconds * can_finish
     largest_fraction = np.maximum(
         task_compute / compute_units.clip(1e-30), task_uplink / uplink_mbps
     )
@@ -71,7 +76,7 @@ def compute_eligibility(run: Run) -> Eligibility:
         holds_dataset.reshape(len(tasks), len(boxes)).T
         & (slot_counts > 0)
         & (largest_fraction <= 1 + ROUNDING_TOLERANCE)
-        & (lease_seconds <= limit_seconds)
+        & can_finish
     )
     least_uplink = megabits / (limit_seconds - fixed_seconds).clip(1e-9)
     slices = np.where(task_uplink > 0, task_uplink, least_uplink)
