@@ -15,8 +15,7 @@ from lomara.aggregator.context import SUM_MEMORY_SHARE, WorkerContext
 from lomara.aggregator.sums import ReplicatedSumStore
 from lomara.aggregator.tickets import Ticket
 from lomara.aggregator.uploads import check_declared_values, create_update
-from lomara.core.magnitudes import NORM_TOLERANCE
-from lomara.core.outliers import partition_updates
+from lomara.core.magnitudes import NORM_FACTOR, NORM_TOLERANCE
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import SumStored, Update
 from lomara.protocol.tensors import Layout
@@ -123,7 +122,7 @@ class GatewaySumReceiver:
         if repeated := [lease_id for lease_id, count in counts.items() if count > 1]:
             raise LomaraError("invalid", f"the sum lists a lease twice: {repeated[0]}")
         # A sum that its gateway cannot divide gets one verdict.
-        if len(partition_updates(updates)) > 1:
+        if min(x.norm for x in updates) < max(x.norm for x in updates) / NORM_FACTOR:
             raise LomaraError("invalid", "the members of the sum differ too much in size")
         return updates
 

@@ -28,14 +28,15 @@ def list_integer_jump_boxes(current: Round) -> set[str]:
     return {name for name in changes if _is_beyond(changes[name], reference, INTEGER_CHANGE_FACTOR)}
 
 
-def is_integer_change_proportional(current: Round, box_name: str, count_ratio: float) -> bool:
+def is_integer_change_proportional(
+    changes: dict[str, IntegerChanges], box_name: str, count_ratio: float
+) -> bool:
     """Whether count_ratio times the other boxes' samples can explain the box's changes."""
-    others = [change for name, change in current.integer_changes.items() if name != box_name]
-    if not others or box_name not in current.integer_changes:
+    others = [change for name, change in changes.items() if name != box_name]
+    if not others or box_name not in changes:
         return True
     reference = IntegerChanges(max(x.counter for x in others), max(x.table for x in others))
-    factor = INTEGER_CHANGE_FACTOR * count_ratio
-    return not _is_beyond(current.integer_changes[box_name], reference, factor)
+    return not _is_beyond(changes[box_name], reference, INTEGER_CHANGE_FACTOR * count_ratio)
 
 
 def _is_beyond(changes: IntegerChanges, reference: IntegerChanges, factor: float) -> bool:

@@ -3,8 +3,9 @@
 from collections.abc import Collection
 from statistics import median_low
 
-from lomara.core.magnitudes import MagnitudeComparison, compute_scale_limit
-from lomara.core.state import BoxMagnitude, HeldSum
+from lomara.core.magnitudes import MagnitudeComparison
+from lomara.core.state import HeldSum
+from lomara.protocol.link import BoxMagnitude
 
 
 class Format2Comparison(MagnitudeComparison):
@@ -19,18 +20,18 @@ class Format2Comparison(MagnitudeComparison):
         return len(self.list_witnesses(held.box)) >= 2 and not self.compute_excess(held, ())
 
     def compute_excess(self, held: HeldSum, outlier_boxes: Collection[str]) -> float | None:
-        job, witnesses = self._job, list(self.list_witnesses(held.box).values())
+        terms, witnesses = self._terms, list(self.list_witnesses(held.box).values())
         counts = [item.sample_count for item in witnesses] or [held.sample_count]
         count_ratio = max(1.0, held.sample_count / median_low(counts))
         reference = witnesses[len(witnesses) // 7].norm if witnesses else 0.0
         if len(witnesses) < 2:
             own = job.magnitudes.get(held.box)
             own_norm = own.accepted_norm if own and witnesses else 0.0
-            reference = max(reference, own_norm or compute_scale_limit(self._state, job) / 30.0)
-        max_norm = max(30.0 * reference * min(count_ratio, 25.0), 0.5 * job.model_norm)
-        is_norm_outlier = job.spec.max_update_norm is None and held.norm > max_norm
+            reference = max(reference, own_norm or terms.scale_limit / 30.0)
+        max_norm = max(30.0 * reference * min(count_ratio, 25.0), 0.5 * terms.model_norm)
+        is_norm_outlier = terms.max_update_norm is None and held.norm > max_norm
         is_count_outlier = (
-            job.spec.max_sample_count is None
+            terms.max_sample_count is None
             and len(witnesses) >= 2
             and held.sample_count > max(10**8, 10**6 * max(counts))
         )

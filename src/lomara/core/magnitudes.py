@@ -11,9 +11,9 @@ from msgspec.structs import replace
 
 from lomara.core.bounds import is_integer_change_proportional
 from lomara.core.demand import get_latest_version
-from lomara.core.state import BoxMagnitude, ClusterState, HeldSum, Job
-from lomara.protocol.link import Update
-from lomara.protocol.values import parse_lease_id
+from lomara.core.state import ClusterState, HeldSum, Job
+from lomara.protocol.link import BoxMagnitude, OutlierTerms, Update
+from lomara.protocol.values import IntegerChanges, parse_lease_id
 
 # An outlier's norm exceeds the reference, which other boxes set, by this factor.
 NORM_FACTOR = 30.0
@@ -54,37 +54,71 @@ def compute_scale_limit(state: ClusterState, job: Job) -> float:
     return MODEL_SCALE_FACTOR * max(job.model_norm, math.sqrt(parameter_count))
 
 
+def create_outlier_terms(state: ClusterState, job: Job, box_count: int) -> OutlierTerms:
+    return OutlierTerms(
+        oldest_version=get_oldest_version(state, job),
+        model_norm=job.model_norm,
+        scale_limit=compute_scale_limit(state, job),
+        max_update_norm=job.spec.max_update_norm,
+        max_sample_count=job.spec.max_sample_count,
+        box_count=min(box_count, int(MAX_NORM_FACTOR) + 1),
+    )
+
+
+def merge_magnitude(
+    item: BoxMagnitude | None, base_version: int, update: Update, oldest_version: int
+) -> BoxMagnitude:
+    """Return the record of a box after `update`."""
+    item = item or BoxMagnitude(base_version, 0.0, 0, 0.0)
+    if item.is_outlier or item.base_version < oldest_version or item.norm <= update.norm:
+        item = replace(item, base_version=base_version, norm=update.norm, is_outlier=False, is_inflated=False)
+    return replace(item, sample_count=update.sample_count)
+
+
+def select_magnitudes(
+    magnitudes: dict[str, BoxMagnitude], oldest_version: int
+) -> dict[str, BoxMagnitude]:
+    """Return the records of the MAX_MAGNITUDE_COUNT boxes with the largest recent norms."""
+    ranking = sorted(
+        (item.base_version >= oldest_version and not item.is_outlier, item.norm, name)
+        for name, item in magnitudes.items()
+    )
+    selected = dict(magnitudes)
+    for _, _, name in ranking[:-MAX_MAGNITUDE_COUNT]:
+        del selected[name]
+    return selected
+
+
 def merge_magnitudes(
     state: ClusterState, job: Job, base_version: int, updates: Sequence[Update]
 ) -> dict[str, BoxMagnitude]:
-    """Return job.magnitudes with `updates`: the boxes with the largest recent norms."""
+    """Return job.magnitudes with `updates`."""
     magnitudes, oldest_version = dict(job.magnitudes), get_oldest_version(state, job)
     for update in updates:
         box_name = parse_lease_id(update.lease)[0]
-        item = magnitudes.get(box_name) or BoxMagnitude(base_version, 0.0, 0, 0.0)
-        if item.is_outlier or item.base_version < oldest_version or item.norm <= update.norm:
-            item = replace(item, base_version=base_version, norm=update.norm, is_outlier=False)
-        elif state.format_version < 3:
-            continue
-        magnitudes[box_name] = replace(item, sample_count=update.sample_count)
-    if len(magnitudes) > MAX_MAGNITUDE_COUNT:
-        ranking = sorted(
-            (item.base_version >= oldest_version and not item.is_outlier, item.norm, name)
-            for name, item in magnitudes.items()
-        )
-        for _, _, name in ranking[:-MAX_MAGNITUDE_COUNT]:
-            del magnitudes[name]
-    return magnitudes
+        item = merge_magnitude(magnitudes.get(box_name), base_version, update, oldest_version)
+        if state.format_version >= 3 or item.norm == update.norm:
+            magnitudes[box_name] = item
+    return select_magnitudes(magnitudes, oldest_version)
 
 
 class MagnitudeComparison:
     """Compares the updates of a job's open round with `magnitudes`, and changes nothing."""
 
-    def __init__(self, state: ClusterState, job: Job, magnitudes: dict[str, BoxMagnitude]) -> None:
-        self._state = state
-        self._job = job
+    def __init__(
+        self,
+        terms: OutlierTerms,
+        magnitudes: dict[str, BoxMagnitude],
+        integer_changes: dict[str, IntegerChanges],
+        *,
+        is_first_update_expected: bool,
+    ) -> None:
+        """is_first_update_expected says that a box outside `magnitudes` has a lease."""
+        self._terms = terms
         self._magnitudes = magnitudes
-        self._oldest_version = get_oldest_version(state, job)
+        self._integer_changes = integer_changes
+        self._is_first_update_expected = is_first_update_expected
+        self._oldest_version = terms.oldest_version
         # An update that changes nothing is no evidence of a scale.
         usable = ((name, x) for name, x in magnitudes.items() if x.norm > 0 and not x.is_outlier)
         self._ranking = sorted(usable, key=lambda pair: -pair[1].norm)
@@ -110,9 +144,9 @@ class MagnitudeComparison:
         if len(norms) < MIN_WITNESS_COUNT:
             own = self._magnitudes.get(held.box)
             own_norm = own.accepted_norm if own else 0.0
-            if norms and not own_norm and self._job.leases.keys() <= self._magnitudes.keys():
+            if norms and not own_norm and not self._is_first_update_expected:
                 # No third box is training, so no further witness is expected.
-                own_norm = compute_scale_limit(self._state, self._job) / NORM_FACTOR
+                own_norm = self._terms.scale_limit / NORM_FACTOR
             norms.append(own_norm)
         step_factor = _compute_step_factor(_compute_count_ratio(held, witnesses))
         return held.norm <= NORM_FACTOR * median_low(norms) * step_factor
@@ -131,14 +165,18 @@ class MagnitudeComparison:
             own_norm = own.accepted_norm if own else 0.0
             reference = max(reference, own_norm)
             if not (own_norm and witnesses):
-                scale_limit = compute_scale_limit(self._state, self._job)
-                reference = max(reference, scale_limit / NORM_FACTOR)
+                reference = max(reference, self._terms.scale_limit / NORM_FACTOR)
         norm_ratio = held.norm / reference if reference else 0.0  # 0: the model has no parameter.
         if (len(witnesses) >= MIN_WITNESS_COUNT and self._is_count_excessive(held, witnesses)) or (
             not self._is_norm_exempt(held) and self._is_norm_excessive(held, norm_ratio, witnesses)
         ):
             return max(1.0, norm_ratio) * max(1.0, _compute_count_ratio(held, witnesses))
         return None
+
+    def accept_update(self, magnitude: BoxMagnitude, held: HeldSum) -> BoxMagnitude:
+        """Return the record of the update's box once the update is known to be no outlier."""
+        ratio = max(magnitude.max_per_sample_ratio, self.compute_per_sample_ratio(held))
+        return replace(magnitude, accepted_norm=held.norm, max_per_sample_ratio=ratio)
 
     def compute_per_sample_ratio(self, held: HeldSum) -> float:
         """Return the update's norm per sample over that of the others, or 0 without any."""
@@ -150,18 +188,17 @@ class MagnitudeComparison:
 
     def _is_norm_exempt(self, held: HeldSum) -> bool:
         """An update beyond max_update_norm is from a lease that predates the bound."""
-        bound = (self._job.spec.max_update_norm or 0.0) * (1 + NORM_TOLERANCE)
-        return held.norm <= max(bound, MODEL_NORM_FRACTION * self._job.model_norm)
+        bound = (self._terms.max_update_norm or 0.0) * (1 + NORM_TOLERANCE)
+        return held.norm <= max(bound, MODEL_NORM_FRACTION * self._terms.model_norm)
 
     def _is_norm_excessive(
         self, held: HeldSum, norm_ratio: float, witnesses: list[BoxMagnitude]
     ) -> bool:
-        current, count_ratio = self._job.open_round, _compute_count_ratio(held, witnesses)
+        count_ratio = _compute_count_ratio(held, witnesses)
         if norm_ratio <= NORM_FACTOR * _compute_step_factor(count_ratio):
             return False
         # Its weighted term is no larger than those of the round's other boxes together.
-        other_box_count = min(len(current.boxes) - 1, MAX_NORM_FACTOR)
-        if norm_ratio <= other_box_count * _compute_step_factor(1 / count_ratio):
+        if norm_ratio <= (self._terms.box_count - 1) * _compute_step_factor(1 / count_ratio):
             return False
         if norm_ratio <= MAX_NORM_FACTOR and any(
             held.norm <= SIMILAR_NORM_FACTOR * item.norm
@@ -174,12 +211,12 @@ class MagnitudeComparison:
             per_sample_limit = min(per_sample_limit, NORM_FACTOR * own.max_per_sample_ratio)
         return not (
             norm_ratio <= per_sample_limit * min(count_ratio, MAX_PROPORTIONAL_COUNT_RATIO)
-            and is_integer_change_proportional(current, held.box, count_ratio)
+            and is_integer_change_proportional(self._integer_changes, held.box, count_ratio)
         )
 
     def _is_count_excessive(self, held: HeldSum, witnesses: list[BoxMagnitude]) -> bool:
         weight = held.max_weight or held.weight / held.entry_count
-        if weight <= (self._job.spec.max_sample_count or 0):
+        if weight <= (self._terms.max_sample_count or 0):
             return False
         other_count = max((item.sample_count for item in witnesses), default=0)
         limit = max(MAX_UNCHECKED_SAMPLE_COUNT, SAMPLE_COUNT_FACTOR * other_count)

@@ -12,7 +12,7 @@ from lomara.protocol.box import Capacity
 from lomara.protocol.clock import ClusterClock, get_cluster_clock
 from lomara.protocol.errors import ErrorCode
 from lomara.protocol.identifiers import FIRST_HISTORY_ID, UNASSIGNED_TASK_ID
-from lomara.protocol.link import MemberWeight, WorkerInfo
+from lomara.protocol.link import BoxMagnitude, MemberWeight, WorkerInfo
 from lomara.protocol.site_api import SiteRules
 from lomara.protocol.tasks import Member, ModelInfo, TaskSpec, TaskStatus
 from lomara.protocol.values import IntegerChanges, Record
@@ -143,19 +143,6 @@ class HeldSum(Record):
     @property
     def entry_indexes(self) -> range:
         return range(self.first_entry, self.first_entry + self.entry_count)
-
-
-class BoxMagnitude(Record):
-    """The largest recent update of one box, and its latest sample count."""
-
-    base_version: int
-    norm: float
-    sample_count: int
-    accepted_norm: float  # Of its last update that was no outlier, or 0.
-    is_outlier: bool = False  # A seal has discounted it, so it corroborates no other update.
-    max_per_sample_ratio: float = (
-        0.0  # Of its accepted norms per sample to the others'. 0: unknown.
-    )
 
 
 class Mean(Record):

@@ -8,7 +8,7 @@ from lomara.aggregator.flush import ADD_BYTES_PER_SECOND, FlushRule
 from lomara.aggregator.tickets import SumKey, Ticket
 from lomara.protocol.clock import ClusterClock
 from lomara.protocol.gateways import MAX_HOLD_SECONDS, get_task_key
-from lomara.protocol.link import Directory, NormLimits, RoundDeadline
+from lomara.protocol.link import Directory, RoundDeadline
 from lomara.protocol.values import BYTES_PER_MEGABIT
 
 # Gateways' send times differ by as long as a sum from each takes at this rate, in cluster seconds,
@@ -25,6 +25,7 @@ _ADDITION_HISTORY_BYTES = 4e9
 # Until its receipt, an update keeps its box from training a later version of the task. Once there
 # is one, it waits at most this many times its upload's duration. See journal/gateway-hold.md.
 SUPERSEDED_HOLD_FACTOR = 2.0
+_REVIEW_SECONDS = 2.0  # Real seconds within which the worker reviews its waiting updates.
 
 
 def get_send_phase(gateway: str, job: str) -> float:
@@ -108,11 +109,16 @@ class GatewayFlushRule(FlushRule):
         previous_seconds = self._delivery_seconds.get(job, 0.0)
         self._delivery_seconds[job] = max(real_seconds, _DELIVERY_DECAY * previous_seconds)
 
-    def get_hold_seconds(self, ticket: Ticket, now: float, waiting_count: int) -> float:
-        size, deadlines = ticket.model.size, self._list_deadlines(ticket)
+    def _estimate_delivery_seconds(self, ticket: Ticket, waiting_count: int) -> float:
+        """Return real seconds, with a margin."""
+        size = ticket.model.size
         real_seconds = self._delivery_seconds.get(ticket.job, size / INITIAL_BYTES_PER_SECOND)
         real_seconds += (waiting_count + 1) * size * self._add_seconds_per_byte
-        real_seconds = max(MIN_DELIVERY_SECONDS, DELIVERY_MARGIN_FACTOR * real_seconds)
+        return max(MIN_DELIVERY_SECONDS, DELIVERY_MARGIN_FACTOR * real_seconds)
+
+    def get_hold_seconds(self, ticket: Ticket, now: float, waiting_count: int) -> float:
+        size, deadlines = ticket.model.size, self._list_deadlines(ticket)
+        real_seconds = self._estimate_delivery_seconds(ticket, waiting_count)
         if any(_is_last_round(deadline, ticket.base_version) for deadline in deadlines):
             # Such leases tend to end together, so the last sum can be far larger than recent ones.
             real_seconds += self._expected_counts[ticket.sum_key] * size / ADD_BYTES_PER_SECOND
@@ -148,8 +154,16 @@ class GatewayFlushRule(FlushRule):
         is_awaited = any(not deadline.due_time for deadline in self._list_deadlines(ticket))
         return self._has_other_workers and is_awaited and now > ticket.deadline
 
-    def get_norm_limits(self, ticket: Ticket) -> NormLimits | None:
-        return next((deadline.norm_limits for deadline in self._list_deadlines(ticket)), None)
+    def is_verdict_due(
+        self, ticket: Ticket, now: float, waiting_count: int, *, is_witness_expected: bool
+    ) -> bool:
+        """Whether the update can wait for no further witness."""
+        if self.is_closed(ticket) or now > ticket.deadline + MAX_HOLD_SECONDS / 2:
+            return True
+        due_time = min(deadline.due_time for deadline in self._list_deadlines(ticket))
+        real_seconds = self._estimate_delivery_seconds(ticket, waiting_count) + _REVIEW_SECONDS
+        send_time = due_time - self._clock.to_cluster_seconds(real_seconds)
+        return not due_time or (now >= send_time and not is_witness_expected)
 
     def is_abandoned(self, ticket: Ticket, now: float) -> bool:
         return not self._list_deadlines(ticket) or now > ticket.deadline + MAX_HOLD_SECONDS

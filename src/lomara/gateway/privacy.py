@@ -5,26 +5,17 @@ site, its members are sent in exactly that sum again or never.
 """
 
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from functools import partial
-from itertools import groupby
 
 import numpy as np
 from msgspec.structs import replace
 
 from lomara.core.bounds import INTEGER_CHANGE_FACTOR
-from lomara.core.magnitudes import (
-    BOXES_PER_SKIPPED_NORM,
-    MAX_PROPORTIONAL_COUNT_RATIO,
-    MAX_STEP_COUNT_FACTOR,
-    MAX_UNCHECKED_SAMPLE_COUNT,
-    MIN_WITNESS_COUNT,
-    NORM_FACTOR,
-    NORM_PER_SAMPLE_FACTOR,
-)
 from lomara.core.outliers import partition_updates
+from lomara.gateway.verdicts import Verdicts
 from lomara.protocol.box import Evaluation
-from lomara.protocol.link import MemberWeight, NormLimits, Update
+from lomara.protocol.link import MemberWeight, Update
 from lomara.protocol.tensors import compute_digest
 from lomara.protocol.values import IntegerChanges, get_non_finite_marker, parse_lease_id
 
@@ -39,20 +30,6 @@ def _count_boxes(lease_ids: Iterable[str]) -> int:
     return len({parse_lease_id(lease_id)[0] for lease_id in lease_ids})
 
 
-def _is_uncorroborated(update: Update, updates: Sequence[Update], limits: NormLimits) -> bool:
-    """Whether the update may be an outlier, whose verdict the rest of its sum would share."""
-    box_name = parse_lease_id(update.lease)[0]
-    others = [x for x in updates if x.norm and parse_lease_id(x.lease)[0] != box_name]
-    limit = max(limits.ordinary_norm, limits.scale_limit * (len(others) < MIN_WITNESS_COUNT))
-    if others:
-        witness = sorted(others, key=lambda x: -x.norm)[len(others) // BOXES_PER_SKIPPED_NORM]
-        count_ratio = update.sample_count / witness.sample_count
-        step_factor = min(max(1.0, count_ratio), MAX_STEP_COUNT_FACTOR)
-        sample_factor = NORM_PER_SAMPLE_FACTOR * min(count_ratio, MAX_PROPORTIONAL_COUNT_RATIO)
-        limit = max(limit, witness.norm * max(NORM_FACTOR * step_factor, sample_factor))
-    return update.norm > limit
-
-
 class SumGroups:
     def __init__(self, min_sum_size: int) -> None:
         self._min_sum_size = min_sum_size
@@ -63,14 +40,14 @@ class SumGroups:
         self.fixed |= dict.fromkeys(members, members)
 
     def partition(
-        self, updates: Sequence[Update], max_size: int, limits: NormLimits | None = None
+        self, updates: Sequence[Update], max_size: int, verdicts: Verdicts | None = None
     ) -> list[list[Update]]:
         """Return the groups that may leave the site. The other updates must keep waiting."""
         by_members: defaultdict[frozenset[str] | None, list[Update]] = defaultdict(list)
         for update in updates:
             by_members[self.fixed.get(update.lease)].append(update)
         groups = []
-        for similar in self._merge_small_groups(by_members.pop(None, []), limits or NormLimits()):
+        for similar in self._group_updates(by_members.pop(None, []), verdicts):
             count = min(-(-len(similar) // max_size), len(similar) // self._min_sum_size)
             groups += [similar[index::count][:max_size] for index in range(count)]
         groups += [
@@ -81,25 +58,35 @@ class SumGroups:
     def _has_enough_boxes(self, group: Sequence[Update]) -> bool:
         return _count_boxes(update.lease for update in group) >= self._min_sum_size
 
-    def _merge_small_groups(
-        self, updates: Sequence[Update], limits: NormLimits
-    ) -> Iterator[list[Update]]:
-        """Yield groups of similar norms. One with too few boxes joins its neighbour."""
-        for _, groups in groupby(
-            partition_updates(updates), lambda x: x[0].sample_count > MAX_UNCHECKED_SAMPLE_COUNT
-        ):
-            merged: list[list[Update]] = [[]]
-            for group in groups:  # The norms descend.
-                if self._has_enough_boxes(group):
-                    merged[-1] += group
-                else:
-                    merged[-1] += [x for x in group if not _is_uncorroborated(x, updates, limits)]
-                if self._has_enough_boxes(merged[-1]):
-                    merged.append([])
-            remainder = merged.pop()
-            if merged:
-                merged[-1] += remainder
-            yield from merged
+    def _group_updates(
+        self, updates: Sequence[Update], verdicts: Verdicts | None
+    ) -> list[list[Update]]:
+        """Keep outliers apart from the others. Without `verdicts`, only similar sizes are safe."""
+        if verdicts is None:
+            return partition_updates(updates)
+        outliers = [x for x in updates if x.lease in verdicts.outlier_leases]
+        accepted = [x for x in updates if x.lease not in verdicts.outlier_leases]
+        if any(update.lease in verdicts.provisional_leases for update in updates):
+            # Enough others wait with them to form a sum, whatever the final verdicts are.
+            settled = [x for x in accepted if x.lease not in verdicts.provisional_leases]
+            return self._merge_small_groups(settled[: -self._min_sum_size])
+        if not verdicts.is_blocked:
+            return self._merge_small_groups(accepted) + partition_updates(outliers)
+        if self._has_enough_boxes(accepted):
+            return [*self._merge_small_groups(accepted), outliers]
+        return [list(updates)]  # Only the leader can compare them with the other sites' updates.
+
+    def _merge_small_groups(self, updates: Sequence[Update]) -> list[list[Update]]:
+        """Return groups of similar sizes. One with too few boxes joins its neighbour."""
+        merged: list[list[Update]] = [[]]
+        for group in partition_updates(updates):
+            merged[-1] += group
+            if self._has_enough_boxes(merged[-1]):
+                merged.append([])
+        remainder = merged.pop()
+        if merged:
+            merged[-1] += remainder
+        return merged
 
 
 def omit_rare_heads(

@@ -16,6 +16,7 @@ from lomara.gateway.context import SUM_MEMORY_SHARE, GatewayContext
 from lomara.gateway.flush import GatewayFlushRule
 from lomara.gateway.held import HeldUpdates, UpdateRecord
 from lomara.gateway.privacy import SumGroups, compute_sum_id, omit_rare_heads, pool_updates
+from lomara.gateway.verdicts import UpdateJudge
 from lomara.protocol import link
 from lomara.protocol.box import Receipt, Rejection
 from lomara.protocol.errors import RETRYABLE_CODES, LomaraError
@@ -99,6 +100,7 @@ class GatewaySumWriter(SumWriter):
         )
         self.groups = SumGroups(policy.min_sum_size)
         self._min_sum_size = policy.min_sum_size
+        self._judge = UpdateJudge(self._gateway_rule, context.cluster_clock)
         self._held = held
         self._threads = DiskThreads("held", _DISK_THREAD_COUNT)
         self._has_deadlines = asyncio.Event()
@@ -135,7 +137,8 @@ class GatewaySumWriter(SumWriter):
         except OSError as error:
             logger.warning("cannot save an update, which a restart would lose: %s", error)
         await self._has_deadlines.wait()
-        answer = await super().commit_update(ticket, layout, slot, digest, update)
+        with self._judge.hold_update(ticket, update):
+            answer = await super().commit_update(ticket, layout, slot, digest, update)
         self._held_lease_ids.discard(lease_id)
         with contextlib.suppress(OSError):
             await self._threads.run(self._held.delete_update, lease_id)
@@ -148,6 +151,8 @@ class GatewaySumWriter(SumWriter):
 
     def set_deadlines(self, order: link.RoundDeadlines) -> None:
         self._gateway_rule.deadlines = order.deadlines
+        if self._min_sum_size > 1:
+            self._judge.set_references(order.references, self._context.link.get_cluster_time())
         self._has_deadlines.set()
         self.review_updates()
 
@@ -193,8 +198,11 @@ class GatewaySumWriter(SumWriter):
         )
         # Below 2 * min_sum_size - 1, a division could leave too few updates for another sum.
         max_size = min(max(usual_size, 2 * self._min_sum_size - 1), largest_size, MAX_SUM_SIZE)
-        limits = self._gateway_rule.get_norm_limits(self._members[updates[0].lease].ticket)
-        return self.groups.partition(updates, max_size, limits)
+        verdicts = None
+        if self._min_sum_size > 1:
+            tickets = [self._members[update.lease].ticket for update in updates]
+            verdicts = self._judge.judge_updates(tickets, self._context.link.get_cluster_time())
+        return self.groups.partition(updates, max_size, verdicts)
 
     def _reserve_memory(
         self, size: int, ticket: Ticket
@@ -215,6 +223,7 @@ class GatewaySumWriter(SumWriter):
         send_time = time.monotonic()
         rule.record_addition(len(batch.updates) * ticket.model.size, send_time - start_time)
         stored = await self._store_total(batch, total)
+        stored.pooled_verdict = self._judge.judge_sum(ticket, batch.updates)
         end_time = time.monotonic()
         rule.record_delivery(ticket.job, end_time - send_time)
         if end_time - start_time > _SLOW_SUM_SECONDS:

@@ -36,7 +36,7 @@ from lomara.leadership.credits import CreditLedger
 from lomara.leadership.expiry import ExpiryQueue
 from lomara.leadership.explanations import explain_share
 from lomara.leadership.formats import convert_to_stored_form, decode_snapshot, encode_snapshot
-from lomara.leadership.gateways import create_round_deadlines
+from lomara.leadership.gateways import DeadlineBroadcast, create_round_deadlines
 from lomara.leadership.grants import GrantWriter
 from lomara.leadership.health import HealthMonitor
 from lomara.leadership.pools import WorkerPools
@@ -121,7 +121,7 @@ class Controller:
         self._retirement = BoxRetirement(state)
         self._grants = GrantWriter(state)
         self._pools = WorkerPools(state, self.credits)
-        self._deadlines: RoundDeadlines | None = None
+        self._deadlines = DeadlineBroadcast()
         self._allocator = CreditAllocator(state, self.credits, self._explain_scheduled_share)
         self._relocator = LeaseRelocator(state, self.credits, self._choose_successor)
         self.sessions = SessionMonitor(state)
@@ -365,11 +365,10 @@ class Controller:
             context.orders[worker_name].insert(0, directory)
         if directory.gateways:
             deadlines = create_round_deadlines(self.state)
-            is_changed = deadlines != self._deadlines
+            is_changed = self._deadlines.record_order(self.state, deadlines)
             for info in directory.gateways:
                 if is_changed or info.name in self._new_links:
                     context.orders[info.name].insert(0, deadlines)
-            self._deadlines = deadlines
         self._directory, self._new_links = directory, set()
         if context.deleted_blob_ids and self.state.time >= self._deletion_time:
             deletion, context.deleted_blob_ids = DeleteBlobs(context.deleted_blob_ids), []

@@ -12,14 +12,8 @@ from msgspec.structs import replace
 
 from lomara.core.demand import can_publish, get_open_version
 from lomara.core.evaluation_pools import list_due_evaluations
-from lomara.core.magnitudes import (
-    BOXES_PER_SKIPPED_NORM,
-    MIN_WITNESS_COUNT,
-    MODEL_NORM_FRACTION,
-    NORM_FACTOR,
-    MagnitudeComparison,
-    compute_scale_limit,
-)
+from lomara.core.leases import get_job_leases
+from lomara.core.magnitudes import MIN_WITNESS_COUNT, create_outlier_terms
 from lomara.core.rounds import get_end_time, is_abort_due
 from lomara.core.state import ClusterState, Job
 from lomara.protocol import link
@@ -30,6 +24,7 @@ MAX_REJECTION_LENGTH = 500
 _MAX_NUMBER = 10**15
 _MIN_CREDIT = 1e-3
 _BOXES_PER_SAMPLE_STEP = 12_500
+_REFERENCE_INTERVAL_SECONDS = 0.5  # Real seconds.
 
 
 def is_box_of_site(state: ClusterState, box_name: str, site: str) -> bool:
@@ -116,15 +111,55 @@ def restrict_directory(state: ClusterState, directory: link.Directory, site: str
     )
 
 
+def restrict_deadlines(
+    state: ClusterState, order: link.RoundDeadlines, site: str
+) -> link.RoundDeadlines:
+    """Leave out other sites' evaluations, and the names of their boxes."""
+    references = {}
+    for key, reference in order.references.items() if state.gateway_sites.get(site, 1) > 1 else ():
+        magnitudes = {
+            name if _is_known_box_of_site(state, name, site) else f":{index}": item
+            for index, (name, item) in enumerate(reference.magnitudes.items())
+        }
+        references[key] = replace(reference, magnitudes=magnitudes)
+    due = tuple(item for item in order.due_evaluations if item.site == site)
+    return link.RoundDeadlines(order.deadlines, due, references)
+
+
+def _is_known_box_of_site(state: ClusterState, box_name: str, site: str) -> bool:
+    return box_name in state.boxes and state.boxes[box_name].site == site
+
+
 def create_round_deadlines(state: ClusterState) -> link.RoundDeadlines:
     """List the jobs that can still publish an update."""
-    deadlines = {}
+    order = link.RoundDeadlines({}, list_due_evaluations(state))
+    has_min_sum_size = any(size > 1 for size in state.gateway_sites.values())
     for job in state.jobs.values():
         if can_publish(state, job):
+            keys = [get_task_key(name, state.tasks[name].id) for name in job.tasks]
             deadline = _create_deadline(state, job)
-            for name in job.tasks:
-                deadlines[get_task_key(name, state.tasks[name].id)] = deadline
-    return link.RoundDeadlines(deadlines, list_due_evaluations(state))
+            order.deadlines |= dict.fromkeys(keys, deadline)
+            if has_min_sum_size:
+                order.references |= dict.fromkeys(keys, _create_reference(state, job, deadline))
+    return order
+
+
+class DeadlineBroadcast:
+    """Decides when RoundDeadlines is sent again. Its references change with most sums."""
+
+    def __init__(self) -> None:
+        self._order: link.RoundDeadlines | None = None
+        self._reference_time = 0.0  # Until then, a change of the references alone is not sent.
+
+    def record_order(self, state: ClusterState, order: link.RoundDeadlines) -> bool:
+        """Return whether every gateway must receive `order`."""
+        previous = self._order
+        if previous and state.time < self._reference_time:
+            previous = replace(previous, references=order.references)
+        if order == previous:
+            return False
+        self._order, self._reference_time = order, state.get_time_after(_REFERENCE_INTERVAL_SECONDS)
+        return True
 
 
 def _is_minimum_sent(state: ClusterState, job: Job) -> bool:
@@ -141,11 +176,15 @@ def _is_minimum_sent(state: ClusterState, job: Job) -> bool:
     return missing_count <= step * sum(1 for _ in sent)
 
 
+def _count_possible_boxes(state: ClusterState, job: Job) -> int:
+    """Every lease that no longer runs may be an update that a gateway holds."""
+    return job.open_round.box_count + len(job.leases) - state.tasks[job.tasks[0]].running_count
+
+
 def _create_deadline(state: ClusterState, job: Job) -> link.RoundDeadline:
     spec, current, task = job.spec, job.open_round, state.tasks[job.tasks[0]]
     due_time = get_end_time(job)
-    # Every lease that no longer runs may be an update that a gateway holds.
-    possible_count = current.box_count + len(job.leases) - task.running_count
+    possible_count = _count_possible_boxes(state, job)
     is_abort_postponed = current.minimum_time is None and is_abort_due(state, job)
     is_waiting = (
         (
@@ -166,30 +205,48 @@ def _create_deadline(state: ClusterState, job: Job) -> link.RoundDeadline:
         is_final=open_version == spec.max_versions,
         latest_version=task.versions[-1].number,
         is_cancelled=task.status == "cancelled",
-        norm_limits=_create_norm_limits(state, job),
     )
 
 
-def _create_norm_limits(state: ClusterState, job: Job) -> link.NormLimits:
-    limit = max(job.spec.max_update_norm or 0.0, MODEL_NORM_FRACTION * job.model_norm)
-    norms = [item.accepted_norm for item in job.magnitudes.values() if item.accepted_norm]
-    if len(norms) >= MIN_WITNESS_COUNT:
-        limit = max(limit, _compute_norm_limit(median_low(norms)))
-    if job.spec.privacy:
-        limit = math.inf
-    return link.NormLimits(limit, _compute_pair_limit(state, job))
+def _create_reference(
+    state: ClusterState, job: Job, deadline: link.RoundDeadline
+) -> link.OutlierReference:
+    current, possible_count = job.open_round, _count_possible_boxes(state, job)
+    is_training = state.tasks[job.tasks[0]].running_count > 0
+    lacks_boxes = current.minimum_time is None and not (deadline.due_time or is_training)
+    terms = create_outlier_terms(state, job, possible_count + len(current.outlier_boxes))
+    if job.spec.privacy:  # It has no outliers.
+        terms = replace(terms, max_update_norm=math.inf, max_sample_count=_MAX_NUMBER)
+    return link.OutlierReference(
+        terms=terms,
+        magnitudes=_replace_inflated_norms(job.magnitudes),
+        lease_count=min(len(job.leases), MIN_WITNESS_COUNT + 1),
+        is_witness_expected=possible_count < job.spec.min_updates
+        or (is_training and len(job.magnitudes) < MIN_WITNESS_COUNT),
+        is_blocked=lacks_boxes and _are_several_sites_waiting(state, job),
+    )
 
 
-def _compute_pair_limit(state: ClusterState, job: Job) -> float:
-    """Return the limit on an update whose gateway has fewer than MIN_WITNESS_COUNT others."""
-    witnesses = list(MagnitudeComparison(state, job, job.magnitudes).list_witnesses("").values())
-    if len(witnesses) >= MIN_WITNESS_COUNT:
-        return _compute_norm_limit(witnesses[len(witnesses) // BOXES_PER_SKIPPED_NORM].norm)
-    if state.tasks[job.tasks[0]].running_count and state.time < get_end_time(job):
-        return 0.0  # The running leases may supply witnesses.
-    return compute_scale_limit(state, job)
+def _replace_inflated_norms(
+    magnitudes: dict[str, link.BoxMagnitude],
+) -> dict[str, link.BoxMagnitude]:
+    """One large update must not count as a witness once for each member of its sum."""
+    norms = [x.norm for x in magnitudes.values() if not (x.is_inflated or x.is_outlier)]
+    median = median_low(norms) if norms else math.inf
+    return {
+        name: replace(item, norm=min(item.norm, median)) if item.is_inflated else item
+        for name, item in magnitudes.items()
+    }
 
 
-def _compute_norm_limit(reference_norm: float) -> float:
-    """Round down to a power of two, because every change is sent to every gateway."""
-    return math.ldexp(0.5, math.frexp(NORM_FACTOR * reference_norm)[1])
+def _are_several_sites_waiting(state: ClusterState, job: Job) -> bool:
+    """Whether two sites with min_sum_size have an update of the job that is in no sum."""
+    sites = set()
+    for lease in get_job_leases(state, job):
+        site = state.boxes[lease.box].site
+        is_waiting = lease.train and lease.decision == "open" and not lease.sum_id
+        if is_waiting and state.gateway_sites.get(site, 1) > 1:
+            sites.add(site)
+            if len(sites) > 1:
+                return True
+    return False

@@ -6,7 +6,7 @@ after the log batch that caused them commits, and can be lost in a failover. The
 grants, slices, revocations and rounds' orders; the worker repeats each SumStored without a verdict.
 """
 
-from typing import Annotated
+from typing import Annotated, Literal
 
 from msgspec import Meta, field
 
@@ -125,6 +125,11 @@ class SumOrigin(Record):
     task_ids: tuple[str, ...]
 
 
+# What a gateway with min_sum_size found by the true norms of a sum's members: none is an outlier;
+# none is, but exactly one is far beyond most boxes; or some member is an outlier.
+PooledVerdict = Literal["accepted", "one_doubtful", "outlier"]
+
+
 class SumStored(Tagged):
     """The weighted sum of updates with one LeaseTerms.model is fsynced on blob.nodes."""
 
@@ -133,6 +138,7 @@ class SumStored(Tagged):
     origin: SumOrigin | None = None  # None in a log that was written without it.
     signature: bytes = b""  # In a gateway's report: by the worker that checked and stored the sum.
     is_divisible: bool = False  # The sender obeys SumVerdict.separated. It is not signed.
+    pooled_verdict: PooledVerdict | None = None  # It is not signed.
 
 
 class ReserveMembers(Tagged):
@@ -372,11 +378,39 @@ class CheckHeldUpdate(Tagged):
     lease: str
 
 
-class NormLimits(Record):
-    """Which updates are no outliers, however small the others of their sum are."""
+class BoxMagnitude(Record):
+    """The largest recent update of one box, and its latest sample count."""
 
-    ordinary_norm: float = 0.0
-    scale_limit: float = 0.0  # For an update with too few others to compare it with.
+    base_version: int
+    norm: float
+    sample_count: int
+    accepted_norm: float  # Of its last update that was no outlier, or 0.
+    is_outlier: bool = False  # A seal has discounted it, so it corroborates no other update.
+    # Of its accepted norms per sample to the others'. 0: unknown.
+    max_per_sample_ratio: float = 0.0
+    is_inflated: bool = False  # `norm` is a mean with a doubtful update, which another record counts.
+
+
+class OutlierTerms(Record):
+    """What a job's outlier limits depend on, besides its boxes' magnitudes."""
+
+    oldest_version: int  # The oldest base version whose updates count as recent.
+    model_norm: float
+    scale_limit: float  # The limit on a norm without a reference.
+    max_update_norm: float | None
+    max_sample_count: int | None
+    box_count: int  # In the round.
+
+
+class OutlierReference(Record):
+    """What a gateway with min_sum_size needs to judge a job's updates as the leader would."""
+
+    terms: OutlierTerms
+    magnitudes: dict[str, BoxMagnitude]  # By box. Those of other sites have no real name.
+    lease_count: int  # Of the job, up to the 3 that a comparison needs.
+    is_witness_expected: bool  # The round is likely to wait for further boxes at its due time.
+    # The round waits only for the updates that several sites hold, which may corroborate each other.
+    is_blocked: bool
 
 
 class DueEvaluations(Record):
@@ -397,7 +431,6 @@ class RoundDeadline(Record):
     is_final: bool  # No round follows.
     latest_version: int = 0
     is_cancelled: bool = False  # No lease follows, so an update that is in no sum never will be.
-    norm_limits: NormLimits | None = None
 
 
 class RoundDeadlines(Tagged):
@@ -405,6 +438,8 @@ class RoundDeadlines(Tagged):
 
     deadlines: dict[str, RoundDeadline]  # By get_task_key. An absent task takes no update.
     due_evaluations: tuple[DueEvaluations, ...] = ()
+    # By get_task_key, for a site with min_sum_size.
+    references: dict[str, OutlierReference] = field(default_factory=dict)
 
 
 class SumInput(Record):
