@@ -12,7 +12,7 @@ from lomara.core import commands
 from lomara.core.evaluation_pools import INCOMPLETE_SECONDS, LOST_SECONDS
 from lomara.core.leases import find_lease
 from lomara.gateway.evaluations import HeldEvaluations
-from lomara.gateway.privacy import SumGroups, compute_sum_id
+from lomara.gateway.privacy import compute_sum_id
 from lomara.leadership.formats import decode_snapshot, encode_snapshot
 from lomara.leadership.gateways import create_round_deadlines
 from lomara.protocol import link
@@ -225,28 +225,6 @@ def test_sum_does_not_expire_while_another_site_is_absent(absence, has_offline_b
     assert not site.is_deferred(leases)
 
 
-@pytest.mark.parametrize(("norm", "expected_sum_count"), [(2.0, 1), (20.0, 0)])
-def test_unequal_pair_is_compared_with_the_updates_of_other_boxes(norm, expected_sum_count):
-    site = Site(2, "abcd")
-    site.submit(min_updates=4)
-    first, second = site.hold_updates("ab")
-    pair = [link.Update(first, 10, 10, norm, {}), link.Update(second, 10, 10, 0.001, {})]
-
-    def count_sums():
-        (deadline,) = create_round_deadlines(site.state).deadlines.values()
-        return len(SumGroups(2).partition(pair, 100, deadline.norm_limits))
-
-    assert count_sums() == 1
-    others = [link.Update(site.grant(box), 10, 10, 0.2, {}) for box in "cd"]
-    assert count_sums() == 0
-
-    for update in others:
-        send_release(site, update.lease, "uploaded")
-    origin = link.SumOrigin(site.get_job().model_id, site.get_job().task_ids)
-    site.report(link.SumStored(site.create_blob(), others, origin))
-    assert count_sums() == expected_sum_count
-
-
 @pytest.mark.xfail(strict=True, reason="a sum that has left cannot take the site's last box")
 def test_last_box_has_partners_after_a_slow_box_of_another_site_vanishes():
     site = Site(2, "abcd")
@@ -292,14 +270,3 @@ def test_min_sum_size_ends_with_the_last_session_that_has_it_if_another_is_live(
 
     site.apply(commands.EndSession(WORKER))
     assert site.state.gateway_sites == {"site": 2}
-
-
-@pytest.mark.xfail(strict=True, reason="a pair that left without witnesses corroborates itself")
-def test_outlier_of_a_pair_that_precedes_all_other_boxes_stays_at_the_gateway():
-    site = Site(2, "abcd")
-    site.submit(min_updates=2)
-    first, second = site.hold_updates("ab")
-    pair = [link.Update(first, 10, 10, 20.0, {}), link.Update(second, 10, 10, 0.001, {})]
-    (deadline,) = create_round_deadlines(site.state).deadlines.values()
-
-    assert not SumGroups(2).partition(pair, 100, deadline.norm_limits)

@@ -197,18 +197,7 @@ def test_each_update_of_a_sum_gets_its_own_verdict(sizes, expected, batch_size):
     assert [scenario.run_round(sizes, batch_size) for _ in range(2)] == [expected] * 2
 
 
-@pytest.mark.parametrize(
-    "batch_size",
-    [
-        1,
-        pytest.param(
-            2,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="a similar first pair stays in one sum"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("batch_size", [1, 2])
 def test_first_two_boxes_of_a_task_get_their_own_verdicts(batch_size):
     sizes = [(300, 60.0), (100, 200.0)] + [(100, 1.0)] * 8
 

@@ -109,7 +109,9 @@ async def test_old_disk_counts_nothing_twice_and_an_empty_one_gives_a_rejection(
     await lost.connect(lost.connector.control_addresses[0], (lost.grant.lease,))
     lost.send(Resolve(lost.grant.lease))
     assert isinstance(await lost.receive(Receipt | Rejection), Rejection)
-    assert gateway.list_sent_sums() == [{"disk-0", "disk-1"}]
+    # The leader divides the sum, because the third box could make an outlier of either update.
+    sums = sorted(map(sorted, gateway.list_sent_sums()))
+    assert sums == [["disk-0"], ["disk-0", "disk-1"], ["disk-1"]]
     assert await cancel_and_pull(client, "disk") == pytest.approx(2)
 
 

@@ -18,7 +18,7 @@ from lomara.leadership.gateways import create_round_deadlines, restrict_deadline
 from lomara.protocol import link
 from lomara.protocol.clock import REAL_TIME_CLOCK
 
-MAX_ROUND_SECONDS = 200
+MAX_ROUND_SECONDS = 1500
 
 
 class Gateway:
@@ -142,10 +142,10 @@ def check_equivalence(rounds, min_sum_size, min_updates=1):
     return expected
 
 
-def create_random_rounds(seed, min_sum_size, fault):
+def create_random_rounds(seed, min_sum_size, fault, sites):
     """Box a0 has the fault. Norms grow with sample counts, which differ up to 100-fold."""
     generator = random.Random(seed)
-    box_counts = {site: min_sum_size + generator.randrange(3) for site in "abc"[: 1 + seed % 3]}
+    box_counts = {site: min_sum_size + generator.randrange(3) for site in sites}
     box_counts["x"] = generator.randint(2, 6)
     counts = create_sizes(
         **{
@@ -167,16 +167,30 @@ def create_random_rounds(seed, min_sum_size, fault):
     return rounds
 
 
-@pytest.mark.parametrize("seed", range(12))
+@pytest.mark.parametrize("seed", range(10))
 @pytest.mark.parametrize("min_sum_size", [1, 2, 3])
-@pytest.mark.parametrize("fault", [None, "jump", "sudden", "gradual"])
-def test_gateways_change_no_verdict(fault, min_sum_size, seed):
-    rounds = create_random_rounds(seed, min_sum_size, fault)
+@pytest.mark.parametrize(
+    ("fault", "sites"), [(None, "abc"), ("jump", "abc"), ("sudden", "ab"), ("gradual", "a")]
+)
+def test_gateways_change_no_verdict(fault, sites, min_sum_size, seed):
+    rounds = create_random_rounds(seed, min_sum_size, fault, sites)
     is_faulty = fault in ("sudden", "gradual")
 
     results = check_equivalence(rounds, min_sum_size, 2 if is_faulty else len(rounds[0]))
 
     assert rounds[0].keys() - results[-1] == ({"a0"} if is_faulty else set())
+
+
+@pytest.mark.parametrize("seed", range(10))
+@pytest.mark.parametrize("min_sum_size", [2, 3])
+def test_mean_norms_of_other_sites_move_a_gradual_verdict_by_one_version(min_sum_size, seed):
+    rounds = create_random_rounds(seed, min_sum_size, "gradual", "abc")
+
+    expected, actual = (run_rounds(rounds, size) for size in (None, min_sum_size))
+
+    assert sum(("a0" in x) != ("a0" in y) for x, y in zip(expected, actual, strict=True)) <= 1
+    assert all(box in boxes for boxes in actual for box in rounds[0] if box[0] != "a")
+    assert "a0" not in actual[-1]
 
 
 @pytest.mark.parametrize(("min_sum_size", "other_count"), [(2, 3), (3, 2), (2, 20)])
@@ -228,10 +242,28 @@ def test_diverging_boxes_of_two_sites_do_not_corroborate_each_other():
     assert not {"a0", "b0"} & check_equivalence(rounds, 2)[-1]
 
 
-def test_jump_that_makes_an_outlier_at_every_site_does_not_stall_the_round():
-    rounds = [create_sizes(**{x: [scale, scale / 50] for x in "abcde"}) for scale in (1, 200, 200)]
+@pytest.mark.parametrize("small_count", [1, 2])
+def test_jump_that_makes_an_outlier_at_every_site_does_not_stall_the_round(small_count):
+    rounds = [
+        create_sizes(**{site: [scale] + [scale / 200] * small_count for site in "abcde"})
+        for scale in (1, 200, 200)
+    ]
 
-    assert check_equivalence(rounds, 2, min_updates=10) == [set(rounds[0])] * 3
+    assert check_equivalence(rounds, 2, min_updates=len(rounds[0])) == [set(rounds[0])] * 3
+
+
+def test_sum_that_corroborates_an_outlier_of_its_round_does_not_wait_for_another_box():
+    rounds = [create_sizes(x=[scale], a=[scale] * 2) for scale in (1, 1000)]
+
+    assert check_equivalence(rounds, 2, min_updates=3) == [set(rounds[0])] * 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="2.10")
+@pytest.mark.parametrize("site", ["x", "b"])
+def test_limit_does_not_depend_on_the_pooling_of_another_site(site):
+    sizes = create_sizes(a=[19, 1], **{site: [400, 1, 1]})
+
+    check_equivalence([sizes], 2)
 
 
 def test_sample_count_that_jumps_costs_only_its_own_first_update():

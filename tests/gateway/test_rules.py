@@ -13,11 +13,12 @@ from lomara.gateway.flush import GatewayFlushRule, compute_send_time
 from lomara.gateway.policy import GatewayPolicy, load_gateway_policy
 from lomara.gateway.privacy import SumGroups, omit_rare_heads, pool_updates
 from lomara.gateway.sums import GatewaySumWriter
+from lomara.gateway.verdicts import Verdicts
 from lomara.protocol.box import Evaluation
 from lomara.protocol.clock import REAL_TIME_CLOCK
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.gateways import get_pool_id
-from lomara.protocol.link import DueEvaluations, MemberWeight, NormLimits, RoundDeadline, Update
+from lomara.protocol.link import DueEvaluations, MemberWeight, RoundDeadline, Update
 
 DEADLINE = RoundDeadline(due_time=300.0, round_seconds=300.0, min_base_version=3, is_final=False)
 LEASE_TERMS = {"train": True, "due_time": 100.0}
@@ -150,7 +151,7 @@ def test_value_leaves_if_min_sum_size_members_have_it():
 def test_large_hospital_shares_a_sum_with_small_ones():
     updates = [create_update(f"{count}:1", count / 100, count) for count in (20, 30, 90_000)]
 
-    assert list(map(len, list_groups(SumGroups(3), updates))) == [3]
+    assert list(map(len, SumGroups(3).partition(updates, 100, Verdicts()))) == [3]
 
 
 def test_head_of_too_few_boxes_has_no_weight_in_the_sum():
@@ -162,20 +163,28 @@ def test_head_of_too_few_boxes_has_no_weight_in_the_sum():
 
 
 @pytest.mark.parametrize(
-    ("norms", "limits", "expected_boxes"),
+    ("norms", "outliers", "provisional", "expected_boxes"),
     [
-        ((1, 1, 0.02), None, "abc"),
-        ((1, 1, 1, 0), None, "abcd"),
-        ((1, 1, 0.02, 1e6), None, "abc"),
-        ((1, 0.02, 0.02), NormLimits(0.0, 10.0), ""),
-        ((1, 0.02, 0.02), NormLimits(2.0), "abc"),
-        ((1, 0, 0), NormLimits(0.0, 10.0), "abc"),
+        ((1, 1, 0.02), "", "", "abc"),
+        ((1, 1, 1, 0), "", "", "abcd"),
+        ((1, 1, 0.02, 1e6), "d", "", "abc"),
+        ((1, 0.02, 0.02), "a", "", ""),
+        ((1, 0.02, 0.02), "", "", "abc"),
+        ((1, 0, 0), "", "", "abc"),
+        ((1, 1, 1, 1), "a", "a", ""),
+        ((1,) * 7, "", "a", "bcd"),
+        ((1,) * 6, "abc", "", "def|abc"),
     ],
 )
-def test_small_update_joins_a_sum_and_an_outlier_does_not(norms, limits, expected_boxes):
-    updates = [create_update(f"{box}:1", norm) for box, norm in zip("abcd", norms, strict=False)]
+def test_small_update_joins_a_sum_and_an_outlier_does_not(
+    norms, outliers, provisional, expected_boxes
+):
+    verdicts = Verdicts(
+        {f"{box}:1" for box in outliers}, provisional_leases={f"{box}:1" for box in provisional}
+    )
+    updates = [create_update(f"{box}:1", norm) for box, norm in zip("abcdefg", norms, strict=False)]
 
-    groups = SumGroups(3).partition(updates, 100, limits)
+    groups = SumGroups(3).partition(updates, 100, verdicts)
 
     assert "|".join("".join(item.lease[0] for item in group) for group in groups) == expected_boxes
 
@@ -184,7 +193,7 @@ def test_small_update_joins_a_sum_and_an_outlier_does_not(norms, limits, expecte
 def test_every_update_of_the_largest_family_finds_a_sum(min_sum_size, box_count):
     context = mock.Mock(policy=GatewayPolicy(min_sum_size=min_sum_size), get_memory_share=round)
     updates = [create_update(f"box{index}:1") for index in range(box_count)]
-    ticket = SimpleNamespace(text="x" * 6000, tasks=(), task_ids=())
+    ticket = SimpleNamespace(text="x" * 6000, tasks=(), task_ids=(), deadline=0.0)
     with contextlib.closing(GatewaySumWriter(context, None, None)) as writer:
         for update in updates:
             update.affinity = [[-1 / 30] * 64] * 64
@@ -202,7 +211,8 @@ async def test_update_is_saved_for_a_restart_with_its_members_sample_counts():
         mock.patch.object(SumWriter, "commit_update"),
     ):
         writer.set_deadlines(SimpleNamespace(deadlines={}))
-        await writer.commit_update(mock.Mock(lease="a:1"), mock.Mock(), mock.Mock(), "", update)
+        ticket = mock.Mock(lease="a:1", tasks=(), task_ids=())
+        await writer.commit_update(ticket, mock.Mock(), mock.Mock(), "", update)
 
     record, _ = held.save_update.call_args.args
     assert record.upload.member_sample_counts == {"rare": 3}

@@ -25,7 +25,7 @@ class Format2Comparison(MagnitudeComparison):
         count_ratio = max(1.0, held.sample_count / median_low(counts))
         reference = witnesses[len(witnesses) // 7].norm if witnesses else 0.0
         if len(witnesses) < 2:
-            own = job.magnitudes.get(held.box)
+            own = self._magnitudes.get(held.box)
             own_norm = own.accepted_norm if own and witnesses else 0.0
             reference = max(reference, own_norm or terms.scale_limit / 30.0)
         max_norm = max(30.0 * reference * min(count_ratio, 25.0), 0.5 * terms.model_norm)

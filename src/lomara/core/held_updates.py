@@ -89,7 +89,8 @@ def is_sum_premature(state: ClusterState, job: Job, leases: Sequence[Lease]) -> 
     counts = online_counts if is_own_box_online else online_counts + offline_counts
     other_count = sum(count for name, count in counts.items() if count >= sizes.get(name, 1))
     min_size, may_be_needed = sizes.get(site, 1), own_count > 0 and missing_count <= known_count
-    if other_count < missing_count and (
+    # The sum may corroborate the round's outliers.
+    if other_count + len(job.open_round.outlier_boxes) < missing_count and (
         missing_count < min_size or (may_be_needed and own_count < min_size)
     ):
         return True

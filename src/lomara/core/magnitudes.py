@@ -71,7 +71,9 @@ def merge_magnitude(
     """Return the record of a box after `update`."""
     item = item or BoxMagnitude(base_version, 0.0, 0, 0.0)
     if item.is_outlier or item.base_version < oldest_version or item.norm <= update.norm:
-        item = replace(item, base_version=base_version, norm=update.norm, is_outlier=False, is_inflated=False)
+        item = replace(
+            item, base_version=base_version, norm=update.norm, is_outlier=False, is_inflated=False
+        )
     return replace(item, sample_count=update.sample_count)
 
 

@@ -18,14 +18,14 @@ from lomara.core.magnitudes import (
     MAX_UNCHECKED_SAMPLE_COUNT,
     MIN_WITNESS_COUNT,
     NORM_FACTOR,
-    SIMILAR_NORM_FACTOR,
     MagnitudeComparison,
+    create_outlier_terms,
     merge_magnitudes,
 )
 from lomara.core.members import has_samples
 from lomara.core.metrics import add_scalars
 from lomara.core.state import ClusterState, HeldSum, Job, Round, Sum
-from lomara.protocol.link import Update
+from lomara.protocol.link import BoxMagnitude, PooledVerdict, Update
 from lomara.protocol.values import parse_lease_id
 
 
@@ -51,18 +51,10 @@ def list_doubtful_leases(
     """Return the leases of `updates` that may become outliers, and so need a sum each."""
     if len(updates) == 1 or job.spec.privacy:
         return []
-    magnitudes = merge_magnitudes(state, job, base_version, updates)
-    if len(magnitudes) <= MIN_WITNESS_COUNT and _are_updates_similar(updates):
-        return []  # They corroborate each other, and no third box casts doubt on them yet.
-    comparison = MagnitudeComparison(state, job, magnitudes)
+    comparison = _create_comparison(state, job, merge_magnitudes(state, job, base_version, updates))
     members = _describe_members(state, job, Sum("", 0, 0, 1.0, []), updates)
     pairs = zip(updates, members, strict=True)
     return [update.lease for update, member in pairs if not comparison.is_ordinary(member)]
-
-
-def _are_updates_similar(updates: Sequence[Update]) -> bool:
-    norms, counts = [x.norm for x in updates], [float(x.sample_count) for x in updates]
-    return all(max(values) <= SIMILAR_NORM_FACTOR * min(values) for values in (norms, counts))
 
 
 def add_sum(
@@ -73,6 +65,7 @@ def add_sum(
     updates: Sequence[Update],
     *,
     may_hold: bool,
+    pooled_verdict: PooledVerdict | None,
 ) -> None:
     """Add or hold the sum of `updates`, whose entries the caller then appends to the open round."""
     members = _describe_members(state, job, item, updates)
@@ -84,6 +77,8 @@ def add_sum(
         may_hold = may_hold and not (job.spec.max_update_norm and job.spec.max_sample_count)
     if may_hold:
         job.magnitudes = merge_magnitudes(state, job, base_version, updates)
+        if pooled_verdict and state.format_version >= 3:
+            members = _apply_pooled_verdict(job, pooled_verdict, held, members)
     comparison = _create_comparison(state, job)
     if not may_hold:
         _admit_sum(job, comparison, [held])
@@ -94,6 +89,21 @@ def add_sum(
         _admit_sum(job, comparison, members)
     else:
         job.open_round.held_sums.append(held)
+
+
+def _apply_pooled_verdict(
+    job: Job, verdict: PooledVerdict, held: HeldSum, members: list[HeldSum]
+) -> list[HeldSum]:
+    """Correct the records of `members`, which share one mean norm, and return those to judge."""
+    other_boxes = {member.box for member in members} - {held.box}
+    if verdict == "outlier":  # The others' norm is that of the outlier, so they are no witnesses.
+        job.magnitudes = {name: x for name, x in job.magnitudes.items() if name not in other_boxes}
+        return [held]
+    for member in members:
+        member.previous_sample_count = 0  # The gateway may have withheld the previous update.
+        if verdict == "one_doubtful" and member.box in other_boxes & job.magnitudes.keys():
+            job.magnitudes[member.box] = replace(job.magnitudes[member.box], is_inflated=True)
+    return members
 
 
 def _describe_members(
@@ -126,9 +136,17 @@ def _has_other_boxes(job: Job, box_name: str) -> bool:
     return any(name != box_name for name in chain(job.magnitudes, job.leases))
 
 
-def _create_comparison(state: ClusterState, job: Job) -> MagnitudeComparison:
+def _create_comparison(
+    state: ClusterState, job: Job, magnitudes: dict[str, BoxMagnitude] | None = None
+) -> MagnitudeComparison:
     comparison_type = MagnitudeComparison if state.format_version >= 3 else Format2Comparison
-    return comparison_type(state, job, job.magnitudes)
+    magnitudes = magnitudes or job.magnitudes
+    return comparison_type(
+        create_outlier_terms(state, job, len(job.open_round.boxes)),
+        magnitudes,
+        job.open_round.integer_changes,
+        is_first_update_expected=not job.leases.keys() <= magnitudes.keys(),
+    )
 
 
 def review_held_sums(state: ClusterState, job: Job) -> None:
@@ -269,10 +287,7 @@ def _admit_sum(job: Job, comparison: MagnitudeComparison, members: Sequence[Held
             add_scalars(job, job.open_round.metrics.setdefault(task, {}), scalars, weight)
     for member in members:
         if magnitude := job.magnitudes.get(member.box):
-            ratio = max(magnitude.max_per_sample_ratio, comparison.compute_per_sample_ratio(member))
-            job.magnitudes[member.box] = replace(
-                magnitude, accepted_norm=member.norm, max_per_sample_ratio=ratio
-            )
+            job.magnitudes[member.box] = comparison.accept_update(magnitude, member)
 
 
 def _append_sum(current: Round, held: HeldSum, factor: float) -> None:

@@ -117,7 +117,15 @@ def _add_sum(state: ClusterState, job: Job, report: SumStored, leases: list[Leas
     item = Sum(add_blob(state, report.blob), 0, 0, scale, _get_source_members(job, leases[0]))
     # Workers that report no origin did not keep outliers in separate sums.
     may_hold = report.origin is not None and job.spec.privacy is None
-    add_sum(state, job, item, base_version, report.updates, may_hold=may_hold)
+    add_sum(
+        state,
+        job,
+        item,
+        base_version,
+        report.updates,
+        may_hold=may_hold,
+        pooled_verdict=report.pooled_verdict,
+    )
     held = next((x for x in current.held_sums[-1:] if x.sum is item), None)
     box_names = [lease.box for lease in leases]
     is_latest = base_version == get_latest_version(state, job)

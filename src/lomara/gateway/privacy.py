@@ -72,7 +72,7 @@ class SumGroups:
             return self._merge_small_groups(settled[: -self._min_sum_size])
         if not verdicts.is_blocked:
             return self._merge_small_groups(accepted) + partition_updates(outliers)
-        if self._has_enough_boxes(accepted):
+        if self._has_enough_boxes(accepted) and not verdicts.is_expiring:
             return [*self._merge_small_groups(accepted), outliers]
         return [list(updates)]  # Only the leader can compare them with the other sites' updates.
 

@@ -15,21 +15,23 @@ from lomara.core.magnitudes import MagnitudeComparison, merge_magnitude, select_
 from lomara.core.state import HeldSum, Sum
 from lomara.gateway.flush import GatewayFlushRule
 from lomara.protocol.clock import ClusterClock
-from lomara.protocol.gateways import get_task_key
+from lomara.protocol.gateways import MAX_HOLD_SECONDS, get_task_key
 from lomara.protocol.link import BoxMagnitude, OutlierReference, PooledVerdict, Update
 from lomara.protocol.values import parse_lease_id
 
 # Real seconds in which every site of a blocked round reserves the sums that it can send.
 BLOCKED_SECONDS = 10.0
+_EXPIRING_SECONDS = 0.6 * MAX_HOLD_SECONDS  # Cluster seconds past the deadline of a lease.
 
 
 @dataclass
 class Verdicts:
     outlier_leases: set[str] = field(default_factory=set)
     doubtful_leases: set[str] = field(default_factory=set)  # Not ordinary, outliers included.
-    # Doubtful, and their box's previous verdict is another or none: witnesses may change it.
+    # Those that wait for further witnesses: the doubtful ones, except a box's repeated outlier.
     provisional_leases: set[str] = field(default_factory=set)
     is_blocked: bool = False  # OutlierReference.is_blocked has lasted for BLOCKED_SECONDS.
+    is_expiring: bool = False  # The leader now defers only a sum that cannot complete its round.
 
     def summarize_members(self, updates: Sequence[Update]) -> PooledVerdict:
         lease_ids = {update.lease for update in updates}
@@ -111,10 +113,9 @@ class SiteMagnitudes:
                 self._judged[lease_id] = replace(magnitudes[size.box], is_outlier=True)
             else:
                 self._judged[lease_id] = comparison.accept_update(magnitudes[size.box], size)
-            is_repeated = size.box in earlier and earlier[size.box].is_outlier == is_outlier
             if not is_ordinary:
                 verdicts.doubtful_leases.add(lease_id)
-                if not is_repeated:
+                if not (is_outlier and size.box in earlier and earlier[size.box].is_outlier):
                     verdicts.provisional_leases.add(lease_id)
         return verdicts
 
@@ -166,6 +167,7 @@ class UpdateJudge:
             verdicts.provisional_leases.clear()
         blocked_seconds = now - self._blocked_times.get(key, now)
         verdicts.is_blocked = self._clock.to_real_seconds(blocked_seconds) >= BLOCKED_SECONDS
+        verdicts.is_expiring = now > ticket.deadline + _EXPIRING_SECONDS
         return verdicts
 
     def judge_sum(self, ticket: Ticket, updates: Sequence[Update]) -> PooledVerdict | None:

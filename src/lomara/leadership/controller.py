@@ -61,7 +61,6 @@ from lomara.protocol.link import (
     OrderFailed,
     ReportFrame,
     RoundAggregated,
-    RoundDeadlines,
     SumsCompacted,
     WorkerInfo,
 )

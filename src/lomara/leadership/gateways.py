@@ -177,8 +177,8 @@ def _is_minimum_sent(state: ClusterState, job: Job) -> bool:
 
 
 def _count_possible_boxes(state: ClusterState, job: Job) -> int:
-    """Every lease that no longer runs may be an update that a gateway holds."""
-    return job.open_round.box_count + len(job.leases) - state.tasks[job.tasks[0]].running_count
+    """Every lease that no longer runs may be a held update, which may corroborate an outlier."""
+    return len(job.open_round.boxes) + len(job.leases) - state.tasks[job.tasks[0]].running_count
 
 
 def _create_deadline(state: ClusterState, job: Job) -> link.RoundDeadline:
@@ -193,7 +193,7 @@ def _create_deadline(state: ClusterState, job: Job) -> link.RoundDeadline:
             and not _is_minimum_sent(state, job)
         )
         or task.status == "cancelled"
-        or possible_count + len(current.outlier_boxes) >= (spec.target_updates or math.inf)
+        or possible_count >= (spec.target_updates or math.inf)
     )
     if state.time >= due_time:  # Further sums cannot help the round, so they keep their schedule.
         due_time += spec.round_seconds * (1 + (state.time - due_time) // spec.round_seconds)
@@ -214,15 +214,16 @@ def _create_reference(
     current, possible_count = job.open_round, _count_possible_boxes(state, job)
     is_training = state.tasks[job.tasks[0]].running_count > 0
     lacks_boxes = current.minimum_time is None and not (deadline.due_time or is_training)
-    terms = create_outlier_terms(state, job, possible_count + len(current.outlier_boxes))
+    terms = create_outlier_terms(state, job, possible_count)
     if job.spec.privacy:  # It has no outliers.
         terms = replace(terms, max_update_norm=math.inf, max_sample_count=_MAX_NUMBER)
+    recent = [x for x in job.magnitudes.values() if x.base_version >= terms.oldest_version]
     return link.OutlierReference(
         terms=terms,
         magnitudes=_replace_inflated_norms(job.magnitudes),
         lease_count=min(len(job.leases), MIN_WITNESS_COUNT + 1),
         is_witness_expected=possible_count < job.spec.min_updates
-        or (is_training and len(job.magnitudes) < MIN_WITNESS_COUNT),
+        or (is_training and len(recent) < MIN_WITNESS_COUNT),
         is_blocked=lacks_boxes and _are_several_sites_waiting(state, job),
     )
 

@@ -388,7 +388,7 @@ class BoxMagnitude(Record):
     is_outlier: bool = False  # A seal has discounted it, so it corroborates no other update.
     # Of its accepted norms per sample to the others'. 0: unknown.
     max_per_sample_ratio: float = 0.0
-    is_inflated: bool = False  # `norm` is a mean with a doubtful update, which another record counts.
+    is_inflated: bool = False  # `norm` is a mean with a doubtful update of another box.
 
 
 class OutlierTerms(Record):
@@ -409,7 +409,7 @@ class OutlierReference(Record):
     magnitudes: dict[str, BoxMagnitude]  # By box. Those of other sites have no real name.
     lease_count: int  # Of the job, up to the 3 that a comparison needs.
     is_witness_expected: bool  # The round is likely to wait for further boxes at its due time.
-    # The round waits only for the updates that several sites hold, which may corroborate each other.
+    # The round waits only for updates that several sites hold, which may corroborate each other.
     is_blocked: bool
 
 
