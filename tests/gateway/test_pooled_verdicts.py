@@ -18,7 +18,7 @@ from lomara.leadership.gateways import create_round_deadlines, restrict_deadline
 from lomara.protocol import link
 from lomara.protocol.clock import REAL_TIME_CLOCK
 
-MAX_ROUND_SECONDS = 1500
+MAX_ROUND_SECONDS = 600
 
 
 class Gateway:
@@ -31,10 +31,13 @@ class Gateway:
         self.committer = SumCommitter(
             64 if min_sum_size else 1, self.partition_updates, is_divisible=self.min_sum_size == 1
         )
-        self.tickets, self.holds = {}, {}
+        self.tickets, self.holds, self.name = {}, {}, f"{site}/gateway/0"
+        info = link.WorkerInfo(self.name, site, "", "", "", 10**9, None, site, self.min_sum_size)
+        scenario.apply(commands.StartSession(info, "session"))
 
     def add_update(self, update):
         lease = find_lease(self.scenario.state, update.lease)
+        lease.upload_worker = self.name
         ticket = self.tickets[lease.id] = SimpleNamespace(
             job=lease.job,
             tasks=lease.tasks,
@@ -94,7 +97,6 @@ def run_rounds(rounds, min_sum_size, min_updates=1):
         scenario.join(box, connection=connection)
         site = scenario.state.boxes[box].site = box[0]
         gateways[site] = Gateway(scenario, site, None if site == "x" else min_sum_size)
-        scenario.state.gateway_sites[site] = gateways[site].min_sum_size
     for box in "abc":
         scenario.report(link.BoxLeft(box, 1, 0.0))
     scenario.apply(commands.RemoveBoxes(list("abc")))
