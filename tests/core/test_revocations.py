@@ -1,10 +1,12 @@
-"""What the revocation of a box or a site does to the updates that have no receipt."""
+"""What the revocation of a box, a site or a serial does to the updates that have no receipt."""
 
 import pytest
 from core.test_lease_states import ACKNOWLEDGED, LEASE_STATES, create_lease
 from core.test_state_machine import Scenario
 
 from lomara.core.commands import SetRevoked
+from lomara.protocol.box import Hello
+from lomara.protocol.link import BoxJoined
 
 
 @pytest.mark.parametrize("lease_state", LEASE_STATES)
@@ -19,4 +21,19 @@ def test_update_is_not_acknowledged_after_a_revocation(kind, lease_state):
 
     is_reserved = kind == "box" and lease_state.startswith("reserved")
     expected_count = int(is_reserved or lease_state in (*ACKNOWLEDGED, "sealed"))
+    assert scenario.state.tasks["task"].acknowledged_count == expected_count
+
+
+@pytest.mark.parametrize(("serial", "expected_count"), [("1a", 0), ("2b", 1)])
+def test_revoked_serial_rejects_the_updates_of_its_own_leases(serial, expected_count):
+    scenario = Scenario()
+    scenario.submit()
+    box = scenario.state.boxes["a"]
+    scenario.report(BoxJoined(2, Hello(1, "a", box.site, box.capacity, [], []), "1a"))
+    lease = scenario.grant("a")
+    scenario.report(BoxJoined(3, Hello(1, "a", box.site, box.capacity, [], [lease]), "2b"))
+
+    scenario.apply(SetRevoked("serial", serial, True))
+    scenario.store_sum(lease)
+
     assert scenario.state.tasks["task"].acknowledged_count == expected_count

@@ -35,9 +35,15 @@ class Gateway:
         info = link.WorkerInfo(self.name, site, "", "", "", 10**9, None, site, self.min_sum_size)
         scenario.apply(commands.StartSession(info, "session"))
 
+    def grant_lease(self, box):
+        job, deadline = self.scenario.get_job(), self.scenario.state.time + 180
+        self.scenario.apply(
+            commands.GrantLease(box, job.name, 1, 1.0, 5.0, deadline, 1.0, self.name)
+        )
+        return job.leases[box]
+
     def add_update(self, update):
         lease = find_lease(self.scenario.state, update.lease)
-        lease.upload_worker = self.name
         ticket = self.tickets[lease.id] = SimpleNamespace(
             job=lease.job,
             tasks=lease.tasks,
@@ -102,7 +108,7 @@ def run_rounds(rounds, min_sum_size, min_updates=1):
     scenario.apply(commands.RemoveBoxes(list("abc")))
     scenario.submit(min_updates=min_updates, max_staleness=0)
     for sizes in rounds:
-        leases = {box: scenario.grant(box) for box in sizes}
+        leases = {box: gateways[box[0]].grant_lease(box) for box in sizes}
         for site in dict.fromkeys(box[0] for box in sizes):
             for box in (box for box in sizes if box[0] == site):
                 count, norm = sizes[box] if isinstance(sizes[box], tuple) else (10, sizes[box])

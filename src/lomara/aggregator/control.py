@@ -358,7 +358,9 @@ class ControlService:
             )
         self._context.access.check_box(connection.peer, hello.box, hello.site)
         connection.box, connection.site = hello.box, hello.site
-        self._context.link.send_report(BoxJoined(connection.id, hello))
+        identity = connection.peer.identity
+        serial = identity.serial if identity and identity.role == "box" else ""
+        self._context.link.send_report(BoxJoined(connection.id, hello, serial))
 
     def remove_connection(self, connection: _Connection) -> None:
         del self._connections[connection.id]

@@ -36,15 +36,19 @@ def enrol_box(state: ClusterState, command: EnrolBox) -> None:
 
 
 def reject_revoked_updates(context: Context, kind: str, name: str) -> None:
-    """Revoke the open leases of a revoked box or site.
+    """Revoke the open leases of a revoked box, site or serial.
 
     A box stays in a sum that its gateway has reserved: a second sum without it would reveal it.
     """
     for box in context.state.boxes.values():
-        if (kind, name) in (("box", box.name), ("site", box.site)):
-            for lease in list(box.leases.values()):
-                if lease.decision == "open" and (kind == "site" or not lease.sum_id):
-                    revoke_lease(context, lease)
+        for lease in list(box.leases.values()):
+            is_revoked = (kind, name) in (
+                ("box", box.name),
+                ("site", box.site),
+                ("serial", lease.serial),
+            )
+            if is_revoked and lease.decision == "open" and (kind == "site" or not lease.sum_id):
+                revoke_lease(context, lease)
 
 
 def start_session(context: Context, info: WorkerInfo, session: str) -> None:
@@ -104,7 +108,7 @@ def join_box(context: Context, worker: Worker, report: BoxJoined) -> None:
             start_lease(context, lease)
             resumed.append(lease)
 
-    box.site = hello.site
+    box.site, box.serial = hello.site, report.serial
     set_declared_capacity(state, box, hello.capacity)
     recompute_free_capacity(box)
     for lease in reversed(list(box.leases.values())):

@@ -119,7 +119,7 @@ def grant_lease(context: Context, grant: GrantLease) -> Lease:
         evaluate=box.name not in job.evaluators and needs_evaluation(state, job),
         measure_affinity=train and job.measure_affinity and len(job.tasks) > 1,
     )
-    lease.task_ids = job.task_ids
+    lease.task_ids, lease.serial = job.task_ids, box.serial
     lease.record_indexes = tuple([record_lease(state, state.tasks[x], box.site) for x in job.tasks])
     box.next_sequence += 1
     box.leases[lease.id] = lease

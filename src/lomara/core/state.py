@@ -62,6 +62,7 @@ class Lease(Record):
     active_seconds: float = 0.0  # From its start to its last stop, without suspensions.
     is_forfeited: bool = False  # That stop makes its time count as revoked.
     is_upload_unconfirmed: bool = False  # Only a Hello reported it, so usage lacks its bytes.
+    serial: str = ""  # Of the certificate that it was granted to.
 
     @property
     def is_interruptible(self) -> bool:
@@ -90,6 +91,7 @@ class Box(Record):
     offline_time: float = -1.0  # When it last went offline. Negative: not yet.
     # What the box declared, if its site's rules make `capacity` differ from that.
     declared_capacity: Capacity | None = None
+    serial: str = ""  # From its last BoxJoined.
 
 
 class ReceiptArchive(Record):

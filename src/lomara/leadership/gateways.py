@@ -22,6 +22,7 @@ from lomara.protocol.gateways import get_task_key
 
 MAX_REJECTION_LENGTH = 500
 _MAX_NUMBER = 10**15
+_MAX_SERIAL_LENGTH = 40  # Hexadecimal digits of the 20 bytes that X.509 allows.
 _MIN_CREDIT = 1e-3
 _BOXES_PER_SAMPLE_STEP = 12_500
 _REFERENCE_INTERVAL_SECONDS = 0.5  # Real seconds.
@@ -68,7 +69,7 @@ def _filter_report(
     match report:
         case link.BoxJoined(connection, hello):
             if hello.site == site and is_box_of_site(state, hello.box, site):
-                return report
+                return replace(report, serial=report.serial[:_MAX_SERIAL_LENGTH])
             # A box with a valid certificate can be at fault, so the gateway keeps its link.
             return link.BoxLeft(hello.box, connection, 0.0)
         case link.BoxLeft():  # It affects only a box that is connected to the reporting worker.

@@ -67,6 +67,7 @@ class Credits(Record):
 class BoxJoined(Tagged):
     connection: int  # Unique among the worker session's box connections.
     hello: Hello
+    serial: str = ""  # Of the box's own certificate, if it has one.
 
 
 class BoxLeft(Tagged):
