@@ -6,7 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 from core.test_evaluations import create_scalars, get_result, send_release
-from core.test_state_machine import WORKER, Scenario
+from core.test_state_machine import FAMILY, WORKER, Scenario
 
 from lomara.core import commands
 from lomara.core.evaluation_pools import INCOMPLETE_SECONDS, LOST_SECONDS
@@ -54,9 +54,10 @@ class Site(Scenario):
             model=SimpleNamespace(id=lease.model_id),
             base_version=lease.base_versions[0],
             scalars=("loss",),
-            max_sample_counts=(self.get_job().spec.max_sample_count or 10**15,),
+            max_sample_counts=[self.state.tasks[x].spec.max_sample_count or 10**15 for x in lease.tasks],
         )
-        self.held.add_evaluation(ticket, Evaluation(lease_id, sample_count, create_scalars(loss)))
+        scalars = {task: create_scalars(loss)["task"] for task in lease.tasks}
+        self.held.add_evaluation(ticket, Evaluation(lease_id, sample_count, scalars))
         send_release(self, lease_id, "uploaded" if lease.train else "evaluated")
         self.deliver_orders()
 
@@ -109,27 +110,68 @@ def test_small_evaluation_box_count_leases_only_min_sum_size_boxes():
 
 
 @pytest.mark.parametrize(
-    "delay_seconds",
+    ("known_boxes", "delay_seconds"),
     [
-        MAX_HOLD_SECONDS - 10,
+        ("ab", MAX_HOLD_SECONDS - 10),
+        ("abc", MAX_HOLD_SECONDS - 10),
+        ("abc", MAX_HOLD_SECONDS + 10),
         pytest.param(
+            "ab",
             MAX_HOLD_SECONDS + 10,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="a sent mean takes no further box"
-            ),
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="2.14"),
         ),
     ],
 )
-def test_late_box_completes_an_evaluation(delay_seconds):
-    site = Site(2, "abc")
+def test_late_box_completes_an_evaluation(known_boxes, delay_seconds):
+    site = Site(2, known_boxes)
     site.submit(max_versions=0, evaluation_box_count=3)
     for loss, box in enumerate("ab"):
         site.evaluate(site.grant(box), loss)
     site.deliver_orders(delay_seconds)
+    site.join("c")
     site.evaluate(site.grant("c"), 2)
     site.deliver_orders()
 
     assert (get_result(site.task.versions[0]), site.task.status) == ((1, 3), "finished")
+
+
+@pytest.mark.parametrize(("other_boxes", "box_count"), [("", 4), ("d", 3)])
+def test_pool_stops_waiting_for_a_box_that_does_not_decide_the_task(other_boxes, box_count):
+    site = Site(2, "abc" + other_boxes)
+    for box in other_boxes:
+        site.state.boxes[box].site = "other"
+    site.submit(max_versions=0, evaluation_box_count=box_count)
+    for box in "ab":
+        site.evaluate(site.grant(box), 1)
+    site.deliver_orders(MAX_HOLD_SECONDS)
+
+    assert get_result(site.task.versions[0]) == (1, 2)
+
+
+@pytest.mark.parametrize("is_result_late", [False, True])
+@pytest.mark.parametrize(("earlier", "later"), [("a", "b"), ("ab", "c"), ("a", "bc"), ("ab", "cd")])
+def test_split_leaves_no_box_without_a_pool(earlier, later, is_result_late):
+    site, losses = Site(2, earlier + later), dict(zip(earlier + later, (1, 2, 6, 7), strict=False))
+    for name in "xy":
+        site.submit(name, **FAMILY, max_versions=0, evaluation_box_count=len(losses))
+    site.compose("x")
+    leases = {box: site.grant(box, "x") for box in earlier}
+    for box in () if is_result_late else earlier:
+        site.evaluate(leases.pop(box), losses[box])
+    site.apply(commands.SplitJob([["x"], ["y"]], "test"))
+    for name in "xy":
+        for box in later:
+            site.evaluate(site.grant(box, name), losses[box])
+    for box, lease in leases.items():
+        site.evaluate(lease, losses[box])
+    for name in "xy":
+        for box in sorted(losses.keys() - site.get_job(name).evaluators):
+            site.evaluate(site.grant(box, name), losses[box])
+
+    for task in site.state.tasks.values():
+        assert get_result(task.versions[0]) == (sum(losses.values()) / len(losses), len(losses))
+        assert (task.status, task.error_counts) == ("finished", {})
+    assert not site.state.evaluation_pools
 
 
 def test_boxes_evaluate_again_after_their_gateway_loses_a_result():
