@@ -17,7 +17,7 @@ from lomara.leadership.formats import decode_snapshot, encode_snapshot
 from lomara.leadership.gateways import create_round_deadlines
 from lomara.protocol import link
 from lomara.protocol.box import Evaluation
-from lomara.protocol.gateways import MAX_HOLD_SECONDS
+from lomara.protocol.gateways import MAX_HOLD_SECONDS, get_pool_id
 from lomara.protocol.site_api import SiteRules
 
 
@@ -44,19 +44,22 @@ class Site(Scenario):
         assert decode_snapshot(encode_snapshot(self.state, b""))[0] == self.state
         self.held.set_due_evaluations(create_round_deadlines(self.state).due_evaluations)
 
-    def evaluate(self, lease_id, loss, sample_count=10):
+    def evaluate(self, lease_id, loss, sample_count=10, tasks=None):
         lease = find_lease(self.state, lease_id)
         ticket = SimpleNamespace(
             lease=lease_id,
             site="site",
             job=lease.job,
             tasks=lease.tasks,
+            task_ids=lease.task_ids,
             model=SimpleNamespace(id=lease.model_id),
             base_version=lease.base_versions[0],
             scalars=("loss",),
-            max_sample_counts=[self.state.tasks[x].spec.max_sample_count or 10**15 for x in lease.tasks],
+            max_sample_counts=[
+                self.state.tasks[x].spec.max_sample_count or 10**15 for x in lease.tasks
+            ],
         )
-        scalars = {task: create_scalars(loss)["task"] for task in lease.tasks}
+        scalars = {task: create_scalars(loss)["task"] for task in tasks or lease.tasks}
         self.held.add_evaluation(ticket, Evaluation(lease_id, sample_count, scalars))
         send_release(self, lease_id, "uploaded" if lease.train else "evaluated")
         self.deliver_orders()
@@ -153,8 +156,13 @@ def test_pool_stops_waiting_for_a_box_that_does_not_decide_the_task(other_boxes,
 def test_split_leaves_no_box_without_a_pool(earlier, later, is_result_late):
     site, losses = Site(2, earlier + later), dict(zip(earlier + later, (1, 2, 6, 7), strict=False))
     for name in "xy":
-        site.submit(name, **FAMILY, max_versions=0, evaluation_box_count=len(losses))
+        site.submit(name, **FAMILY, evaluation_box_count=len(losses))
     site.compose("x")
+    for box in losses:
+        site.evaluate(lease := site.grant(box, "x"), 0)
+        site.store_sum(lease)
+    site.advance(60)
+    site.publish("x")
     leases = {box: site.grant(box, "x") for box in earlier}
     for box in () if is_result_late else earlier:
         site.evaluate(leases.pop(box), losses[box])
@@ -164,14 +172,31 @@ def test_split_leaves_no_box_without_a_pool(earlier, later, is_result_late):
             site.evaluate(site.grant(box, name), losses[box])
     for box, lease in leases.items():
         site.evaluate(lease, losses[box])
-    for name in "xy":
-        for box in sorted(losses.keys() - site.get_job(name).evaluators):
-            site.evaluate(site.grant(box, name), losses[box])
 
     for task in site.state.tasks.values():
-        assert get_result(task.versions[0]) == (sum(losses.values()) / len(losses), len(losses))
-        assert (task.status, task.error_counts) == ("finished", {})
+        assert get_result(task.versions[1]) == (sum(losses.values()) / len(losses), len(losses))
+        assert task.error_counts == {}
     assert not site.state.evaluation_pools
+
+
+def test_member_without_held_out_samples_leaves_the_other_pools_complete():
+    site = Site(2, "ab")
+    for name, box_count in zip("xyz", (2, 2, 0), strict=True):
+        site.submit(name, **FAMILY, evaluation_box_count=box_count)
+    site.compose("x")
+    for box in "ab":
+        site.evaluate(site.grant(box, "x"), 1, tasks="x")
+
+    x, y, z = site.state.tasks.values()
+    assert (get_result(x.versions[0]), site.get_job("x").evaluators) == ((1, 2), {"a", "b"})
+    assert (x.error_counts, y.error_counts, z.error_counts) == ({}, {"evaluate.no_metric": 2}, {})
+
+
+def test_evaluations_of_two_histories_share_no_pool():
+    leases = ("a:1", f"b:{2 * 10**9}", f"a:{10**15 + 1}")
+    first, second, restored = (get_pool_id("site", "task", 1, lease) for lease in leases)
+
+    assert first == second != restored
 
 
 def test_boxes_evaluate_again_after_their_gateway_loses_a_result():

@@ -125,10 +125,10 @@ def test_pooled_members_keep_the_totals_and_hide_each_box():
 
 def test_evaluation_leaves_only_as_a_mean_of_distinct_boxes():
     reports = []
-    held, pool_id = HeldEvaluations(2, reports.append), get_pool_id("site", "task", "model", 0)
+    held, pool_id = HeldEvaluations(2, reports.append), get_pool_id("site", "task", 0, "a:1")
     held.set_due_evaluations([DueEvaluations(pool_id, "site", ["a", "b"], [])])
     terms = {"site": "site", "job": "task", "tasks": ("task",), "scalars": (), "base_version": 0}
-    terms |= {"model": SimpleNamespace(id="model"), "max_sample_counts": (100,)}
+    terms |= {"task_ids": ("",), "max_sample_counts": (100,)}
     for lease, count, loss in (("a:1", 9, 9), ("a:2", 10, 1), ("b:1", 30, 5), ("b:2", 30, 5)):
         ticket = SimpleNamespace(lease=lease, **terms)
         held.add_evaluation(ticket, Evaluation(lease, count, {"task": {"loss": loss}}))

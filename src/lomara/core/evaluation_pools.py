@@ -4,6 +4,7 @@ A mean that has left can take no further box, so only the leader can tell when i
 marks a pool as due, and the gateway that holds its evaluations reports them with pooled values.
 """
 
+from collections import Counter
 from collections.abc import Iterator
 from itertools import islice
 
@@ -11,9 +12,18 @@ from lomara.core.context import Context
 from lomara.core.demand import needs_evaluation, refresh_demand
 from lomara.core.error_counts import record_error
 from lomara.core.evaluations import count_evaluation, find_version, forget_evaluated_boxes
-from lomara.core.state import ClusterState, EvaluationPool, Job, Lease, PoolStatus, Task, Version
+from lomara.core.state import (
+    ClusterState,
+    EvaluationPool,
+    Job,
+    Lease,
+    PoolStatus,
+    Task,
+    TaskKey,
+    Version,
+)
 from lomara.protocol.eligibility import is_job_offered
-from lomara.protocol.gateways import MAX_HOLD_SECONDS, get_pool_id
+from lomara.protocol.gateways import MAX_HOLD_SECONDS, get_pool_id, get_task_key
 from lomara.protocol.link import DueEvaluations, EvaluationsPooled
 from lomara.protocol.values import parse_lease_id
 
@@ -40,35 +50,41 @@ def _list_current_jobs(state: ClusterState, pool: EvaluationPool) -> list[Job]:
     return [state.jobs[name] for name in dict.fromkeys(task.job for task in tasks)]
 
 
-def _get_lease_pool_id(state: ClusterState, lease: Lease) -> str:
+def _get_lease_pool_id(state: ClusterState, lease: Lease, task_key: TaskKey) -> str:
     site = state.boxes[lease.box].site
-    return get_pool_id(site, lease.job, lease.model_id, lease.base_versions[0])
+    return get_pool_id(site, get_task_key(*task_key), lease.base_versions[0], lease.id)
 
 
 def set_pool_status(context: Context, lease: Lease, status: PoolStatus) -> bool:
-    """Record the state of a lease with `evaluate`, and return whether its site pools results."""
-    state = context.state
+    """Record the state of a lease with `evaluate`, and return whether its site pools results.
+
+    Each of its tasks has a pool of its own, which a split of their job therefore does not divide.
+    """
+    state, is_pooled = context.state, False
     site, number = state.boxes[lease.box].site, lease.base_versions[0]
-    pool_id = _get_lease_pool_id(state, lease)
-    if (pool := state.evaluation_pools.get(pool_id)) is None:
-        if state.gateway_sites.get(site, 1) == 1 or state.format_version < 3:
-            return False
-        pool = EvaluationPool(pool_id, site, lease.task_keys, number)
-        state.evaluation_pools[pool_id] = pool
-    pool.boxes[lease.box], pool.due_time = status, None
-    if status == "reported":
-        pool.report_time = state.time
-    _update_versions(context, pool)
-    if "leased" not in pool.boxes.values():
-        state.pool_review_time = state.time
-    return True
+    for task_key in lease.task_keys if site in state.gateway_sites else ():
+        pool_id = _get_lease_pool_id(state, lease, task_key)
+        if (pool := state.evaluation_pools.get(pool_id)) is None:
+            if state.gateway_sites[site] == 1 or state.format_version < 3:
+                continue
+            pool = EvaluationPool(pool_id, site, (task_key,), number)
+            state.evaluation_pools[pool_id] = pool
+        pool.boxes[lease.box], pool.due_time, is_pooled = status, None, True
+        if status == "reported":
+            pool.report_time = state.time
+        _update_versions(context, pool)
+        if "leased" not in pool.boxes.values():
+            state.pool_review_time = state.time
+    return is_pooled
 
 
 def remove_pooled_box(context: Context, lease: Lease) -> None:
     """Call when the lease's result arrives by itself, from a gateway without min_sum_size."""
-    if pool := context.state.evaluation_pools.get(_get_lease_pool_id(context.state, lease)):
-        pool.boxes.pop(lease.box, None)
-        _update_versions(context, pool)
+    state = context.state
+    for task_key in lease.task_keys if state.evaluation_pools else ():
+        if pool := state.evaluation_pools.get(_get_lease_pool_id(state, lease, task_key)):
+            pool.boxes.pop(lease.box, None)
+            _update_versions(context, pool)
 
 
 def _update_versions(context: Context, pool: EvaluationPool) -> None:
@@ -123,24 +139,34 @@ def _is_overdue(state: ClusterState, pool: EvaluationPool, real_seconds: float) 
 
 def _is_remainder_expected(state: ClusterState, pool: EvaluationPool, job: Job) -> bool:
     """Whether the job may yet lease boxes of the site that are too few for another pool."""
-    is_waiting = job.demand != "none" and state.time < pool.report_time + MAX_HOLD_SECONDS
-    if not (is_waiting and needs_evaluation(state, job)):
+    if job.demand == "none" or not needs_evaluation(state, job):
         return False
     min_size, is_required = state.gateway_sites[pool.site], job.spec.max_versions == 0
     latest = state.tasks[job.tasks[0]].versions[-1]
     missing_count = job.spec.evaluation_box_count - latest.evaluation_count - latest.pending_count
-    if is_required and missing_count < min_size:
-        return True
-    candidates = (
-        box
+    candidate_sites = (
+        box.site
         for box in state.boxes.values()
-        if box.site == pool.site
-        and (box.worker is not None or is_required)
+        if (is_required or (box.site == pool.site and box.worker is not None))
         and box.name not in job.evaluators
         and box.name not in job.excluded_boxes
         and is_job_offered(box.capacity, job.spec, job.tenants, job.tasks)
     )
-    return 0 < len(list(islice(candidates, min_size))) < min_size
+    if state.time >= pool.report_time + MAX_HOLD_SECONDS:
+        return is_required and _is_remainder_needed(state, pool, candidate_sites, missing_count)
+    if is_required and missing_count < min_size:
+        return True
+    return 0 < len(list(islice(filter(pool.site.__eq__, candidate_sites), min_size))) < min_size
+
+
+def _is_remainder_needed(
+    state: ClusterState, pool: EvaluationPool, candidate_sites: Iterator[str], missing_count: int
+) -> bool:
+    """Whether the known boxes can complete the evaluation, but only if the pool waits for them."""
+    counts = Counter(candidate_sites)
+    usable_count = sum(x for site, x in counts.items() if x >= state.gateway_sites.get(site, 1))
+    is_remainder = counts[pool.site] < state.gateway_sites[pool.site]
+    return is_remainder and usable_count < missing_count <= sum(counts.values())
 
 
 def _fail_reported_boxes(context: Context, pool: EvaluationPool, *, is_error: bool) -> None:
@@ -178,8 +204,16 @@ def add_pooled_evaluations(context: Context, report: EvaluationsPooled) -> None:
     versions = list(_find_versions(state, pool))
     for evaluation in report.evaluations:
         box = state.boxes.get(parse_lease_id(evaluation.lease)[0])
-        if box and box.name in pool.boxes and count_evaluation(context, box, versions, evaluation):
+        if box is None or box.name not in pool.boxes:
+            continue
+        if count_evaluation(context, box, versions, evaluation):
             del pool.boxes[box.name]
+            continue
+        for task, _ in versions:
+            if task.spec.merge_family:  # The lease may have evaluated only other members.
+                del pool.boxes[box.name]
+                if task.spec.evaluation_box_count:
+                    record_error(task, box, "evaluate.no_metric", state.time)
     if pool.due_time is None:
         _update_versions(context, pool)
     else:

@@ -4,12 +4,15 @@ import logging
 import ssl
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
+from itertools import zip_longest
+
+from msgspec.structs import replace
 
 from lomara.aggregator.tickets import Ticket
 from lomara.gateway.privacy import pool_evaluations
 from lomara.protocol.box import Evaluation
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.gateways import get_pool_id
+from lomara.protocol.gateways import get_pool_id, get_task_key
 from lomara.protocol.link import DueEvaluations, EvaluationsPooled, Report, WorkerInfo
 from lomara.protocol.placement import rank_workers
 from lomara.protocol.values import parse_lease_id
@@ -25,6 +28,7 @@ MAX_POOL_COUNT = 4096
 
 @dataclass
 class _Pool:
+    task: str
     ticket: Ticket  # Of the latest evaluation.
     evaluations: dict[str, Evaluation] = field(default_factory=dict)  # By box.
 
@@ -39,8 +43,16 @@ class HeldEvaluations:
         self._due: dict[str, DueEvaluations] = {}
 
     def add_evaluation(self, ticket: Ticket, evaluation: Evaluation) -> None:
-        pool_id = get_pool_id(ticket.site, ticket.job, ticket.model.id, ticket.base_version)
-        pool = self._pools[pool_id] = self._pools.pop(pool_id, _Pool(ticket))
+        for task, task_id in zip_longest(ticket.tasks, ticket.task_ids, fillvalue=""):
+            task_key = get_task_key(task, task_id)
+            pool_id = get_pool_id(ticket.site, task_key, ticket.base_version, ticket.lease)
+            part = replace(evaluation, scalars={task: evaluation.scalars.get(task, {})})
+            if evaluation.member_sample_counts:
+                part.member_sample_counts = {task: evaluation.get_sample_count(task)}
+            self._add_to_pool(pool_id, task, ticket, part)
+
+    def _add_to_pool(self, pool_id: str, task: str, ticket: Ticket, evaluation: Evaluation) -> None:
+        pool = self._pools[pool_id] = self._pools.pop(pool_id, _Pool(task, ticket))
         pool.ticket = ticket
         pool.evaluations[parse_lease_id(ticket.lease)[0]] = evaluation
         if len(self._pools) > MAX_POOL_COUNT:
@@ -63,7 +75,7 @@ class HeldEvaluations:
         if not pool.evaluations:
             del self._pools[due.pool_id]
         counts = ticket.max_sample_counts or (ticket.max_sample_count,) * len(ticket.tasks)
-        limits = dict(zip(ticket.tasks, counts, strict=True))
+        limits = {pool.task: counts[ticket.tasks.index(pool.task)]}
         pooled = pool_evaluations(evaluations, limits, ticket.scalars, self._min_sum_size)
         self._send_report(EvaluationsPooled(due.pool_id, pooled))
 
@@ -84,14 +96,14 @@ class EvaluationForwarder:
     async def forward_evaluation(
         self, workers: Sequence[WorkerInfo], ticket: Ticket, evaluation: Evaluation
     ) -> bool:
-        """Send it to the job's first worker that answers. Return False if that is this one.
+        """Send it to the site's first worker that answers. Return False if that is this one.
 
         Two pools with one evaluation could reveal it, so only an empty request is ever repeated.
         """
         addresses = {
             x.name: x.bulk_address for x in workers if x.min_sum_size >= self._min_sum_size
         }
-        for name in rank_workers(ticket.job, addresses):
+        for name in rank_workers(ticket.site, addresses):
             if name == self._worker_name:
                 break
             if await self._send_request(addresses[name], PutEvaluation(ticket.text, None)):

@@ -5,6 +5,8 @@ from collections import defaultdict
 from collections.abc import Iterable
 
 from lomara.protocol.box import SiteGateways
+from lomara.protocol.identifiers import get_history_id
+from lomara.protocol.values import parse_lease_id
 
 # Cluster seconds. A gateway's policy may hold an update this long at most.
 MAX_HOLD_SECONDS = 600.0
@@ -57,9 +59,9 @@ def get_worker_protocol_name(worker_index: int) -> str:
     return f"lomara-worker-{worker_index}."
 
 
-def get_pool_id(site: str, job: str, model_id: str, version: int) -> str:
-    """Identify the evaluations that may share a mean."""
-    return f"{site} {job} {model_id} {version}"
+def get_pool_id(site: str, task_key: str, version: int, lease_id: str) -> str:
+    """Identify the evaluations that may share a mean, whichever job their leases are of."""
+    return f"{site} {task_key} {version} {get_history_id(parse_lease_id(lease_id)[1])}"
 
 
 def get_task_key(task: str, task_id: str) -> str:

@@ -25,6 +25,12 @@ def get_submission_wall_time(task_id: str) -> float:
     return int(task_id.partition("-")[0]) / 1000
 
 
+def get_history_id(sequence: int) -> int:
+    """Return the history that granted the lease with this sequence."""
+    quotient = sequence // COUNTER_RANGE
+    return quotient if quotient in _HISTORY_IDS else FIRST_HISTORY_ID
+
+
 def create_history_id() -> int:
     """A restored cluster knows nothing of the other histories of its backup, so this is random."""
     return secrets.choice(_HISTORY_IDS)
