@@ -8,9 +8,13 @@
   is refused, because a released worker would send the same sum for ever. Any other sum is judged by its largest term.
 - **Tests.** `test_each_update_of_a_sum_gets_its_own_verdict`, `gateway/test_equivalence.py`.
 - **Cost.** A sum with a doubtful member is stored twice, and that member once more. Its receipts wait for that.
-- **Failed attempt.** The first form divided every sum of a task's first two boxes, as `gateway/test_held_updates.py` showed.
-  Such a pair now stays together if it is within 4-fold, and shares its verdict. Admitting it at once would let two diverged boxes in.
-- **Open.** With `min_sum_size` above 1, two sums that differ in one member would reveal it, so the sum keeps one verdict:
+- **Failed attempt.** A task's first two updates stayed in one sum if they were within 4-fold, which saved a division, but they
+  shared a verdict. They are now divided like any doubtful sum: `test_first_two_boxes_of_a_task_get_their_own_verdicts`.
+- **With `min_sum_size`** no sum can be divided, so the gateway judges each update before it forms one. See 7.94.
+- **No fix is possible for the partners of an outlier** if fewer than k are correct. A version with their weight and without the
+  outlier's is a function of fewer than k updates, from which their sum follows.
   `test_outlier_in_a_pooled_sum_gets_its_own_verdict` is a strict xfail.
-- **Expected failure.** `test_first_two_boxes_of_a_task_get_their_own_verdicts`: in one sum, the correct box of the pair
-  is an outlier too.
+- **No fix is possible for a limit that another site's sum sets.** Norms of (19, 1) and of (10, 10) leave as the same mean. Without
+  a gateway, another box's norm of 400 is accepted beside the first pair and is an outlier beside the second. A verdict that was right at
+  every norm would reveal the largest norm of the sum. `test_limit_does_not_depend_on_the_pooling_of_another_site` is a strict xfail.
+  In 480 seeded runs of a gradually diverging box on the state machine, 27 differed from the run without gateways, each in one version and each with several such sites.

@@ -6,5 +6,4 @@
 - **Fix.** From log format 3, revoking a box or a site revokes its open leases. A box stays in a sum that its
   gateway has reserved, because a second sum without it would reveal its update.
 - **Tests.** `tests/core/test_revocations.py`.
-- **Cost.** A box that is reinstated at once still loses those updates. Revoking a serial rejects none: the state
-  does not know a box's serial.
+- **Cost.** A box that is reinstated at once still loses those updates. 7.114 covers serials.

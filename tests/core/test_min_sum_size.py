@@ -172,6 +172,7 @@ def test_split_leaves_no_box_without_a_pool(earlier, later, is_result_late):
             site.evaluate(site.grant(box, name), losses[box])
     for box, lease in leases.items():
         site.evaluate(lease, losses[box])
+    site.deliver_orders()
 
     for task in site.state.tasks.values():
         assert get_result(task.versions[1]) == (sum(losses.values()) / len(losses), len(losses))
@@ -292,7 +293,7 @@ def test_sum_does_not_expire_while_another_site_is_absent(absence, has_offline_b
     assert not site.is_deferred(leases)
 
 
-@pytest.mark.xfail(strict=True, reason="a sum that has left cannot take the site's last box")
+@pytest.mark.xfail(strict=True, reason="4.11")
 def test_last_box_has_partners_after_a_slow_box_of_another_site_vanishes():
     site = Site(2, "abcd")
     site.state.boxes["d"].site = "other"

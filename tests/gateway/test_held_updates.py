@@ -138,6 +138,20 @@ async def test_min_sum_size_holds_back_a_small_sum_and_closes_the_centre(
     assert client.get_version("private").metrics == {"loss": pytest.approx(3)}
 
 
+async def test_unequal_updates_share_a_sum_without_the_outlier(client, start_gateway, create_box):
+    gateway = start_gateway("unequal", min_sum_size=2)
+    submit_task(client, "unequal", min_updates=2, target_updates=2)
+    boxes = await start_leases(create_box, "unequal", 3)
+
+    uploads = [await box.upload(x) for box, x in zip(boxes, (1e4, 1, 0.002), strict=True)]
+
+    for upload in uploads[1:]:
+        assert isinstance(await upload.wait_for_answer(), Receipt)
+    assert gateway.list_sent_sums() == [{"unequal-1", "unequal-2"}]
+    await wait_in_thread(lambda: client.get_version("unequal").number == 1)
+    assert client.pull_model("unequal").to_numpy()["weight"][0] == pytest.approx(1.501)
+
+
 async def test_evaluations_that_reach_different_workers_share_one_mean(
     client, start_gateway, create_box
 ):
