@@ -13,12 +13,11 @@ import numpy as np
 import pytest
 from support.policies import write_policy
 from support.scripted_worker import wait_until
-from support.sites import get_delta, run_lease, run_site
+from support.sites import get_delta, open_checked_site, run_lease, run_site
 
 from lomara.agent import redelivery
 from lomara.agent.site import availability, reloading
 from lomara.agent.site.policy import load_policy
-from lomara.agent.site.service import open_site
 from lomara.protocol.box import Release, Resolve
 from lomara.protocol.tensors import serialize_tensors
 from lomara.runtime.files import write_directory_atomically
@@ -57,7 +56,7 @@ def write_trainer(directory, step="1"):
 
 @contextlib.asynccontextmanager
 async def run_reloading_site(worker, path):
-    async with open_site(load_policy(path)) as site, worker.create_connector() as connector:
+    async with open_checked_site(path) as site, worker.create_connector() as connector:
         box = site.create_box("box", "site", connector)
         async with worker.run_box(box):
             task = asyncio.create_task(reloading.follow_policy(path, site, box))

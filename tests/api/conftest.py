@@ -1,8 +1,10 @@
+import math
+
 import pytest
 
 from api.cluster import start_api_cluster
 from lomara.coordinator import driver
-from lomara.coordinator.api import local_handlers
+from lomara.coordinator.api import arrivals, local_handlers
 
 
 @pytest.fixture
@@ -10,5 +12,7 @@ async def api_cluster(tmp_path, monkeypatch):
     monkeypatch.setattr(driver, "POLL_INTERVAL_SECONDS", 0.02)
     monkeypatch.setattr(driver, "PROGRESS_POLL_INTERVAL_SECONDS", 0.02)
     monkeypatch.setattr(local_handlers, "SAMPLE_INTERVAL_SECONDS", 0.0)
+    # A stall of this process would make requests "unavailable", and ApiCluster retries none.
+    monkeypatch.setattr(arrivals, "MIN_PAUSE_SECONDS", math.inf)
     async with start_api_cluster(tmp_path / "cluster") as cluster:
         yield cluster

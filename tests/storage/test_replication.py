@@ -5,7 +5,7 @@ import errno
 import os
 import random
 import shutil
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from functools import partial
 from pathlib import Path
 from unittest import mock
@@ -32,7 +32,7 @@ from lomara.storage.blob_store import BLOB_DIRECTORY_NAME, BlobStore
 from lomara.storage.buffers import BufferPool
 from lomara.storage.memory_cache import MemoryCache
 from lomara.storage.node_blobs import MAX_CONCURRENT_REPAIR_COUNT, NodeBlobs
-from lomara.storage.peers import BlobPeers, create_blob
+from lomara.storage.peers import MIN_HEDGE_SECONDS, MIN_RESPONSE_SECONDS, BlobPeers, create_blob
 from lomara.storage.spool import MIN_CHUNK_BYTES, Spool
 from lomara.transport.connection import Connection
 from lomara.transport.messages import GetBlob, PutBlob
@@ -42,7 +42,10 @@ DATA = memoryview(random.Random(3).randbytes(600_000))
 
 
 class Node:
-    def __init__(self, config: NodeConfig, directory: Directory) -> None:
+    def __init__(
+        self, config: NodeConfig, directory: Directory, restore_timeouts: Callable[[], None]
+    ) -> None:
+        self._restore_timeouts = restore_timeouts
         self.config = config
         self.directory = directory
         self.reports: list[Report] = []
@@ -72,6 +75,8 @@ class Node:
             await self.server.close()
         elif fault == "failed_disk":
             shutil.rmtree(self.store.directory)
+        else:
+            self._restore_timeouts()
 
     def corrupt_copy(self, blob: Blob) -> None:
         with self.store.get_path(blob.id).open("r+b") as file:
@@ -80,13 +85,20 @@ class Node:
 
 
 @pytest.fixture
-async def nodes(tmp_path: Path) -> AsyncIterator[dict[str, Node]]:
+async def nodes(tmp_path: Path, monkeypatch) -> AsyncIterator[dict[str, Node]]:
+    """Until a node is paused or slow, a slow fsync causes no spare copy and no second fetch."""
+
+    def set_timeouts(hedge_seconds=MIN_HEDGE_SECONDS, response_seconds=MIN_RESPONSE_SECONDS):
+        monkeypatch.setattr("lomara.storage.peers.MIN_HEDGE_SECONDS", hedge_seconds)
+        monkeypatch.setattr("lomara.storage.peers.MIN_RESPONSE_SECONDS", response_seconds)
+
+    set_timeouts(3600.0, 3600.0)
     cluster = LocalCluster.create(tmp_path, worker_count=2, insecure=True)
     directory = Directory([], [], 2, [], [], [])
     nodes = {}
     for spec in cluster.config.nodes:
         config = load_node_config(cluster.directory.get_node_directory(spec.name))
-        nodes[spec.name] = node = Node(config, directory)
+        nodes[spec.name] = node = Node(config, directory, set_timeouts)
         await node.server.listen("127.0.0.1", config.get_listen_port(get_bulk_offset(0)), None)
         address = spec.get_peer_address(get_bulk_offset(0))
         directory.workers.append(WorkerInfo(f"{spec.name}/0", spec.name, "", address, address, 0))

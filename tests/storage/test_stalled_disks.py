@@ -154,7 +154,6 @@ async def test_slow_copy_completes_and_is_reported(nodes, monkeypatch):
 
 
 async def test_fetch_returns_to_a_slow_holder_if_the_other_has_stalled(nodes, monkeypatch):
-    monkeypatch.setattr(peers, "MIN_HEDGE_SECONDS", 60.0)
     blob = await nodes["node0"].blobs.store(DATA, 0.0, "job")
     await nodes[blob.nodes[1]].start_fault("slow")
     monkeypatch.setattr(peers, "MIN_RESPONSE_SECONDS", 0.05)

@@ -7,8 +7,9 @@ from typing import Any
 
 import numpy as np
 import psutil
-from support.scripted_worker import ScriptedWorker
+from support.scripted_worker import TIMEOUT_SECONDS, ScriptedWorker
 
+from lomara.agent.site.host import SiteHost
 from lomara.agent.site.policy import load_policy
 from lomara.agent.site.service import open_site
 from lomara.protocol.box import Hello, Release
@@ -16,9 +17,17 @@ from lomara.protocol.tensors import view_tensors
 
 
 @contextlib.asynccontextmanager
+async def open_checked_site(path: Path) -> AsyncIterator[SiteHost]:
+    """On a busy machine, open_site returns before the site offers its trainers."""
+    async with open_site(load_policy(path)) as site:
+        assert await site.availability.wait_for_checks(TIMEOUT_SECONDS)
+        yield site
+
+
+@contextlib.asynccontextmanager
 async def run_site(worker: ScriptedWorker, path: Path) -> AsyncIterator[Hello]:
     async with (
-        open_site(load_policy(path)) as site,
+        open_checked_site(path) as site,
         worker.create_connector() as connector,
         worker.run_box(site.create_box("box", "site", connector)) as hello,
     ):
