@@ -6,7 +6,6 @@ from pathlib import Path
 
 import ml_dtypes
 import numpy as np
-import psutil
 import pytest
 from agent.test_failures import install_trainer
 from support.policies import MARKER, write_policy
@@ -88,14 +87,18 @@ async def test_revocation_kills_the_trainer_and_its_children(worker, tmp_path, s
         await wait_until(lambda: has_exited(int(child_path.read_text())))
 
 
-async def test_overrunning_trainer_is_killed(worker, tmp_path):
+async def test_overrunning_trainer_is_killed(worker, tmp_path, state_path):
     async with run_site(worker, write_policy(tmp_path)):
-        known_pids = {child.pid for child in psutil.Process().children()}
-        release = await run_lease(worker, "box:1", configs=[{"mode": "hang"}], timeout_seconds=1.0)
+        # On a busy machine, a short lease expires before its trainer has the request.
+        for seconds in (1, 4, 16, 48):
+            fields = {"configs": [{"mode": "hang"}], "timeout_seconds": seconds}
+            assert (await run_lease(worker, f"box:{seconds}", **fields)).outcome == "expired"
+            if (state_path / "tasks/task/child").exists():
+                break
+        hung_pid = int((state_path / "tasks/task/pid").read_text())
 
-        assert release.outcome == "expired"
-        assert (await run_lease(worker, "box:2")).outcome == "uploaded"
-        assert known_pids - {child.pid for child in psutil.Process().children()}
+        assert (await run_lease(worker, "box:99")).outcome == "uploaded"
+        assert has_exited(hung_pid)
 
 
 async def test_process_is_reused_within_a_tenant_only(worker, tmp_path, state_path):
