@@ -181,6 +181,23 @@ def create_recorder(cluster, driver, name):
     return access_recorder.AccessRecorder(driver, config, None)
 
 
+async def test_update_does_not_wait_forever_behind_a_stalled_write(
+    disable_periodic_saving, api_cluster, monkeypatch
+):
+    monkeypatch.setattr(access_recorder, "SAVE_TIMEOUT_SECONDS", 0.05)
+    is_repaired = threading.Event()
+    monkeypatch.setattr(access_recorder, "write_file_atomically", lambda *_: is_repaired.wait())
+    recorder = create_recorder(api_cluster, api_cluster.drivers[COORDINATORS[0]], COORDINATORS[0])
+    saves = [asyncio.create_task(recorder.save_update(recorder._create_update())) for _ in range(2)]
+
+    try:
+        with pytest.raises(LomaraError, match="an earlier write"):
+            await asyncio.wait_for(saves[1], 20)
+    finally:
+        is_repaired.set()
+    await saves[0]  # A slow write still succeeds.
+
+
 async def test_restarted_coordinator_keeps_its_record_until_it_has_replayed_the_log(
     disable_periodic_saving, api_cluster
 ):

@@ -16,7 +16,7 @@ from api.cluster import AGGREGATORS, MEMBER, OPERATOR, wait_until
 from api.test_credentials import create_token, enrol_box
 from lomara.aggregator.access import AccessPolicy, Peer
 from lomara.config import CLUSTER_FILE_NAME
-from lomara.coordinator.api import credential_operations
+from lomara.coordinator.api import credential_operations, local_handlers
 from lomara.protocol import link, routes
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tensors import serialize_tensors
@@ -67,16 +67,14 @@ def test_worker_refuses_a_revoked_operator():
     policy.check_role(Peer(Identity("box", OPERATOR.name, "north"), math.inf), "box")
 
 
-STALE_REPLICA = pytest.mark.xfail(
-    strict=True, reason="a partitioned follower does not learn of the revocation"
-)
-
-
 @pytest.mark.parametrize(
     ("role", "is_partitioned"),
-    [("leader", False), ("follower", False), pytest.param("follower", True, marks=STALE_REPLICA)],
+    [("leader", False), ("follower", False), ("follower", True)],
 )
-async def test_revocation_ends_a_download_in_progress(api_cluster, role, is_partitioned):
+async def test_revocation_ends_a_download_in_progress(
+    api_cluster, monkeypatch, role, is_partitioned
+):
+    monkeypatch.setattr(local_handlers, "DOWNLOAD_CONFIRMATION_SECONDS", 0.1)
     model = bytes(serialize_tensors({"weight": np.zeros(16_000_000, np.float32)}))
     assert (await api_cluster.submit(model=model)).code == "ok"
     path = routes.PULL_MODEL.format_path(task="xray", version="0")
@@ -86,9 +84,31 @@ async def test_revocation_ends_a_download_in_progress(api_cluster, role, is_part
         assert response.status == 200
         api_cluster.logs[node].is_partitioned = is_partitioned
         revocation = {"kind": "user", "name": MEMBER.name, "force": True}
-        assert (await api_cluster.call(routes.SET_REVOCATION, revocation)).code == "ok"
+        other_node = next(name for name in api_cluster.logs if name != node)
+
+        async def revoke_member():
+            reply = await api_cluster.call(routes.SET_REVOCATION, revocation, node=other_node)
+            return reply.code == "ok"
+
+        await wait_until(revoke_member)
         if not is_partitioned:
             await api_cluster.wait_for_replicas()
 
         with pytest.raises(aiohttp.ClientPayloadError):
             await response.read()
+
+
+async def test_download_continues_once_its_coordinator_has_a_leader_again(api_cluster, monkeypatch):
+    monkeypatch.setattr(local_handlers, "DOWNLOAD_CONFIRMATION_SECONDS", 60)
+    model = bytes(serialize_tensors({"weight": np.zeros(16_000_000, np.float32)}))
+    assert (await api_cluster.submit(model=model)).code == "ok"
+    node, path = api_cluster.follower, routes.PULL_MODEL.format_path(task="xray", version="0")
+    url = f"https://{api_cluster.get_address(node)}{path}"
+    async with api_cluster.session.get(url, ssl=api_cluster.get_context(MEMBER)) as response:
+        api_cluster.logs[node].is_partitioned = True
+        await wait_until(lambda: api_cluster.drivers[node].leader is None)
+        download = asyncio.create_task(response.read())
+        assert not (await asyncio.wait([download], timeout=0.5))[0]
+
+        api_cluster.logs[node].is_partitioned = False
+        assert len(await download) == len(model)

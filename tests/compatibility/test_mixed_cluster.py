@@ -1,6 +1,7 @@
 """A coordinator beside others of an earlier release, which cannot read what it writes."""
 
 import asyncio
+import time
 from types import SimpleNamespace
 from unittest import mock
 
@@ -12,7 +13,7 @@ from lomara.coordinator import driver
 from lomara.coordinator.snapshots import SNAPSHOT_INTERVAL_SECONDS
 from lomara.core.commands import AdvanceTime
 from lomara.core.state import FORMAT_VERSION
-from lomara.leadership.formats import encode_batch
+from lomara.leadership.formats import encode_batch, get_format_version
 from lomara.protocol.spec_encoding import convert_to_table
 from lomara.protocol.tasks import TaskSpec
 
@@ -39,6 +40,55 @@ async def test_follower_leaves_takeovers_and_snapshots_to_an_earlier_release(
     assert task.cancel()
 
     assert (log.acquire.called, log.save_snapshot.called) == (is_current, is_current)
+
+
+def create_follower(peer_versions):
+    """Return a driver and its log, whose leader wrote one batch of format 2 and is silent."""
+    batch = b"\2" + msgspec.msgpack.encode([AdvanceTime(3 * SNAPSHOT_INTERVAL_SECONDS)])
+    log = mock.AsyncMock()
+    log.load.return_value, log.acquire.return_value = (None, 0), False
+    log.read.side_effect = lambda index: LogTail(1, "other", 1, [batch][index:])
+    config = SimpleNamespace(name="own")
+    config.cluster = SimpleNamespace(time_scale=1.0, coordinators=[config] * 3)
+    follower = driver.Driver(config, log)
+    follower.list_format_versions = mock.AsyncMock(return_value=[FORMAT_VERSION, *peer_versions])
+    return follower, log
+
+
+@pytest.mark.parametrize(
+    ("peer_versions", "timeout", "expects_takeover"),
+    [
+        ([], 3600, False),
+        ([2], 3600, False),
+        ([FORMAT_VERSION, 2], 3600, False),
+        ([FORMAT_VERSION], 3600, True),
+        ([2, 2], 0, True),  # They may be unable to replay the log.
+    ],
+)
+async def test_upgraded_follower_leads_only_when_no_earlier_release_can(
+    peer_versions, timeout, expects_takeover, monkeypatch
+):
+    for name in ("UPGRADE_TAKEOVER_DELAY_SECONDS", "QUORUM_RECOVERY_SECONDS"):
+        monkeypatch.setattr(driver, name, 0)
+    monkeypatch.setattr(driver, "UPGRADE_TAKEOVER_TIMEOUT_SECONDS", timeout)
+    monkeypatch.setattr(driver.TakeoverTimeout, "get_seconds", lambda *_: 0.0)
+    follower, log = create_follower(peer_versions)
+    clock = SimpleNamespace(
+        monotonic=lambda: time.monotonic() + 86_400, thread_time=time.thread_time
+    )
+    monkeypatch.setattr(driver, "time", clock)
+
+    task = asyncio.create_task(follower.run())
+    while log.read.call_count < 5 and not task.done():
+        await asyncio.sleep(0.05)
+    assert task.cancel()
+
+    assert (log.acquire.called, log.save_snapshot.called) == (expects_takeover, False)
+
+
+@pytest.mark.xfail(strict=True, reason="K34: release 92ef98a exits at a batch above format 2")
+def test_earlier_release_can_follow_an_upgraded_leader():
+    assert get_format_version(encode_batch([AdvanceTime(1.0)])) <= 2
 
 
 def test_spec_has_a_later_key_only_if_it_is_set():

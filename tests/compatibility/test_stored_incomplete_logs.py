@@ -15,19 +15,25 @@ from lomara.core.lost_versions import LOST_DIGEST
 from lomara.core.state import ClusterState
 from lomara.leadership.controller import Controller
 from lomara.leadership.formats import decode_batch, decode_snapshot
+from lomara.protocol.link import Inventory
+from lomara.protocol.values import create_blob_id
 
 LOGS_PATH = Path(__file__).with_name("release-92ef98a") / "incomplete-logs.msgpack.xz"
 LOGS = msgspec.msgpack.decode(lzma.decompress(LOGS_PATH.read_bytes()))
 
 
-def start_leader(batches, snapshot_interval=None):
+def start_controller(batches, snapshot_interval=None):
     controller = Controller(ClusterState(copy_count=1))
     for index, batch in enumerate(batches):
         controller.replay(decode_batch(batch), format_version=2)
         if snapshot_interval and index % snapshot_interval == 0:
             controller = Controller.load(controller.save())
     controller.start_epoch(2, "node1")
-    return controller.state
+    return controller
+
+
+def start_leader(batches, snapshot_interval=None):
+    return start_controller(batches, snapshot_interval).state
 
 
 def list_pending_leases(state, name):
@@ -63,6 +69,26 @@ def test_log_that_lacks_only_the_publication_keeps_every_update(batches, snapsho
     for name, task in expected_state.tasks.items():
         assert state.tasks[name].acknowledged_count == task.acknowledged_count
         assert list_pending_leases(state, name) == list_pending_leases(expected_state, name)
+
+
+def test_files_of_an_unlogged_version_are_kept_and_named():
+    batches, snapshot = LOGS[0]
+    controller, version = (
+        start_controller(batches),
+        decode_snapshot(snapshot)[0].tasks["a"].versions[2],
+    )
+    state, inventories = controller.state, controller.inventories
+    state.blob_horizon = state.time + 1000
+    orphan_id = create_blob_id(state.time + 500, "orphan")
+    inventory = Inventory(state.time, [version.model_id, version.manifest_id, orphan_id])
+    controller._context.deleted_blob_ids.clear()
+
+    inventories.compare_inventory("node0", inventory)
+
+    assert controller._context.deleted_blob_ids == [orphan_id]
+    (advice,) = inventories.describe_unlogged_versions([state.tasks["a"]])
+    assert all(text in advice for text in ("version 2 of task a", version.model_id, "node0"))
+    assert inventories.describe_unlogged_versions([]) == []
 
 
 @pytest.mark.xfail(strict=True, reason="only the missing frame had the version's blobs")

@@ -89,14 +89,22 @@ async def test_timeout_grows_until_a_slow_disk_reports() -> None:
     assert [await cold_start.restart(start_timeout) for _ in range(5)] == [False] * 4 + [True]
 
 
-@pytest.mark.xfail(strict=True, reason="a and the absent b may be a majority of the first voters")
-def test_four_of_five_restart_during_growth_with_a_disk_from_three_voters() -> None:
+def create_reports_during_growth() -> dict[str, DiskReport]:
     nodes = create_nodes("abcd")
     members = tuple(RaftMember(index, get_peer_url(node)) for index, node in enumerate(nodes, 1))
-    reports = {
+    return {
         "a": DiskReport(0, LogRank(1, 5, 1), False, 0, 1, (members[:3],)),
         "c": DiskReport(0, LogRank(1, 9, 1), False, 0, 3, (members,)),
         "d": DiskReport(0, LogRank(1, 9, 1), False, 0, 4, (members,)),
         "e": EMPTY,
     }
-    assert list_group_names(reports, "abcde")
+
+
+@pytest.mark.xfail(strict=True, reason="a and the absent b may be a majority of the first voters")
+def test_four_of_five_restart_during_growth_with_a_disk_from_three_voters() -> None:
+    assert list_group_names(create_reports_during_growth(), "abcde")
+
+
+def test_recovery_during_growth_resumes_the_highest_logs() -> None:
+    groups = list_safe_groups(create_reports_during_growth(), create_nodes("abcde"), is_forced=True)
+    assert [group.resumed_names for group in groups] == [("c", "d", "a")]

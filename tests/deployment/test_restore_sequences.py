@@ -281,3 +281,29 @@ def test_node_keeps_its_key_until_its_certificate_is_revoked(deployment):
     assert copy.key_path.read_bytes() != machine.key_path.read_bytes()
     with pytest.raises(LomaraError, match="was removed"):
         reissue_certificates(directory, [machine.directory])
+
+
+async def test_restore_after_shrinking_keeps_a_revocation_that_three_of_five_saved(
+    deployment, monkeypatch
+):
+    for _ in range(2):
+        await deployment.add_node()
+    backup_directory = await deployment.create_backup()
+    write_record, failing_names = access_recorder.AccessRecorder._write_record, ["node1", "node2"]
+
+    async def write_unless_full(recorder, record):
+        if recorder._node.name in failing_names:
+            raise LomaraError("unavailable", "the disk is full")
+        await write_record(recorder, record)
+
+    await deployment.synchronize_nodes()
+    monkeypatch.setattr(access_recorder.AccessRecorder, "_write_record", write_unless_full)
+    await deployment.execute(SetRevoked("user", "maya", True))
+    for name in ("node4", "node3"):
+        with pytest.raises(LomaraError, match="the disk is full"):  # After node0 has saved.
+            await deployment.remove_node(name)
+
+    with pytest.raises(LomaraError, match="missing or outdated for node0"):
+        await deployment.restore_backup(backup_directory, failing_names)
+    await deployment.restore_backup(backup_directory)
+    assert "maya" in deployment.state.revoked["user"]

@@ -103,6 +103,10 @@ class Deployment:
 
     async def exchange_node(self, name):
         """Add a coordinator, and then remove `name`."""
+        await self.add_node()
+        await self.remove_node(name)
+
+    async def add_node(self):
         cluster, number = self.directory.load_config(), next(self._numbers)
         node = NodeSpec(name=f"node{number}", base_port=8000 + 20 * number)
         cluster = replace(cluster, nodes=(*cluster.nodes, node))
@@ -110,6 +114,9 @@ class Deployment:
         self.directory.create_node_directory(node.name)
         self._create_machine(node.name)
         await self.synchronize_nodes()
+
+    async def remove_node(self, name):
+        cluster = self.directory.load_config()
         serials = (*(cluster.revoked_node_serials or ()), *self.directory.list_node_serials(name))
         nodes = tuple(other for other in cluster.nodes if other.name != name)
         cluster = replace(cluster, nodes=nodes, revoked_node_serials=serials)

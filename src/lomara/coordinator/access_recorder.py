@@ -178,7 +178,14 @@ class AccessRecorder:
         await self._save_if_later(update)
 
     async def _save_if_later(self, update: AccessUpdate) -> None:
-        async with self._lock:
+        try:
+            # Each caller that waits for a stalled disk keeps a whole record in memory.
+            async with asyncio.timeout(SAVE_TIMEOUT_SECONDS):
+                await self._lock.acquire()
+        except TimeoutError:
+            message = f"cannot save {self._path}: an earlier write has not returned"
+            raise LomaraError("unavailable", message) from None
+        try:
             if self._saved is None or update.order > self._saved.position:
                 record = replace(
                     update.record,
@@ -188,6 +195,8 @@ class AccessRecorder:
                 )
                 await self._write_record(record)
                 self._saved = record
+        finally:
+            self._lock.release()
 
     def _read_position(self) -> LogPosition:
         with contextlib.suppress(OSError, msgspec.DecodeError):  # The next record replaces it.

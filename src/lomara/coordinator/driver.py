@@ -4,7 +4,7 @@ import asyncio
 import logging
 import math
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import TypeVar
 
@@ -31,9 +31,10 @@ QUORUM_RECOVERY_SECONDS = 0.2
 STALLED_LOG_SECONDS = 0.4
 FAILOVER_TIMEOUT_COUNT = 2
 # Coordinators of an earlier release cannot read this one's batches or snapshots. While one of them
-# leads, they get this long to take over first, and to be upgraded before such a snapshot exists.
+# leads, they get this long to take over first.
 UPGRADE_TAKEOVER_DELAY_SECONDS = 1.5
-UPGRADE_SNAPSHOT_DELAY_SECONDS = 600.0
+# They get this much longer if one of them answers, or if no majority is known to be upgraded.
+UPGRADE_TAKEOVER_TIMEOUT_SECONDS = 15.0
 # For RESIGNATION_SECONDS after it resigned, a coordinator lets the others take over first.
 RESIGNATION_SECONDS = 60.0
 RESIGNED_TAKEOVER_DELAY_SECONDS = MAX_TAKEOVER_SECONDS + 1
@@ -64,13 +65,14 @@ class Driver:
         self._has_read_corrupt_log = False
         self._term: Term | None = None
         self._failover_end_time = -math.inf
-        self._start_time = time.monotonic()
         self._resignation_time = -math.inf
         self._link_request_times: dict[str, float] = {}  # Of the refused ones, by node.
         self.controller = self._create_controller()
         self.leader: str | None = None  # None while there is no quorum.
         # Whether the state is committed, and has reached the log's head since it was loaded.
         self.is_current_follower = False
+        # Returns the latest format that each coordinator reads, without those that do not answer.
+        self.list_format_versions: Callable[[], Awaitable[list[int]]] | None = None
 
     def _create_controller(self) -> Controller:
         """Every replica starts from the same state. The first leader logs the copy count."""
@@ -213,13 +215,27 @@ class Driver:
                     delay_seconds = PROGRESS_POLL_INTERVAL_SECONDS
                 elif read_time <= takeover_time:
                     delay_seconds = min(delay_seconds, takeover_time - get_time())
-                elif await self._log.acquire(tail.epoch, tail.head_index):
+                elif await self._may_take_over(
+                    read_time - takeover_time
+                ) and await self._log.acquire(tail.epoch, tail.head_index):
                     return tail.epoch + 1, progress_time
             except (LogCompacted, LogCorrupt):
                 raise
             except LomaraError:
                 self.leader, quorum_time, self._failover_end_time = None, get_time(), -math.inf
             await asyncio.sleep(delay_seconds)
+
+    async def _may_take_over(self, overdue_seconds: float) -> bool:
+        """The first batch in this release's format excludes every earlier one from leading."""
+        if (
+            not self._is_log_outdated
+            or self.list_format_versions is None
+            or overdue_seconds > UPGRADE_TAKEOVER_TIMEOUT_SECONDS
+        ):
+            return True
+        versions = await self.list_format_versions()
+        is_majority = 2 * len(versions) > len(self._config.cluster.coordinators)
+        return is_majority and min(versions) >= FORMAT_VERSION
 
     async def _apply_tail(self, tail: LogTail) -> None:
         state = self.controller.state
@@ -237,11 +253,7 @@ class Driver:
             self._takeover.record_interval(interval_seconds, time.monotonic())
             self._index += 1
             await asyncio.sleep(0)
-        is_snapshot_delayed = (
-            self._is_log_outdated
-            and time.monotonic() < self._start_time + UPGRADE_SNAPSHOT_DELAY_SECONDS
-        )
-        if tail.batches and self._index == tail.head_index and not is_snapshot_delayed:
+        if tail.batches and self._index == tail.head_index and not self._is_log_outdated:
             start_cpu_seconds = time.thread_time()
             snapshot = self._snapshots.encode_if_due(self.controller)
             if snapshot:

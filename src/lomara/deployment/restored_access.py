@@ -97,6 +97,11 @@ class RestoredAccess:
             self._records[name].position.time < self._backup_start_time for name in names
         ):
             names = []  # A majority saved a record for the backup, so these were copied earlier.
+        serials = set(self._cluster.revoked_node_serials or ())
+        if len(names) < len(self._cluster.coordinators) and not any(
+            serials.issubset(self._records[name].revoked_node_serials) for name in names
+        ):
+            names = []  # They precede a removal, so they may be a minority of the earlier nodes.
         return [node.name for node in self._cluster.coordinators if node.name not in names]
 
     def _has_majority(self) -> bool:

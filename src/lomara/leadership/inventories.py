@@ -7,7 +7,8 @@ from dataclasses import dataclass, field
 
 from lomara.core.commands import ReconcileCopies
 from lomara.core.context import Context
-from lomara.core.state import StoredBlob, Worker
+from lomara.core.state import StoredBlob, Task, Worker
+from lomara.leadership.unlogged_versions import UnloggedVersion, list_unlogged_versions
 from lomara.protocol.link import Inventory, ListBlobs, WorkerInfo
 from lomara.protocol.values import get_blob_creation_time
 
@@ -53,6 +54,7 @@ class InventoryMonitor:
         self._context = context
         self._state = context.state
         self._disks: defaultdict[str, _Disk] = defaultdict(_Disk)  # By node.
+        self._unlogged_versions: list[UnloggedVersion] | None = None
 
     def record_connection(self, worker: WorkerInfo) -> None:
         disk = self._disks[worker.node]
@@ -123,10 +125,13 @@ class InventoryMonitor:
                     lost_ids.append(blob.id)
                 elif blob.id in disk.file_ids:
                     file_ids.add(blob.id)
+        unlogged_versions = self._list_unlogged_versions()
         self._context.deleted_blob_ids += [
             blob_id
             for blob_id in inventory.blob_ids
-            if blob_id not in state.blobs and get_blob_creation_time(blob_id) < state.blob_horizon
+            if blob_id not in state.blobs
+            and get_blob_creation_time(blob_id) < state.blob_horizon
+            and not any(item.may_own_file(state, blob_id) for item in unlogged_versions)
         ]
         disk.file_ids, disk.unverified_ids = file_ids, unverified_ids
         disk.inventory_time, disk.unanswered_time = inventory.requested_time, math.inf
@@ -135,6 +140,24 @@ class InventoryMonitor:
             return None
         self._expire_inventory(disk)  # The copies committed after the request may be lost too.
         return ReconcileCopies(node, lost_ids, [])
+
+    def _list_unlogged_versions(self) -> list[UnloggedVersion]:
+        if self._unlogged_versions is None:  # Only a replay adds one.
+            self._unlogged_versions = list_unlogged_versions(self._state)
+        return [item for item in self._unlogged_versions if item.has_record(self._state)]
+
+    def describe_unlogged_versions(self, tasks: list[Task]) -> list[str]:
+        descriptions = []
+        for item in self._list_unlogged_versions():
+            if any(task is item.task for task in tasks):
+                nodes_by_file = {
+                    blob_id: node
+                    for node, disk in self._disks.items()
+                    for blob_id in disk.file_ids
+                    if item.may_own_file(self._state, blob_id)
+                }
+                descriptions.append(item.describe_recovery(nodes_by_file))
+        return list(filter(None, descriptions))
 
     def _is_older(self, time: float, real_seconds: float) -> bool:
         return time < self._state.get_time_after(-real_seconds)

@@ -3,6 +3,7 @@
 from collections import Counter
 
 from lomara.config import NodeConfig, NodeSpec, describe_aggregator_shortage
+from lomara.coordinator.api.access import get_role
 from lomara.coordinator.api.calls import Action, Call, Change, Query
 from lomara.coordinator.dashboard.history import ShareSample, create_sample
 from lomara.core.commands import SetDraining
@@ -138,7 +139,10 @@ def _list_storage_advice(
 
 
 def get_status(call: Call) -> api.ClusterStatus:
-    return summarize_cluster(call.controller, call.node, is_leader=True)
+    status = summarize_cluster(call.controller, call.node, is_leader=True)
+    if get_role(call.envelope.identity) in ("operator", "member"):
+        status.advice += call.controller.inventories.describe_unlogged_versions(call.list_tasks())
+    return status
 
 
 def sample_shares(call: Call) -> ShareSample:

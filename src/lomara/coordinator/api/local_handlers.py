@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 from collections.abc import Collection
 from typing import Literal
 
@@ -15,13 +16,14 @@ from lomara.coordinator.api import cluster_operations, task_operations
 from lomara.coordinator.api.access import can_access_site, can_access_tenant, check_revocation
 from lomara.coordinator.api.arrivals import ARRIVAL_TIME_KEY
 from lomara.coordinator.api.calls import Envelope, TimeBounds, list_accessible_tasks
-from lomara.coordinator.api.forwarding import LeaderForwarder
+from lomara.coordinator.api.forwarding import POLL_INTERVAL_SECONDS, LeaderForwarder
 from lomara.coordinator.api.gateway_operations import list_shared_addresses
 from lomara.coordinator.api.requests import decode_query
 from lomara.coordinator.dashboard.fleet import FleetCounter, list_sites
 from lomara.coordinator.dashboard.history import ShareRecorder, ShareSample
 from lomara.coordinator.dashboard.tenants import list_tenants
 from lomara.coordinator.driver import Driver
+from lomara.core.state import FORMAT_VERSION
 from lomara.protocol import api
 from lomara.protocol.clock import ClusterClock
 from lomara.protocol.enrolment import select_coordinators
@@ -37,6 +39,7 @@ SAMPLES_PATH = "/v1/internal/samples"
 PROBE_TIMEOUT_SECONDS = 0.7
 STATUS_TIMEOUT_SECONDS = 2.0  # After this, the status comes from the local replica.
 MIN_SAMPLE_INTERVAL_SECONDS = 0.5
+DOWNLOAD_CONFIRMATION_SECONDS = 8.0  # For which a download in progress waits for a leader.
 
 SAMPLE_INTERVAL_SECONDS = 10.0  # Cluster seconds.
 
@@ -48,6 +51,7 @@ class Probe(msgspec.Struct):
     advice: str
     certificate_expiry_time: float | None = None
     unlinked_nodes: tuple[str, ...] = ()  # Whose workers reach this follower, but no leader.
+    format_version: int = 2  # The latest that it reads. Releases up to that one omit the field.
 
 
 class LocalHandlers:
@@ -97,6 +101,18 @@ class LocalHandlers:
             if self._driver.leader is None:
                 raise
             await self._confirm_access(identity)  # The caller may have just been reinstated.
+
+    async def check_download(self, identity: Identity | None, needs_leader: bool) -> None:
+        """Call before each chunk. A replica without a leader may have missed a revocation."""
+        await self.refuse_if_revoked(identity)
+        deadline = time.monotonic() + DOWNLOAD_CONFIRMATION_SECONDS
+        while needs_leader or self._driver.leader is None:
+            try:
+                return await self._confirm_access(identity)
+            except LomaraError as error:
+                if error.code not in RETRYABLE_CODES or time.monotonic() > deadline:
+                    raise
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
     async def get_health(self, request: web.Request, identity: Identity | None) -> api.Health:
         return api.Health(self._node.name, self._driver.leader)
@@ -220,16 +236,24 @@ class LocalHandlers:
 
     def _create_probe(self) -> Probe:
         advice, expiry_time = read_advice(self._node), self._certificate_expiry_time
+        probe = Probe("no_quorum", advice, expiry_time, format_version=FORMAT_VERSION)
         if self._driver.leader is None:
-            return Probe("no_quorum", advice, expiry_time)
+            return probe
         if self._driver.is_leader:
-            return Probe("leader", advice, expiry_time)
-        return Probe("follower", advice, expiry_time, tuple(self._driver.list_unlinked_nodes()))
+            probe.role = "leader"
+        else:
+            probe.role, probe.unlinked_nodes = "follower", tuple(self._driver.list_unlinked_nodes())
+        return probe
 
     async def list_unlinked_nodes(self) -> list[Collection[str]]:
+        return [probe.unlinked_nodes for probe in await self._collect_probes()]
+
+    async def list_format_versions(self) -> list[int]:
+        return [probe.format_version for probe in await self._collect_probes()]
+
+    async def _collect_probes(self) -> list[Probe]:
         names = [node.name for node in self._node.cluster.coordinators]
-        probes = await asyncio.gather(*map(self._probe_coordinator, names))
-        return [probe.unlinked_nodes for probe in probes if probe]
+        return list(filter(None, await asyncio.gather(*map(self._probe_coordinator, names))))
 
     async def _probe_coordinator(self, name: str) -> Probe | None:
         if name == self._node.name:

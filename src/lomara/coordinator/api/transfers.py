@@ -76,9 +76,9 @@ class BlobTransfers:
         self,
         forwarder: LeaderForwarder,
         node: NodeConfig,
-        refuse_if_revoked: Callable[[Identity | None], Awaitable[None]],
+        check_download: Callable[[Identity | None, bool], Awaitable[None]],
     ) -> None:
-        self._refuse_if_revoked = refuse_if_revoked
+        self._check_download = check_download
         self._forwarder = forwarder
         self._node = node
         self._peers = BlobPeers(node)
@@ -183,13 +183,16 @@ class BlobTransfers:
             response = web.StreamResponse(headers={api.DIGEST_HEADER: location.blob.digest})
             if location.version is not None:
                 response.headers[api.VERSION_HEADER] = str(location.version)
-            response.content_length = location.blob.size
+            remaining_bytes = response.content_length = location.blob.size
             if route.response is not bytes:
                 response.content_type = "application/json"
             try:
                 async with aclosing(self._read_blob(location)) as chunks:
                     async for chunk in chunks:
-                        await self._refuse_if_revoked(identity)
+                        remaining_bytes -= len(chunk)
+                        # The leader has just admitted the first chunk, and also admits the last.
+                        needs_leader = response.prepared and not remaining_bytes
+                        await self._check_download(identity, needs_leader)
                         async with asyncio.timeout(CLIENT_TIMEOUT_SECONDS):
                             await response.prepare(request)
                             await response.write(chunk)
