@@ -17,10 +17,10 @@
   frame had only the publication, 298 of 300 also had the same update counts and pending updates. Where it had other
   reports too, 165 of 300 had; in 30 some pending updates were missing, and 2 listed some that the leader did not.
 - **Still open.** The log does not have the digests of that one version's model and manifest, so a pull answers
-  `not_found`. Its sums are deleted at the publication, and any leader deletes the files as orphans once they are 300
-  s old and not in its state. If it is the latest version, the task continues from the newest retained model, or is
-  cancelled if there is none. For an unmerged task the coordinator logs the model's file name, if a later sum names
-  it; `head -c -36` of a copy of that file gave the exact model. Adopting the files automatically would need a new
+  `not_found`. If it is the latest version, the task continues from the newest retained model, or is cancelled if there
+  is none. The leader keeps the orphans from the time of its aggregation (`leadership/unlogged_versions.py`), and
+  `lomara status` names the cause, those files and the recovery. On a real cluster that 92ef98a had damaged,
+  `head -c -36` of a named file had the version's digest. Adopting the files automatically would need a new
   report and a new command, and was not built. In the other 2 of the 600 logs no later command depends on the frame,
   so no replica can tell that the version was published.
 - **Rejected.** Looking ahead in the log would place the publication exactly, but a replica that follows a live leader

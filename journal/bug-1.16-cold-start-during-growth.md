@@ -22,3 +22,8 @@
 - **Failed attempts.** The model rejected three drafts. They ignored that an absent member can campaign with a
   configuration between two reported ones, that a member that starts empty votes for any log, and that a rejoined
   node holds writes under a new ID.
+- **The wait for all five is open.** The old disk's member is needed for the quorum, and as soon as it runs it can vote
+  for the absent one, whose log may be as old. Three ways around that were rejected by reasoning. Started empty, it votes
+  for any log. Blocking the absent member needs its certificate's serial, which no supervisor knows. Making the highest
+  log the sole voter begins a new history with one copy, and revokes the leases. Once the operator has made sure that the
+  absent node is off, `lomara cluster recover` resumes the highest logs: `test_recovery_during_growth_resumes_the_highest_logs`.

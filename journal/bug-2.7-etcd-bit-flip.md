@@ -1,6 +1,6 @@
 # 2.7 A flipped bit in one etcd database changed a version
 
-Fixed. Found by the storage tester, a model.
+Fixed, except for one case. Found by the storage tester, a model.
 
 **How it showed.** One bit of an update's weight was flipped in one node's database. That node led after a restart,
 and published the wrong mean. With only a checksum on batches, its coordinator crashed in a loop instead. A flipped bit in
@@ -24,6 +24,28 @@ head's index and the head's key. The batch, snapshot and index cases were run wi
 **Cost.** One more Raft round in each takeover, which needs the client ports of two members. A coordinator that meets a
 later format logs that and retries, and no longer exits.
 
-**Limits.** Batches of formats 1 and 2 have no checksum. A node that rejoins before any coordinator has read the corrupt
-record can copy it, and is then repaired in the same way; if the flip is in the head's key or revision, the two copies
-confirm each other. The node list and the membership lock in etcd have no checksum.
+## Records that no coordinator reads
+
+**How it showed.** On real processes, a flipped bit in its member's node list made a node exit as removed. A member with
+an unread flip was never replaced, and a node that rejoined copied it from etcd's leader.
+
+**Fix.**
+- `scrub.py` compares the members: the head, the snapshot record, the node list, the lock and the generation every 10 s, and
+  the snapshot and the later batches after a start and every 10 minutes. The copy with the fewest defects wins, and then
+  the most frequent one, so two copies of one flip do not outvote a checksum. A node list that differs from the local
+  `cluster.toml` counts as a defect.
+- Before a rejoin, `repair.py` runs the whole comparison and moves etcd's leadership to an intact member. A rejoin and an
+  operator's change read the membership from an intact member.
+- A node adopts a changed node list, and a coordinator a batch without a checksum, only if two members have it.
+
+**Rejected.** A checksum field in the node list: earlier releases refuse unknown fields, and their lists would lack it.
+
+**Tests.** `tests/consensus/test_scrub.py` flips bits in a running member's database. Four of its cases were run without
+the fix, and failed. On real processes the node stayed up, and its member was replaced 10 s after the flip.
+
+**Cost.** Each supervisor sends two transactions to each member every 10 s. A rejoin first reads the log from every live
+member, and each comparison waits 1 s for a silent one.
+
+**Still open.** If only two members run and they differ in something without a checksum, such as an earlier release's
+batch, neither is preferred. A third that rejoins copies etcd's leader, and those two then outvote the other.
+`test_corrupt_one_of_two_members_is_identified_without_a_checksum` shows it.

@@ -303,7 +303,8 @@ async def test_restore_after_shrinking_keeps_a_revocation_that_three_of_five_sav
         with pytest.raises(LomaraError, match="the disk is full"):  # After node0 has saved.
             await deployment.remove_node(name)
 
-    with pytest.raises(LomaraError, match="missing or outdated for node0"):
+    with pytest.raises(LomaraError, match=r"missing or outdated for node0\."):
         await deployment.restore_backup(backup_directory, failing_names)
+    failing_names.clear()
     await deployment.restore_backup(backup_directory)
     assert "maya" in deployment.state.revoked["user"]

@@ -97,20 +97,29 @@ class RestoredAccess:
             self._records[name].position.time < self._backup_start_time for name in names
         ):
             names = []  # A majority saved a record for the backup, so these were copied earlier.
-        serials = set(self._cluster.revoked_node_serials or ())
-        if len(names) < len(self._cluster.coordinators) and not any(
-            serials.issubset(self._records[name].revoked_node_serials) for name in names
-        ):
-            names = []  # They precede a removal, so they may be a minority of the earlier nodes.
         return [node.name for node in self._cluster.coordinators if node.name not in names]
+
+    def _lacks_removal(self) -> bool:
+        """Records from before a node's removal may be those of a minority of the earlier nodes."""
+        serials = set(self._cluster.revoked_node_serials or ())
+        names = self._records.keys() - self._list_missing_names()
+        records = [self._records[name] for name in names]
+        return bool(records) and not any(serials.issubset(x.revoked_node_serials) for x in records)
 
     def _has_majority(self) -> bool:
         """A minority can have been down or cut off at the last revocation."""
+        if self._lacks_removal():
+            return not self._list_missing_names()
         return 2 * len(self._list_missing_names()) < len(self._cluster.coordinators)
 
     def check_records(self) -> None:
         """Raise `conflict` if the restore could undo a confirmed restriction."""
         if self._is_own(self._sources[-1]) and not self._has_majority():
+            requirement = (
+                "all are needed, because these precede a node's removal"
+                if self._lacks_removal()
+                else "a majority is needed"
+            )
             note = (
                 " A file from before the last restore does not count. If no node has started "
                 "since that restore, that option loses no revocation."
@@ -119,7 +128,7 @@ class RestoredAccess:
                 "conflict",
                 "the backup lacks later revocations and site rules. Copy "
                 f"{ACCESS_RECORD_FILE_NAME} from the node directory on each coordinator's machine "
-                f"to {self._directory.get_node_directory('NAME')}; a majority is needed, and it is "
+                f"to {self._directory.get_node_directory('NAME')}; {requirement}, and it is "
                 f"missing or outdated for {', '.join(self._list_missing_names())}. If those files "
                 "are lost, restore into a new cluster from `lomara init`, or pass "
                 "--accept-lost-revocations and repeat every later revocation."
