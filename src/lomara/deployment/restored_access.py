@@ -115,11 +115,9 @@ class RestoredAccess:
     def check_records(self) -> None:
         """Raise `conflict` if the restore could undo a confirmed restriction."""
         if self._is_own(self._sources[-1]) and not self._has_majority():
-            requirement = (
-                "all are needed, because these precede a node's removal"
-                if self._lacks_removal()
-                else "a majority is needed"
-            )
+            requirement = "a majority is needed"
+            if self._lacks_removal():
+                requirement += " (all, unless one was saved after the last removal of a node)"
             note = (
                 " A file from before the last restore does not count. If no node has started "
                 "since that restore, that option loses no revocation."
