@@ -116,7 +116,9 @@ def aggregate_round(
             output_moments=[output_moments[f"{moment}/{name}"] for moment in moment_names],
             optimizer=optimizers[name],
             is_variance=matches_any(parse_job_name(name, members)[1], variance_patterns),
-            max_integer_change=_get_integer_limit(integer_limits, entry.element_count),
+            max_integer_change=_get_integer_limit(
+                rules[name].integer_limits or integer_limits, entry.element_count
+            ),
         )
         starts = range(0, step.current.size, BLOCK_SIZE)
         blocks.extend((step, slice(start, start + BLOCK_SIZE)) for start in starts)

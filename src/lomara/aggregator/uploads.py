@@ -262,7 +262,7 @@ class UploadReceiver:
             integer_changes = None
             if list_integer_tensors(layout):
                 integer_changes = await upload.slot.read_sparsely(
-                    lambda data: measure_integer_changes(data, layout)
+                    lambda data: measure_integer_changes(data, layout, ticket.tasks)
                 )
             update = create_update(ticket, request, norm, integer_changes)
             answer = await self._sums.commit_update(

@@ -1,10 +1,13 @@
 """The limit on a minority's changes to integer tensors, which an update's norm does not cover."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
+from collections.abc import Sequence
 from statistics import median_high, median_low
 
+from msgspec.structs import replace
+
 from lomara.core.state import Round
-from lomara.protocol.values import IntegerChanges, parse_lease_id
+from lomara.protocol.values import TRUNK_PART, IntegerChanges, merge_integer_changes, parse_lease_id
 
 MAX_INTEGER_CHANGE = 2**32
 INTEGER_CHANGE_FACTOR = 1000
@@ -15,14 +18,38 @@ MIN_COMPARED_BOX_COUNT = 3
 
 
 def record_integer_changes(current: Round, box_name: str, changes: IntegerChanges) -> None:
-    previous = current.integer_changes.get(box_name, changes)
-    current.integer_changes[box_name] = IntegerChanges(
-        max(previous.counter, changes.counter), max(previous.table, changes.table)
+    previous = current.integer_changes.get(box_name)
+    current.integer_changes[box_name] = (
+        merge_integer_changes([previous, changes]) if previous else changes
     )
 
 
-def list_integer_jump_boxes(current: Round) -> set[str]:
+def _has_parts(source: Round) -> bool:
+    return any(changes.parts for changes in source.integer_changes.values())
+
+
+def _select_part(source: Round, part: str) -> Round:
+    """Return the round of the trunk, or of one task as if it had trained apart."""
+    entries = [
+        replace(entry, weight=weight)
+        for entry in source.entries
+        if (weight := entry.get_member_weight(part))
+    ]
+    boxes = {parse_lease_id(entry.lease)[0] for entry in entries}
+    earlier, changes = source.earlier_integer_changes, source.integer_changes
+    return replace(
+        source,
+        entries=entries,
+        boxes=boxes,
+        integer_changes={name: x.get_part(part) for name, x in changes.items() if name in boxes},
+        earlier_integer_changes=earlier.get_part(part) if earlier else None,
+    )
+
+
+def list_integer_jump_boxes(current: Round, tasks: Sequence[str] = ()) -> set[str]:
     """Return the boxes whose change is far beyond those that earlier rounds accepted."""
+    if _has_parts(current):
+        return {name for x in tasks for name in list_integer_jump_boxes(_select_part(current, x))}
     reference = current.earlier_integer_changes or IntegerChanges(0, 0)
     changes = current.integer_changes
     return {name for name in changes if _is_beyond(changes[name], reference, INTEGER_CHANGE_FACTOR)}
@@ -45,7 +72,9 @@ def _is_beyond(changes: IntegerChanges, reference: IntegerChanges, factor: float
 
 
 def compute_integer_limits(sealed: Round) -> IntegerChanges | None:
-    """Return the limits on the mean delta, if a box exceeds one of them."""
+    """Return the limits on the mean delta, if a box exceeds one. A head may have its own."""
+    if _has_parts(sealed):
+        sealed = _select_part(sealed, TRUNK_PART)
     # Updates that release 0.1.0 acknowledged have no record of their changes.
     if len(sealed.integer_changes) < max(1, len(sealed.boxes)):
         return None
@@ -55,9 +84,35 @@ def compute_integer_limits(sealed: Round) -> IntegerChanges | None:
     return limits if is_exceeded else None
 
 
-def compute_accepted_changes(sealed: Round) -> IntegerChanges | None:
-    """Return the largest changes that this round or an earlier one has accepted."""
-    return _compare_changes(sealed)[1] if sealed.integer_changes else sealed.earlier_integer_changes
+def compute_head_integer_limits(sealed: Round, tasks: Sequence[str]) -> dict[str, IntegerChanges]:
+    """Return the limits of the heads that do not have those of compute_integer_limits."""
+    if not _has_parts(sealed):
+        return {}
+    trunk_limits = compute_integer_limits(sealed)
+    return {
+        task: limits or IntegerChanges(MAX_INTEGER_CHANGE, MAX_INTEGER_CHANGE)
+        for task in tasks
+        if (limits := compute_integer_limits(_select_part(sealed, task))) != trunk_limits
+    }
+
+
+def compute_accepted_changes(sealed: Round, tasks: Sequence[str] = ()) -> IntegerChanges | None:
+    """Return the largest changes that this round or an earlier one has accepted.
+
+    Its table_ids are the tables that several boxes of one round changed, so they are not constant.
+    """
+    if not sealed.integer_changes:
+        return sealed.earlier_integer_changes
+    if not _has_parts(sealed):
+        return _compare_changes(sealed)[1]
+    parts = {
+        name: compute_accepted_changes(_select_part(sealed, name)) or IntegerChanges(0, 0)
+        for name in (TRUNK_PART, *tasks)
+    }
+    accepted = merge_integer_changes(list(parts.values()))
+    if len(tasks) > 1:
+        accepted.set_parts(parts)
+    return accepted
 
 
 def _compare_changes(sealed: Round) -> tuple[IntegerChanges, IntegerChanges]:
@@ -70,9 +125,20 @@ def _compare_changes(sealed: Round) -> tuple[IntegerChanges, IntegerChanges]:
     earlier = sealed.earlier_integer_changes or IntegerChanges(0, 0)
     # A box with fewer samples than a batch may advance no counter, whereas a table is constant.
     counter_limit, counter = _compute_limit(sealed, counters, weights, earlier.counter, 1)
-    table_limit, table = _compute_limit(sealed, tables, weights, earlier.table, 0)
-    accepted = IntegerChanges(max(counter, earlier.counter), max(table, earlier.table))
-    return IntegerChanges(counter_limit, table_limit), accepted
+    changed_ids = {x for item in sealed.integer_changes.values() for x in item.table_ids}
+    is_trained = bool(changed_ids) and changed_ids.issubset(earlier.table_ids)
+    table_limit, table = _compute_limit(sealed, tables, weights, earlier.table, int(is_trained))
+    if is_trained and max(tables.values()) <= earlier.table:
+        table_limit = max(table_limit, earlier.table)
+    box_counts = Counter(
+        table_id
+        for name, item in sealed.integer_changes.items()
+        if tables[name] <= table and name not in sealed.outlier_boxes
+        for table_id in set(item.table_ids)
+    )
+    accepted = IntegerChanges(counter, table, tuple(x for x in box_counts if box_counts[x] > 1))
+    limits = IntegerChanges(counter_limit, table_limit)
+    return limits, merge_integer_changes([accepted, earlier])
 
 
 def _clamp_change(change: int) -> int:

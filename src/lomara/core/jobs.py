@@ -182,7 +182,9 @@ def _inherit_trunk(context: Context, parent: Job, child: Job, replaced_tasks: se
 def _inherit_round(state: ClusterState, inherited: Round, round_id: int, group: list[str]) -> Round:
     for blob_id in list_sum_ids(inherited):
         retain_blob(state, blob_id)
-    empty_boxes = find_empty_boxes(inherited, group)
+    empty_boxes, earlier = find_empty_boxes(inherited, group), inherited.earlier_integer_changes
+    if earlier and len(group) == 1:
+        earlier = earlier.get_part(group[0])
     return replace(
         inherited,
         id=round_id,
@@ -195,6 +197,7 @@ def _inherit_round(state: ClusterState, inherited: Round, round_id: int, group: 
         outlier_boxes=inherited.outlier_boxes - empty_boxes,
         held_sums=list(inherited.held_sums),
         integer_changes=dict(inherited.integer_changes),
+        earlier_integer_changes=earlier,
         metrics={name: copy.deepcopy(inherited.metrics.get(name, {})) for name in group},
         site_metrics={name: copy.deepcopy(inherited.site_metrics.get(name, {})) for name in group},
         affinity_total=[],

@@ -12,8 +12,8 @@ from msgspec.structs import replace
 from lomara.core.bounds import is_integer_change_proportional
 from lomara.core.demand import get_latest_version
 from lomara.core.state import ClusterState, HeldSum, Job
-from lomara.protocol.link import BoxMagnitude, OutlierTerms, Update
-from lomara.protocol.values import IntegerChanges, parse_lease_id
+from lomara.protocol.link import BoxMagnitude, MemberWeight, OutlierTerms, Update
+from lomara.protocol.values import TRUNK_PART, IntegerChanges, parse_lease_id
 
 # An outlier's norm exceeds the reference, which other boxes set, by this factor.
 NORM_FACTOR = 30.0
@@ -62,6 +62,7 @@ def create_outlier_terms(state: ClusterState, job: Job, box_count: int) -> Outli
         max_update_norm=job.spec.max_update_norm,
         max_sample_count=job.spec.max_sample_count,
         box_count=min(box_count, int(MAX_NORM_FACTOR) + 1),
+        max_sample_counts={x: state.tasks[x].spec.max_sample_count for x in job.tasks},
     )
 
 
@@ -74,7 +75,11 @@ def merge_magnitude(
         item = replace(
             item, base_version=base_version, norm=update.norm, is_outlier=False, is_inflated=False
         )
-    return replace(item, sample_count=update.sample_count)
+    counts = {
+        task: member.sample_count or item.get_sample_count(task)
+        for task, member in (update.members or {}).items()
+    }
+    return replace(item, sample_count=update.sample_count, member_sample_counts=counts or None)
 
 
 def select_magnitudes(
@@ -138,7 +143,7 @@ class MagnitudeComparison:
     def is_ordinary(self, held: HeldSum) -> bool:
         """Whether the update is so close to most others that its verdict can be final now."""
         witnesses = list(self.list_witnesses(held.box).values())
-        if self._is_count_excessive(held, witnesses):
+        if self._compute_count_excess(held, witnesses, 0):
             return False
         if self._is_norm_exempt(held):
             return True
@@ -169,10 +174,13 @@ class MagnitudeComparison:
             if not (own_norm and witnesses):
                 reference = max(reference, self._terms.scale_limit / NORM_FACTOR)
         norm_ratio = held.norm / reference if reference else 0.0  # 0: the model has no parameter.
-        if (len(witnesses) >= MIN_WITNESS_COUNT and self._is_count_excessive(held, witnesses)) or (
+        count_excess = self._compute_count_excess(held, witnesses, MIN_WITNESS_COUNT)
+        if count_excess or (
             not self._is_norm_exempt(held) and self._is_norm_excessive(held, norm_ratio, witnesses)
         ):
-            return max(1.0, norm_ratio) * max(1.0, _compute_count_ratio(held, witnesses))
+            return max(1.0, norm_ratio) * max(
+                1.0, count_excess, _compute_count_ratio(held, witnesses)
+            )
         return None
 
     def accept_update(self, magnitude: BoxMagnitude, held: HeldSum) -> BoxMagnitude:
@@ -216,15 +224,32 @@ class MagnitudeComparison:
             and is_integer_change_proportional(self._integer_changes, held.box, count_ratio)
         )
 
-    def _is_count_excessive(self, held: HeldSum, witnesses: list[BoxMagnitude]) -> bool:
-        weight = held.max_weight or held.weight / held.entry_count
-        if weight <= (self._terms.max_sample_count or 0):
-            return False
-        other_count = max((item.sample_count for item in witnesses), default=0)
-        limit = max(MAX_UNCHECKED_SAMPLE_COUNT, SAMPLE_COUNT_FACTOR * other_count)
-        if previous_count := held.previous_sample_count:
-            limit = min(limit, SAMPLE_COUNT_JUMP_FACTOR * max(previous_count, other_count))
-        return held.sample_count > limit
+    def _compute_count_excess(
+        self, held: HeldSum, witnesses: list[BoxMagnitude], min_witness_count: int
+    ) -> float:
+        """Return an excessive count of the trunk or a member over the others' median, or else 0."""
+        trunk = MemberWeight(held.sample_count, held.trunk_weight or held.weight / held.entry_count)
+        bounds = {TRUNK_PART: self._terms.max_sample_count, **self._terms.max_sample_counts}
+        excess = 0.0
+        for task, bound in bounds.items():
+            own = (held.members or {}).get(task, trunk)
+            previous_count = held.previous.get_sample_count(task) if held.previous else 0
+            if own.weight <= (bound or 0) or own.sample_count <= _get_count_limit(
+                previous_count, 0
+            ):
+                continue
+            counts = [count for item in witnesses if (count := item.get_sample_count(task))]
+            limit = _get_count_limit(previous_count, max(counts, default=0))
+            if len(counts) >= min_witness_count and own.sample_count > limit:
+                excess = max(excess, own.sample_count / median_low(counts or [1]))
+        return excess
+
+
+def _get_count_limit(previous_count: int, other_count: int) -> int:
+    limit = max(MAX_UNCHECKED_SAMPLE_COUNT, SAMPLE_COUNT_FACTOR * other_count)
+    if previous_count:
+        limit = min(limit, SAMPLE_COUNT_JUMP_FACTOR * max(previous_count, other_count))
+    return limit
 
 
 def _compute_count_ratio(held: HeldSum, witnesses: list[BoxMagnitude]) -> float:

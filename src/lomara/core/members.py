@@ -5,6 +5,7 @@ from itertools import chain
 
 from msgspec.structs import replace
 
+from lomara.core.bounds import compute_head_integer_limits
 from lomara.core.state import ClusterState, Job, ManifestEntry, Round, Task
 from lomara.protocol.link import HeadRules, MemberWeight, Update
 from lomara.protocol.tasks import OptimizerSpec, TaskSpec
@@ -54,13 +55,15 @@ def create_head_rules(state: ClusterState, job: Job, sealed: Round) -> dict[str,
     tasks = {name: state.tasks[name] for name in job.tasks}
     patterns = {(task.info.mean_tensors, task.info.variance_tensors) for task in tasks.values()}
     has_weights = has_member_weights(job, sealed)
-    if len(patterns) == 1 and not has_weights:
+    integer_limits = compute_head_integer_limits(sealed, job.tasks)
+    if len(patterns) == 1 and not has_weights and not integer_limits:
         return None
     return {
         name: HeadRules(
             compute_head_total_weight(sealed, name) if has_weights else sealed.total_weight,
             list_buffer_tensors(job.spec, [task]),
             task.info.variance_tensors,
+            integer_limits.get(name),
         )
         for name, task in tasks.items()
     }

@@ -100,7 +100,7 @@ def _apply_pooled_verdict(
         job.magnitudes = {name: x for name, x in job.magnitudes.items() if name not in other_boxes}
         return [held]
     for member in members:
-        member.previous_sample_count = 0  # The gateway may have withheld the previous update.
+        member.previous = None  # The gateway may have withheld the previous update.
         if verdict == "one_doubtful" and member.box in other_boxes & job.magnitudes.keys():
             job.magnitudes[member.box] = replace(job.magnitudes[member.box], is_inflated=True)
     return members
@@ -124,9 +124,8 @@ def _describe_members(
             sample_count=update.sample_count,
         )
         if state.format_version >= 3:
-            previous = job.magnitudes.get(box_name)
-            member.previous_sample_count = previous.sample_count if previous else 0
-            member.max_weight = update.max_weight
+            member.previous = job.magnitudes.get(box_name)
+            member.trunk_weight, member.members = update.weight, update.members
             member.had_other_boxes = _has_other_boxes(job, box_name)
         members.append(member)
     return members
@@ -215,7 +214,7 @@ def is_witness_expected(state: ClusterState, job: Job) -> bool:
                 return True
     if state.format_version < 3 or state.time >= (current.due_time or 0.0) + timeout_seconds:
         return False
-    if not (jump_boxes := list_integer_jump_boxes(current)):
+    if not (jump_boxes := list_integer_jump_boxes(current, job.tasks)):
         return False
     entries = (entry for entry in current.entries if parse_lease_id(entry.lease)[0] in jump_boxes)
     return _is_box_expected(state, job, min(x.staleness for x in entries), MIN_WITNESS_COUNT)

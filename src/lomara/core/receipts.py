@@ -28,14 +28,15 @@ def get_recorded_answer(state: ClusterState, lease_id: str) -> Receipt | Rejecti
     archive = state.receipt_archives.get(box_name) or ReceiptArchive()
     if any(start <= sequence < end for start, end in archive.ranges):
         return Receipt(lease_id)
-    if _is_forgotten(archive, sequence):
+    floors = (*archive.forgotten_sequences.values(), state.unarchived_sequence_floor)
+    if any(floor - floor % COUNTER_RANGE < sequence <= floor for floor in floors):
         return Rejection(lease_id, "not_found", f"lease {lease_id} is too old", is_forgotten=True)
     return Rejection(lease_id, "not_found", f"lease {lease_id} has no accepted update")
 
 
-def _is_forgotten(archive: ReceiptArchive, sequence: int) -> bool:
-    last = archive.forgotten_sequence
-    return last - last % COUNTER_RANGE < sequence <= last
+def _forget_answers(archive: ReceiptArchive, last_sequence: int) -> None:
+    history_id, sequences = last_sequence // COUNTER_RANGE, archive.forgotten_sequences
+    sequences[history_id] = max(sequences.get(history_id, 0), last_sequence)
 
 
 def record_answer(state: ClusterState, lease_id: str, rejection_code: ErrorCode | None) -> None:
@@ -70,13 +71,13 @@ def _archive_range(state: ClusterState, box: Box, start: int, end: int) -> None:
     archive = state.receipt_archives.setdefault(box.name, ReceiptArchive())
     archive.ranges.append((start, end))
     if len(archive.ranges) > MAX_ARCHIVED_RANGE_COUNT:
-        last_sequence = archive.ranges.pop(0)[1] - 1
-        if not _is_forgotten(archive, last_sequence):
-            archive.forgotten_sequence = last_sequence
+        _forget_answers(archive, archive.ranges.pop(0)[1] - 1)
 
 
 def mark_format_2_answers_forgotten(state: ClusterState) -> None:
-    """Format 2 archived nothing when rejections raised a box's receipt_floor."""
+    """Format 2 archived nothing when rejections raised a receipt_floor, or a box was removed."""
+    state.unarchived_sequence_floor = state.sequence_floor
     for box in state.boxes.values():
         if len(box.rejections) >= REJECTION_HISTORY_LENGTH:
-            state.receipt_archives[box.name] = ReceiptArchive(forgotten_sequence=box.receipt_floor)
+            archive = state.receipt_archives[box.name] = ReceiptArchive()
+            _forget_answers(archive, box.receipt_floor)

@@ -84,7 +84,9 @@ def seal_round(context: Context, job: Job) -> None:
     settle_held_sums(context.state, job)
     job.sealed_round, job.open_round = job.open_round, create_round(context.state)
     if context.state.format_version >= 3:
-        job.open_round.earlier_integer_changes = compute_accepted_changes(job.sealed_round)
+        job.open_round.earlier_integer_changes = compute_accepted_changes(
+            job.sealed_round, job.tasks
+        )
     revoke_unusable_leases(context, job)
     refresh_demand(context, job, changed=True)
 

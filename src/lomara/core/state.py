@@ -98,7 +98,8 @@ class ReceiptArchive(Record):
     """The acknowledged leases of a box that its record no longer covers."""
 
     ranges: list[tuple[int, int]] = field(default_factory=list)  # Half-open, of sequences.
-    forgotten_sequence: int = 0  # The greatest in a range that was dropped.
+    # By history ID: the greatest sequence in a range that was dropped.
+    forgotten_sequences: dict[int, int] = field(default_factory=dict)
 
 
 class ManifestEntry(Struct, gc=False, omit_defaults=True):
@@ -112,6 +113,12 @@ class ManifestEntry(Struct, gc=False, omit_defaults=True):
     bundle: str | None = None  # The digest of the code that trained it.
     members: dict[str, MemberWeight] | None = None  # As in its Update.
     undiscounted_weight: float = 0.0  # The Update's weight, if `members` is set.
+
+    def get_member_weight(self, task: str) -> float:
+        """Return the weight of the task's head, with the discounts that `weight` has."""
+        if self.members and task in self.members:
+            return self.members[task].weight * (self.weight / self.undiscounted_weight)
+        return self.weight
 
 
 class Sum(Record):
@@ -136,11 +143,12 @@ class HeldSum(Record):
     box: str
     norm: float
     sample_count: int
-    previous_sample_count: int = 0  # Of the box's update before this one. 0: unknown.
+    previous: BoxMagnitude | None = None  # The box's record before this update, if it is known.
     had_other_boxes: bool = False  # In its job, at the commit.
-    max_weight: float = 0.0  # Of the update's trunk and heads. 0 in a sum that format 2 held.
+    trunk_weight: float = 0.0  # Of the update. 0 in a sum that format 2 held.
     # The task, scalars and weight of each report. They enter the round's metrics on admission.
     scalar_reports: tuple[tuple[str, dict[str, float], float], ...] = ()
+    members: dict[str, MemberWeight] | None = None  # As in its Update.
 
     @property
     def entry_indexes(self) -> range:
@@ -432,6 +440,7 @@ class ClusterState(Struct):
     evaluation_pools: dict[str, EvaluationPool] = {}  # By ID.
     pool_review_time: float = 0.0  # Of their next review.
     receipt_archives: dict[str, ReceiptArchive] = {}  # By box name, also of removed boxes.
+    unarchived_sequence_floor: int = 0  # The sequence_floor of the boxes that format 2 removed.
 
     @property
     def clock(self) -> ClusterClock:

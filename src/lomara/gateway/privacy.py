@@ -7,6 +7,7 @@ site, its members are sent in exactly that sum again or never.
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
 from functools import partial
+from itertools import pairwise
 
 import numpy as np
 from msgspec.structs import replace
@@ -17,7 +18,13 @@ from lomara.gateway.verdicts import Verdicts
 from lomara.protocol.box import Evaluation
 from lomara.protocol.link import MemberWeight, Update
 from lomara.protocol.tensors import compute_digest
-from lomara.protocol.values import IntegerChanges, get_non_finite_marker, parse_lease_id
+from lomara.protocol.values import (
+    IntegerChanges,
+    get_non_finite_marker,
+    list_part_names,
+    merge_integer_changes,
+    parse_lease_id,
+)
 
 ScalarsByTask = dict[str, dict[str, float]]
 
@@ -148,10 +155,31 @@ def _pool_integer_changes(updates: Sequence[Update]) -> dict[str, IntegerChanges
     changes = {x.lease: x.integer_changes for x in updates if x.integer_changes is not None}
     if not changes:
         return {}
-    weights = {update.lease: update.max_weight for update in updates}
+    pooled = _pool_part(changes, {update.lease: update.max_weight for update in updates})
+    parts = {}
+    for name in list_part_names(changes.values()):
+        weights = {update.lease: update.get_member_weight(name) for update in updates}
+        own = {key: item.get_part(name) for key, item in changes.items() if weights[key]}
+        parts[name] = _pool_part(own, weights) if own else {}
+    for key, item in pooled.items():
+        item.set_parts({name: x.get(key, IntegerChanges(0, 0)) for name, x in parts.items()})
+    return pooled
+
+
+def _pool_part(
+    changes: dict[str, IntegerChanges], weights: dict[str, float]
+) -> dict[str, IntegerChanges]:
     counters = _pool_changes({key: item.counter for key, item in changes.items()}, weights)
     tables = _pool_changes({key: item.table for key, item in changes.items()}, weights)
-    return {key: IntegerChanges(counters[key], tables[key]) for key in changes}
+    table_ids = {
+        tier: merge_integer_changes(
+            [x for x in changes.values() if lower < x.table <= tier]
+        ).table_ids
+        for lower, tier in pairwise([-1, *sorted(set(tables.values()))])
+    }
+    return {
+        key: IntegerChanges(counters[key], tables[key], table_ids[tables[key]]) for key in changes
+    }
 
 
 def pool_updates(updates: Sequence[Update], min_box_count: int | None = None) -> list[Update]:

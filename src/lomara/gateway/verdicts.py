@@ -40,7 +40,7 @@ class Verdicts:
         return "one_doubtful" if len(lease_ids & self.doubtful_leases) == 1 else "accepted"
 
 
-def _describe_update(box_name: str, update: Update, previous_sample_count: int) -> HeldSum:
+def _describe_update(box_name: str, update: Update, previous: BoxMagnitude | None) -> HeldSum:
     return HeldSum(
         sum=Sum("", 0, 0, 1.0, []),
         weight=update.weight,
@@ -50,8 +50,9 @@ def _describe_update(box_name: str, update: Update, previous_sample_count: int) 
         box=box_name,
         norm=update.norm,
         sample_count=update.sample_count,
-        previous_sample_count=previous_sample_count,
-        max_weight=update.max_weight,
+        previous=previous,
+        trunk_weight=update.weight,
+        members=update.members,
     )
 
 
@@ -92,8 +93,7 @@ class SiteMagnitudes:
             if own is None and name in earlier:  # The leader's norm is a mean with other boxes.
                 own = replace(earlier[name], norm=0.0, max_per_sample_ratio=0.0)
             magnitudes[name] = merge_magnitude(own, base_version, update, oldest_version)
-            previous_count = previous[name].sample_count if name in previous else 0
-            sizes[lease_id] = _describe_update(name, update, previous_count)
+            sizes[lease_id] = _describe_update(name, update, previous.get(name))
             if update.integer_changes is not None:
                 integer_changes[name] = update.integer_changes
         comparison = MagnitudeComparison(

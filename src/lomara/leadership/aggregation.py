@@ -279,7 +279,8 @@ class AggregationDispatcher:
             manifest["integer_limits"] = integer_limits
         if noise_deviation := compute_noise_deviation(self._state, job, sealed):
             manifest["noise_deviation"] = noise_deviation
-        first_manifest, *other_manifests = encode_manifests(job, sealed, manifest)
+        head_rules = create_head_rules(self._state, job, sealed)
+        first_manifest, *other_manifests = encode_manifests(job, sealed, manifest, head_rules or {})
         return AggregateRound(
             inputs=self._create_inputs(job, sealed),
             total_weight=sealed.total_weight,
@@ -288,7 +289,7 @@ class AggregationDispatcher:
             optimizer_members=job.optimizer_members,
             manifest=first_manifest,
             other_manifests=tuple(other_manifests),
-            head_rules=create_head_rules(self._state, job, sealed),
+            head_rules=head_rules,
             integer_limits=integer_limits,
             variance_tensors=variance_tensors,
             noise_deviation=noise_deviation,

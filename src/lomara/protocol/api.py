@@ -451,6 +451,7 @@ class Manifest(Struct):
     integer_limits: IntegerChanges | None = None  # On the mean delta, if one box was an outlier.
     noise_deviation: float = 0.0  # Of the noise on each element of that sum, in a private task.
     trunk_total_weight: float | None = None  # If set, total_weight applies only to head_tensors.
+    head_integer_limits: IntegerChanges | None = None  # Replaces integer_limits in head_tensors.
 
 
 # Credentials.

@@ -390,6 +390,11 @@ class BoxMagnitude(Record):
     # Of its accepted norms per sample to the others'. 0: unknown.
     max_per_sample_ratio: float = 0.0
     is_inflated: bool = False  # `norm` is a mean with a doubtful update of another box.
+    # By task: the latest positive count of each merged member for which it is not sample_count.
+    member_sample_counts: dict[str, int] | None = None
+
+    def get_sample_count(self, task: str) -> int:
+        return (self.member_sample_counts or {}).get(task, self.sample_count)
 
 
 class OutlierTerms(Record):
@@ -401,6 +406,7 @@ class OutlierTerms(Record):
     max_update_norm: float | None
     max_sample_count: int | None
     box_count: int  # In the round.
+    max_sample_counts: dict[str, int | None] = field(default_factory=dict)  # Each member's own.
 
 
 class OutlierReference(Record):
@@ -481,6 +487,7 @@ class HeadRules(Record):
     total_weight: float
     buffer_tensors: tuple[str, ...]
     variance_tensors: tuple[str, ...]
+    integer_limits: IntegerChanges | None = None  # None: those of the trunk.
 
 
 class AggregateRound(Tagged, tag="MergeRound"):
