@@ -13,6 +13,15 @@
 - **Failed attempt.** The first form raised at the seal on a change above 2³², which a gateway can declare.
   `test_extreme_reports_seal_no_thin_round` found that.
 
+## Second attempt
+
+- **Fixed.** One box's change was clipped even in a table that other boxes had changed before. An update now reports hashes
+  of its changed tables' names. A table that two accepted boxes changed in one round is limited like a counter from then on.
+  `test_one_box_may_change_a_table_that_several_have_changed_before` failed first. Two boxes that corrupt a constant table
+  together therefore remove its protection against later small changes.
+- **Rejected.** Taking a table that starts at zero for a trained one would pass both xfails. It is another guess: it exposes a
+  constant table of zeros, and clips a pretrained histogram.
+
 ## Why the rest has no fix
 
 A model does not say which integers are constant. Let three equal boxes change a table by 0, 0 and 30. If it counts

@@ -18,3 +18,9 @@ the flag when the base model was deleted.
 
 **Cost.** Up to 16 pairs of integers for each box name. A released agent ignores `is_forgotten` and repeats its `resolve`
 every 2 s while it continues to train. A released worker or gateway passes a forgotten answer on as a rejection.
+
+**Two gaps in that fix.** An archive had one forgotten sequence, which a later history overwrote, so an earlier history's
+forgotten receipts became rejections. It now has one for each history. The leases of a box that format 2 had removed also
+got rejections, and are now forgotten. `test_later_history_turns_no_forgotten_receipt_into_a_rejection` and the test after
+it failed first. The independent checker excused a `not_found` rejection after 64 failures, and as the only answer to a
+published update. It now reports both, and its boxes understand `is_forgotten`.

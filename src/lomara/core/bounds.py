@@ -28,6 +28,14 @@ def _has_parts(source: Round) -> bool:
     return any(changes.parts for changes in source.integer_changes.values())
 
 
+def _may_exceed_limits(source: Round) -> bool:
+    """False for the usual round, which then needs no pass over its entries for each member."""
+    changes = source.integer_changes.values()
+    return bool(source.outlier_boxes) or any(
+        x.table or x.counter > INTEGER_CHANGE_FACTOR for x in changes
+    )
+
+
 def _select_part(source: Round, part: str) -> Round:
     """Return the round of the trunk, or of one task as if it had trained apart."""
     entries = [
@@ -48,7 +56,7 @@ def _select_part(source: Round, part: str) -> Round:
 
 def list_integer_jump_boxes(current: Round, tasks: Sequence[str] = ()) -> set[str]:
     """Return the boxes whose change is far beyond those that earlier rounds accepted."""
-    if _has_parts(current):
+    if _has_parts(current) and _may_exceed_limits(current):
         return {name for x in tasks for name in list_integer_jump_boxes(_select_part(current, x))}
     reference = current.earlier_integer_changes or IntegerChanges(0, 0)
     changes = current.integer_changes
@@ -86,7 +94,7 @@ def compute_integer_limits(sealed: Round) -> IntegerChanges | None:
 
 def compute_head_integer_limits(sealed: Round, tasks: Sequence[str]) -> dict[str, IntegerChanges]:
     """Return the limits of the heads that do not have those of compute_integer_limits."""
-    if not _has_parts(sealed):
+    if not (_has_parts(sealed) and _may_exceed_limits(sealed)):
         return {}
     trunk_limits = compute_integer_limits(sealed)
     return {
