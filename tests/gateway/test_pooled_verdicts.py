@@ -230,10 +230,11 @@ def test_unequal_pair_of_a_task_without_other_boxes_leaves_the_gateway():
     assert check_equivalence([create_sizes(a=[20, 0.001])] * 3, 2, 2) == [{"a0", "a1"}] * 3
 
 
-def test_outlier_that_resembles_its_partners_gets_its_own_verdict():
+def test_outlier_that_resembles_its_partners_gets_its_own_verdict(caplog):
     sizes = create_sizes(x=[1] * 15, a=[5, 5, 140])
 
     assert check_equivalence([sizes], 2) == [sizes.keys() - {"a2"}]
+    assert "lease a2:1 is an outlier, with norm 140" in caplog.text
 
 
 @pytest.mark.parametrize("min_sum_size", [2, 3])

@@ -1,10 +1,11 @@
-"""The outlier verdicts of a gateway with min_sum_size, without I/O.
+"""The outlier verdicts of a gateway with min_sum_size.
 
 The leader sees only a sum's mean norm. So the gateway applies the leader's comparison itself, to
 its boxes' true norms and the leader's records of all other boxes.
 """
 
 import contextlib
+import logging
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 
@@ -18,6 +19,8 @@ from lomara.protocol.clock import ClusterClock
 from lomara.protocol.gateways import MAX_HOLD_SECONDS, get_task_key
 from lomara.protocol.link import BoxMagnitude, OutlierReference, PooledVerdict, Update
 from lomara.protocol.values import parse_lease_id
+
+logger = logging.getLogger(__name__)
 
 # Real seconds in which every site of a blocked round reserves the sums that it can send.
 BLOCKED_SECONDS = 10.0
@@ -76,6 +79,13 @@ class SiteMagnitudes:
         self._held.pop(lease_id, None)
         if magnitude := self._judged.pop(lease_id, None):
             self._earlier[parse_lease_id(lease_id)[0]] = magnitude
+            if magnitude.is_outlier:
+                logger.warning(
+                    "the update of lease %s is an outlier, with norm %.6g and sample_count=%d",
+                    lease_id,
+                    magnitude.norm,
+                    magnitude.sample_count,
+                )
 
     def judge_updates(self, reference: OutlierReference) -> Verdicts:
         """Return the verdicts that a seal would give the held updates now, each in its own sum."""
