@@ -1,0 +1,17 @@
+# Tests that failed now and then
+
+- **Found by:** CI, for the first row. A developer, a model, found the others by perturbing the
+  test process: a wait's condition was checked after every callback of the event loop, threads and
+  fsync calls were delayed by up to 0.15 s and 1.3 s, and the loop was stalled for up to 1.2 s.
+
+| Test | Cause | Fix |
+|---|---|---|
+| `test_box_stops_resending_an_update_with_which_its_gateway_returns` | A receipt cancels the resend's task, which ends one or two iterations of the event loop later. The test could look in between. | The test runs the ready callbacks first, and waits for no timer. |
+| `test_last_copy_survives_a_transient_read_error`, `test_workers_of_a_node_fetch_a_model_once` | A copy that takes 0.25 s starts a spare one, and a fetch that takes 1 s is repeated. These tests count copies and fetches. | The `nodes` fixture applies both timeouts only once a node is paused or slow. |
+| `test_rejoin_ends_only_one_tenants_withdrawal` | After a stall of 1 s, a coordinator answers "unavailable" to a request that may precede a deletion. The tests' client does not retry. This cause was read from the code, since the test keeps no replies. | The `api_cluster` fixture takes no stall for a pause. Tests of pauses inject them. |
+| `test_replaced_or_created_path_stays_hidden` | The sandbox's check outlasted the 15 s for which a starting box waits, so the box refused the lease. | `run_site` waits for the checks. |
+| `test_overrunning_trainer_is_killed` | Its lease of 1 s can expire before the trainer has the request, and an idle trainer is kept. | It lengthens the lease until the trainer has hung, and checks that process. |
+
+- **Failed attempt:** Waking the waiting test at the end of the loop's queue did not reproduce the
+  first failure, because the cancellation then comes first. At the front of the queue it did.
+- The certificate warnings in the first test's log were unrelated: see bug 7.96.
