@@ -15,3 +15,13 @@
 - **Failed attempt:** Waking the waiting test at the end of the loop's queue did not reproduce the
   first failure, because the cancellation then comes first. At the front of the queue it did.
 - The certificate warnings in the first test's log were unrelated: see bug 7.96.
+
+## Examined and left unchanged
+
+- `test_each_model_type_splits_as_planted_when_the_leader_is_killed_at_the_split` broke the share
+  promise once, with 0.88, at a load average of 40 to 60 on six cores. It runs at ten times real
+  time. In seven runs on three cores with little other load, its worst share was 0.938 to 0.963,
+  against a limit of 0.9.
+- The bytes case of `test_credits.py` gives the same values to 14 digits under three hash seeds,
+  and without NumPy's AVX code. The 89 simulations in it and in `tests/scheduling` had equal event
+  counts in two runs that differed in both respects.
