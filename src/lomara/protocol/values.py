@@ -46,8 +46,15 @@ class Blob(Record):
 MAX_TABLE_ID_COUNT = 16
 TRUNK_PART = ""
 _TableIds = Annotated[tuple[NonNegativeInt, ...], Meta(max_length=MAX_TABLE_ID_COUNT)]
-_PartChanges = tuple[NonNegativeInt, NonNegativeInt, _TableIds]
-_Parts = Annotated[dict[Annotated[str, Meta(max_length=64)], _PartChanges], Meta(max_length=65)]
+
+
+class PartChanges(Struct, gc=False, omit_defaults=True):
+    counter: NonNegativeInt
+    table: NonNegativeInt
+    table_ids: _TableIds = ()
+
+
+_Parts = Annotated[dict[Annotated[str, Meta(max_length=64)], PartChanges], Meta(max_length=65)]
 
 
 class IntegerChanges(Struct, gc=False, omit_defaults=True):
@@ -62,11 +69,13 @@ class IntegerChanges(Struct, gc=False, omit_defaults=True):
 
     def get_part(self, name: str) -> "IntegerChanges":
         """Without a record of that part, return the whole, which bounds it."""
-        whole = (self.counter, self.table, self.table_ids)
-        return IntegerChanges(*(self.parts or {}).get(name, whole))
+        part = (self.parts or {}).get(name, self)
+        return IntegerChanges(part.counter, part.table, part.table_ids)
 
     def set_parts(self, parts: Mapping[str, "IntegerChanges"]) -> None:
-        self.parts = {name: (x.counter, x.table, x.table_ids) for name, x in parts.items()} or None
+        self.parts = {
+            name: PartChanges(x.counter, x.table, x.table_ids) for name, x in parts.items()
+        } or None
 
 
 def list_part_names(changes: Iterable[IntegerChanges]) -> list[str]:
