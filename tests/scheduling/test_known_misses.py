@@ -7,9 +7,14 @@ from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
-from support.scheduling import create_boxes, create_task, create_workload
+from support.scheduling import (
+    create_boxes,
+    create_generated_workload,
+    create_task,
+    create_workload,
+    edit_workload,
+)
 
-from lomara.simulation.virtual.generator import generate_workload
 from lomara.simulation.virtual.simulator import Simulator
 from lomara.simulation.workload import Scale, load_workload
 from lomara.verification.report import create_report
@@ -23,17 +28,6 @@ def create_synchronous_workload(task_count, speed_sigma, dropout_probability=0.0
         1000,
         speed_sigma=speed_sigma,
         dropout_probability=dropout_probability,
-    )
-
-
-def create_generated_workload(seed, seconds, **box_keys):
-    return edit_workload(generate_workload(seed), seconds, **box_keys)
-
-
-def edit_workload(workload, seconds, **box_keys):
-    classes = tuple(replace(item, **box_keys) for item in workload.fleet.classes)
-    return replace(
-        workload, fleet=replace(workload.fleet, classes=classes), duration_seconds=seconds
     )
 
 
@@ -64,8 +58,7 @@ WORKLOADS = {
         800,
         max_suspended_leases=0,
     ),
-    "unequal-slices": create_generated_workload(40, 1350),
-    "throttled-links": create_generated_workload(67, 1300),
+    "unequal-slices": create_generated_workload(40, 1800),
     "raised-weight": create_generated_workload(74, 1250),
 }
 

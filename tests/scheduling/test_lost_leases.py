@@ -1,19 +1,13 @@
-"""Limits on lost leases. journal/bug-K27-revoked-leases.md says why one is missed.
-
-That failure is strict, so a scheduler that meets the limit must remove its marker.
-"""
+"""Limits on lost leases."""
 
 from collections import Counter
 
-import pytest
 from msgspec.structs import replace
 
 from lomara.simulation.virtual.generator import generate_workload
 from lomara.simulation.virtual.simulator import Simulator
 from lomara.simulation.workload import Scale, load_workload
 from lomara.verification.history import LeaseEnd, LeaseStart
-
-loses_too_many_leases = pytest.mark.xfail(strict=True, raises=AssertionError)
 
 
 def list_lost_leases(workload, since: float = 0.0) -> list[LeaseEnd]:
@@ -24,7 +18,6 @@ def list_lost_leases(workload, since: float = 0.0) -> list[LeaseEnd]:
     return [end for end in ends if end.outcome != "uploaded"]
 
 
-@loses_too_many_leases
 def test_slow_hospitals_without_dropouts_lose_no_lease():
     workload = load_workload("hard-slow-hospitals", Scale(0.2))
     fleet = replace(workload.fleet, dropout_probability=0.0, speed_sigma=0.0)

@@ -1,5 +1,8 @@
 """Builders of small workloads for the scheduler's tests."""
 
+from msgspec.structs import replace
+
+from lomara.simulation.virtual.generator import generate_workload
 from lomara.simulation.virtual.simulator import Simulator
 from lomara.simulation.workload import BoxClass, Dataset, Fleet, Tenant, Workload, WorkloadTask
 
@@ -42,6 +45,17 @@ def create_workload(classes, tasks, seconds=700, weights=None, events=(), **flee
         tuple(Tenant(name, (weights or {}).get(name, 1)) for name in tenants),
         tuple(tasks),
         tuple(events),
+    )
+
+
+def create_generated_workload(seed, seconds, **box_keys):
+    return edit_workload(generate_workload(seed), seconds, **box_keys)
+
+
+def edit_workload(workload, seconds, **box_keys):
+    classes = tuple(replace(item, **box_keys) for item in workload.fleet.classes)
+    return replace(
+        workload, fleet=replace(workload.fleet, classes=classes), duration_seconds=seconds
     )
 
 

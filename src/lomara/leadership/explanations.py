@@ -11,7 +11,7 @@ from lomara.leadership.outlook import get_outlook
 from lomara.protocol.api import ShareStatus
 from lomara.scheduling import policy
 from lomara.scheduling.jobs import JobState
-from lomara.scheduling.lag import get_slot_demand
+from lomara.scheduling.lag import count_spare_slots, get_slot_demand
 from lomara.scheduling.ledger import WINDOW_SECONDS
 from lomara.scheduling.scheduler import Scheduler
 
@@ -42,7 +42,7 @@ def explain_share(scheduler: Scheduler, task_name: str) -> ShareStatus:
     if job.is_pending:
         fleet = scheduler.planner.supply_table.fleet
         obstacle = None if job.can_publish else find_obstacle(scheduler, job.requirements, fleet)
-        status.floor_slot_count = _count_floor_slots(job) * fraction
+        status.floor_slot_count = max(0.0, ledger.slot_count - count_spare_slots(job)) * fraction
         status.reason = obstacle.description if obstacle else _describe_wait(job, now, status)
         status.failure_streak = job.failure_count if _is_failing(job) else 0
         status.outlook = get_outlook(scheduler, job, status, obstacle)
@@ -61,12 +61,6 @@ def _is_failing(job: JobState) -> bool:
     if undecided_count:
         return len(job.failed_boxes) >= FAILED_BOX_RATIO * undecided_count
     return len(job.failed_boxes) >= min(FAILURE_STREAK, job.supply.box_count)
-
-
-def _count_floor_slots(job: JobState) -> float:
-    """Return the slots under which the job's projected lag exceeds FLOOR_LAG_SECONDS."""
-    excess = (job.projected_lag - policy.FLOOR_LAG_SECONDS) / policy.HORIZON_SECONDS
-    return max(0.0, job.ledger.slot_count + excess * job.unit_slot_count)
 
 
 def _describe_wait(job: JobState, now: float, status: ShareStatus) -> str:

@@ -61,15 +61,20 @@ def _compute_wait_time(state: ClusterState, fleet: Fleet, job: JobState) -> floa
     """Return until when the open round must wait for the leases that its seal would revoke."""
     now, spec = state.time, job.job.spec
     end_time = lost_seconds = 0.0
+    is_seal_near = spec.target_updates or now + 3 * policy.SWEEP_SECONDS > job.end_time
     leases = list(iterate_last_round_leases(state, job.job))
     for lease in leases:
         box = fleet.boxes[lease.box]
         if (spec.target_updates or lease.deadline > job.end_time) and lease.id in box.leases:
             held = box.leases[lease.id]
             run_seconds = held.get_run_seconds(now)
-            if run_seconds < policy.SAFE_MARGIN * held.planned_seconds:
+            if run_seconds >= policy.SAFE_MARGIN * held.planned_seconds + job.grace_seconds:
+                continue
+            work = create_remainder(box, held, now)
+            # A needless delay would give new leases deadlines that delay later rounds.
+            if is_seal_near or work.deadline > job.end_time:
                 lost_seconds += run_seconds * lease.slot_count
-                seconds = create_remainder(box, held, now).estimate_seconds(lease.uplink_mbps)
+                seconds = work.estimate_seconds(lease.uplink_mbps)
                 seconds += held.planned_seconds / 2 if held.uplink_mbps else math.inf
                 end_time = max(end_time, min(now + seconds, lease.deadline) + job.commit_seconds)
     end_time = min(end_time, job.open_time + MAX_ROUND_FACTOR * spec.round_seconds)

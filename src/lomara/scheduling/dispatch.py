@@ -17,7 +17,7 @@ from lomara.scheduling.jobs import JobState
 from lomara.scheduling.lag import FLOOR_PRIORITY, update_priority
 from lomara.scheduling.packing import Packing, divide_uplink, keep_slices
 from lomara.scheduling.preferences import Preferences
-from lomara.scheduling.work import Work, create_offer, create_remainder
+from lomara.scheduling.work import Work, compute_grant_deadline, create_offer, create_remainder
 
 Decision = GrantLease | ChangeSlices | PreemptLease | DelayRound
 
@@ -35,6 +35,7 @@ class Dispatcher:
         self.preferences = Preferences(jobs)
         self._priorities = np.zeros(len(jobs))  # 0 for a job that takes no lease now.
         self._slow_priorities = np.zeros(len(jobs))  # The same, for a slow box.
+        self._starving_values = np.zeros(len(jobs))  # FLOOR_PRIORITY for a starving job, else 0.
         self._compute_units = np.array([job.compute_units for job in jobs])
         self.upcoming_jobs: list[JobState] = []  # A box may keep a slot for their next versions.
         for index, job in enumerate(jobs):
@@ -52,6 +53,7 @@ class Dispatcher:
         if is_open and not job.is_open:
             job.search_count = -1
         job.is_open = is_open
+        self._starving_values[job.index] = FLOOR_PRIORITY * (now >= job.starvation_time)
         self._priorities[job.index] = job.priority if is_open else 0.0
         self._slow_priorities[job.index] = job.priority * job.slow_box_weight if is_open else 0.0
 
@@ -104,6 +106,12 @@ class Dispatcher:
         is_slow = box.capacity.uplink_mbps < self._jobs[0].supply.slow_uplink_mbps
         values = (self._slow_priorities if is_slow else self._priorities) * box.group.preferences
         values *= self.preferences.get_factors(box, packing.works)[0]
+        get_factors = self.preferences.placement.get_factors
+        factors = get_factors(box.group, packing.slot_count, packing.compute_units)
+        if packing.slot_count:
+            values *= factors
+        else:  # A starving job may displace a lease on any box.
+            values = np.maximum(values * factors, np.minimum(values, self._starving_values))
         while True:
             value = values.item(index := int(values.argmax()))
             if value <= (0.0 if packing.slot_count else least):
@@ -114,7 +122,12 @@ class Dispatcher:
                 continue
             offer.value = value
             offers.append(offer)
-            if not packing.add(offer) and room:
+            if packing.add(offer):
+                if packing.slot_count:
+                    values /= factors
+                    factors = get_factors(box.group, packing.slot_count, packing.compute_units)
+                    values *= factors
+            elif room:
                 challengers.append(offer)
                 if not (room := room - 1):
                     least = math.inf
@@ -195,7 +208,8 @@ def _create_decisions(
     for work, uplink in zip(works, slices, strict=False):
         if work.held is None:
             size = (work.slot_count, work.job.compute_units, uplink)
-            grant = GrantLease(name, work.job.job.name, *size, work.deadline, work.work_fraction)
+            deadline = compute_grant_deadline(box, work, uplink, now)
+            grant = GrantLease(name, work.job.job.name, *size, deadline, work.work_fraction)
             decisions.append(grant)
         elif uplink != work.held.uplink_mbps:
             changes[work.held.lease.id] = uplink

@@ -4,10 +4,12 @@ from itertools import product
 from operator import attrgetter
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from lomara.scheduling import policy
 from lomara.scheduling.fleet import BoxState
-from lomara.scheduling.lag import count_slots
+from lomara.scheduling.lag import count_slots, count_spare_slots
+from lomara.scheduling.ledger import WINDOW_SECONDS
 from lomara.scheduling.packing import Packing, can_wait
 from lomara.scheduling.work import Work
 
@@ -17,8 +19,7 @@ get_value = attrgetter("value")
 def is_above_floor(work: Work) -> bool:
     """Return whether the work's job is above its floor even without it."""
     job, is_running = work.job, work.held is not None and work.held.uplink_mbps > 0
-    lag = is_running * work.slot_count * policy.HORIZON_SECONDS / job.unit_slot_count
-    return not job.is_pending or job.projected_lag + lag <= policy.FLOOR_LAG_SECONDS
+    return not job.is_pending or is_running * work.slot_count <= count_spare_slots(job)
 
 
 def is_excess(work: Work) -> bool:
@@ -75,8 +76,10 @@ class Displacement(Struct):
                 return packing, []
         for challenger, packing in options:
             is_short = count_slots(challenger.job) < challenger.job.target_slot_count
+            if is_short and self._can_run_with_grace(packing):
+                return packing, []
             if is_short and (revoked := self._select_revocations(challenger, packing)):
-                return packing, [] if self._can_run(packing, policy.ESTIMATE_TOLERANCE) else revoked
+                return packing, revoked
         for work in default.works if options else ():
             options[0][0].job.conflicts.update(work.job.job.tasks)
         return self._backfill(next((w for w in challengers if w.held), challengers[0])), []
@@ -92,12 +95,24 @@ class Displacement(Struct):
         now = self.now + reserve * max(work.job.requirements.time_limit for work in waiting)
         return can_wait(self.box, self.empty, works, waiting, margin, now)
 
+    def _can_run_with_grace(self, packing: Packing) -> bool:
+        """Return whether the other leases can wait if they use their grace periods."""
+        works, margin = packing.works, policy.ESTIMATE_TOLERANCE
+        waiting = [
+            replace(work, deadline=work.held.lease.deadline)
+            for work in self.held
+            if work.held and work not in works
+        ]
+        return not waiting or can_wait(self.box, self.empty, works, waiting, margin, self.now)
+
     def _select_revocations(self, challenger: Work, packing: Packing) -> list[Work]:
         """Return the youngest leases without which the others can wait, if they are worth less."""
         now, uplink_mbps = self.now, self.empty.uplink_mbps
         losers = [work for work in self.held if work not in packing.works]
         victims = [(work.held.get_run_seconds(now), work) for work in losers if work.held]
-        revoked, cost = [], 0.0
+        revoked, cost, job = [], 0.0, challenger.job
+        excess_lag = max(job.lag_seconds * job.lag_factor - policy.FLOOR_LAG_SECONDS, 0.0)
+        min_share = max(policy.TARGET_SHARE - excess_lag / WINDOW_SECONDS, policy.MIN_VICTIM_SHARE)
         for lost_seconds, work in sorted(victims, key=lambda victim: victim[0]):
             ledger, lost = work.job.ledger, lost_seconds * work.slot_count
             left_seconds = work.estimate_seconds(uplink_mbps)
@@ -105,7 +120,7 @@ class Displacement(Struct):
                 return []  # A lease that ends soon is worth the wait.
             start_time, is_pending = now - lost_seconds, work.job.is_pending
             share = ledger.get_worst_share(lost, start_time, now, is_pending=is_pending)
-            if share < policy.TARGET_SHARE:
+            if share < min_share:
                 return []
             gained_seconds = min(challenger.estimate_seconds(uplink_mbps), left_seconds)
             cost += work.value * work.slot_count * (1 + lost_seconds / (gained_seconds + 1e-9))

@@ -34,8 +34,12 @@ def compute_entitlements(
     claims: Sequence[Claim],
     maximums: FloatArray,
     supply_table: SupplyTable,
+    prices: FloatArray | None = None,
 ) -> Generator[float, None, FloatArray]:
-    """Return each task's slots, up to `maximums`. Yields the estimated CPU seconds of each step."""
+    """Return each task's slots, up to `maximums`. Yields the estimated CPU seconds of each step.
+
+    Adds the price of a slot of each task to `prices`.
+    """
     fleet = supply_table.fleet
     box_count = len(fleet.uplinks)
     keys = supply_table.compute_class_keys()
@@ -85,7 +89,7 @@ def compute_entitlements(
             polytope.add_variable(lease_counts[row, index], coefficients)
         yield (len(polytope.starts) - variable_count + 10) * _SECONDS_PER_VARIABLE
 
-    return (yield from solve_max_min(polytope, claims, maximums))
+    return (yield from solve_max_min(polytope, claims, maximums, prices))
 
 
 def _sample_classes(importances: FloatArray, job_counts: FloatArray) -> FloatArray:

@@ -3,7 +3,8 @@
 import math
 from collections import Counter
 
-from lomara.core.rounds import get_end_time
+from lomara.core.demand import get_open_version
+from lomara.core.rounds import MAX_ROUND_FACTOR, get_end_time
 from lomara.core.state import ClusterState, Job
 from lomara.protocol.box import Capacity
 from lomara.scheduling import policy
@@ -41,6 +42,8 @@ class JobState:
         self.end_time = get_end_time(job)  # When the open round is due, if it has min_updates.
         self.commit_seconds = 0.0  # From the end of an upload to its acknowledgement.
         self.overtime_seconds = 0.0  # A lease may end this long after finish_time.
+        self.grace_seconds = 0.0  # A long lease's deadline is up to this long after finish_time.
+        self.oldest_base_version = 0  # The open round is the last one that accepts it.
         self.wait_check_time = now  # When to look for leases that the open round must wait for.
         self.revoked_seconds = 0.0  # Recent slot-seconds of its leases that were revoked.
         self.lag_factor = 1.0  # Its entitlement over the mean of its window, if that is more.
@@ -54,6 +57,7 @@ class JobState:
         self.opening_lag = 0.0  # lag_seconds at open_time.
         self.version_time = now  # When its next version is, or was, due.
         self.finish_time = now  # When a lease granted now must have ended.
+        self.max_delay_seconds = 0.0  # Its last round can wait this much longer.
         self.started_seconds = 0.0  # The device time of the leases granted since open_time.
 
         # Estimates.
@@ -67,6 +71,7 @@ class JobState:
 
         # From the plan.
         self.supply = Supply()
+        self.slot_price: float | None = None  # The entitled slots that one more of its own costs.
         self.can_publish = True  # At least min_updates online boxes can run it.
         self.loss_fraction = 0.0  # Of its device time, with vanished boxes.
         self.drf_share = 0.0  # Its DRF allocation over its entitlement.
@@ -108,6 +113,7 @@ class JobState:
             self.lag_seconds = min(self.lag_seconds + self.lag_error, policy.MAX_LAG_SECONDS)
             self.opening_lag, self.lag_error = max(self.lag_seconds, 0.0), 0.0
         self.end_time = get_end_time(job)
+        self.oldest_base_version = get_open_version(state, job) - 1 - spec.max_staleness
         self.round_seconds = max(spec.round_seconds, self.end_time - self.open_time)
         if now > self.open_time + spec.round_seconds:  # A gateway may hold one for min_sum_size.
             boxes, uploads = job.open_round.boxes, self.uploaded_boxes.items()
@@ -123,6 +129,8 @@ class JobState:
             margin = max(policy.SAFE_MARGIN * margin, sum_seconds)
         self.commit_seconds = margin
         self.finish_time = due_time + later_round_count * spec.round_seconds - margin
+        delay = 0.0 if later_round_count else due_time - self.open_time - spec.round_seconds
+        self.max_delay_seconds = max((MAX_ROUND_FACTOR - 1) * spec.round_seconds - delay, 0.0)
 
     @property
     def runs_in_waves(self) -> bool:
@@ -140,6 +148,12 @@ class JobState:
     def may_seal_early(self) -> bool:
         """Whether a lease can become stale long before its deadline."""
         return bool(self.job.spec.target_updates and not self.job.open_round.delayed_end_time)
+
+    def compute_finish_time(self, base_version: int) -> float:
+        """Return when a lease of `base_version` must end if it is not to use grace_seconds."""
+        seconds, round_count = self.job.spec.round_seconds, base_version - self.oldest_base_version
+        time = self.end_time + round_count * seconds if round_count else self.open_time + seconds
+        return time - self.commit_seconds + self.overtime_seconds
 
     def is_round_late(self, now: float) -> bool:
         """Return whether the open round will wait for a lease that is granted now."""

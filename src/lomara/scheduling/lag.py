@@ -77,9 +77,9 @@ def update_lag(job: JobState, elapsed: float, now: float) -> None:
         _update_quota(job, now)
         paced = (job.target_slot_count - count_slots(job)) * elapsed
         job.lag_error, shortfall = job.lag_error + (shortfall - paced) / unit, paced
-    # Leases are indivisible, so a job may be ahead by half of one.
+    # Leases are indivisible, so a job may be ahead by half of one, over the number that it is owed.
     credit = lease_slot_count * max(job.lease_seconds, policy.HORIZON_SECONDS) / unit / 2
-    lag = max(job.lag_seconds + shortfall / unit, -credit)
+    lag = max(job.lag_seconds + shortfall / unit, -credit / max(unit / lease_slot_count, 1.0))
     is_new = job.is_pending and now < job.pending_since + policy.INITIAL_SECONDS
     if is_new and not job.is_synchronous:
         # Later submissions shrink its entitlement, in which an early shortfall is then far longer.
@@ -91,7 +91,20 @@ def update_lag(job: JobState, elapsed: float, now: float) -> None:
     job.lag_seconds = min(lag, max(policy.MAX_LAG_SECONDS, credit))
     if job.is_synchronous:  # The correction at the seal must not remove what the cap has removed.
         job.lag_error += lag - job.lag_seconds
-    job.target_slot_count = get_target_share(job) * ledger.entitled_slot_count
+    share = max(get_target_share(job), _compute_round_share(job, now))
+    job.target_slot_count = share * ledger.entitled_slot_count
+
+
+def _compute_round_share(job: JobState, now: float) -> float:
+    """Return the share that the open round needs: a synchronous job's worst window ends with it."""
+    is_periodic = job.is_synchronous and job.is_pending and not job.job.spec.target_updates
+    if not is_periodic or job.quota_seconds >= WINDOW_SECONDS:
+        return 0.0
+    age, share = now - job.open_time, policy.SEAL_WINDOW_SHARE
+    received, owed = job.ledger.get_window_totals(now, WINDOW_SECONDS - job.quota_seconds + age)
+    round_received, round_owed = job.ledger.get_window_totals(now, age)
+    shortfall = share * (owed - round_owed) - (received - round_received)
+    return min(share + shortfall / job.quota_seconds / job.unit_slot_count, policy.MAX_ROUND_SHARE)
 
 
 def _compute_lag_factor(job: JobState, now: float) -> float:
@@ -139,11 +152,25 @@ def count_slots(job: JobState) -> float:
     return slot_count
 
 
+def _get_surplus_seconds(job: JobState) -> float:
+    """Slots above the target last until their leases end, so they are projected that far."""
+    return max(policy.HORIZON_SECONDS, 0.0 if job.is_synchronous else job.lease_seconds / 2)
+
+
+def count_spare_slots(job: JobState) -> float:
+    """Return the slots that the job can lose before it is under its floor. It may be negative."""
+    margin = (policy.FLOOR_LAG_SECONDS - job.projected_lag) * job.unit_slot_count
+    surplus, seconds = count_slots(job) - job.target_slot_count, _get_surplus_seconds(job)
+    count = min(surplus, margin / seconds) if surplus > 0 else 0.0
+    return count + (margin - count * seconds) / policy.HORIZON_SECONDS
+
+
 def update_priority(job: JobState, now: float) -> None:
     """Project the job's lag, as if it had half of another lease, and set its priority."""
     horizon, unit = policy.HORIZON_SECONDS, job.unit_slot_count
     seconds = job.lease_seconds if job.lease_seconds < horizon else horizon
     deficit = job.target_slot_count - count_slots(job)
+    horizon = _get_surplus_seconds(job) if deficit < 0 else horizon
     lag = max(job.lag_seconds, job.window_lag)
     lag += (deficit * horizon - job.supply.slots_per_lease * seconds / 2) / unit
     lag *= job.lag_factor
@@ -165,7 +192,7 @@ def update_limits(job: JobState, now: float) -> None:
     is_stalled = now >= job.end_time and job.is_round_late(now)
     max_leases = math.inf if is_stalled else spec.max_leases or math.inf
     job.least_slot_count = int(job.ledger.entitled_slot_count / max_leases + 0.25)
-    job.overtime_seconds = _compute_overtime(job)
+    job.overtime_seconds, job.grace_seconds = _compute_overtime(job), _compute_grace_seconds(job)
     job.paced_lease_count = _compute_even_lease_count(job, now)
     if job.paced_lease_count < math.inf:
         # It still reaches the boxes that are left before its last leases of the round must start.
@@ -174,6 +201,8 @@ def update_limits(job: JobState, now: float) -> None:
         needed = job.ledger.entitled_slot_count * (
             1 + max(job.lag_seconds, job.window_lag) / policy.HORIZON_SECONDS
         )
+        if job.projected_lag > policy.FLOOR_LAG_SECONDS:  # Its suspended leases hold no slots.
+            needed += job.lease_count * job.supply.slots_per_lease - job.ledger.slot_count
         job.paced_lease_count = max(
             job.paced_lease_count,
             left_count / (1 + max(0.0, left_seconds) / seconds),
@@ -212,6 +241,14 @@ def _compute_overtime(job: JobState) -> float:
         return 0.0
     seconds = min(job.lease_seconds / fraction, MAX_ROUND_FACTOR * spec.round_seconds)
     return max(seconds - spec.round_seconds, 0.0)
+
+
+def _compute_grace_seconds(job: JobState) -> float:
+    """A job with few leases cannot spare one. With many, some lease would delay every round."""
+    spec, lease_size = job.job.spec, job.lease_seconds * job.supply.slots_per_lease
+    if job.is_synchronous or spec.target_updates or job.job.demand == "evaluate":
+        return 0.0
+    return spec.round_seconds * (lease_size > policy.GRACE_LAG_SECONDS * job.unit_slot_count)
 
 
 def _compute_even_lease_count(job: JobState, now: float) -> float:

@@ -50,11 +50,15 @@ class Polytope:
 
 
 def solve_max_min(
-    polytope: Polytope, claims: Sequence[Claim], maximums: FloatArray
+    polytope: Polytope,
+    claims: Sequence[Claim],
+    maximums: FloatArray,
+    prices: FloatArray | None = None,
 ) -> Generator[float, None, FloatArray]:
     """Raise all consumers at their effective weights, and freeze each one that cannot rise.
 
     Yields the estimated CPU seconds of each step, so that the caller can bound its latency.
+    Each stage adds to `prices` what one more unit for a consumer would take from the frozen ones.
     """
     solver = _create_solver(polytope)
     level_column = len(polytope.starts)
@@ -77,7 +81,10 @@ def solve_max_min(
                 break  # Numerically degenerate weights: the levels so far are feasible.
         result = solver.getSolution()
         amounts += rates * result.col_value[level_column]
-        frozen = np.abs(result.row_dual[: polytope.consumer_count]) > _DUAL_TOLERANCE
+        duals = np.abs(result.row_dual[: polytope.consumer_count])
+        frozen = duals > _DUAL_TOLERANCE
+        if prices is not None and frozen.any():
+            prices += duals / np.average(duals[frozen], weights=amounts[frozen].clip(1e-9))
         frozen |= amounts >= maximums * _RETAINED_FRACTION
         if not (active & frozen).any():
             break

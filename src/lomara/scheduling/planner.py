@@ -125,14 +125,17 @@ class Planner:
             self._adopt(list(tasks), np.minimum(estimates * corrections, maximums))
             self._resume_time = resume_time
             yield 0.0
+        prices = np.zeros(len(tasks))
         try:
             needed = [job.requirements for job in tasks.values()]
-            program = compute_entitlements(needed, fractions, claims, maximums, table)
+            program = compute_entitlements(needed, fractions, claims, maximums, table, prices)
             slot_counts = (yield from program) if maximums.any() else maximums
         except Exception as error:  # The last entitlements serve until the next solution.
             self._report_error(error)
             self._program_time = state.time + MAX_SOLUTION_AGE_SECONDS
             return
+        for job, price in zip(tasks.values(), prices.tolist(), strict=True):
+            job.slot_price = price
         corrections = (slot_counts / np.maximum(estimates, 1e-9)).tolist()
         self._corrections = {name: c for name, c in zip(tasks, corrections, strict=True) if c > 0}
         self._adopt(list(tasks), slot_counts)

@@ -3,7 +3,9 @@
 PROMISED_SHARE = 0.9
 # A job's target is at least this share of its entitlement.
 TARGET_SHARE = 0.96
-# It rises by at most this fraction for the device time that is lost with vanished boxes.
+# A revocation for a job that lags far leaves each window of its victim at least this share.
+MIN_VICTIM_SHARE = 0.925
+# The target rises by at most this fraction for the device time that is lost with vanished boxes.
 MAX_LOSS_FRACTION = 0.08
 # A job's present deficit of slots is projected this far, and added to its lag.
 HORIZON_SECONDS = 40.0
@@ -21,6 +23,10 @@ RUNNING_FACTOR = 8.0
 MAX_CHALLENGER_COUNT = 2
 # A long wait for a job's next version takes this much from its projected lag.
 MAX_WAIT_COST_SECONDS = 25.0
+# An offer that wastes a slot at the entitlement's prices is worth e to this power less.
+PLACEMENT_EXPONENT = 3.0
+# That fades out as its job's lag grows to this.
+MAX_PLACEMENT_LAG_SECONDS = 40.0
 # The jobs that lag look at every box this often.
 SWEEP_SECONDS = 6.0
 
@@ -28,6 +34,9 @@ SWEEP_SECONDS = 6.0
 START_WINDOW_FRACTION = 0.8
 # Before that time it makes up for its round's missing leases, at this multiple of its target.
 CATCH_UP_FACTOR = 1.5
+# Its target rises until the window that ends at its seal has this share, up to MAX_ROUND_SHARE.
+SEAL_WINDOW_SHARE = 0.95
+MAX_ROUND_SHARE = 1.25
 # Pacing keeps the worst window of a job that runs in bursts at this fraction of the mean.
 PACED_SHARE = 0.98
 # A buffered job's boxes last for this fraction of a longer round, beyond this many leases.
@@ -54,6 +63,8 @@ MAX_WAVE_DEVIATION = 0.08
 EXTENSION_MARGIN = 1.06
 # A job that lags and is owed this fraction of its boxes at once may have leases that delay a seal.
 OVERTIME_BOX_FRACTION = 0.5
+# A job's long leases get a grace period if losing a mean lease would add this much to its lag.
+GRACE_LAG_SECONDS = 2.0
 
 # An upload ends this long before its round is sealed, or this fraction of round_seconds if less.
 COMMIT_SECONDS = 4.0

@@ -10,6 +10,7 @@ from lomara.scheduling.drf import FloatArray
 from lomara.scheduling.fleet import BoxState, HeldLease
 from lomara.scheduling.jobs import JobState
 from lomara.scheduling.ledger import WINDOW_SECONDS
+from lomara.scheduling.placement import Placement
 from lomara.scheduling.supply import UPLINK_CLASSES_PER_OCTAVE
 from lomara.scheduling.work import Work
 
@@ -48,6 +49,7 @@ class Preferences:
             for job in jobs
         ]
         self._columns = np.array(rows).T
+        self.placement = Placement(jobs)
 
     def get_factors(self, box: BoxState, others: Sequence[Work]) -> Row:
         """Return a factor on each job's priority beside `others`, and the jobs' mean part."""

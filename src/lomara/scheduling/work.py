@@ -4,6 +4,7 @@ import math
 
 from msgspec import Struct
 
+from lomara.core.leases import get_base_version
 from lomara.scheduling import policy
 from lomara.scheduling.estimates import count_megabits, estimate_fixed_seconds
 from lomara.scheduling.fleet import BoxState, HeldLease
@@ -16,7 +17,7 @@ class Work(Struct, gc=False, eq=False):
     slot_count: int
     fixed_seconds: float  # The download and the training that remain.
     megabits: float  # The upload that remains.
-    deadline: float
+    deadline: float  # By which it is planned to end. A grace period may follow.
     least_uplink: float  # The slice with which it meets the deadline.
     part: float  # The rest of the uplink is divided in proportion to this. 0: its slice is fixed.
     value: float = 0.0  # Per slot.
@@ -63,7 +64,7 @@ def create_offer(box: BoxState, job: JobState, now: float) -> Work | None:
     least = compute_least_uplink(fixed_seconds, megabits, deadline - now)
     is_tight = least > largest / (1 if job.declared_uplink else box.group.lease_count)
     if is_tight and job.overtime_seconds and job.job.name not in box.failures:
-        deadline += job.overtime_seconds
+        deadline += min(job.overtime_seconds, job.max_delay_seconds)
         least = compute_least_uplink(fixed_seconds, megabits, deadline - now)
     if least > largest:
         fraction = _fit_work(box, job, largest, deadline - now)
@@ -79,6 +80,16 @@ def create_offer(box: BoxState, job: JobState, now: float) -> Work | None:
     return Work(job, None, slot_count, fixed_seconds, megabits, deadline, least, part, 0, fraction)
 
 
+def compute_grant_deadline(box: BoxState, offer: Work, uplink_mbps: float, now: float) -> float:
+    """Add the job's grace period if the lease is too long to be suspended safely without it."""
+    job = offer.job
+    if job.grace_seconds and box.capacity.max_suspended_leases and job.job.name not in box.failures:
+        seconds = policy.SAFE_MARGIN * offer.estimate_seconds(uplink_mbps)
+        if now + seconds > job.finish_time:
+            return max(offer.deadline, job.finish_time + job.max_delay_seconds)
+    return offer.deadline
+
+
 def create_remainder(box: BoxState, held: HeldLease, now: float) -> Work:
     """Boxes report no progress, so it follows from the estimates and the slices so far."""
     job, lease, capacity = held.job, held.lease, box.capacity
@@ -89,13 +100,19 @@ def create_remainder(box: BoxState, held: HeldLease, now: float) -> Work:
         start = max(total_seconds, held.restart_seconds)
         sent = count_megabits(held, start, run_seconds, box.uplink_limit)
         fixed_seconds, megabits = 0.0, max(abs(megabits - sent), policy.SLICE_TOLERANCE * megabits)
-    least, part = lease.uplink_mbps, 0.0
+    least, part, deadline = lease.uplink_mbps, 0.0, lease.deadline
+    if job.grace_seconds and lease.train and now <= job.end_time:
+        deadline = min(deadline, job.compute_finish_time(get_base_version(lease)))
+        if lease.suspended or lease.suspended_seconds:
+            largest = min(job.declared_uplink or capacity.uplink_mbps, box.uplink_limit)
+            if compute_least_uplink(fixed_seconds, megabits, deadline - now) > largest:
+                deadline = lease.deadline
     if capacity.max_suspended_leases and lease.train and not job.declared_uplink:
         part = compute_part(box, job, total_seconds)
-        needed = compute_least_uplink(fixed_seconds, megabits, lease.deadline - now)
+        needed = compute_least_uplink(fixed_seconds, megabits, deadline - now)
         if needed <= capacity.uplink_mbps and needed <= box.uplink_limit:
             least = needed  # Otherwise it keeps its slice, since the estimate may be wrong.
-    return Work(job, held, lease.slot_count, fixed_seconds, megabits, lease.deadline, least, part)
+    return Work(job, held, lease.slot_count, fixed_seconds, megabits, deadline, least, part)
 
 
 def _fit_work(box: BoxState, job: JobState, uplink_mbps: float, seconds: float) -> float:
