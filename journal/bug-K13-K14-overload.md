@@ -1,9 +1,19 @@
-# K13 and K14 The share under a saturated leader or overloaded workers (open, not rerun)
+# K13 and K14 The share under a saturated leader or overloaded workers (K14 fixed in simulation, K13 open)
 
 - **Found by:** the developers of an earlier round, models, in their own measurements.
 - **How it showed:** 0.822 with 120,000 boxes after a mass reconnection (K13). Under overload the least share was 0.58 to 0.93 of the median, and near capacity the worst share was 0.83 (K14).
-- **Cause:** not established. See [headroom](headroom.md) and [credits](credits.md).
-- **Fix:** none was attempted. Both depend on real CPU saturation: K13 ran on 68 machines, and `benchmarks/peak-matrix.sh` needs 32 idle cores. Seven busy cores were available.
-- **Test:** `test_tenfold_overload_is_divided_equally` in `tests/leadership/test_credits.py` is a strict xfail. With 10 leases a second offered and credits for 9, 7, 3 and 1, the least simulated share is 0.99, 0.98, 0.90 and 0.87 of the median. The real runs may have another cause. No test shows K13, or the miss near capacity: with credits for 11 and 9 the worst simulated share is 0.97 and 0.92.
+- **Cause of K14 in simulation:** some jobs take a burst of leases before the first limits exist. `CreditAllocator` then lowered their limits by up to half until their windows had the median share. The windows that began after the burst contained only that repayment. The cause of K13 is not established. See [headroom](headroom.md) and [credits](credits.md).
+- **Fix:** a surplus lowers no limit. That alone left the worst synchronous task of `hard-synchronous` with 0.90 of the median in place of 0.92, so the exponent of the upward correction rose from 3 to 6, which gives 0.94.
+- **Test:** `test_tenfold_overload_is_divided_equally` in `tests/leadership/test_credits.py`. It was a strict xfail with a limit of 0.90, and now passes with 0.95.
+- **Cost:** none found. The median shares and the updates a second fell by at most 3%.
 
+| Simulated overload | Least over median share before | After |
+| --- | --- | --- |
+| `consortium` at fleet scale 0.04, five runs with credits for 0.5 to 3 of 10 leases a second | 0.87 to 0.93 | 0.98 to 0.99 |
+| The same, three runs that lack bytes or spool | 0.98 to 0.99 | 0.99 |
+| `hard-synchronous` with credits for 0.5, 1 and 3 leases a second | Only the second was run: 0.92 | 0.91, 0.94, 0.88 |
+
+Synchronous tasks lose the rest by their [uneven windows](bug-K2-synchronous-share.md). A job that hardly uses the scarce resource still gets more than the others, and the documents now agree on that.
+
+The real runs were not repeated, and may have a further cause: K13 ran on 68 machines, and `benchmarks/peak-matrix.sh` needs 32 idle cores. No test shows K13, or the miss near capacity.
 Next: run `benchmarks/peak.py` with `--load-factor 5.6` on an idle machine, and compare each job's leases with its limit in `CreditAllocator`.

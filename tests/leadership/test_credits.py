@@ -53,13 +53,12 @@ def test_short_resource_is_used_fully_and_divided_by_weight(servers, resource):
     assert 0.8 * shares[len(shares) // 2] < shares[0] < 0.5
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the least is 0.87 of the median")
 def test_tenfold_overload_is_divided_equally():
     simulator = Simulator(load_consortium(), servers=ServerCapacity(leases_per_second=1))
 
     shares = list_window_shares(create_report(simulator.run(), include_bound=False))
 
-    assert shares[0] >= 0.9 * shares[len(shares) // 2]
+    assert shares[0] >= 0.95 * shares[len(shares) // 2]
 
 
 def test_synchronous_tasks_keep_their_part_of_a_shortage():

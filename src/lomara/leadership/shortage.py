@@ -21,8 +21,9 @@ REACHED_FRACTION = 0.9
 # tiny updates thus keeps its boxes while the spool is short, at almost no cost to the others.
 EXEMPT_FRACTION = 0.05
 # A job that runs in bursts cannot hold its limit all the time. Its limit is therefore multiplied
-# by a power of the median window share over its own, within this factor.
-CORRECTION_EXPONENT = 3
+# by a power of the median window share over its own, up to this factor. A surplus lowers no limit,
+# because the windows that begin after the surplus would contain only its repayment.
+CORRECTION_EXPONENT = 6
 MAX_CORRECTION = 2.0
 # The others leave room for its mean, so its bursts need this much beyond the workers' time credits.
 BURST_OVERDRAFT = 0.2
@@ -157,7 +158,7 @@ class CreditAllocator:
         if np.isnan(window_shares).all():
             return entitled_counts
         ratios = np.nan_to_num(np.nanmedian(window_shares) / window_shares, nan=1.0)
-        corrections = np.clip(ratios**CORRECTION_EXPONENT, 1 / MAX_CORRECTION, MAX_CORRECTION)
+        corrections = np.clip(ratios**CORRECTION_EXPONENT, 1.0, MAX_CORRECTION)
         return np.asarray(entitled_counts * corrections)
 
 
