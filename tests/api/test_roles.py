@@ -1,5 +1,7 @@
 """Every role against every route. The expectations are independent of the route table."""
 
+import dataclasses
+
 import msgspec
 import pytest
 
@@ -262,6 +264,17 @@ async def test_outlook_omits_the_tasks_of_other_tenants(api_cluster, monkeypatch
     for identity, expected in ((MEMBER, ["ct"]), (OPERATOR, ["ct", "ecg"])):
         reply = await api_cluster.call(routes.GET_TASK, identity=identity, task="xray")
         assert reply.json["share"]["outlook"]["conflicting_tasks"] == expected
+
+
+@pytest.mark.parametrize(
+    ("query", "changes"),
+    [("?from_version=30", {"config": {"rate": 1}}), ("", {"optimizer": {"learning-rate": None}})],
+)
+async def test_change_with_an_ignored_key_is_refused(api_cluster, query, changes):
+    await api_cluster.submit()
+    route = dataclasses.replace(routes.UPDATE_TASK, path=routes.UPDATE_TASK.path + query)
+    reply = await api_cluster.call(route, {"changes": changes}, task="xray")
+    assert reply.code == "invalid"
 
 
 async def test_action_from_a_web_page_is_refused(api_cluster):

@@ -24,6 +24,12 @@ def test_ambiguous_value_is_refused(text):
         parse_assignments([f"config.x={text}"], [])
 
 
+def test_quotes_are_no_part_of_a_key():
+    patch = parse_assignments(['config."a.b"=2'], ["config.'c d'"])
+
+    assert patch == {"config": {"a.b": 2, "c d": None}}
+
+
 def test_repeated_key_is_refused():
     with pytest.raises(LomaraError, match="given twice"):
         parse_assignments(["config.x=1"], ["config"])

@@ -200,6 +200,17 @@ def test_non_finite_training_metric_is_no_advantage(scenario):
     assert "not_finite.loss" in terms.scalars
 
 
+def test_non_finite_training_metric_is_no_advantage_for_a_later_best_metric(scenario):
+    scenario.submit(**RANKED | {"best_metric": None, "retain_versions": 10})
+    run_training_round(scenario, 2.0, 0.5)
+    run_training_round(scenario, math.inf, 0.5)
+    terms = get_terms(scenario, GrantWriter(scenario.state), scenario.grant("a"))
+    scenario.apply(commands.UpdateTask("task", {"best_metric": "loss"}, None))
+
+    assert get_best_number(scenario) == 1
+    assert "not_finite.loss" in terms.scalars
+
+
 def test_second_lease_of_a_box_does_not_evaluate_again(scenario):
     scenario.submit(evaluation_box_count=10)
     for box, loss in (("a", 1.0), ("a", 1.0), ("b", 4.0)):

@@ -297,6 +297,17 @@ def test_lease_from_before_the_fixed_bounds_is_still_compared(size):
     assert scenario.get_job().sealed_round.entries[0].is_outlier
 
 
+def test_grant_discards_the_residual_after_an_invalid_update():
+    scenario = OutlierScenario()
+    lease_id = scenario.grant(scenario.boxes[0])
+    scenario.report(link.UpdateRejected(lease_id, "invalid", "its norm exceeds max_update_norm"))
+    scenario.report(link.BoxSent(Release(lease_id, "uploaded")))
+
+    leases = [find_lease(scenario.state, scenario.grant(box)) for box in scenario.boxes]
+    ((_, order),) = GrantWriter(scenario.state).create_orders(leases)
+    assert [item.discard_residual for item in order.leases] == [True, False, False]
+
+
 def test_grants_discard_the_residual_of_an_outlier_until_the_next_receipt():
     scenario = OutlierScenario()
 

@@ -148,6 +148,15 @@ def test_value_leaves_if_min_sum_size_members_have_it():
     assert pooled == [({"task": {"loss": 2}}, [[0.5]])] * 2 + [({}, None)]
 
 
+def test_pooled_update_keeps_its_non_finite_marker():
+    updates = [create_update("a:1", loss=1), create_update("b:1", loss=3), create_update("c:1")]
+    updates[2].scalars = {"task": {"not_finite.loss": 7.0}}
+
+    pooled = [item.scalars["task"] for item in pool_updates(updates, 2)]
+
+    assert pooled == [{"loss": 2}, {"loss": 2}, {"not_finite.loss": 1}]
+
+
 def test_large_hospital_shares_a_sum_with_small_ones():
     updates = [create_update(f"{count}:1", count / 100, count) for count in (20, 30, 90_000)]
 

@@ -58,8 +58,7 @@ class CheckedSequence(CommandSequence):
             if lease.id not in self.expected_terms:
                 tasks = [self.state.tasks[name] for name in lease.tasks]
                 job = self.state.jobs[lease.job]
-                metrics = (x.spec.best_metric for x in tasks if not x.spec.evaluation_box_count)
-                markers = dict.fromkeys(f"not_finite.{name}" for name in metrics if name)
+                markers = [f"not_finite.{name}" for name in job.scalars]
                 self.expected_terms[lease.id] = {
                     "task_ids": tuple(task.id for task in tasks),
                     "configs": [task.spec.config for task in tasks],

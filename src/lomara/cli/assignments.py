@@ -10,6 +10,7 @@ from lomara.protocol.patches import Patch
 
 _TABLE_KEYS = ("config", "optimizer", "privacy")
 _NAME_KEYS = ("trainer", "bundle", "best_metric")  # A digest may look like a number.
+_QUOTED_KEY = re.compile(r"""(["'])(?P<name>.+)\1""")  # As a task file has a key with a dot.
 # A word needs no quotes, unless another language spells a Boolean or a missing value that way.
 _WORD = re.compile(r"(?!(true|false|none|null|nan|inf)\Z)[^\W\d][\w./-]*\Z", re.IGNORECASE)
 
@@ -26,6 +27,8 @@ def parse_assignments(assignments: Sequence[str], unset_keys: Sequence[str]) -> 
     patch: Patch = {}
     for key, value in items:
         table_key, _, name = key.partition(".")
+        if match := _QUOTED_KEY.fullmatch(name):
+            name = match["name"]
         is_nested = bool(name) and table_key in _TABLE_KEYS
         table = patch.setdefault(table_key, {}) if is_nested else patch
         if not isinstance(table, dict) or (name if is_nested else key) in table:

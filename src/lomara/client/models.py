@@ -2,6 +2,7 @@
 
 import mmap
 import os
+import tempfile
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -47,9 +48,17 @@ class Model:
 
     def save(self, path: str | os.PathLike[str]) -> None:
         try:
-            write_file_atomically(expand_path(path), self.content)
+            target = expand_path(path)
+            write_file_atomically(target, self.content, _find_file_mode(target.parent))
         except OSError as error:
             raise LomaraError("invalid", f"cannot write {path}: {error.strerror}") from error
+
+
+def _find_file_mode(directory: Path) -> int:
+    """Return a new file's mode. os.umask cannot read the umask without changing it."""
+    with tempfile.TemporaryDirectory(dir=directory, prefix=".incomplete-") as temporary:
+        (path := Path(temporary, "model")).touch(0o644)
+        return path.stat().st_mode & 0o777
 
 
 # NumPy arrays or PyTorch tensors by name; a safetensors file's path or content; or a pulled model.

@@ -245,7 +245,8 @@ class Job(Struct):
     evaluators: set[str] = set()  # Boxes that evaluate the latest model no more. Never iterated.
     # After a split before version 1, until that version: the model whose trunk boxes have trained.
     trunk_id: str | None = None
-    discounted_boxes: set[str] = set()  # Those whose last update is an outlier. Never iterated.
+    # Those whose last update is an outlier or invalid. Never iterated.
+    discounted_boxes: set[str] = set()
     max_sample_count: int = 0  # Of an evaluation. 0 after format 1.
 
     @property

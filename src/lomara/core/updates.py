@@ -168,6 +168,7 @@ def _add_sum(state: ClusterState, job: Job, report: SumStored, leases: list[Leas
                     held.scalar_reports += ((name, declared, weight),)
                 else:
                     add_scalars(job, means, scalars, weight)
+                count_non_finite((x for x in job.scalars if x != best_metric), means, scalars)
                 if best_metric and count_non_finite([best_metric], means, scalars):
                     record_error(task, state.boxes[box_name], "not_finite", state.time)
                 by_site = current.site_metrics.setdefault(name, {})
@@ -203,6 +204,10 @@ def reject_update(context: Context, report: UpdateRejected) -> None:
     is_private = any(job.spec.privacy for job in get_lease_jobs(context.state, lease))
     message = "the update of a private task is invalid" if is_private else report.message
     count_error(context.state, lease, report.code, message)
+    if report.code == "invalid" and context.state.format_version >= 3:
+        # Only a receipt replaces the box's residual, which alone may exceed max_update_norm.
+        for job in get_lease_jobs(context.state, lease):
+            job.discounted_boxes.add(lease.box)
     decide_lease(context, lease, report.code)
 
 

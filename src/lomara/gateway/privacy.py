@@ -17,6 +17,7 @@ from lomara.core.outliers import partition_updates
 from lomara.gateway.verdicts import Verdicts
 from lomara.protocol.box import Evaluation
 from lomara.protocol.link import MemberWeight, Update
+from lomara.protocol.tasks import STANDARD_SCALARS
 from lomara.protocol.tensors import compute_digest
 from lomara.protocol.values import (
     IntegerChanges,
@@ -109,7 +110,9 @@ def omit_rare_heads(
 
 
 def _pool_scalars(
-    reports: Sequence[tuple[ScalarsByTask, Callable[[str], float]]], min_box_count: int
+    reports: Sequence[tuple[ScalarsByTask, Callable[[str], float]]],
+    names: Iterable[str],
+    min_box_count: int,
 ) -> list[ScalarsByTask]:
     """Replace each scalar with its weighted mean, or omit it if too few boxes report it.
 
@@ -121,8 +124,12 @@ def _pool_scalars(
             for name in scalars[task]:
                 indexes[task, name].append(index)
     pooled: list[ScalarsByTask] = [{} for _ in reports]
+    markers = set(map(get_non_finite_marker, names))
     for (task, name), group in indexes.items():
-        if len(group) >= min_box_count:
+        if name in markers:  # Like an error class, it has no value to hide.
+            for index in group:
+                pooled[index].setdefault(task, {})[name] = 1.0
+        elif len(group) >= min_box_count:
             values = [reports[index][0][task][name] for index in group]
             mean = float(np.average(values, weights=[reports[index][1](task) for index in group]))
             mean = min(max(mean, min(values)), max(values))  # Rounding must not exceed a limit.
@@ -182,16 +189,22 @@ def _pool_part(
     }
 
 
-def pool_updates(updates: Sequence[Update], min_box_count: int | None = None) -> list[Update]:
-    """Give every member the sum's mean of each value. Only its sample counts stay its own.
+def pool_updates(
+    updates: Sequence[Update],
+    min_box_count: int | None = None,
+    names: Iterable[str] = STANDARD_SCALARS,
+) -> list[Update]:
+    """Give every member the sum's mean of each value.
 
+    Only its sample counts and its markers of non-finite `names` stay its own.
     The cluster's weighted means, and its bound on the sum, are the same as for the true values.
     A value is omitted unless min_box_count members have it, or by default all.
     """
     min_box_count = min_box_count or len(updates)
     weights = [update.max_weight for update in updates]
     norm = float(np.average([update.norm for update in updates], weights=weights))
-    scalars = _pool_scalars([(x.scalars, x.get_member_weight) for x in updates], min_box_count)
+    reports = [(x.scalars, x.get_member_weight) for x in updates]
+    scalars = _pool_scalars(reports, names, min_box_count)
     matrices = [update.affinity for update in updates if update.affinity is not None]
     affinity = None
     if len(matrices) >= min_box_count:
@@ -221,11 +234,6 @@ def pool_evaluations(
         return min(evaluation.get_sample_count(task), max_sample_counts.get(task, 0))
 
     pooled = _pool_scalars(
-        [(x.scalars, partial(get_weight, x)) for x in evaluations], min_box_count
+        [(x.scalars, partial(get_weight, x)) for x in evaluations], names, min_box_count
     )
-    markers = list(map(get_non_finite_marker, names))
-    for evaluation, scalars in zip(evaluations, pooled, strict=True):
-        for task in max_sample_counts:
-            for marker in filter(evaluation.scalars.get(task, {}).__contains__, markers):
-                scalars.setdefault(task, {})[marker] = 1.0
     return [replace(x, scalars=scalars) for x, scalars in zip(evaluations, pooled, strict=True)]

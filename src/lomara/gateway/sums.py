@@ -53,6 +53,10 @@ def _describe_member(ticket: Ticket, update: link.Update) -> SumMember:
     )
 
 
+def _list_scalar_names(tickets: Sequence[Ticket]) -> set[str]:
+    return {name for ticket in tickets for name in ticket.scalars}
+
+
 class CentralSumStore:
     """Stores a sum by sending it to one of the cluster's own workers."""
 
@@ -65,7 +69,9 @@ class CentralSumStore:
     ) -> link.SumStored:
         context = self._context
         if context.policy.min_sum_size > 1:
-            updates = pool_updates(updates, context.policy.min_sum_size)
+            updates = pool_updates(
+                updates, context.policy.min_sum_size, _list_scalar_names(tickets)
+            )
         digest = await context.compute_threads.run(compute_digest, total)
         lease_ids = [update.lease for update in updates]
         self._egress_log.record(

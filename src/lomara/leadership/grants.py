@@ -27,6 +27,8 @@ from lomara.protocol.values import get_non_finite_marker
 
 # The largest max_update_norm and max_sample_count, which apply to a task that sets none.
 MAX_BOUND = 10**15
+# Besides those of each best_metric. It covers four tasks' scalars, and bounds a ticket's size.
+_MAX_MARKER_COUNT = 128
 
 logger = logging.getLogger(__name__)
 
@@ -50,8 +52,8 @@ def _get_due_time(state: ClusterState, lease: Lease) -> float:
 
 
 def _list_markers(specs: list[TaskSpec]) -> tuple[str, ...]:
-    """Let an update say that the training metric which ranks the versions is not finite."""
-    names = (spec.best_metric for spec in specs if not spec.evaluation_box_count)
+    """Let an update say that a scalar is not finite. Any of them may rank the versions later."""
+    names = (*list_scalars(specs)[:_MAX_MARKER_COUNT], *(spec.best_metric for spec in specs))
     return tuple(get_non_finite_marker(name) for name in dict.fromkeys(names) if name)
 
 

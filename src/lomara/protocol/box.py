@@ -190,7 +190,7 @@ class Grant(Message, tag="grant"):
     # Each member's part of `scalars`, in a merged job. Only a cluster that sends this accepts
     # member_sample_counts.
     member_scalars: dict[str, tuple[str, ...]] | None = None
-    discard_residual: bool = False  # The box's last update of the job is an outlier.
+    discard_residual: bool = False  # The box's last update of the job is an outlier or invalid.
 
     @property
     def bundle(self) -> str | None:

@@ -206,6 +206,7 @@ class TrainerPool:
         process.kill()
 
     def _prepare_log(self, program: Program) -> Path:
+        self._log_directory.mkdir(mode=0o700, exist_ok=True)  # A site may have deleted it.
         path = self._log_directory / f"{program.log_name}.log"
         if path.exists() and path.stat().st_size > _MAX_LOG_BYTES:
             os.truncate(path, 0)

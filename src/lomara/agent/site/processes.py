@@ -119,7 +119,8 @@ class TrainerProcess:
 
     def check_reusable(self) -> bool:
         """Return whether the process is alive and its code is still the installed code."""
-        return self.is_alive and self._sources.is_current()
+        has_directory = self._exchange_directory is None or self._exchange_directory.exists()
+        return self.is_alive and has_directory and self._sources.is_current()
 
     def is_load_outdated(self) -> bool:
         """Return whether its import failed, or no longer shows that the installed code loads."""

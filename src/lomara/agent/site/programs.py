@@ -8,6 +8,7 @@ import shutil
 import subprocess
 import tempfile
 from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -68,6 +69,8 @@ class Programs:
         self.bundle_cache = BundleCache(state.bundle_directory)
         self._state = state
         self._interpreters: dict[str, _Interpreter] = {}
+        # A dataset's mount may hang, which must not use up the event loop's default threads.
+        self._executor = ThreadPoolExecutor(1)
 
     async def prepare_program(self, grant: Grant, policy: Policy) -> tuple[Program, list[Path]]:
         """Return the program and each member's state directory."""
@@ -89,7 +92,7 @@ class Programs:
         data_path = policy.datasets[grant.dataset].path
         hidden_paths = [item.path for item in policy.datasets.values() if item.path]
         read_paths = [trainer.directory, *filter(None, [data_path])]
-        sandbox = self._create_sandbox(rules, hidden_paths, read_paths, directories)
+        sandbox = await self._create_sandbox(rules, hidden_paths, read_paths, directories)
         return Program(log_name, trainer, sandbox, by_task), directories
 
     async def find_bundle_error(self, rules: BundlePolicy) -> str | None:
@@ -105,9 +108,10 @@ class Programs:
             return None
         if shutil.which(SANDBOX_PROGRAM) is None:
             return f"{SANDBOX_PROGRAM} is not on PATH; {_SANDBOX_ADVICE}"
-        if missing := [x for x in (*rules.read_paths, *rules.devices) if not os.path.exists(x)]:
+        paths = (*rules.read_paths, *rules.devices)
+        if missing := [x for x in paths if not await asyncio.to_thread(os.path.exists, x)]:
             return f"{missing[0]} does not exist"
-        sandbox = self._create_sandbox(rules, [], [], [])
+        sandbox = await self._create_sandbox(rules, [], [], [])
         with tempfile.TemporaryDirectory(dir=sandbox.exchange_root) as directory:
             prefix = sandbox.create_command(Path(directory), "/")
             try:
@@ -116,7 +120,18 @@ class Programs:
                 return f"the sandbox does not start ({error}); {_SANDBOX_ADVICE}"
         return None
 
-    def _create_sandbox(
+    async def _create_sandbox(
+        self,
+        rules: BundlePolicy,
+        hidden_paths: list[str],
+        read_paths: list[str],
+        write_paths: list[Path],
+    ) -> Sandbox:
+        return await asyncio.get_running_loop().run_in_executor(
+            self._executor, self._plan_sandbox, rules, hidden_paths, read_paths, write_paths
+        )
+
+    def _plan_sandbox(
         self,
         rules: BundlePolicy,
         hidden_paths: list[str],
@@ -142,6 +157,7 @@ class Programs:
         ]
         accesses = [(path, access) for paths, access in groups for path in paths]
         exchange_root = state.exchange_directory.resolve()
+        exchange_root.mkdir(mode=0o700, exist_ok=True)
         file_system = plan_file_system(accesses, exchange_root)
         return Sandbox(file_system, rules.network, interpreter.user_base, exchange_root)
 

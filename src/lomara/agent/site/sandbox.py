@@ -1,5 +1,6 @@
 """The bubblewrap sandbox of a bundled trainer, and the files that cross its boundary."""
 
+import contextlib
 import os
 import shutil
 import stat
@@ -69,8 +70,9 @@ def send_inputs(request: WorkRequest, exchange_directory: Path) -> WorkRequest:
     _clear_directory(exchange_directory)
     residual_path = exchange_directory / _PREVIOUS_RESIDUAL_FILE_NAME
     _copy_file(Path(request.lease_directory, MODEL_FILE_NAME), exchange_directory / MODEL_FILE_NAME)
-    if request.train and os.path.exists(request.residual_path):
-        _copy_file(Path(request.residual_path), residual_path)
+    if request.train:
+        with contextlib.suppress(WorkError):  # It is absent, empty or unreadable.
+            _copy_file(Path(request.residual_path), residual_path)
     return replace(
         request, lease_directory=str(exchange_directory), residual_path=str(residual_path)
     )

@@ -94,6 +94,8 @@ class StateDirectory:
         # With a lossy encoding, the members' patterns name the task's ID and the history's.
         job = (grant.tenants, grant.members, grant.dataset, grant.encoding)
         residual_path = self._residual_root / compute_digest(msgspec.json.encode(job))
+        for root in (self._lease_root, self._residual_root):
+            root.mkdir(mode=0o700, exist_ok=True)
         directory = Path(tempfile.mkdtemp(dir=self._lease_root))
         self._grants = {path: other for path, other in self._grants.items() if path.exists()}
         self._grants[directory] = grant

@@ -14,6 +14,7 @@ from lomara.agent.site.storage import StateDirectory
 from lomara.agent.site.timing import LeaseTimer, TaskHistory, compute_evaluation_timeout
 from lomara.agent.training.messages import (
     MODEL_FILE_NAME,
+    RESIDUAL_FILE_NAME,
     UPDATE_FILE_NAME,
     EvaluationSummary,
     UpdateSummary,
@@ -24,10 +25,15 @@ from lomara.agent.work import HeldOutMetrics, ScalarsByTask, Update, WorkError, 
 from lomara.protocol.box import Grant
 from lomara.protocol.clock import ClusterClock
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.tensors import compute_digest, get_update_layout, parse_layout
+from lomara.protocol.tensors import (
+    compute_digest,
+    get_update_layout,
+    parse_layout,
+    serialize_tensors,
+)
 from lomara.protocol.tensors.clipping import clip_update
 from lomara.protocol.values import BYTES_PER_MEGABIT
-from lomara.runtime.files import map_file
+from lomara.runtime.files import map_file, write_file_atomically
 
 logger = logging.getLogger(__name__)
 
@@ -238,7 +244,10 @@ class TrainerWork:
             raise WorkError("no_samples")
         path = self._files.directory / UPDATE_FILE_NAME
         content = memoryview(bytearray(map_file(path)))
-        clip_update(content, parse_layout(map_file(self._model_path)), clip_norm)
+        is_scaled = clip_update(content, parse_layout(map_file(self._model_path)), clip_norm)
+        if is_scaled and (residual_path := path.with_name(RESIDUAL_FILE_NAME)).exists():
+            # The rounding error of the unclipped delta can exceed clip_norm by any factor.
+            write_file_atomically(residual_path, serialize_tensors({}))
         path.unlink()  # The trainer may still have it open.
         return Update([content], compute_digest(content), 1, {}, None)
 

@@ -10,7 +10,7 @@ from typing import TypeVar
 
 import numpy as np
 
-from lomara.agent.training.loading import Trainer
+from lomara.agent.training.loading import Trainer, is_forked_child
 from lomara.agent.training.messages import (
     MODEL_FILE_NAME,
     RESIDUAL_FILE_NAME,
@@ -114,16 +114,31 @@ class Execution:
     def _evaluate_models(self) -> EvaluationSummary | None:
         if self._trainer.evaluate is None:
             return None
-        results = {
-            task: _require_type(result, EvaluationResult)
-            for task, context in self._contexts.items()
-            if (result := self._trainer.evaluate(self._load_models()[task], context)) is not None
-        }
-        if not results:
+        counts, scalars, errors = {}, {}, []
+        for task, context in self._contexts.items():
+            try:
+                result = self._trainer.evaluate(self._load_models()[task], context)
+            except Exception as error:
+                if is_forked_child() or len(self._contexts) == 1:
+                    raise
+                logger.exception("`evaluate` failed for task %s", task)
+                errors.append(error)
+                continue
+            if result is not None:
+                counts[task] = _require_type(result, EvaluationResult).sample_count
+                scalars[task] = self._copy_scalars(task, result)
+        if errors and not any(counts.values()):
+            raise errors[0]
+        if not counts:
             return None
-        counts = self._convert_counts({task: x.sample_count for task, x in results.items()}, 0)
-        scalars = {task: result.scalars for task, result in results.items() if counts[task]}
+        counts = self._convert_counts(counts, 0)
         return EvaluationSummary(max(counts.values()), self._select_scalars(scalars), counts)
+
+    def _copy_scalars(self, task: str, result: TrainResult | EvaluationResult) -> Scalars:
+        """The trainer may reuse the dictionary, or a tensor in it, for the next member."""
+        names = self._request.scalar_names[task]
+        items = result.scalars.items() if result.sample_count else ()
+        return {name: float(value) if name in names else value for name, value in items}
 
     def _convert_counts(self, counts: Mapping[str, int], default: int) -> dict[str, int]:
         return {task: operator.index(counts.get(task, default)) for task in self._contexts}
@@ -144,7 +159,7 @@ class Execution:
             models[task] = self._convert_model(task, tensors)
             if is_merged:  # The trainer may reuse its tensors for the next member.
                 models[task] = {name: array.copy() for name, array in models[task].items()}
-            scalars[task], counts[task] = trained.scalars, trained.sample_count
+            scalars[task], counts[task] = self._copy_scalars(task, trained), trained.sample_count
         affinity = self._average_trunks(models, counts) if is_merged else None
         return MergedResult(models, max(counts.values()), scalars, affinity, counts)
 
@@ -163,11 +178,13 @@ class Execution:
             else:
                 is_wide = base[name].dtype in (np.float64, np.complex64)
                 dtype = base[name].dtype if is_wide else np.dtype(np.float32)
-                tensors = {task: model[name].astype(dtype) for task, model in models.items()}
-                mean = np.asarray(np.mean([tensors[task] for task in trained_tasks], axis=0))
+                # A sum of the values would round a constant tensor, or overflow.
+                initial = base[name].astype(dtype)
+                changes = {task: x[name].astype(dtype) - initial for task, x in models.items()}
+                mean = np.asarray(initial + np.mean([changes[x] for x in trained_tasks], axis=0))
                 # Statistics follow the shared inputs, and would pull every cosine toward 1.
                 for task in () if is_statistic(name, self._request.buffer_tensors) else models:
-                    delta = tensors[task] - base[name].astype(dtype)
+                    delta = changes[task]
                     deltas[task] += [delta.real, delta.imag] if dtype.kind == "c" else [delta]
             for model in models.values():
                 model[name] = mean
@@ -176,8 +193,7 @@ class Execution:
     def _save_update(self, result: MergedResult) -> UpdateSummary:
         request = self._request
         models = [self._convert_model(task, result.models[task]) for task in self._contexts]
-        residual_path = Path(request.residual_path)
-        residual = view_tensors(map_file(residual_path)) if residual_path.exists() else None
+        residual = _load_residual(Path(request.residual_path))
         trained = combine_member_tensors(models, request.members)
         try:
             update = encode_update(self._base, trained, request.encoding, residual)
@@ -214,6 +230,15 @@ class Execution:
                     logger.warning("scalar %r is %r; reported as not finite", name, float(value))
                     values[get_non_finite_marker(name)] = 1.0
         return selected
+
+
+def _load_residual(path: Path) -> dict[str, Array] | None:
+    """Only an acknowledged update replaces the file, so a damaged one must not fail the lease."""
+    try:
+        return view_tensors(map_file(path)) if path.exists() else None
+    except (OSError, ValueError, LomaraError) as error:
+        logger.warning("ignored the unreadable residual %s: %s", path, error)
+        return None
 
 
 def _average_integers(base: Array, tensors: list[Array]) -> Array:

@@ -49,6 +49,8 @@ def get_body_size(request: web.Request, limit: int) -> int:
 
 
 async def _read_input(request: web.Request, route: Route[object]) -> object:
+    if route.method != "GET" and request.query:
+        raise LomaraError("invalid", f"{route.name} takes no query string; use the JSON body")
     if route.request is None:
         return None
     if route.method == "GET":

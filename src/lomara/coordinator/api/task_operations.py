@@ -24,7 +24,8 @@ from lomara.leadership.obstacles import check_feasibility
 from lomara.protocol import api
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.spec_encoding import convert_to_table
-from lomara.protocol.tasks import TaskSpec
+from lomara.protocol.tasks import OptimizerSpec, TaskSpec
+from lomara.protocol.validation import convert_table
 from lomara.protocol.values import parse_lease_id
 
 # A key appended to a task file lands in [config]. Trainers commonly have the excluded settings.
@@ -152,6 +153,10 @@ def update_task(call: Call) -> Change:
     name, job = task.spec.name, call.state.jobs[task.job]
     if not request.changes:
         raise LomaraError("invalid", "`changes` is empty; expected at least one key of the spec")
+    if isinstance(optimizer := request.changes.get("optimizer"), dict):
+        # A misspelled key whose value is null would vanish when the patch is applied.
+        unknown = dict.fromkeys(optimizer.keys() - OptimizerSpec.__struct_fields__, 0)
+        convert_table(unknown, OptimizerSpec, f"task {name!r}: key `optimizer`")
     plan = plan_change(call.state, task, request.changes, request.from_version)
     others = [call.get_task(member).spec.name for member in plan.patches if member != name]
     check_change_limits(call.state, task, plan)

@@ -14,8 +14,11 @@ from lomara.protocol.tensors.updates import QUANTIZATION_GROUP_SIZE, SCALES_TENS
 _NORM_MARGIN = 1e-4
 
 
-def clip_update(update: Buffer, model_layout: Layout, clip_norm: float) -> None:
-    """Scale a writable update in place to at most clip_norm, and zero its integer deltas."""
+def clip_update(update: Buffer, model_layout: Layout, clip_norm: float) -> bool:
+    """Scale a writable update in place to at most clip_norm, and zero its integer deltas.
+
+    Return whether it was scaled.
+    """
     entries = parse_layout(update).tensors
     is_quantized = SCALES_TENSOR in entries
     quantized = get_scale_ranges(model_layout) if is_quantized else {}
@@ -34,12 +37,14 @@ def clip_update(update: Buffer, model_layout: Layout, clip_norm: float) -> None:
     scales = view_components(update, entries[SCALES_TENSOR]) if is_quantized else np.zeros(0)
 
     max_norm, margin = clip_norm * (1 - _NORM_MARGIN), _NORM_MARGIN
+    is_scaled = False
     while True:
         norm = math.sqrt(sum(map(sum_squares, [*scaled, scales * level_norms])))
         if not math.isfinite(norm):
             raise LomaraError("invalid", "the update has NaN or infinity")
         if norm <= max_norm:
-            return
+            return is_scaled
+        is_scaled = True
         factor = np.float64(max_norm / norm * (1 - margin))
         for values in (*scaled, scales):
             values[:] = values * factor

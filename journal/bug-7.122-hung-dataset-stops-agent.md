@@ -1,0 +1,8 @@
+# 7.122 A hung mount of another dataset stopped an agent that ran bundles
+
+- **Found by:** the tester of clients, a model.
+- **Symptom:** While `stat` of an unrelated dataset blocked, the box went offline at its next bundle lease.
+- **Cause:** The sandbox's plan resolves every dataset's path, and ran on the event loop.
+- **Fix:** It runs on one thread of its own. Default threads would be used up by successive leases.
+- **Test:** `tests/agent/test_file_faults.py:test_hung_dataset_does_not_block_the_agent`.
+- **Open:** Bundle leases still wait until the mount answers, or expire. Reusing the path's last resolution was rejected on paper, because a link changed since then could expose a dataset. `test_bundle_trains_while_another_dataset_hangs` is a strict xfail.
