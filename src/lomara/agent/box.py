@@ -35,6 +35,7 @@ from lomara.protocol.box import (
     Welcome,
 )
 from lomara.protocol.clock import ClusterClock
+from lomara.protocol.duplicates import DUPLICATE_NAME_MESSAGE
 from lomara.protocol.uplink import get_max_uplink
 
 logger = logging.getLogger(__name__)
@@ -45,8 +46,12 @@ _MAX_RETRY_SECONDS = 5.0
 _MAX_CONNECT_TIMEOUT_SECONDS = 20.0
 _JOINING_HEARTBEAT_SECONDS = 3.0
 _WELCOME_TIMEOUT_SECONDS = 120.0
-# A connection that ends sooner counts as a failure, as when two agents share one identity.
+# A connection that ends sooner counts as a failure.
 _STABLE_CONNECTION_SECONDS = 10.0
+# A box whose connections are displaced this often, each within this time, has a duplicate. A single
+# displacement can come from its own delayed Hello.
+_MAX_DISPLACEMENT_COUNT = 2
+_DISPLACEMENT_SECONDS = 60.0
 
 _ECHO_TIMEOUT_FRACTION = 0.8  # Of the interval between heartbeats.
 _RECENT_LEASE_COUNT = 16
@@ -78,6 +83,8 @@ class Box:
         self._unanswered = UnansweredUpdates(host, self._request_answer)
         self._recent_lease_ids: deque[str] = deque(maxlen=_RECENT_LEASE_COUNT)
         self._is_draining = False
+        self._displacement_count = 0
+        self._is_standby = False  # Its next connection must not displace another.
         self._selector = WorkerSelector(
             site, connector, self._context, self._get_address, self.reconnect
         )
@@ -145,14 +152,16 @@ class Box:
         failure_count = 0
         while True:
             backoff = 2 ** min(failure_count, 10)
-            start_time = time.monotonic()
+            start_time, reason = time.monotonic(), ""
             try:
                 connection, selector.gateway_connection = selector.gateway_connection, None
                 if connection is None:
                     address = await selector.select_address(address, failure_count)
                     timeout_seconds = MIN_CONNECT_TIMEOUT_SECONDS * backoff**0.5
                     connection = await self._connector.open_control_connection(
-                        address, min(timeout_seconds, _MAX_CONNECT_TIMEOUT_SECONDS)
+                        address,
+                        min(timeout_seconds, _MAX_CONNECT_TIMEOUT_SECONDS),
+                        is_standby=self._is_standby,
                     )
                 address = connection.address
                 await self._serve_connection(connection)
@@ -169,11 +178,28 @@ class Box:
                 selector.stop_gateway_search()
                 self._deferred_messages.clear()
             failure_count += 1
-            if was_welcomed and time.monotonic() - start_time > _STABLE_CONNECTION_SECONDS:
-                failure_count, backoff = 0, 1
+            if was_welcomed:
+                connection_seconds = time.monotonic() - start_time
+                self._detect_duplicate(reason, connection_seconds)
+                if connection_seconds > _STABLE_CONNECTION_SECONDS:
+                    failure_count, backoff = 0, 1
             if selector.gateway_connection is None:
                 max_delay = min(_MIN_RETRY_SECONDS * backoff, _MAX_RETRY_SECONDS)
                 await asyncio.sleep(random.uniform(0, max_delay))
+
+    def _detect_duplicate(self, close_reason: str, connection_seconds: float) -> None:
+        self._is_standby = False
+        if connection_seconds > _DISPLACEMENT_SECONDS:
+            self._displacement_count = 0
+        elif close_reason.endswith(DUPLICATE_NAME_MESSAGE):
+            self._displacement_count += 1
+            self._is_standby = self._displacement_count >= _MAX_DISPLACEMENT_COUNT
+        if self._is_standby:
+            logger.error(
+                "another agent is connected as box %s, so this one waits until it leaves; to run "
+                "both, delete identity/ in one's state_directory and enrol it with another --name",
+                self.name,
+            )
 
     async def _serve_connection(self, connection: ControlConnection) -> None:
         self._connection, address = connection, connection.address

@@ -20,6 +20,7 @@ from lomara.agent.pacing import Link, Pacer
 from lomara.protocol.api import ErrorResponse
 from lomara.protocol.box import CONTROL_PATH
 from lomara.protocol.clock import ClusterClock
+from lomara.protocol.duplicates import STANDBY_HEADER
 from lomara.protocol.errors import RETRYABLE_CODES, LomaraError
 from lomara.protocol.gateways import split_gateway_address
 from lomara.protocol.routes import GET_ENDPOINTS, Route
@@ -154,8 +155,9 @@ class Connector:
         )
 
     async def open_control_connection(
-        self, address: str, timeout_seconds: float
+        self, address: str, timeout_seconds: float, *, is_standby: bool = False
     ) -> ControlConnection:
+        headers = {STANDBY_HEADER: "1"} if is_standby else None
         ssl_context = None if self._insecure else self.ssl_context
         async with self._control_limiter.hold_permit(), asyncio.timeout(timeout_seconds):
             stream = await open_stream(
@@ -163,7 +165,7 @@ class Connector:
             )
             try:
                 received_bytes = await request_upgrade(
-                    stream, split_gateway_address(address)[1], CONTROL_PATH
+                    stream, split_gateway_address(address)[1], CONTROL_PATH, headers
                 )
             except BaseException:
                 stream.abort()

@@ -32,6 +32,7 @@ from lomara.protocol.box import (
     Welcome,
     WorkerMessage,
 )
+from lomara.protocol.duplicates import DUPLICATE_NAME_MESSAGE, STANDBY_HEADER
 from lomara.protocol.errors import RETRYABLE_CODES, LomaraError
 from lomara.protocol.gateways import group_gateways
 from lomara.protocol.link import (
@@ -39,6 +40,7 @@ from lomara.protocol.link import (
     BoxLeft,
     BoxSent,
     Directory,
+    DisconnectBox,
     GrantLeases,
     SendSlices,
     WelcomeBox,
@@ -70,6 +72,7 @@ class _Connection:
         "_service",
         "box",
         "id",
+        "is_standby",
         "last_message_time",
         "multiplexer",
         "peer",
@@ -91,6 +94,7 @@ class _Connection:
         self._service = service
         self.id = connection_id
         self.peer = peer
+        self.is_standby = STANDBY_HEADER in request.headers
         self.last_message_time = now  # On the responsive clock.
         self.timeout_seconds = HELLO_TIMEOUT_SECONDS
         self.token_count: float = MESSAGE_BURST_COUNT
@@ -233,9 +237,10 @@ class ControlService:
         if connection := self._by_box.get(parse_lease_id(lease_id)[0]):
             connection.send(Revoke(lease_id))
 
-    def disconnect_box(self, connection_id: int) -> None:
-        if connection := self._connections.get(connection_id):
-            connection.close(LomaraError("unavailable", "the leader asks to rejoin"))
+    def disconnect_box(self, order: DisconnectBox) -> None:
+        if connection := self._connections.get(order.connection):
+            message = DUPLICATE_NAME_MESSAGE if order.is_duplicate else "the leader asks to rejoin"
+            connection.close(LomaraError("unavailable", message))
 
     def reset_connections(self, is_new_session: bool) -> None:
         """Make the boxes rejoin whose Welcome may be lost, or all if the leader forgot them."""
@@ -360,7 +365,9 @@ class ControlService:
         connection.box, connection.site = hello.box, hello.site
         identity = connection.peer.identity
         serial = identity.serial if identity and identity.role == "box" else ""
-        self._context.link.send_report(BoxJoined(connection.id, hello, serial))
+        self._context.link.send_report(
+            BoxJoined(connection.id, hello, serial, connection.is_standby)
+        )
 
     def remove_connection(self, connection: _Connection) -> None:
         del self._connections[connection.id]

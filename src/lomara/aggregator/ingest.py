@@ -141,7 +141,7 @@ class IngestWorker(ABC, Generic[_Context, _Sums]):
             case link.WelcomeBox():
                 self._control.welcome_box(order)
             case link.DisconnectBox():
-                self._control.disconnect_box(order.connection)
+                self._control.disconnect_box(order)
             case link.RevokeLease(lease_id):
                 self._control.revoke_lease(lease_id)
                 self._sums.withdraw_update(lease_id)

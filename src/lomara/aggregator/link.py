@@ -31,6 +31,7 @@ from lomara.protocol.link import (
     SumStored,
     WorkerInfo,
 )
+from lomara.runtime.backoff import Backoff
 from lomara.runtime.concurrency import BackgroundTasks
 from lomara.transport.proxies import parse_proxy
 
@@ -48,6 +49,7 @@ SLOW_PROBE_INTERVAL_SECONDS = 0.2
 PROBE_TIMEOUT_SECONDS = 1.0
 _TIMER_SECONDS = 0.002  # More than the resolution of the event loop's timers.
 HANDSHAKE_TIMEOUT_SECONDS = 3.0
+MAX_REFUSAL_DELAY_SECONDS = 5.0  # Between attempts, while another process has the worker's name.
 # Real seconds for which reports collect after a frame, unless a round waits for one of them.
 MIN_FRAME_INTERVAL_SECONDS = 0.02
 MAX_REPORTS_PER_FRAME = 2000
@@ -94,6 +96,10 @@ class LinkListener(Protocol):
     def get_credits(self) -> Credits: ...
 
 
+class _LinkRefusedError(Exception):
+    """The leader has answered the LinkHello with a reason instead of a frame."""
+
+
 class _SentFrame(NamedTuple):
     sequence: int
     report_count: int
@@ -117,7 +123,9 @@ class LeaderLink:
         self._probes: dict[str, asyncio.Task[None]] = {}  # By coordinator address.
         self._link_task: asyncio.Task[None] | None = None
         self._leader_address = ""
-        self._refusal: bytes | None = None  # The last one that was logged since a link opened.
+        self._refusal: str | None = None  # The last one that was logged since a link opened.
+        self._refusal_delay = Backoff(SLOW_PROBE_INTERVAL_SECONDS, MAX_REFUSAL_DELAY_SECONDS)
+        self._next_probe_time = 0.0  # Monotonic.
         self._session: str | None = None
         self._frame_cluster_time = 0.0
         self.frame_wall_time: float | None = None  # Of the frame whose orders are being processed.
@@ -206,6 +214,8 @@ class LeaderLink:
         is_linked = self._link_task is not None and not self._link_task.done()
         if self._get_trusted_seconds() > 0 or self.is_suspended:
             return
+        if time.monotonic() < self._next_probe_time:
+            return
         for address in self._settings.list_coordinators():
             probe = self._probes.get(address)
             is_current = is_linked and address == self._leader_address
@@ -227,11 +237,7 @@ class LeaderLink:
             ):
                 content = await response.read()
             if response.status in (401, 403):
-                if content != self._refusal:
-                    logger.error(
-                        "%s refuses the link: %s", address, content.decode(errors="replace")
-                    )
-                self._refusal = content
+                self._log_refusal(address, content.decode(errors="replace"))
                 return
             if response.status == 503:
                 if FAILOVER_HEADER in response.headers:
@@ -262,6 +268,9 @@ class LeaderLink:
                         return
             finally:
                 sender.cancel()
+        except _LinkRefusedError as error:
+            self._log_refusal(address, str(error))
+            self._next_probe_time = time.monotonic() + self._refusal_delay.advance()
         except _LINK_ERRORS as error:
             level = logging.INFO if self._link_task is asyncio.current_task() else logging.DEBUG
             logger.log(level, "no link to %s: %r", address, error)
@@ -271,6 +280,11 @@ class LeaderLink:
                     async with asyncio.timeout(PROBE_TIMEOUT_SECONDS):
                         await socket.close()
 
+    def _log_refusal(self, address: str, reason: str) -> None:
+        if reason != self._refusal:
+            logger.error("%s refuses the link: %s", address, reason)
+        self._refusal = reason
+
     def _adopt_link(self, address: str, frame: OrderFrame) -> None:
         """Only a frame proves leadership: a deposed leader can still accept a connection."""
         current = asyncio.current_task()
@@ -279,6 +293,7 @@ class LeaderLink:
                 task.cancel()
         self._probes.clear()
         self._link_task, self._leader_address, self._refusal = current, address, None
+        self._refusal_delay.reset()
         is_new_session = frame.session != self._session
         logger.info("linked to the leader", extra={"leader": address, "session": frame.session})
         if is_new_session:
@@ -352,6 +367,8 @@ class LeaderLink:
 
 async def _receive_frame(socket: aiohttp.ClientWebSocketResponse) -> OrderFrame:
     message = await socket.receive()
+    if message.type == aiohttp.WSMsgType.TEXT:
+        raise _LinkRefusedError(message.data)
     if message.type != aiohttp.WSMsgType.BINARY:
         raise ConnectionResetError("the coordinator closed the link")
     return _frame_decoder.decode(message.data)

@@ -1,6 +1,7 @@
 """The HTTP handler that accepts a worker's link and feeds its frames to the leader."""
 
 import asyncio
+import contextlib
 import logging
 from collections.abc import Callable
 from functools import partial
@@ -16,7 +17,7 @@ from lomara.coordinator.links import WorkerLink
 from lomara.coordinator.term import Term
 from lomara.leadership.controller import Controller
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.link import FAILOVER_HEADER, LinkHello, ReportFrame
+from lomara.protocol.link import FAILOVER_HEADER, LinkHello, ReportFrame, WorkerInfo
 from lomara.security.identity import get_peer_expiry_time, get_peer_identity
 
 MAX_FRAME_BYTES = 64 * 2**20
@@ -25,6 +26,15 @@ HELLO_TIMEOUT_SECONDS = 5.0
 
 logger = logging.getLogger(__name__)
 _frame_decoder = msgspec.msgpack.Decoder(ReportFrame)
+
+
+class DuplicateWorkerError(LomaraError):
+    def __init__(self, worker: WorkerInfo) -> None:
+        super().__init__(
+            "conflict",
+            f"another process is linked as {worker.name}, at {worker.control_address}, so this "
+            "one waits until it leaves; to run both, give each its own name and identity",
+        )
 
 
 async def handle_link(
@@ -63,6 +73,10 @@ async def handle_link(
             await serve_link(
                 term, socket, hello, rights, lambda: config.cluster.check_certificate(identity)
             )
+    except DuplicateWorkerError as error:
+        with contextlib.suppress(ConnectionError, TimeoutError):
+            await socket.send_str(error.message)
+            await socket.receive(HELLO_TIMEOUT_SECONDS)  # A reset could discard the message.
     except (LomaraError, TimeoutError, msgspec.DecodeError) as error:
         if term.is_active:
             logger.warning("ended the link of %s %s: %r", identity.role, identity.name, error)
@@ -81,6 +95,8 @@ async def serve_link(
     """check_peer runs for each frame, and ends the link by raising LomaraError."""
     if rights:
         hello = rights.filter_hello(hello)
+    if (current := term.links.get(hello.info.name)) and current.session != hello.session:
+        term.submit(partial(_refuse_duplicate, worker_name=hello.info.name), wake=False)
     name, session = hello.info.name, term.submit(partial(Controller.connect, hello=hello))
     link = GatewayLink(socket, session, rights) if rights else WorkerLink(socket, session)
     if replaced := term.links.get(name):
@@ -98,6 +114,12 @@ async def serve_link(
             del term.links[name]
             if term.is_active:
                 term.submit(partial(Controller.disconnect, info=hello.info))
+
+
+def _refuse_duplicate(controller: Controller, worker_name: str) -> None:
+    """The link of a process that has ended is closed or silent, so a restart is not refused."""
+    if worker := controller.sessions.get_responsive_workers().get(worker_name):
+        raise DuplicateWorkerError(worker.info)
 
 
 async def _receive_frames(

@@ -83,10 +83,14 @@ def join_box(context: Context, worker: Worker, report: BoxJoined) -> None:
     if box is None:
         box = state.boxes[hello.box] = Box(hello.box, hello.site, hello.capacity, None, 0, 0, 0, 0)
         box.next_sequence, box.receipt_floor = state.sequence_floor + 1, state.sequence_floor
+    elif box.worker is not None and report.is_standby:
+        refusal = DisconnectBox(box.name, report.connection, is_duplicate=True)
+        context.orders[worker.info.name].append(refusal)
+        return
     elif box.worker is not None:
         # Joins through two workers can arrive in either order. Closing the displaced connection
         # makes a box whose newer connection lost the race join again.
-        context.send_to_box(box, DisconnectBox(box.name, box.connection))
+        context.send_to_box(box, DisconnectBox(box.name, box.connection, is_duplicate=True))
         state.workers[box.worker].displaced_connections[box.connection] = box.name
         del state.workers[box.worker].boxes[box.name]
         box.worker = None

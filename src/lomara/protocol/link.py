@@ -68,6 +68,7 @@ class BoxJoined(Tagged):
     connection: int  # Unique among the worker session's box connections.
     hello: Hello
     serial: str = ""  # Of the box's own certificate, if it has one.
+    is_standby: bool = False  # Refuse it if the box is online.
 
 
 class BoxLeft(Tagged):
@@ -340,6 +341,7 @@ class WelcomeBox(Tagged):
 class DisconnectBox(Tagged):
     box: str
     connection: int
+    is_duplicate: bool = False  # Another connection has the box's name.
 
 
 class RevokeLease(Tagged):

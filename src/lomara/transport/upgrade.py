@@ -48,10 +48,13 @@ async def request_tunnel(stream: SocketStream, proxy: Proxy, address: str) -> No
         )
 
 
-async def request_upgrade(stream: SocketStream, address: str, path: str) -> bytes:
+async def request_upgrade(
+    stream: SocketStream, address: str, path: str, extra_headers: dict[str, str] | None = None
+) -> bytes:
     """Return the bytes that follow the server's acceptance, or raise ConnectionError."""
     key = generate_key()
     headers = {"Host": address, "Sec-WebSocket-Key": key, "Sec-WebSocket-Version": _VERSION}
+    headers |= extra_headers or {}
     response, following_bytes = await _send_request(stream, "GET", path, headers | _UPGRADE_HEADERS)
     if response.status_code != HTTPStatus.SWITCHING_PROTOCOLS:
         status = _describe_status(response)
