@@ -65,6 +65,11 @@ class FailureDetector:
     def is_probe_due(self) -> bool:
         return time.monotonic() >= self._probe_time
 
+    def request_probe(self) -> None:
+        """Wait for further failures after a first one, which a probe's success would erase."""
+        delay_seconds = self._backoff.seconds if self._first_failure_time < math.inf else 0.0
+        self._probe_time = min(self._probe_time, time.monotonic() + delay_seconds)
+
     def record_failure(self, message: str) -> None:
         now = time.monotonic()
         self._first_failure_time = min(self._first_failure_time, now)

@@ -117,9 +117,16 @@ class NodeBlobs:
         while True:
             await asyncio.sleep(PROBE_INTERVAL_SECONDS)
             if self._failures.is_probe_due:
-                with contextlib.suppress(LomaraError):
+                try:
                     await self._store_copies(memoryview(b"probe"), get_cluster_time(), self._node)
                     self._failures.record_success(is_probe=True)
+                except LomaraError as error:
+                    self._record_store_failure(error)
+
+    def _record_store_failure(self, error: LomaraError) -> None:
+        directory = self._get_directory()
+        if len({worker.node for worker in directory.workers}) >= directory.copy_count:
+            self._failures.record_failure(error.message)
 
     async def store(
         self, data: memoryview, cluster_time: float, key: str, *, is_urgent: bool = False
@@ -130,9 +137,7 @@ class NodeBlobs:
             with self.hold_horizon(cluster_time), self._slowness.track_operation(max_seconds):
                 blob = await self._store_copies(data, cluster_time, key, is_urgent)
         except LomaraError as error:
-            directory = self._get_directory()
-            if len({worker.node for worker in directory.workers}) >= directory.copy_count:
-                self._failures.record_failure(error.message)
+            self._record_store_failure(error)
             raise
         self._failures.record_success()
         return blob
@@ -335,6 +340,9 @@ class NodeBlobs:
             with contextlib.suppress(LomaraError):
                 await self.peers.fetch(blob, data, others, key, record_progress=record_progress)
                 return data
+            if error.code == "unavailable":
+                # A worker without the model gets no upload, so no store shows that it is cut off.
+                self._failures.request_probe()
             raise error
         return data
 
