@@ -6,13 +6,14 @@ import math
 import random
 import ssl
 from collections.abc import Awaitable, Callable, Sequence
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 from typing import TypeVar
 
 import msgspec
 
 from lomara.protocol.box import Receipt, Rejection
 from lomara.protocol.errors import RETRYABLE_CODES, LomaraError
+from lomara.protocol.gateways import split_gateway_address
 from lomara.runtime.backoff import Backoff
 from lomara.security.credentials import describe_tls_error
 from lomara.transport.channels import MAX_TRANSFER_BYTES, Channel, Multiplexer
@@ -55,6 +56,46 @@ class _Attempts:
         for timeout, other_address in self._addresses.items():
             if other_address == address and not timeout.expired():
                 timeout.reschedule(0)
+
+
+class _SilentWorkers:
+    """The workers at which a transfer has timed out. Grants name them while they reach the leader.
+
+    A transfer starts elsewhere until such a worker answers a query, for which nothing waits.
+    """
+
+    def __init__(self, pool: ConnectionPool) -> None:
+        self._pool = pool
+        self._addresses: set[str] = set()
+        self._queries: dict[str, asyncio.Task[None]] = {}  # The latest, by address.
+
+    def record_timeout(self, address: str) -> None:
+        # With min_sum_size, an update at another gateway than its grant's may find no sum.
+        if not split_gateway_address(address)[0]:
+            self._addresses.add(address)
+
+    def record_answer(self, address: str) -> None:
+        self._addresses.discard(address)
+
+    def choose_address(self, addresses: Sequence[str], ticket: str) -> str:
+        """Return the first that is not silent, or else the first."""
+        chosen = next((x for x in addresses if x not in self._addresses), addresses[0])
+        for address in addresses[: addresses.index(chosen)]:
+            if address not in self._queries or self._queries[address].done():
+                self._queries[address] = asyncio.create_task(self._query_worker(address, ticket))
+        return chosen
+
+    def cancel_queries(self) -> None:
+        for query in self._queries.values():
+            query.cancel()
+
+    async def _query_worker(self, address: str, ticket: str) -> None:
+        with suppress(OSError):
+            with suppress(LomaraError):  # An error reply is an answer.
+                connection, _ = await self._pool.send_request(address, Query(ticket))
+                with self._pool.use(connection):
+                    connection.abort()  # Further replies may follow.
+            self.record_answer(address)
 
 
 class CompletedUpload:
@@ -135,6 +176,7 @@ class BoxTransferClient:
             connect_limiter=connect_limiter,
         )
         self._attempts = _Attempts()
+        self._silent_workers = _SilentWorkers(self._pool)
         self._home_address: str | None = None
         self._multiplexer: Multiplexer | None = None
         self._control_answers: dict[str, _ControlAnswer] = {}  # By lease ID.
@@ -162,6 +204,7 @@ class BoxTransferClient:
 
     def close(self) -> None:
         """Abort every connection. A transfer that is not cancelled reconnects."""
+        self._silent_workers.cancel_queries()
         self._pool.close()
 
     def _open_channel(self, address: str, size: float) -> Channel | None:
@@ -200,7 +243,7 @@ class BoxTransferClient:
                     size = end - offset if pace is None else await pace(end - offset)
                     await connection.receive_stream(size, consume_part)
 
-        await _retry_transfer(self._attempts, get_addresses, attempt, lambda: offset)
+        await self._retry_transfer(ticket, get_addresses, attempt, lambda: offset)
 
     async def upload(
         self,
@@ -271,32 +314,37 @@ class BoxTransferClient:
                     reply = await receive_reply(connection)
             return connection, reply
 
-        return await _retry_transfer(
-            self._attempts, get_allowed_addresses, attempt, lambda: body_count
+        return await self._retry_transfer(
+            request.ticket, get_allowed_addresses, attempt, lambda: body_count
         )
 
-
-async def _retry_transfer(
-    attempts: _Attempts,
-    get_addresses: AddressSource,
-    attempt: Callable[[str], Awaitable[_Result]],
-    get_progress: Callable[[], int],
-) -> _Result:
-    """Stay with an address while attempts make progress, because it holds the partial upload."""
-    address, has_failed = "", False
-    delay = Backoff(_MIN_RETRY_SECONDS, _MAX_RETRY_SECONDS)
-    while True:
-        addresses = list(dict.fromkeys(get_addresses()))
-        index = addresses.index(address) + has_failed if address in addresses else 0
-        address = addresses[index % len(addresses)]
-        progress = get_progress()
-        try:
-            return await attempts.run(address, attempt(address))
-        except (OSError, LomaraError) as error:
-            if isinstance(error, LomaraError) and error.code not in RETRYABLE_CODES:
-                raise
-            if problem := describe_tls_error(error):
-                raise LomaraError("unauthenticated", f"{address}: {problem}") from error
-            logger.debug("transfer with %s failed: %r", address, error)
-            has_failed = get_progress() == progress or isinstance(error, LomaraError)
-        await asyncio.sleep(random.uniform(0.5, 1.0) * delay.advance())
+    async def _retry_transfer(
+        self,
+        ticket: str,
+        get_addresses: AddressSource,
+        attempt: Callable[[str], Awaitable[_Result]],
+        get_progress: Callable[[], int],
+    ) -> _Result:
+        """Stay with an address while attempts make progress, since it holds the partial upload."""
+        address, has_failed = self._silent_workers.choose_address(get_addresses(), ticket), False
+        delay = Backoff(_MIN_RETRY_SECONDS, _MAX_RETRY_SECONDS)
+        while True:
+            addresses = list(dict.fromkeys(get_addresses()))
+            index = addresses.index(address) + has_failed if address in addresses else 0
+            address = addresses[index % len(addresses)]
+            progress = get_progress()
+            try:
+                result = await self._attempts.run(address, attempt(address))
+            except (OSError, LomaraError) as error:
+                if isinstance(error, LomaraError) and error.code not in RETRYABLE_CODES:
+                    raise
+                if problem := describe_tls_error(error):
+                    raise LomaraError("unauthenticated", f"{address}: {problem}") from error
+                logger.debug("transfer with %s failed: %r", address, error)
+                has_failed = get_progress() == progress or isinstance(error, LomaraError)
+                if isinstance(error, TimeoutError):
+                    self._silent_workers.record_timeout(address)
+            else:
+                self._silent_workers.record_answer(address)
+                return result
+            await asyncio.sleep(random.uniform(0.5, 1.0) * delay.advance())
