@@ -136,6 +136,7 @@ async def test_sum_is_bounded_by_its_members(sites):
 
 
 async def test_link_carries_nothing_of_other_sites_or_of_storage(sites):
+    initial_epoch = sites.client.get_status().epoch
     other_lease = sites.other_box.grant.lease
     blob = Blob("1-a", "0" * 32, 1, ["node0", "node1"])
     for report in (
@@ -156,7 +157,7 @@ async def test_link_carries_nothing_of_other_sites_or_of_storage(sites):
     assert "other-" not in encoded
     upload = await sites.other_box.upload(1)
     assert (await upload.wait_for_answer()).lease == other_lease
-    assert sites.client.get_status().epoch == 1
+    assert sites.client.get_status().epoch == initial_epoch
 
 
 async def test_box_of_another_site_and_a_revoked_gateway_are_refused(sites):
