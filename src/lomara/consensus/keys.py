@@ -27,6 +27,10 @@ def encode_head(head: Head) -> bytes:
     return b'%s,"checksum":%d}' % (content[:-1], zlib.crc32(content))
 
 
+def get_serial_key(node: str, serial: str) -> bytes:
+    return PREFIX + f"node-serials/{node}/{serial}".encode()
+
+
 def get_batch_key(index: int, chunk_index: int = 0) -> bytes:
     return PREFIX + b"batches/%020d/%08d" % (index, chunk_index)
 

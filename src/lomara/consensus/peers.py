@@ -27,12 +27,13 @@ class NodeList(Struct):
 
     version: tuple[int, int]
     coordinators: list[NodeSpec]
+    cluster: ClusterConfig | None = None  # The whole file.
 
 
 def create_node_list(cluster: ClusterConfig) -> NodeList:
     # A removal revokes a certificate, and between two removals the node count only grows.
     version = (len(cluster.revoked_node_serials or ()), len(cluster.nodes))
-    return NodeList(version, cluster.coordinators)
+    return NodeList(version, cluster.coordinators, cluster)
 
 
 class SupervisorStatus(Struct):

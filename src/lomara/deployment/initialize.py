@@ -182,6 +182,8 @@ class ClusterDirectory:
         else:
             content = self.client_authority_path.read_bytes()
             write_file_atomically(credentials.client_authority_path, content)
+            # A removed coordinator of this name had the key.
+            credentials.client_authority_path.with_suffix(".key").unlink(missing_ok=True)
         directory = credentials.directory
         ticket_secret = (self.authority_directory / TICKET_SECRET_FILE_NAME).read_bytes()
         write_file_atomically(directory / TICKET_SECRET_FILE_NAME, ticket_secret, mode=0o600)

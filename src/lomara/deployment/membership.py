@@ -39,8 +39,9 @@ from lomara.consensus.endpoints import get_advertised_client_url
 from lomara.consensus.keys import AUDIT_PREFIX, CLUSTER_KEY
 from lomara.consensus.membership import Membership, read_membership
 from lomara.consensus.messages import Operation, put_key
-from lomara.consensus.peers import SupervisorClient, SupervisorStatus
+from lomara.consensus.peers import NodeList, SupervisorClient, SupervisorStatus, create_node_list
 from lomara.consensus.scrub import find_intact_endpoint
+from lomara.consensus.serials import read_node_serials
 from lomara.core.state import AuditEntry
 from lomara.deployment.initialize import ClusterDirectory
 from lomara.deployment.ports import PortAllocator
@@ -116,11 +117,29 @@ class ClusterOperator:
         self._audit_key = AUDIT_PREFIX
 
     async def get_member_statuses(self) -> dict[str, SupervisorStatus | None]:
-        nodes = self._directory.load_config().coordinators
-        statuses = await self._supervisors.get_statuses(nodes)
+        node_list, statuses = await self._find_coordinators()
         for status in statuses.values():
             status.node_list = None
-        return {node.name: statuses.get(node.name) for node in nodes}
+        return {node.name: statuses.get(node.name) for node in node_list.coordinators}
+
+    async def _find_coordinators(self) -> tuple[NodeList, dict[str, SupervisorStatus]]:
+        """Return the latest node list and its supervisors' statuses. The directory's may be older.
+
+        A change of ports keeps the version, so of two such lists the one with more answers wins.
+        """
+        pending = [create_node_list(self._directory.load_config())]
+        results: list[tuple[NodeList, dict[str, SupervisorStatus]]] = []
+        while pending:
+            node_list = pending.pop()
+            if all(
+                node_list.version > x.version
+                or (node_list.version == x.version and node_list.coordinators != x.coordinators)
+                for x, _ in results
+            ):
+                statuses = await self._supervisors.get_statuses(node_list.coordinators)
+                results.append((node_list, statuses))
+                pending += [status.node_list for status in statuses.values() if status.node_list]
+        return max(results, key=lambda result: (result[0].version, len(result[1])))
 
     async def add_node(
         self,
@@ -217,8 +236,8 @@ class ClusterOperator:
 
     async def recover_quorum(self) -> list[str]:
         """Force a quorum among the reachable coordinators, and return the others' names."""
-        nodes = self._directory.load_config().coordinators
-        statuses = await self._supervisors.get_statuses(nodes)
+        node_list, statuses = await self._find_coordinators()
+        nodes = node_list.coordinators
         if not statuses:
             raise LomaraError("unavailable", "no coordinator answers; start the surviving nodes")
         if any(status.state == "voter" for status in statuses.values()):
@@ -283,10 +302,12 @@ class ClusterOperator:
                     f"{voter_count} live voters; expected at least {MIN_COORDINATOR_COUNT} with a "
                     f"live majority. Add one first, or run `lomara cluster replace {node.name}`",
                 )
-        return membership, self._revoke_node(_change_nodes(membership.cluster, nodes), node.name)
+        cluster = _change_nodes(membership.cluster, nodes)
+        return membership, await self._revoke_node(cluster, node.name)
 
-    def _revoke_node(self, cluster: ClusterConfig, name: str) -> ClusterConfig:
+    async def _revoke_node(self, cluster: ClusterConfig, name: str) -> ClusterConfig:
         serials = {*(cluster.revoked_node_serials or ()), *self._directory.list_node_serials(name)}
+        serials.update(await read_node_serials(self._etcd, name))
         return msgspec.structs.replace(cluster, revoked_node_serials=tuple(sorted(serials)))
 
     async def _admit_node(
@@ -299,7 +320,7 @@ class ClusterOperator:
                 raise LomaraError("conflict", f"{node.name} would share ports with {other.name}")
         cluster = _change_nodes(membership.cluster, list(nodes.values()))
         if any(old.name == node.name and old.host != node.host for old in membership.cluster.nodes):
-            cluster = self._revoke_node(cluster, node.name)
+            cluster = await self._revoke_node(cluster, node.name)
         action = "add_node" if len(nodes) > len(membership.cluster.nodes) else "replace_node"
         await self._commit_change(membership.commit, cluster, action, node)
         node_directory = self._directory.create_node_directory(node.name, settings)
@@ -331,9 +352,20 @@ class ClusterOperator:
         for _ in range(QUORUM_CHECK_COUNT):
             if endpoint := await self._etcd.find_quorum(endpoints, QUORUM_CHECK_SECONDS):
                 endpoint = await find_intact_endpoint(self._etcd, [endpoint, *endpoints], cluster)
-                return await read_membership(self._etcd, endpoint, cluster)
+                membership = await read_membership(self._etcd, endpoint, cluster)
+                if membership.stored_cluster:
+                    return membership
+                if initial_cluster := await self._fetch_initial_cluster(cluster):
+                    return dataclasses.replace(membership, cluster=initial_cluster)
             await asyncio.sleep(0.3)
         raise LomaraError("no_quorum", "no quorum; see `lomara cluster members`")
+
+    async def _fetch_initial_cluster(self, own: ClusterConfig) -> ClusterConfig | None:
+        """Return the node list since `init` or the last restore. None: no supervisor answers."""
+        statuses = await self._supervisors.get_statuses(own.coordinators)
+        node_lists = [status.node_list for status in statuses.values() if status.node_list]
+        latest = max([*node_lists, create_node_list(own)], key=lambda item: item.version)
+        return (latest.cluster or own) if statuses else None
 
     def _save_cluster(self, cluster: ClusterConfig) -> None:
         save_toml(self._directory.path / CLUSTER_FILE_NAME, cluster)

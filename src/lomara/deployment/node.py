@@ -13,9 +13,10 @@ from pathlib import Path
 from lomara.config import CLUSTER_FILE_NAME, SUPERVISOR_PORT, NodeConfig, load_node_config
 from lomara.consensus.binary import find_node_etcd
 from lomara.consensus.endpoints import create_etcd_client
-from lomara.consensus.keys import CLUSTER_KEY, GENERATION_KEY
+from lomara.consensus.keys import CLUSTER_KEY, GENERATION_KEY, get_serial_key
 from lomara.consensus.messages import get_key
 from lomara.consensus.peers import SupervisorClient
+from lomara.consensus.serials import store_node_serial
 from lomara.deployment.node_list import NodeListWriter, confirm_node_list
 from lomara.deployment.staged_data import install_staged_data
 from lomara.protocol.errors import LomaraError
@@ -79,7 +80,9 @@ async def _follow_cluster(
     config: NodeConfig, servers: list[Service], writer: NodeListWriter
 ) -> None:
     """Apply committed changes of the node list. Returns when this node is no longer in it."""
-    operations = [get_key(CLUSTER_KEY), get_key(GENERATION_KEY)]
+    serial = config.credentials.load_identity().serial
+    keys = (CLUSTER_KEY, GENERATION_KEY, get_serial_key(config.name, serial))
+    operations = list(map(get_key, keys))
     previous = None
     supervisors = SupervisorClient(
         lambda node: config.get_address(node, SUPERVISOR_PORT),
@@ -104,6 +107,9 @@ async def _follow_cluster(
                 logger.warning("restarting the servers after a forced recovery")
                 await stop_children([item.process for item in servers], STOP_TIMEOUT_SECONDS)
             previous = result
+            if result.get_value(2) is None:
+                with contextlib.suppress(LomaraError, OSError):  # The next iteration repeats it.
+                    await store_node_serial(client, config.name, serial)
     logger.warning(
         "stopping: %s was removed or replaced. If this machine is to stay %s, copy %s from the "
         "cluster directory and start the node again",

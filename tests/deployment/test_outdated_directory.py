@@ -1,0 +1,103 @@
+"""The operator's commands, run from a copy of the cluster directory that lacks later changes."""
+
+import shutil
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+from support.etcd import EtcdCluster, run_etcd_cluster, wait_until
+
+from lomara.config import CLUSTER_FILE_NAME, NodeSpec, load_node_config
+from lomara.consensus.endpoints import create_etcd_client
+from lomara.consensus.serials import read_node_serials
+from lomara.deployment.initialize import ClusterDirectory, create_cluster, plan_nodes
+from lomara.deployment.local import LocalCluster
+from lomara.deployment.membership import connect_operator
+from lomara.deployment.reissue import reissue_certificates
+from lomara.runtime.toml import save_toml
+from lomara.security.credentials import Credentials
+
+
+@pytest.fixture
+def etcd(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[EtcdCluster]:
+    with run_etcd_cluster(tmp_path / "cluster", getattr(request, "param", 3)) as cluster:
+        yield cluster
+
+
+def copy_directory(source: ClusterDirectory, path: Path, node_count: int) -> ClusterDirectory:
+    """Return a copy that lists only the first node_count nodes."""
+    cluster = source.load_config()
+    shutil.copytree(source.authority_directory, path / source.authority_directory.name)
+    shutil.copytree(source.operator_directory, path / source.operator_directory.name)
+    save_toml(path / CLUSTER_FILE_NAME, replace(cluster, nodes=cluster.nodes[:node_count]))
+    return ClusterDirectory(path)
+
+
+@pytest.mark.parametrize("etcd", [5], indirect=True)
+async def test_recovery_includes_the_coordinators_that_the_copy_lacks(
+    etcd: EtcdCluster, tmp_path: Path
+) -> None:
+    copy = copy_directory(etcd.local.directory, tmp_path / "copy", 3)
+    etcd.kill("node2")
+    await etcd.commit("node0", b"confirmed")
+    # The commit may be on only one of node3 and node4, and either suffices.
+    etcd.kill("node0", "node1", "node3", "node4")
+    etcd.start("node2", "node3", "node4")
+
+    async def have_started() -> bool:
+        return len(await etcd.get_statuses()) == 3
+
+    await wait_until(have_started)
+    async with connect_operator(copy) as operator:
+        assert await operator.recover_quorum() == ["node0", "node1"]
+        assert await etcd.read("node2") == [b"confirmed"]
+
+        async def lists_all_members() -> bool:
+            return list(await operator.get_member_statuses()) == list(etcd.names)
+
+        await wait_until(lists_all_members)
+
+
+async def test_first_change_in_etcd_keeps_the_nodes_that_the_copy_lacks(
+    etcd: EtcdCluster, tmp_path: Path
+) -> None:
+    """As after a restore, etcd has no node list."""
+    copy = copy_directory(etcd.local.directory, tmp_path / "copy", 2)
+
+    async with connect_operator(copy) as operator:
+        await operator.replace_node("node1")
+
+    assert copy.load_config() == etcd.local.directory.load_config()
+
+
+async def test_removal_revokes_a_certificate_that_the_copy_lacks(tmp_path: Path) -> None:
+    cluster = LocalCluster.create(tmp_path / "cluster", 1, aggregator_count=2)
+    copy = copy_directory(cluster.directory, tmp_path / "copy", 2)
+    node_directory = cluster.get_node_directory("node1")
+    reissue_certificates(cluster.directory, [node_directory])
+    serial = Credentials(node_directory).load_identity().serial
+    with cluster:
+        async with create_etcd_client(load_node_config(node_directory)) as client:
+
+            async def is_serial_stored() -> bool:
+                return serial in await read_node_serials(client, "node1")
+
+            await wait_until(is_serial_stored)
+        cluster.kill_nodes(["node1"])
+
+        async with connect_operator(copy) as operator:
+            await operator.remove_node("node1", drain_timeout=60)
+
+    assert serial in copy.load_config().revoked_node_serials
+
+
+def test_former_coordinator_has_no_authority_key_as_an_aggregator(tmp_path: Path) -> None:
+    directory = create_cluster(tmp_path, plan_nodes())
+    cluster = directory.load_config()
+    nodes = (*cluster.nodes[:2], NodeSpec(name="node2", roles=("aggregator",)))
+    save_toml(tmp_path / CLUSTER_FILE_NAME, replace(cluster, nodes=nodes))
+
+    node_directory = directory.create_node_directory("node2")
+
+    assert [path.name for path in node_directory.glob("*.key")] == ["identity.key"]
