@@ -14,8 +14,9 @@ from lomara.config import (
     load_cluster_config,
     load_node_config,
 )
+from lomara.consensus.log import get_first_epoch
 from lomara.coordinator import access_recorder
-from lomara.core.commands import AddEnrolmentToken, EnrolBox, SetRevoked, SetWallTime
+from lomara.core.commands import AddEnrolmentToken, EnrolBox, RestoreBackup, SetRevoked, SetWallTime
 from lomara.core.site_state import Bundle
 from lomara.core.state import EnrolmentToken
 from lomara.deployment import staged_data
@@ -153,6 +154,42 @@ async def test_restrictions_of_two_clusters_are_combined(deployment, tmp_path):
 
     rules = second.state.site_rules["north"]
     assert (rules.is_paused, rules.withdrawals, rules.approvals) == (True, ("a/b",), {})
+
+
+async def recover_from_minority(deployment):
+    number = deployment.directory.allocate_history_number()
+    deployment.controller.start_epoch(deployment.state.epoch, "node0")
+    deployment.controller.apply(RestoreBackup(number))
+    deployment.controller.start_epoch(get_first_epoch(number, deployment.state.epoch), "node0")
+    await deployment.synchronize_nodes()
+
+
+@pytest.mark.parametrize("recovery_count", [1, 2])
+async def test_restore_after_a_recovery_keeps_later_site_rules(deployment, recovery_count):
+    deployment.state.bundles[DIGEST] = Bundle("1-1", 1, "trainer", ["radiology"], 1.0)
+    await deployment.change_site("north", is_paused=True)
+    backups = [await deployment.create_backup() for _ in range(2)]
+    await deployment.change_site("north", is_paused=False, approvals=APPROVALS)
+    for _ in range(recovery_count):
+        await recover_from_minority(deployment)
+    expected = deployment.state.site_rules
+
+    for backup in backups:
+        await deployment.restore_backup(backup)
+        assert deployment.state.site_rules == expected
+
+
+async def test_backup_keeps_a_pause_that_a_recovery_lost(deployment):
+    await deployment.change_site("north", withdrawals=("a/b",))
+    survivor = deployment.controller.load(deployment.controller.save())
+    await deployment.change_site("north", is_paused=True)
+    backup = await deployment.create_backup()
+    deployment.controller = survivor
+    await recover_from_minority(deployment)
+
+    await deployment.restore_backup(backup)
+
+    assert deployment.state.site_rules["north"].is_paused
 
 
 async def test_later_enrolments_keep_their_site(deployment):

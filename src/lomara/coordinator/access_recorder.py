@@ -208,6 +208,7 @@ class AccessRecorder:
         self._update_count += 1
         update_count = self._update_count if self._driver.is_leader else 0
         record = AccessRecord(1, state.wall_time, copy_access_rules(state))
+        record.recovered_positions = list(state.recovered_positions or ())
         position = LogPosition(state.epoch, state.time, update_count)
         return AccessUpdate(position, state.wall_time_origin, record)
 

@@ -43,6 +43,7 @@ class AccessRecord(Struct):
     cluster_id: str = ""
     position: LogPosition = LogPosition()
     revoked_node_serials: tuple[str, ...] = ()
+    recovered_positions: list[tuple[int, float]] = []  # As in ClusterState.
 
 
 def copy_access_rules(state: ClusterState) -> AccessRules:

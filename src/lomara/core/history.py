@@ -16,6 +16,10 @@ from lomara.protocol.identifiers import COUNTER_RANGE
 
 def start_history(context: Context, history_id: int | None) -> None:
     state = context.state
+    if state.recovered_positions is None:
+        state.recovered_positions = []
+    elif state.format_version >= 3:
+        state.recovered_positions.append((state.epoch, state.time))
     for worker_name in list(state.workers):
         end_session(context, worker_name)
     for box in state.boxes.values():

@@ -442,6 +442,9 @@ class ClusterState(Struct):
     pool_review_time: float = 0.0  # Of their next review.
     receipt_archives: dict[str, ReceiptArchive] = {}  # By box name, also of removed boxes.
     unarchived_sequence_floor: int = 0  # The sequence_floor of the boxes that format 2 removed.
+    # The epoch and the time of each state from which a forced recovery continued.
+    # None from a restore until its history starts.
+    recovered_positions: list[tuple[int, float]] | None = []
 
     @property
     def clock(self) -> ClusterClock:

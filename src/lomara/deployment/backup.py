@@ -136,6 +136,7 @@ def restore_backup(
             blob.copies[name] = state.time
     state.time_scale = cluster.time_scale
     state.draining_nodes = []
+    state.recovered_positions = None  # The backup's positions may be another cluster's.
 
     # A disk from before the restore then counts as an empty one.
     highest_number = access.max_epoch // RECOVERY_EPOCH_INCREMENT

@@ -74,6 +74,7 @@ class RestoredAccess:
     def _list_sources(self) -> list[AccessRecord]:
         """Return each history's latest record that no restore has merged, the current one last."""
         records = [self._backup, *(x for x in self._records.values() if x.cluster_id)]
+        records = [x for x in records if not self._is_recovered(x, records)]
         if last := self._last_restore:
             records = [record for record in records if not last.includes_record(record)]
             if not any(self._is_own(x) and x.position > last.record.position for x in records):
@@ -81,6 +82,17 @@ class RestoredAccess:
         records.sort(key=lambda record: record.position)
         latest = {_get_history_key(record): record for record in records}
         return sorted(latest.values(), key=lambda record: (self._is_own(record), record.position))
+
+    def _is_recovered(self, record: AccessRecord, others: list[AccessRecord]) -> bool:
+        """Whether a forced recovery continued from a later state of the record's history."""
+        merged = self._last_restore.merged_records.values() if self._last_restore else ()
+        return any(
+            epoch // RECOVERY_EPOCH_INCREMENT == record.position.epoch // RECOVERY_EPOCH_INCREMENT
+            and record.position < LogPosition(epoch, time)
+            for other in (*others, *merged)
+            if other.cluster_id == record.cluster_id
+            for epoch, time in other.recovered_positions
+        )
 
     def _is_own(self, record: AccessRecord) -> bool:
         return record.cluster_id == self._cluster.cluster_id
