@@ -6,3 +6,8 @@
 - **Fix:** only the advice, which is now `max_staleness * target_updates`. Three simulated settings then gave mostly 5 to 7 updates a round, and 23 at most.
 - **Test:** `tests/scheduling/test_share.py`: `test_max_leases_keeps_rounds_near_target_updates`. Its synchronous case is a strict expected failure.
 - **Open:** a synchronous task that needs all of its device time has its share in place of small rounds.
+
+No schedule gives the test's task both. Its five leases must all end before a seal, and their boxes' speeds are unknown at the grant. With rounds of five updates
+its share is therefore at most the mean lease over the expected longest of five, which is 0.74 at that `speed_sigma`. Rounds of about 30 updates give 0.95.
+
+Next: stop leasing as soon as the round has earned its share. With `round_seconds = 600` the rounds now have up to 135 updates, far more than the share needs.

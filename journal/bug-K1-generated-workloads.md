@@ -1,18 +1,32 @@
 # K1 The share fails on some generated workloads (open)
 
 - **Found by:** the developers of an earlier round, models, in their own measurements.
-- **How it showed:** 193 of 200 generated workloads and 29 of 100 extreme ones kept the share. Now 193 and 32 do, on the same seeds, which no tuning used. The extreme ones' median fell from 0.858 to 0.848. The checker has also become stricter for tasks with few leases.
-- **Cause:** unequal slices pack badly when each box decides alone; a suspended lease expires when its link slows, and then counts for nothing; a raised weight asks for whole boxes whose leases have no slack.
-- **Fix:** only in part. After an entitlement rises, the lag is scaled to the window's mean entitlement. The fixes of [5.5](bug-5.5-small-task-among-arrivals.md) and [5.6](bug-5.6-large-task-arrives.md) apply too.
-- **Test:** `tests/scheduling/test_known_misses.py`, a strict expected failure: `unequal-slices`, `throttled-links` and `raised-weight`.
+- **How it showed:** 193 of 200 generated workloads and 29 of 100 extreme ones kept the share.
+- **Cause and fix:** see the table. On seeds 3000 to 3099, which no tuning used, these fixes raised the passes from 93 to 96. The other four have 0.79 to 0.897.
+- **Test:** `tests/scheduling/test_generated_share.py`, whose workloads all missed first. `unequal-slices` and `raised-weight` in `tests/scheduling/test_known_misses.py` are strict expected failures.
+- **Cost:** 0.7% fewer versions and equal updates on 109 workloads. In a profile on 1,200 boxes, deciding a box took about a quarter longer.
 
-| Design | Seeds 40, 67, 74, 103 and 115 |
+| Cause | Fix |
 | --- | --- |
-| `92ef98a` | 0.872, 0.877, 0.837, 0.860, 0.887 |
-| Kept | 0.885, 0.882, 0.834, 0.896, 0.899 |
-| Also [two deadlines for each lease](bug-K27-revoked-leases.md) | 0.866, 0.873, 0.889, 0.907, 0.895 |
+| A synchronous job's worst window ends at a seal, and lacks more than the fixed allowance. | Each round's target follows that window. |
+| Jobs with many boxes took the only boxes of others, and unequal slices packed badly. | Offers are weighed by the dual prices of the entitlement's program. |
+| A lagging job took too many long leases, and then had too few. | A surplus is projected for half a lease, and earns less credit. |
+| A suspended lease expired when its link slowed, and counted for nothing. | [Grace periods](bug-K27-revoked-leases.md). |
+| After a weight rose, no victim had the 96% that a revocation required. | That limit falls to 92.5% as the starving job's lag grows. |
 
-Any change moves such a workload by about 0.02 in either direction. **Three that passed at `92ef98a` now miss:** seed 2033 (0.944 to 0.892), seed 2055 (0.941 to 0.897),
-and seed 2064 without room (0.915 to 0.897). Disabling the window's lag, or the wait for a receipt, makes the first two pass. We did not tune to them.
+Any change moves a marginal workload by about 0.02 in either direction. Seeds 2033 and 2055, which had regressed since `92ef98a`, pass again, but **seed 3039 fell from 0.927 to 0.897.**
+Its worst task needs nearly all of its boxes, yet ends with a price of 0.
 
-Next: two deadlines, for throttled links and raised weights. For the packing, prefer on each class of boxes the configurations that the entitlement's program chose.
+## Designs that failed
+
+We compared them on 27 workloads that missed, 18 of them [without room](bug-K4-boxes-without-room.md).
+
+| Design | Result |
+| --- | --- |
+| Prices that do not fade with the lag | Seed 40 fell to 0.86, and to 0.66 with stronger prices. |
+| A priority twice as steep in the lag | 9 of 26 passed, against 13, with 45% more revocations. |
+| A higher target for jobs with few leases | 8 of 26 passed, against 13. |
+| Revoking from any job that lags 16 s less | 11 of 26 passed, against 13, with 28% more revocations. |
+| Extending a synchronous round after its entitlement rises | Seed 34 without room rose from 0.88 to 0.93, and seed 40 without room fell from 0.83 to 0.79. |
+
+Next: exempt a job that is owed its whole supply from the prices.

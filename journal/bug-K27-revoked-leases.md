@@ -1,14 +1,14 @@
-# K27 The scheduler revokes leases in a fleet without faults (open)
+# K27 The scheduler revoked leases in a steady fleet without faults
 
 - **Found by:** the developers of an earlier round, models, in their own measurements.
-- **How it showed:** 11 of 588 leases of `hard-slow-hospitals` are revoked, as before.
-- **Cause:** a 200 MB lease that starts late in its round has no slack, so the 2 MB task cannot suspend it.
-- **Fix:** none. Two equal tasks on boxes without room no longer lose leases after the arrival, and that assertion is restored.
-- **Test:** `tests/scheduling/test_lost_leases.py::test_slow_hospitals_without_dropouts_lose_no_lease`, a strict expected failure.
+- **How it showed:** 11 of 588 leases of `hard-slow-hospitals` were revoked.
+- **Cause:** a 200 MB lease that starts late in its round has no slack, so the 2 MB task could not suspend it.
+- **Fix:** a long buffered lease gets a grace period of up to a round. Its slices aim at the earlier time, and only a starving job may suspend it past that. Three seeds of that workload now lose no lease.
+- **Test:** `tests/scheduling/test_lost_leases.py::test_slow_hospitals_without_dropouts_lose_no_lease`, which failed first.
+- **Cost:** a slow or hung box can delay such a task's version by up to a round. See also [K1](bug-K1-generated-workloads.md).
 
-| Design | Revoked | Share of [5.6](bug-5.6-large-task-arrives.md), from 0.927 |
-| --- | --- | --- |
-| Every long buffered lease gets a deadline up to a round later. Slices aim at the earlier one, and only a starving job may suspend it past that. | 0 | 0.872 |
-| Only leases that need over half of the uplink get the later deadline. | 4 | 0.904 |
+A job that is owed over 300 leases in a window gets no grace period, since some lease would delay each of its rounds. Its leases, those of synchronous jobs and those on
+boxes without room are still revoked when another task's share requires it.
 
-The first also cost five generated workloads 4% of their versions. We kept neither, since the share matters more. Next: the first design, while still revoking the leases of a job far above its target.
+An earlier attempt cost [5.6](bug-5.6-large-task-arrives.md) its share, 0.872, and some workloads 4% of their versions. With placement by price, 5.6 keeps it.
+A round is now delayed for a grace period only once the lease is planned to need it or the seal is near: an earlier delay gave new leases later deadlines, which delayed later rounds.

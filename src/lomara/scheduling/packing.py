@@ -91,7 +91,10 @@ def can_wait(
     They must meet their deadlines even if their uploads take `margin` times as long.
     """
     room, factor = box.capacity.max_suspended_leases, policy.ESTIMATE_TOLERANCE
-    if len(waiting) > room or any(work.job.may_seal_early for work in waiting):
+    # An early seal may revoke a suspended lease, which only a job without a lag can spare.
+    if len(waiting) > room or any(
+        w.job.may_seal_early and w.job.projected_lag > 0 for w in waiting
+    ):
         return False
     factor = factor if box.is_speed_measured else policy.UNMEASURED_MARGIN
     rate_limit = min(empty.uplink_mbps, box.uplink_limit)
