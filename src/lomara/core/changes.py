@@ -36,7 +36,7 @@ from lomara.core.members import count_member_boxes
 from lomara.core.ranking import record_ranking
 from lomara.core.retention import apply_retention
 from lomara.core.rounds import advance_round, revoke_unusable_leases
-from lomara.core.state import ClusterState, Job, Task
+from lomara.core.state import FORMAT_VERSION, ClusterState, Job, Task
 from lomara.protocol.api import TaskChange
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.patches import Patch, apply_change, apply_patch, create_patch
@@ -98,6 +98,14 @@ def plan_change(
             f"current settings; use from_version={number + 1}, or omit it to keep them",
         )
     return ChangePlan(number, patches, specs[name], earlier_count, unpublished_count)
+
+
+def count_earlier_evaluations(task: Task, spec: TaskSpec) -> int:
+    """Count the results of a task that only evaluates which `spec` would have made differently."""
+    is_evaluation_only = task.spec.max_versions == spec.max_versions == 0
+    if not is_evaluation_only or not _is_lease_changed(task.spec, spec, FORMAT_VERSION):
+        return 0
+    return task.versions[-1].evaluation_count + sum(task.versions[-1].pooled_counts.values())
 
 
 def _count_shared_leases(state: ClusterState, job: Job) -> int:

@@ -11,7 +11,7 @@ from lomara.coordinator.api.calls import Action, Call, Change, Query
 from lomara.coordinator.api.known_names import check_tenant_exists
 from lomara.coordinator.api.stalls import describe_stall
 from lomara.coordinator.api.version_operations import describe_version
-from lomara.core.changes import plan_change
+from lomara.core.changes import count_earlier_evaluations, plan_change
 from lomara.core.commands import ChangeTask, SetWeight, SplitJob, TaskAction, UpdateTask
 from lomara.core.demand import is_waiting_for_members
 from lomara.core.families import find_affinity, find_rejoinable_job
@@ -171,6 +171,17 @@ def update_task(call: Call) -> Change:
         warnings.append(
             f"version {plan.from_version} keeps {plan.earlier_update_count} updates that were made "
             "with the previous settings"
+        )
+    if evaluation_count := count_earlier_evaluations(task, plan.spec):
+        if request.from_version is not None:
+            raise LomaraError(
+                "conflict",
+                f"task {name!r} already has {evaluation_count} evaluations made with the current "
+                "settings; submit its model as a new task, or omit from_version to keep them",
+            )
+        warnings.append(
+            f"version 0 keeps {evaluation_count} evaluations that were made with the previous "
+            "settings"
         )
     if plan.unpublished_update_count:
         warnings.append(

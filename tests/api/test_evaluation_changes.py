@@ -1,0 +1,43 @@
+"""A change of a task that only evaluates, after some boxes have reported."""
+
+import pytest
+from core.test_evaluations import run_evaluation_lease
+from core.test_spec_limits import create_call
+from core.test_state_machine import Scenario
+
+from lomara.coordinator.api.task_operations import update_task
+from lomara.protocol.api import UpdateRequest
+from lomara.protocol.errors import LomaraError
+
+
+def list_evaluation_warnings(result_count, changes, from_version):
+    scenario = Scenario()
+    scenario.submit(max_versions=0, evaluation_box_count=3)
+    for box in "abc"[:result_count]:
+        run_evaluation_lease(scenario, box, 1.0)
+    change = update_task(create_call(scenario, "task", UpdateRequest(changes, from_version)))
+    return [warning for warning in change.response.warnings if "previous settings" in warning]
+
+
+@pytest.mark.parametrize("changes", [{"config": {"threshold": 2}}, {"trainer": "other"}], ids=str)
+def test_results_of_the_previous_settings_are_a_conflict_or_counted(changes):
+    with pytest.raises(LomaraError, match="already has 1 evaluations") as error:
+        list_evaluation_warnings(1, changes, from_version=1)
+    assert error.value.code == "conflict"
+
+    assert list_evaluation_warnings(2, changes, from_version=None) == [
+        "version 0 keeps 2 evaluations that were made with the previous settings"
+    ]
+
+
+@pytest.mark.parametrize(
+    ("result_count", "changes"),
+    [
+        (0, {"config": {"threshold": 2}}),
+        (1, {"evaluation_box_count": 5}),
+        (3, {"config": {"threshold": 2}, "max_versions": 5}),
+    ],
+    ids=str,
+)
+def test_other_changes_are_accepted(result_count, changes):
+    assert list_evaluation_warnings(result_count, changes, from_version=1) == []
