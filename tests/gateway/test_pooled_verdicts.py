@@ -261,6 +261,12 @@ def test_jump_that_makes_an_outlier_at_every_site_does_not_stall_the_round(small
     assert check_equivalence(rounds, 2, min_updates=len(rounds[0])) == [set(rounds[0])] * 3
 
 
+def test_site_with_too_few_updates_for_a_sum_releases_no_outlier_of_another():
+    rounds = [create_sizes(x=[1, 1], a=[norm, 1], b=[1]) for norm in (1, 49)]
+
+    assert run_rounds(rounds, 2, min_updates=4) == [{"x0", "x1", "a0", "a1"}, None]
+
+
 def test_sum_that_corroborates_an_outlier_of_its_round_does_not_wait_for_another_box():
     rounds = [create_sizes(x=[scale], a=[scale] * 2) for scale in (1, 1000)]
 

@@ -7,10 +7,12 @@ from msgspec.structs import replace
 
 from lomara.core.demand import get_latest_version
 from lomara.core.leases import get_base_version, get_job_leases
+from lomara.core.magnitudes import MIN_WITNESS_COUNT
 from lomara.core.members import count_member_boxes
-from lomara.core.state import Box, ClusterState, Job, Lease
+from lomara.core.state import Box, ClusterState, Job, Lease, Round
 from lomara.protocol.eligibility import is_job_offered
 from lomara.protocol.gateways import MAX_HOLD_SECONDS
+from lomara.protocol.values import parse_lease_id
 
 
 def _iterate_deliverable_boxes(
@@ -30,18 +32,27 @@ def _iterate_deliverable_boxes(
             yield from box_names
 
 
-def _count_missing_boxes(state: ClusterState, job: Job, uploaded_boxes: set[str]) -> int:
-    """Return how many boxes the open round lacks once it has the updates of uploaded_boxes."""
+def _list_missing_counts(state: ClusterState, job: Job, uploaded_boxes: set[str]) -> list[int]:
+    """Return how many boxes each member lacks in the open round, once it has uploaded_boxes."""
     current = job.open_round
-    counts = [max(job.spec.min_updates, current.min_box_count) - current.box_count]
+    missing_count = max(job.spec.min_updates, current.min_box_count) - current.box_count
+    counts = dict.fromkeys(job.tasks, missing_count)
     for name in current.empty_boxes:
         required_count = max(state.tasks[name].spec.min_updates, current.min_box_count)
-        counts.append(required_count - count_member_boxes(current, name))
-    return max(counts) - len(uploaded_boxes - current.boxes)
+        counts[name] = max(missing_count, required_count - count_member_boxes(current, name))
+    added_count = len(uploaded_boxes - current.boxes)
+    return [count - added_count for count in counts.values()]
 
 
 def is_minimum_uploaded(state: ClusterState, job: Job) -> bool:
-    return _count_missing_boxes(state, job, set(_iterate_deliverable_boxes(state, job, ()))) <= 0
+    uploaded_boxes = set(_iterate_deliverable_boxes(state, job, ()))
+    return max(_list_missing_counts(state, job, uploaded_boxes)) <= 0
+
+
+def _has_enough_witnesses(current: Round) -> bool:
+    """Whether enough other boxes have trained the latest version to confirm the outliers."""
+    boxes = {parse_lease_id(entry.lease)[0] for entry in current.entries if not entry.staleness}
+    return len(boxes - current.outlier_boxes) >= MIN_WITNESS_COUNT
 
 
 def _is_job_offered_in_hours(box: Box, job: Job) -> bool:
@@ -62,7 +73,8 @@ def is_sum_premature(state: ClusterState, job: Job, leases: Sequence[Lease]) -> 
         return False
     members = {lease.box for lease in leases}
     uploaded = members.union(_iterate_deliverable_boxes(state, job, members))
-    missing_count = _count_missing_boxes(state, job, uploaded)
+    missing_counts = _list_missing_counts(state, job, uploaded)
+    missing_count = max(missing_counts)
     if missing_count <= 0:
         return False
     site, sizes = state.boxes[leases[0].box].site, state.gateway_sites
@@ -89,9 +101,13 @@ def is_sum_premature(state: ClusterState, job: Job, leases: Sequence[Lease]) -> 
     counts = online_counts if is_own_box_online else online_counts + offline_counts
     other_count = sum(count for name, count in counts.items() if count >= sizes.get(name, 1))
     min_size, may_be_needed = sizes.get(site, 1), own_count > 0 and missing_count <= known_count
-    # The sum may corroborate the round's outliers.
-    if other_count + len(job.open_round.outlier_boxes) < missing_count and (
-        missing_count < min_size or (may_be_needed and own_count < min_size)
+    outlier_count = len(job.open_round.outlier_boxes)
+    if outlier_count and not (may_be_needed and _has_enough_witnesses(job.open_round)):
+        other_count += outlier_count  # The sum may corroborate them.
+    if (
+        min(missing_counts) > 0  # Otherwise a member can publish once the others leave the job.
+        and other_count < missing_count
+        and (missing_count < min_size or (may_be_needed and own_count < min_size))
     ):
         return True
     # The other boxes suffice unless some vanish, so the sum leaves before its updates expire.

@@ -4,6 +4,7 @@ A gateway is a worker with one site's rights. Its reports are filtered before th
 """
 
 import math
+from collections import Counter
 from collections.abc import Callable
 from itertools import islice
 from statistics import median_low
@@ -242,12 +243,14 @@ def _replace_inflated_norms(
 
 
 def _are_several_sites_waiting(state: ClusterState, job: Job) -> bool:
-    """Whether two sites with min_sum_size have an update of the job that is in no sum."""
+    """Whether two sites with min_sum_size each have that many updates of the job in no sum."""
+    counts: Counter[str] = Counter()
     sites = set()
     for lease in get_job_leases(state, job):
         site = state.boxes[lease.box].site
         is_waiting = lease.train and lease.decision == "open" and not lease.sum_id
-        if is_waiting and state.gateway_sites.get(site, 1) > 1:
+        counts[site] += is_waiting
+        if 1 < state.gateway_sites.get(site, 1) <= counts[site]:
             sites.add(site)
             if len(sites) > 1:
                 return True
