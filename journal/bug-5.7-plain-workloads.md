@@ -1,8 +1,11 @@
-# 5.7 Six of 400 workloads inside the brief's ranges missed the share
+# 5.7 Six of 400 workloads inside the brief's ranges missed the share (open in part)
 
 - **Found by:** the share tester, a model.
 - **How it showed:** seeds 1, 138, 176, 337, 375 and 393 gave 0.67 to 0.898, simulated.
 - **Cause:** seeds 1 and 176 are [5.6](bug-5.6-large-task-arrives.md), and the other four are [5.5](bug-5.5-small-task-among-arrivals.md).
-- **Fix:** theirs. All 400 now pass, and so do seeds 400 to 499, which no tuning used.
+- **Fix:** theirs. All 400 then passed, and so did seeds 400 to 499, which no tuning used.
 - **Test:** `tests/scheduling/test_share.py`: `test_workload_keeps_every_promise`, whose `leases-fill-time-limit` is seed 176.
 - **Cost:** 0.5% fewer updates and 1% fewer versions over the 400.
+
+After the fixes of [K1](bug-K1-generated-workloads.md) we reran 105 of them. **Seed 91 fell from 0.918 to 0.890,** and the others pass. Its late task is owed all of its boxes all the time.
+We have not found which fix costs it that. `tests/scheduling/test_generated_share.py` has it as a strict expected failure.

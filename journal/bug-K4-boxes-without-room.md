@@ -1,7 +1,7 @@
 # K4 Boxes that cannot suspend leases miss the share more often (open)
 
 - **Found by:** the developers of an earlier round, models, in their own measurements.
-- **How it showed:** 76 of 100 generated workloads kept the share, against 90 at `d384105`. Now 91 do, but we read the misses of those seeds. **Seed 2038 fell from 0.910 to just under 0.90.**
+- **How it showed:** 76 of 100 generated workloads kept the share, against 90 at `d384105`. Now 91 do, but we read the misses of those seeds. Of seeds 3000 to 3049, which no tuning used, 42 pass in place of 40. **Seeds 2038 and 3046 fell from 0.91 to just under 0.90.**
 - **Cause:** a box that a whole-box job has used goes to two leases that end at different times. A box also gave a job's slot away before its receipt, and a lease with a tight deadline did not fit beside a fixed slice.
 - **Fix:** the last two causes, by the wait for a receipt and the later deadlines of [5.6](bug-5.6-large-task-arrives.md). That gave 86, and the fixes of [K1](bug-K1-generated-workloads.md) the rest. The first cause remains.
 - **Test:** `tests/scheduling/test_share.py`: `test_box_without_room_keeps_a_slot_until_the_receipt`, which failed first. `tests/scheduling/test_known_misses.py`, a strict expected failure: `whole-boxes-without-room`.

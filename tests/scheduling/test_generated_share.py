@@ -1,9 +1,12 @@
 """Generated workloads that each once missed the share for a different cause."""
 
+from pathlib import Path
+
 import pytest
 from support.scheduling import create_generated_workload
 
 from lomara.simulation.virtual.simulator import Simulator
+from lomara.simulation.workload import load_workload
 from lomara.verification.report import create_report
 
 WORKLOADS = {
@@ -19,3 +22,10 @@ def test_workload_keeps_every_promise(name):
     report = create_report(Simulator(WORKLOADS[name]).run(), include_bound=False)
     assert report.worst_share >= 0.9
     assert not report.is_broken
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="5.7")
+def test_late_task_that_needs_every_box_keeps_its_share():
+    path = Path(__file__).parent / "workloads" / "late-task-needs-every-box.toml"
+    events = Simulator(load_workload(str(path))).run()
+    assert create_report(events, include_bound=False).worst_share >= 0.9
