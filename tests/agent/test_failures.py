@@ -5,6 +5,7 @@ import os
 import signal
 import textwrap
 from pathlib import Path
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -12,6 +13,7 @@ from support.policies import write_policy
 from support.scripted_worker import wait_until
 from support.sites import get_delta, has_exited, run_lease, run_site
 
+from lomara.agent.lease import Lease
 from lomara.protocol.box import Evaluation, Release, Revoke
 from lomara.protocol.tensors import serialize_tensors
 
@@ -65,6 +67,53 @@ async def test_hung_evaluation_keeps_the_training(worker, tmp_path):
 
     assert (release.outcome, release.error_type) == ("uploaded", "evaluate.timeout")
     assert get_delta(worker, "box:1")["weight"][0] == 1
+
+
+@pytest.mark.parametrize(
+    ("statement", "expected_outcome"),
+    [("raise ValueError", "failed"), ("os._exit(1)", "failed"), ("time.sleep(600)", "expired")],
+)
+async def test_failed_training_keeps_the_evaluation(
+    worker, tmp_path, monkeypatch, statement, expected_outcome
+):
+    source = f"""
+        def evaluate(model, context): return EvaluationResult(3, {{"loss": 0.5}})
+        def train(model, context):
+            Path("training").touch()
+            {statement}
+    """
+    schedule_expiry = mock.create_autospec(Lease._schedule_expiry)
+    monkeypatch.setattr(Lease, "_schedule_expiry", schedule_expiry)
+    async with run_site(worker, install_trainer(tmp_path, source)):
+        await worker.send_grant("box:1", evaluate=True)
+        await wait_until((tmp_path / "code/training").exists)
+        if expected_outcome == "expired":
+            schedule_expiry.call_args.args[0].stop("expired")
+        await wait_until(lambda: f'"{expected_outcome}"'.encode() in worker.received_bytes)
+
+        assert b'"loss":0.5' in worker.received_bytes
+        assert (await worker.receive_message(Evaluation)).sample_count == 3
+        assert (await worker.receive_message(Release)).outcome == expected_outcome
+
+
+@pytest.mark.parametrize(
+    ("borrow_uplink", "is_uplink_fixed", "is_upload_short"),
+    [(True, False, True), (True, True, False), (False, False, False)],
+)
+async def test_evaluation_timeout_counts_borrowed_uplink(
+    worker, tmp_path, monkeypatch, borrow_uplink, is_uplink_fixed, is_upload_short
+):
+    compute_timeout = mock.Mock(return_value=600.0)
+    monkeypatch.setattr("lomara.agent.site.work.compute_evaluation_timeout", compute_timeout)
+    capacity = {"slot_count": 2, "compute_units": 2, "uplink_mbps": 900, "downlink_mbps": 900}
+    path = install_trainer(tmp_path, capacity=capacity | {"borrow_uplink": borrow_uplink})
+    fields = {"uplink_mbps": 1e-8, "timeout_seconds": 1e6, "is_uplink_fixed": is_uplink_fixed}
+    async with run_site(worker, path):
+        await worker.send_grant("box:1", evaluate=True, **fields)
+        await wait_until(lambda: compute_timeout.called)
+
+    _, required_seconds = compute_timeout.call_args.args
+    assert (required_seconds < 1000) == is_upload_short
 
 
 async def test_evaluation_lease_without_samples_fails(worker, tmp_path):

@@ -1,6 +1,7 @@
 """Trainers and their descendants stay within a box's cores and slots, and end with their lease."""
 
 import asyncio
+import contextlib
 import os
 import signal
 import subprocess
@@ -44,6 +45,10 @@ async def main():
 
 asyncio.run(main())
 """
+
+
+def create_program(directory, entry):
+    return Program(entry, TrainerPolicy(entry=entry, directory=str(directory / "code")))
 
 
 @pytest.mark.parametrize("outcome", ["revoked", "uploaded", "failed"])
@@ -113,22 +118,94 @@ async def test_fractional_leases_and_children_of_an_import_share_one_core(worker
         await wait_until(lambda: len(set().union(*map(os.sched_getaffinity, process_ids))) == 1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="affinity cannot divide a core")
-async def test_box_with_a_fraction_of_a_unit_uses_that_fraction_of_a_core(worker, tmp_path):
-    source = """
-    def train(model, context):
-        start_time, end_cpu_seconds = time.monotonic(), time.process_time() + 0.3
-        while time.process_time() < end_cpu_seconds:
-            pass
-        Path("core_fraction").write_text(str(0.3 / (time.monotonic() - start_time)))
-        return TrainResult(model, 1)
-    """
-    compute_units = 0.01  # Far less than a process gets on a busy machine.
-    path = install_trainer(tmp_path, source, capacity=ONE_SLOT | {"compute_units": compute_units})
-    async with run_site(worker, path):
-        await run_lease(worker, "box:1", compute_units=compute_units)
+@pytest.mark.parametrize("statement", ["measure()", "", "IS_FORKED = True"])
+async def test_box_with_a_fraction_of_a_unit_uses_that_fraction_of_a_core(
+    worker, tmp_path, statement
+):
+    # A busy machine can delay the agent, which then stops the trainer for longer.
+    source = f"""
+    IS_FORKED = False
 
-    assert float((tmp_path / "code/core_fraction").read_text()) <= 1.5 * compute_units
+    def measure():
+        start_time, start_cpu_seconds = time.monotonic(), time.process_time()
+        while (cpu_seconds := time.process_time() - start_cpu_seconds) < 4:
+            if 1 < cpu_seconds < 1.2 * 0.4 * (time.monotonic() - start_time):
+                return Path("throttled").touch()
+        raise AssertionError
+
+    def train(model, context):
+        if not IS_FORKED:
+            Path("throttled").exists() or measure()
+        elif os.fork():
+            os.wait()
+        else:
+            sys.exit(measure())
+        return TrainResult(model, 1)
+
+    {statement}
+    """
+    path = install_trainer(tmp_path, source, capacity=ONE_SLOT | {"compute_units": 0.4})
+    async with run_site(worker, path):
+        assert (await run_lease(worker, "box:1", compute_units=0.4)).outcome == "uploaded"
+
+    assert (tmp_path / "code/throttled").exists()
+
+
+async def test_throttling_does_not_continue_a_suspended_trainer(tmp_path):
+    install_trainer(tmp_path, 'Path("pids").write_text(f"{os.getpid()}\\n")')
+    pool = TrainerPool(tmp_path)
+    process = await pool.acquire_process(create_program(tmp_path, "main"), 1, frozenset())
+    try:
+        await process.wait_until_loaded()
+        (process_id,) = await read_process_ids(tmp_path / "code")
+        process.set_throttled(True)
+        await wait_until(lambda: is_stopped(process_id))
+        pool.set_compute_units(process, 0)
+        process.set_throttled(False)
+        assert is_stopped(process_id)
+        pool.set_compute_units(process, 1)
+        await wait_until(lambda: not is_stopped(process_id))
+    finally:
+        await process.stop()
+
+
+@pytest.mark.parametrize("max_suspended_leases", [0, 1])
+async def test_import_of_a_revoked_lease_stays_within_the_capacity(
+    worker, tmp_path, max_suspended_leases
+):
+    source = """
+    def hang(name):
+        Path(name).mkdir()
+        Path(name, "pids").write_text(f"{os.getpid()}\\n")
+        time.sleep(600)
+
+    def train(model, context):
+        if context.task == "task":
+            raise ValueError
+        hang("training")
+
+    if Path("hang").exists():
+        Path("hang").unlink()
+        hang("import")
+    """
+    capacity = ONE_SLOT | {"max_suspended_leases": max_suspended_leases}
+    trainers = {name: {"entry": "main", "directory": "code"} for name in ("trainer", "other")}
+    path = install_trainer(tmp_path, source, capacity=capacity, trainers=trainers)
+    async with run_site(worker, path):
+        await run_lease(worker, "box:1")  # Its exception ends the loaded process.
+        (tmp_path / "code/hang").touch()
+        await worker.send_grant("box:2")
+        (import_id,) = await read_process_ids(tmp_path / "code/import")
+        await worker.send_message(Revoke("box:2"))
+        assert (await worker.receive_message(Release)).outcome == "revoked"
+        assert not has_exited(import_id)
+        await worker.send_grant("box:3", trainer="other", members=[Member("next")])
+        (training_id,) = await read_process_ids(tmp_path / "code/training")
+
+        if max_suspended_leases:
+            assert len(os.sched_getaffinity(import_id) | os.sched_getaffinity(training_id)) == 1
+        else:
+            await wait_until(lambda: has_exited(import_id))
 
 
 async def test_idle_trainer_is_stopped_and_keeps_the_children_of_its_import(worker, tmp_path):
@@ -193,6 +270,7 @@ async def test_forked_child_does_not_answer_the_agent(worker, tmp_path, statemen
 
 async def test_hung_and_slow_imports_share_one_process_with_leases(worker, tmp_path, monkeypatch):
     monkeypatch.setattr("lomara.agent.site.pool._CHECK_TIME_SLICE_SECONDS", 0.2)
+    monkeypatch.setattr("lomara.agent.site.pool._MAX_EXEMPT_CHECK_BYTES", 0)
     install_trainer(tmp_path, "time.sleep(0.3)")
     (tmp_path / "code/hung.py").write_text("import time; time.sleep(120)")
     hung, slow = (
@@ -218,6 +296,7 @@ async def test_hung_and_slow_imports_share_one_process_with_leases(worker, tmp_p
 
 async def test_hung_check_backs_off_after_it_has_delayed_a_lease(tmp_path, monkeypatch):
     monkeypatch.setattr("lomara.agent.site.pool._CHECK_TIME_SLICE_SECONDS", 0.2)
+    monkeypatch.setattr("lomara.agent.site.pool._MAX_EXEMPT_CHECK_BYTES", 0)
     monkeypatch.setattr("lomara.agent.site.pool._CHECK_BACKOFF_FACTOR", 10_000, raising=False)
     install_trainer(tmp_path, "")
     (tmp_path / "code/hung.py").write_text("import time; time.sleep(120)")
@@ -280,18 +359,60 @@ async def test_forkserver_alone_does_not_prevent_reuse(worker, tmp_path, is_chil
     assert len(list(tmp_path.glob("code/pid-*"))) == (1 if is_child_joined else 2)
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a check keeps its whole time slice")
-async def test_lease_does_not_wait_for_a_hung_check(tmp_path, monkeypatch):
+@contextlib.asynccontextmanager
+async def run_blocked_check(directory, monkeypatch, initial_bytes=0, later_bytes=0):
+    """Yield a pool for one process, and the task and process ID of a check that holds it."""
     monkeypatch.setattr("lomara.agent.site.pool._CHECK_TIME_SLICE_SECONDS", 600)
-    install_trainer(tmp_path, "time.sleep(600)")
-    program = Program("main", TrainerPolicy(entry="main", directory=str(tmp_path / "code")))
-    pool = TrainerPool(tmp_path)
-    hung_check = asyncio.create_task(pool.find_load_error(program))
+    monkeypatch.setattr("lomara.agent.site.pool._CHECK_BACKOFF_FACTOR", 0)
+    source = f"""
+    data = b"x" * {initial_bytes}
+    Path("pids").write_text(f"{{os.getpid()}}\\n")
+    while not Path("allocate").exists():
+        time.sleep(0.01)
+    data = b"x" * {later_bytes}
+    while not Path("finish").exists():
+        time.sleep(0.01)
+    """
+    install_trainer(directory, source)
+    (directory / "code/working.py").write_text("def train(model, context): pass")
+    pool = TrainerPool(directory)
+    check = asyncio.create_task(pool.find_load_error(create_program(directory, "main")))
     try:
-        await asyncio.sleep(0)
-        async with asyncio.timeout(1):
-            pool.release_process(await pool.acquire_process(program, 1, frozenset()))
+        yield pool, check, (await read_process_ids(directory / "code"))[0]
     finally:
-        hung_check.cancel()
-        await asyncio.wait([hung_check])
+        check.cancel()
+        await asyncio.wait([check])
         await pool.close()
+
+
+LARGE_IMPORT_DELAYS_LEASE = pytest.mark.xfail(strict=True, raises=TimeoutError, reason="7.64")
+
+
+@pytest.mark.parametrize("size", [0, pytest.param(260 * 10**6, marks=LARGE_IMPORT_DELAYS_LEASE)])
+async def test_lease_does_not_wait_for_a_hung_check(tmp_path, monkeypatch, size):
+    program = create_program(tmp_path, "working")
+    async with run_blocked_check(tmp_path, monkeypatch, size) as (pool, check, _):
+        async with asyncio.timeout(1):  # It can expire only if acquire_process suspends.
+            process = await pool.acquire_process(program, 1, frozenset())
+        pool.release_process(process)
+        (tmp_path / "code/allocate").touch()
+        (tmp_path / "code/finish").touch()
+
+        await wait_until(check.done)
+        assert check.result() is None
+        assert process.is_alive
+
+
+async def test_check_that_grows_beyond_the_process_limit_restarts_within_it(tmp_path, monkeypatch):
+    program = create_program(tmp_path, "working")
+    async with run_blocked_check(tmp_path, monkeypatch, 0, 260 * 10**6) as (pool, check, check_id):
+        async with asyncio.timeout(1):
+            process = await pool.acquire_process(program, 1, frozenset())
+        (tmp_path / "code/allocate").touch()
+        await wait_until(lambda: has_exited(check_id))
+        (tmp_path / "code/finish").touch()
+        await process.stop()
+        pool.release_process(process)
+
+        await wait_until(check.done)
+        assert check.result() is None

@@ -9,7 +9,15 @@ from functools import partial
 
 from lomara.agent.pacing import DeadlineUnreachableError, Link, Pacer
 from lomara.agent.redelivery import Redelivery
-from lomara.agent.work import BoxHost, Outcome, ScalarsByTask, Update, Work, WorkError
+from lomara.agent.work import (
+    BoxHost,
+    HeldOutMetrics,
+    Outcome,
+    ScalarsByTask,
+    Update,
+    Work,
+    WorkError,
+)
 from lomara.protocol.box import Evaluation, Grant, Receipt, Rejection
 from lomara.protocol.clock import REAL_TIME_CLOCK, ClusterClock
 from lomara.protocol.errors import LomaraError
@@ -216,21 +224,23 @@ class Lease:
         self._active_seconds = 0.0
 
     async def _run_phases(self) -> Outcome:
-        grant = self.grant
-        self.work = self._context.host.create_work(grant)
+        self.work = self._context.host.create_work(self.grant)
         if not self.uplink_mbps:
             self.work.set_suspended(True)
         await self._download_model(self.work)
         self._end_phase()
-        result = await self.work.compute_result()
+        try:
+            result = await self.work.compute_result()
+        except (Exception, asyncio.CancelledError):
+            # Waiting for a connection would hold the slot, and a revoked lease sends nothing.
+            is_reportable = self.outcome in ("failed", "expired") and not self._is_abandoned
+            if is_reportable and self._context.connected.is_set():
+                await self._send_metrics(self._context.host.get_finished_metrics(self.work))
+            raise
         self._end_phase()
         self._timer.cancel()
         self._timer = self._schedule_expiry(self._deadline)
-        if result.metrics is not None and result.metrics.sample_count > 0:
-            scalars = select_scalars(result.metrics.scalars, add_non_finite_markers(grant.scalars))
-            evaluation = Evaluation(grant.lease, result.metrics.sample_count, scalars)
-            evaluation.member_sample_counts = result.metrics.member_sample_counts
-            await self._context.send_evaluation(evaluation)
+        await self._send_metrics(result.metrics)
         if result.update is None:
             return "evaluated"
         if result.update.sample_count <= 0:
@@ -238,6 +248,13 @@ class Lease:
         await self._upload_update(result.update)
         self.error_type = result.error_type
         return "uploaded"
+
+    async def _send_metrics(self, metrics: HeldOutMetrics | None) -> None:
+        if metrics is not None and metrics.sample_count > 0:
+            scalars = select_scalars(metrics.scalars, add_non_finite_markers(self.grant.scalars))
+            evaluation = Evaluation(self.grant.lease, metrics.sample_count, scalars)
+            evaluation.member_sample_counts = metrics.member_sample_counts
+            await self._context.send_evaluation(evaluation)
 
     def _get_bulk_addresses(self) -> list[str]:
         context = self._context

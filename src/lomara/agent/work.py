@@ -77,6 +77,10 @@ class BoxHost:
     def create_work(self, grant: Grant) -> Work:
         raise NotImplementedError
 
+    def get_finished_metrics(self, work: Work) -> HeldOutMetrics | None:
+        """Return the evaluation of a work whose compute_result then failed or was cancelled."""
+        return None
+
     def record_refusal(self, grant: Grant, reason: str) -> None:
         pass
 

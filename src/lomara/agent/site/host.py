@@ -15,8 +15,9 @@ from lomara.agent.site.programs import Programs
 from lomara.agent.site.storage import StateDirectory
 from lomara.agent.site.timing import TaskHistory
 from lomara.agent.site.work import TrainerWork
-from lomara.agent.work import BoxHost, Outcome, Update, Work
+from lomara.agent.work import BoxHost, HeldOutMetrics, Outcome, Update, Work
 from lomara.protocol.box import Capacity, Grant, Receipt, Rejection, Slices
+from lomara.protocol.uplink import divide_uplink
 from lomara.protocol.values import BundleDigest, Name
 
 logger = logging.getLogger(__name__)
@@ -34,6 +35,7 @@ class SiteHost(BoxHost):
         self._programs = Programs(state)
         self.availability = Availability(self._pool, self._programs)
         self._task_histories: dict[tuple[str, ...], TaskHistory] = {}
+        self._slices: dict[str, tuple[Grant, float]] = {}  # Each lease's present Mbps, by its ID.
         self.apply_policy(policy)
 
     def apply_policy(self, policy: Policy) -> None:
@@ -84,18 +86,40 @@ class SiteHost(BoxHost):
         key = (grant.trainer, *grant.task_ids, *(member.task for member in grant.members))
         history = self._task_histories.setdefault(key, TaskHistory())
         return TrainerWork(
-            grant, self.policy, self.state, self._pool, self._programs, history, self.clock
+            grant,
+            self.policy,
+            self.state,
+            self._pool,
+            self._programs,
+            history,
+            self.clock,
+            self._get_upload_mbps,
         )
+
+    def get_finished_metrics(self, work: Work) -> HeldOutMetrics | None:
+        return work.finished_metrics if isinstance(work, TrainerWork) else None
+
+    def _get_upload_mbps(self, grant: Grant) -> float:
+        """Return the lease's rate if all of the box's running leases upload at once."""
+        slice_mbps = self._slices[grant.lease][1] or grant.uplink_mbps
+        if not self.policy.capacity.borrow_uplink:
+            return slice_mbps
+        others = [item for lease_id, item in self._slices.items() if lease_id != grant.lease]
+        grants, slices = zip((grant, slice_mbps), *others, strict=True)
+        is_fixed = [item.is_uplink_fixed for item in grants]
+        return divide_uplink(self.policy.capacity.uplink_mbps, slices, is_fixed)[0]
 
     def record_refusal(self, grant: Grant, reason: str) -> None:
         logger.warning("lease refused", extra={"lease": grant.lease, "reason": reason})
 
     def record_lease_start(self, grant: Grant) -> None:
+        self._slices[grant.lease] = (grant, grant.uplink_mbps)
         tasks = [member.task for member in grant.members]
         logger.info("lease started", extra={"lease": grant.lease, "tasks": tasks})
 
     def record_slices(self, slices: Slices) -> None:
         for lease_id, uplink_mbps in slices.items():
+            self._slices[lease_id] = (self._slices[lease_id][0], uplink_mbps)
             message = "lease has a new slice" if uplink_mbps else "lease suspended"
             logger.info(message, extra={"lease": lease_id, "uplink_mbps": uplink_mbps})
 
@@ -123,6 +147,7 @@ class SiteHost(BoxHost):
         self.record_upload_start(grant, update)
 
     def record_lease_end(self, grant: Grant, outcome: Outcome, error_type: str | None) -> None:
+        del self._slices[grant.lease]
         fields = {"lease": grant.lease, "outcome": outcome, "error_type": error_type}
         logger.info("lease ended", extra=fields)
 

@@ -8,6 +8,7 @@ from pathlib import Path
 from lomara.agent.site.cpus import CpuDemand, assign_cpus, count_cpus
 from lomara.agent.site.processes import TrainerProcess
 from lomara.agent.site.programs import Program
+from lomara.agent.site.throttling import CpuThrottle
 from lomara.agent.work import WorkError
 from lomara.protocol.box import Capacity
 from lomara.runtime.files import read_last_line
@@ -21,6 +22,9 @@ _CHECK_TIME_SLICE_SECONDS = 10.0
 # A check that is preempted while a lease runs waits for this many of its time slices.
 _CHECK_BACKOFF_FACTOR = 4
 _CAPACITY_POLL_SECONDS = 0.05
+# Checks that would delay a lease are exempt from the process limit, up to this total of memory.
+_MAX_EXEMPT_CHECK_BYTES = 250 * 10**6
+_MEMORY_POLL_SECONDS = 0.25
 
 
 class TrainerPool:
@@ -38,6 +42,9 @@ class TrainerPool:
         self._checking: dict[TrainerProcess, float] = {}  # The end of each one's time slice.
         self._idle: list[TrainerProcess] = []  # Least recently used first.
         self._newest: dict[str, TrainerProcess] = {}  # Of each unsandboxed program, by log name.
+        self._exempt_checks: dict[TrainerProcess, int] = {}  # Each one's last memory_bytes.
+        self._oversized_log_names: set[str] = set()  # Of the checks that outgrew their exemption.
+        self._throttle = CpuThrottle()
         self._waiting_lease_count = 0
         self._check_lock = asyncio.Lock()  # Checks start in the order in which they arrive.
 
@@ -57,6 +64,8 @@ class TrainerPool:
                 time_slice_seconds *= 2
         except WorkError as error:
             return f"{read_last_line(log_path) or error.error_type} (see {log_path})"
+        finally:
+            self._oversized_log_names.discard(program.log_name)
         return None
 
     def get_load_seconds(self, program: Program) -> float:
@@ -71,14 +80,14 @@ class TrainerPool:
     async def acquire_process(
         self, program: Program, compute_units: float, tenants: frozenset[str]
     ) -> TrainerProcess:
-        """Return a running process. It may have to wait for the time slice of a check."""
+        """Return a running process. It may have to wait for the time slice of a large check."""
         thread_count = count_cpus(compute_units, self._usable_cpus)
         log_path = self._prepare_log(program)
         self._waiting_lease_count += 1
         try:
             while (process := self._take_idle_process(program, thread_count, tenants)) is None:
                 # Without a check, only leases are left, and the box has admitted them all.
-                if self._evict_processes(is_for_lease=True) or not self._checking:
+                if self._evict_processes(is_for_lease=True) or not self._list_counted_checks():
                     process = self._start_process(program, thread_count, log_path)
                     break
                 await asyncio.sleep(_CAPACITY_POLL_SECONDS)
@@ -108,6 +117,7 @@ class TrainerPool:
     async def close(self) -> None:
         processes, self._idle = self._idle, []
         await asyncio.gather(*(process.stop() for process in processes))
+        self._throttle.close()
 
     async def _run_check(self, program: Program, log_path: Path, time_slice_seconds: float) -> bool:
         """Return False if the import was preempted, and raise WorkError if it failed."""
@@ -125,6 +135,9 @@ class TrainerPool:
             return False
         finally:
             self._checking.pop(process, None)
+            is_exempt = self._exempt_checks.pop(process, None) is not None
+            if is_exempt and self._count_processes() >= self._max_process_count:
+                process.kill()
             self.release_process(process)
         return True
 
@@ -160,7 +173,10 @@ class TrainerPool:
             and process.start_time > now - _FIRST_USE_SECONDS
         ]
         candidates = [process for process in self._idle if process not in unused]
-        candidates += [process for process, end_time in self._checking.items() if end_time < now]
+        for process in self._list_counted_checks() if is_for_lease else ():
+            if self._count_processes() - len(candidates) >= self._max_process_count:
+                self._exempt_check(process)
+        candidates += [x for x in self._list_counted_checks() if self._checking[x] < now]
         if is_for_lease:
             candidates += sorted(unused, key=lambda process: -process.start_time)
         excess_count = max(0, self._count_processes() + 1 - self._max_process_count)
@@ -168,8 +184,31 @@ class TrainerPool:
             self._discard_process(process)
         return excess_count <= len(candidates)
 
+    def _exempt_check(self, process: TrainerProcess) -> bool:
+        """Start or renew the check's exemption if its memory allows, and return whether it does."""
+        if process.program.log_name in self._oversized_log_names:
+            return False
+        sizes = self._exempt_checks | {process: process.measure_usage().memory_bytes}
+        if sum(sizes.values()) >= _MAX_EXEMPT_CHECK_BYTES:
+            self._oversized_log_names.add(process.program.log_name)
+            return False
+        self._exempt_checks = sizes
+        asyncio.get_running_loop().call_later(_MEMORY_POLL_SECONDS, self._renew_exemption, process)
+        return True
+
+    def _renew_exemption(self, process: TrainerProcess) -> None:
+        if process not in self._exempt_checks or self._exempt_check(process):
+            return
+        has_vacancy = self._evict_processes(is_for_lease=False)
+        del self._exempt_checks[process]
+        if not has_vacancy:
+            self._discard_process(process)
+
+    def _list_counted_checks(self) -> list[TrainerProcess]:
+        return [process for process in self._checking if process not in self._exempt_checks]
+
     def _count_processes(self) -> int:
-        return len(self._leased) + len(self._checking) + len(self._idle)
+        return len(self._leased) + len(self._list_counted_checks()) + len(self._idle)
 
     def _enforce_limits(self) -> None:
         self._discard_dead_processes()
@@ -188,6 +227,7 @@ class TrainerPool:
         assignments = assign_cpus(demands, self._compute_units, self._usable_cpus)
         for process, cpus in zip(running, assignments, strict=True):
             process.set_cpus(cpus)
+        self._throttle.set_processes({x for x in running if x.is_alive}, self._compute_units)
 
     def _start_process(self, program: Program, thread_count: int, log_path: Path) -> TrainerProcess:
         process = TrainerProcess(program, thread_count, log_path)

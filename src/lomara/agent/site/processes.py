@@ -11,8 +11,10 @@ import tempfile
 import time
 from collections.abc import Callable
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
+import psutil
 
 from lomara.agent.site.output import OutputRelay
 from lomara.agent.site.programs import Program
@@ -50,6 +52,11 @@ def _is_multiprocessing_server(process_id: int) -> bool:
             return Path(f"/proc/{parent_id}/cmdline").read_bytes() != arguments
         return b"\0from multiprocessing.resource_tracker import " in arguments
     return False
+
+
+class ResourceUsage(NamedTuple):
+    cpu_seconds: float
+    memory_bytes: int  # Resident, without mapped files such as libraries.
 
 
 class TrainerProcess:
@@ -106,6 +113,7 @@ class TrainerProcess:
         self._is_killed = False
         self._has_load_failed = False
         self._is_stopped = False
+        self._is_throttled = False
         self._load_timeout: asyncio.Timeout | None = None
         self._loading = asyncio.create_task(self._load_trainer())
 
@@ -167,8 +175,30 @@ class TrainerProcess:
         """Stop or continue the trainer and its descendants. An import's timeout restarts."""
         if is_stopped != self._is_stopped and self.is_alive:
             self._is_stopped = is_stopped
-            (stop_process_tree if is_stopped else continue_process_tree)(self._process.pid)
+            if not self._is_throttled:
+                self._signal_tree(is_stopped)
             self._restart_load_timeout()
+
+    def set_throttled(self, is_throttled: bool) -> None:
+        """The tree runs while it is neither throttled nor stopped. An import's timeout goes on."""
+        if is_throttled != self._is_throttled and self.is_alive:
+            self._is_throttled = is_throttled
+            if not self._is_stopped:
+                self._signal_tree(is_throttled)
+
+    def measure_usage(self) -> ResourceUsage:
+        """Return the total of the tree. CPU time includes the descendants that were reaped."""
+        cpu_seconds, memory_bytes = 0.0, 0
+        # Parents come first, so a child that is reaped meanwhile is not counted twice.
+        descendant_ids = [entry.process_id for entry in list_descendants(self._process.pid)]
+        for process_id in (self._process.pid, *descendant_ids) if self.is_alive else ():
+            with contextlib.suppress(psutil.Error):
+                process = psutil.Process(process_id)
+                times, memory = process.cpu_times(), process.memory_info()
+                cpu_seconds += times.user + times.system
+                cpu_seconds += times.children_user + times.children_system
+                memory_bytes += memory.rss - memory.shared
+        return ResourceUsage(cpu_seconds, memory_bytes)
 
     def set_cpus(self, cpus: list[int]) -> None:
         """Run the trainer and its descendants on `cpus`, or stop them if it is empty."""
@@ -191,6 +221,9 @@ class TrainerProcess:
         self.kill()
         while self._process.poll() is None or not self._loading.done():
             await asyncio.sleep(_EXIT_POLL_SECONDS)
+
+    def _signal_tree(self, is_stopped: bool) -> None:
+        (stop_process_tree if is_stopped else continue_process_tree)(self._process.pid)
 
     def _pin_threads(self) -> None:
         self._pin_time = time.monotonic()

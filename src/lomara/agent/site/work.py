@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import time
-from collections.abc import Awaitable
+from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
 from lomara.agent.lease import add_non_finite_markers, select_scalars
@@ -50,7 +50,10 @@ class TrainerWork:
         programs: Programs,
         history: TaskHistory,
         clock: ClusterClock,
+        get_upload_mbps: Callable[[Grant], float],
     ) -> None:
+        self.finished_metrics: HeldOutMetrics | None = None  # Never those of a private lease.
+        self._get_upload_mbps = get_upload_mbps
         self._history = history
         self._clock = clock
         self._timer = LeaseTimer()
@@ -98,6 +101,8 @@ class TrainerWork:
                 return result
             if self._grant.evaluate:
                 await self._evaluate_before_training(result)
+                if self._grant.privacy is None:
+                    self.finished_metrics = result.metrics
             start_time = self._timer.get_time()
             summary = (await self._run_trainer(train=True)).update
             train_seconds = self._timer.get_time() - start_time
@@ -172,7 +177,8 @@ class TrainerWork:
         if self._history.train_seconds is not None:
             train_seconds = self._history.train_seconds * grant.work_fraction
         layout = get_update_layout(parse_layout(map_file(self._model_path)), grant.encoding)
-        upload_seconds = layout.size / clock.to_real_rate(grant.uplink_mbps * BYTES_PER_MEGABIT)
+        upload_mbps = self._get_upload_mbps(grant)
+        upload_seconds = layout.size / clock.to_real_rate(upload_mbps * BYTES_PER_MEGABIT)
         required_seconds = self.process.load_seconds + train_seconds + upload_seconds
         return compute_evaluation_timeout(self._deadline - time.monotonic(), required_seconds)
 
