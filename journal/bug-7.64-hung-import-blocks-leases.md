@@ -8,7 +8,14 @@
 - **Fix:** A check that is preempted while a lease runs waits for four of its time slices.
 - **Test:** `tests/agent/test_process_limits.py::test_hung_check_backs_off_after_it_has_delayed_a_lease`, which failed
   before the fix.
-- **Cost:** A slow import is offered later on a full box. A lease can still wait for a whole time slice, because a slow
-  import cannot be told from a hung one.
-- **Still open:** That wait; `test_lease_does_not_wait_for_a_hung_check` is a strict xfail. The task now gets 29
-  versions in those 50 s (one run).
+- **Second fix:** A check that would delay a lease is exempt from the process limit while the exempt checks together
+  hold under 250 MB, without mapped files. One that grows past that is counted again, or killed and repeated.
+  `test_lease_does_not_wait_for_a_hung_check` failed before it; see also
+  `test_check_that_grows_beyond_the_process_limit_restarts_within_it`.
+- **Cost:** Up to 250 MB beyond the box's trainers, measured four times a second. A slow, large import is offered later
+  on a full box.
+- **Rejected:** If leases always preempt a check, a busy box never offers a slow trainer. If they preempt only one that
+  uses no CPU, that holds for an import that waits for a server. An exemption of any size brings back 3.11.
+- **Still open:** A lease can wait for the time slice of an import that hangs with over 250 MB; that case of the test is
+  a strict xfail. Such an import cannot be told from a slow one, which needs the memory of a trainer for its whole
+  duration. With the first fix alone, the task got 29 versions in those 50 s (one run).
