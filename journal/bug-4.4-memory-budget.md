@@ -15,3 +15,6 @@
 - **Cost.** Large aggregations on one worker run one at a time, and a dropped subtotal is added again at the seal.
 - **Expected failure.** `aggregator/test_rounds.py::test_one_aggregation_fits_the_memory_budget`: a 4 MB model peaks at
   14 MB with a budget of 10.
+- **Failed attempt.** With the total and the new model in mapped files, aggregating a 100 MB model still grew the resident
+  memory by 295 MB, though only 100 MB was anonymous. A page fault on a stalled disk would also block the event loop. A
+  fix has to add, transfer, optimize and store by byte range, and each of those steps now takes whole buffers.
