@@ -8,7 +8,10 @@ import pytest
 from storage.test_replication import DATA, nodes
 from support.waiting import wait_until_async
 
+from lomara.aggregator import sums
 from lomara.aggregator.sums import ReplicatedSumStore, UnusableUpdatesError
+from lomara.protocol.clock import REAL_TIME_CLOCK
+from lomara.protocol.errors import RETRYABLE_CODES
 from lomara.protocol.tensors import compute_digest
 from lomara.storage import copy_limiter, health, node_blobs, peers
 from lomara.storage.blob_service import BlobService
@@ -96,17 +99,48 @@ async def test_reader_asks_an_excluded_holder_last(nodes):
     assert nodes["node1"].get_count == 0
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="only a failed store returns updates")
-async def test_excluded_worker_returns_the_updates_of_an_overdue_sum(nodes, monkeypatch):
+async def start_overdue_sum(nodes, monkeypatch, train_seconds, has_prompt_node):
     monkeypatch.setattr(peers, "MIN_TRANSFER_TIMEOUT_SECONDS", 0.0)
+    monkeypatch.setattr(sums, "OVERDUE_CHECK_SECONDS", 0.01, raising=False)
     await nodes["node1"].start_fault("slow")
     await nodes["node2"].start_fault("slow")
     node = nodes["node0"]
-    node.directory.excluded_nodes = ("node0",)
     node.blobs.peers.client.set_timeout(60)
-    context = mock.Mock(node="node0", blobs=node.blobs, directory=node.directory)
-    context.link.get_cluster_time.return_value = 0.0
+    directory = mock.Mock(workers=[], excluded_nodes=("node0",), has_prompt_node=has_prompt_node)
+    context = mock.Mock(node="node0", blobs=node.blobs, directory=directory, overdue_sum_bytes=0)
+    context.link.get_cluster_time.return_value, context.cluster_clock = 0.0, REAL_TIME_CLOCK
+    ticket = mock.Mock(job="a", lease="b", train_seconds=train_seconds)
+    return context, asyncio.create_task(ReplicatedSumStore(context).store_sum(DATA, [ticket], []))
 
-    with pytest.raises(UnusableUpdatesError):
-        async with asyncio.timeout(2):
-            await ReplicatedSumStore(context).store_sum(DATA, [mock.Mock(job="a", lease="b")], [])
+
+async def test_excluded_worker_returns_the_updates_of_an_overdue_sum(nodes, monkeypatch):
+    _, store = await start_overdue_sum(nodes, monkeypatch, 0.0, has_prompt_node=True)
+
+    with pytest.raises(UnusableUpdatesError) as caught:
+        await asyncio.wait_for(store, 20)
+
+    assert caught.value.code in RETRYABLE_CODES  # Otherwise a gateway would reject the updates.
+
+
+@pytest.mark.parametrize(("train_seconds", "has_prompt_node"), [(0.0, False), (3600.0, True)])
+async def test_overdue_sum_continues_unless_another_node_would_be_faster(
+    nodes, monkeypatch, train_seconds, has_prompt_node
+):
+    context, store = await start_overdue_sum(nodes, monkeypatch, train_seconds, has_prompt_node)
+    for _ in range(2):  # The second check shows that the first has not abandoned the sum.
+        await wait_until_async(lambda: context.overdue_sum_bytes, timeout=20)
+        context.overdue_sum_bytes = 0
+
+    assert store.cancel()
+    await asyncio.wait([store])
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="7.92: they fill both budgets")
+async def test_copy_overtakes_those_of_two_slow_senders():
+    limiter = copy_limiter.CopyLimiter(1000)
+    async with contextlib.AsyncExitStack() as stack:
+        for sender in ("slow1", "slow2"):
+            await limiter.reserve(stack, sender, 1000)
+
+        async with asyncio.timeout(0.5):
+            await limiter.reserve(stack, "healthy", 1000)

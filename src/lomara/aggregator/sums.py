@@ -22,13 +22,16 @@ from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import SumOrigin, SumStored, SumVerdict, Update
 from lomara.protocol.placement import is_reducer_sole_adder
 from lomara.protocol.tensors import Layout
+from lomara.protocol.values import Blob
 from lomara.runtime.concurrency import ByteLimiter, StepRunner
+from lomara.storage.peers import get_transfer_timeout
 from lomara.storage.spool import Slot
 
 logger = logging.getLogger(__name__)
 
 _TIMER_RESOLUTION_SECONDS = 0.002
 _DEFERRAL_SECONDS = 0.8
+OVERDUE_CHECK_SECONDS = 3.0  # Real seconds.
 
 
 class _Member(NamedTuple):
@@ -43,7 +46,7 @@ class UnusableUpdatesError(LomaraError):
     """These updates of a batch can be in no sum of this worker. The others can."""
 
     def __init__(self, lease_ids: list[str], message: str) -> None:
-        super().__init__("conflict", message)
+        super().__init__("unavailable", message)  # A gateway then tries another worker.
         self.lease_ids = lease_ids
 
 
@@ -71,13 +74,43 @@ class ReplicatedSumStore:
         # The job's name places the second copy on its reducer, and the lease ID spreads them.
         key = ticket.job if is_reducer_sole_adder(context.directory.workers) else ticket.lease
         try:
-            blob = await context.blobs.store(total, context.link.get_cluster_time(), key)
+            blob = await self._store_blob(total, key, ticket.train_seconds)
         except LomaraError as error:
             if context.node in context.directory.excluded_nodes:
                 # Their boxes would wait here, while other workers could take their next updates.
                 raise UnusableUpdatesError([x.lease for x in updates], error.message) from error
             raise
         return SumStored(blob, updates, SumOrigin(ticket.model.id, ticket.task_ids))
+
+    async def _store_blob(self, total: memoryview, key: str, train_seconds: float) -> Blob:
+        """An excluded worker abandons a sum that takes longer than training its updates again.
+
+        It needs a node without an overdue sum for that, so sums complete if every link is slow.
+        """
+        context, size, seconds = self._context, len(total), 0.0
+        max_seconds = get_transfer_timeout(size)
+        now = context.link.get_cluster_time()
+        store = asyncio.create_task(context.blobs.store(total, now, key))
+        try:
+            while not (await asyncio.wait([store], timeout=OVERDUE_CHECK_SECONDS))[0]:
+                seconds += OVERDUE_CHECK_SECONDS
+                if seconds > max_seconds:
+                    context.overdue_sum_bytes = size
+                if (
+                    context.overdue_sum_bytes
+                    and context.node in context.directory.excluded_nodes
+                    and context.directory.has_prompt_node
+                    and seconds > context.cluster_clock.to_real_seconds(train_seconds)
+                ):
+                    message = f"node {context.node} did not store {size} bytes in {seconds:g} s"
+                    raise LomaraError("unavailable", message)
+        finally:
+            if store.cancel():
+                await asyncio.wait([store])
+        blob = store.result()
+        if seconds <= max_seconds and size >= context.overdue_sum_bytes:
+            context.overdue_sum_bytes = 0
+        return blob
 
 
 class SumWriter:

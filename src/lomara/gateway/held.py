@@ -1,10 +1,12 @@
 """The updates that a gateway holds, on disk, so that it sends them after a restart.
 
-Nothing here is acknowledged, so only the members of a sum are fsynced: a damaged update fails its
-digest and is dropped.
+Nothing here is acknowledged, so updates are fsynced in the background, and delay no sum. One that
+a power loss damages before that fails its digest and is dropped.
 """
 
+import contextlib
 import logging
+import os
 from collections.abc import Collection
 from pathlib import Path
 from typing import Literal
@@ -12,7 +14,8 @@ from typing import Literal
 import msgspec
 
 from lomara.protocol.tensors import compute_digest
-from lomara.runtime.files import write_file_atomically
+from lomara.runtime.files import sync_directory, write_file_atomically
+from lomara.storage.disk_threads import start_disk_step
 from lomara.storage.spool import Slot
 from lomara.transport.messages import Upload
 
@@ -41,11 +44,27 @@ class HeldUpdates:
     def __init__(self, directory: Path) -> None:
         directory.mkdir(parents=True, exist_ok=True)
         self._directory = directory
+        self._unsynced_lease_ids: set[str] = set()
 
     def save_update(self, record: UpdateRecord, slot: Slot) -> None:
         self.delete_update(record.lease)
         slot.save(self._get_path(record.lease, _DATA_SUFFIX))
         self._get_path(record.lease, _RECORD_SUFFIX).write_bytes(msgspec.json.encode(record))
+        self._unsynced_lease_ids.add(record.lease)
+
+    def sync_updates(self) -> None:
+        """Fsync the updates that were saved since the last call, and are still held."""
+        lease_ids = self._unsynced_lease_ids.copy()
+        for lease_id in lease_ids:
+            self._unsynced_lease_ids.discard(lease_id)
+            for suffix in (_DATA_SUFFIX, _RECORD_SUFFIX):
+                path = self._get_path(lease_id, suffix)
+                with contextlib.suppress(FileNotFoundError), path.open("rb") as file:
+                    start_disk_step(os.fstat(file.fileno()).st_size)
+                    os.fsync(file.fileno())
+        if lease_ids:
+            start_disk_step()
+            sync_directory(self._directory)
 
     def delete_update(self, lease_id: str) -> None:
         for suffix in (_RECORD_SUFFIX, _DATA_SUFFIX):

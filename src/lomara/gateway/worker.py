@@ -26,6 +26,7 @@ from lomara.runtime.files import write_file_atomically
 from lomara.runtime.process import run_process
 from lomara.runtime.toml import load_toml
 from lomara.security.profile import load_profile
+from lomara.storage.disk_threads import DiskThreads
 from lomara.storage.spool import Spool
 from lomara.transport.connection import Connection
 from lomara.transport.messages import PutEvaluation, ServerRequest, Stored
@@ -33,6 +34,7 @@ from lomara.transport.messages import PutEvaluation, ServerRequest, Stored
 logger = logging.getLogger(__name__)
 
 _SETTINGS_RETRY_SECONDS = 1.0
+_SYNC_INTERVAL_SECONDS = 1.0
 
 
 class GatewayWorker(IngestWorker[GatewayContext, GatewaySumWriter]):
@@ -48,6 +50,7 @@ class GatewayWorker(IngestWorker[GatewayContext, GatewaySumWriter]):
         self._credentials = directory.credentials
         self._index = index
         self._held = HeldUpdates(directory.get_held_directory(index))
+        self._sync_thread = DiskThreads("sync", 1)
         self._egress_log = EgressLog(directory.get_egress_log_path(f"worker-{index}"))
         budget_mb = policy.spool_budget_mb
         spool = Spool(
@@ -83,12 +86,14 @@ class GatewayWorker(IngestWorker[GatewayContext, GatewaySumWriter]):
         for close in (
             self._egress_log.close,
             self._sums.close,
+            self._sync_thread.close,
             context.models.close,
             context.central.close,
             context.forwarder.close,
         ):
             stack.callback(close)
         await self._restore_updates()
+        context.tasks.start(self._sync_held_updates())
         context.tasks.start(watch_workers(context))
         if self._index == 0:  # The workers share the saved profile.
             context.tasks.start(watch_coordinators(context, self._credentials))
@@ -132,6 +137,16 @@ class GatewayWorker(IngestWorker[GatewayContext, GatewaySumWriter]):
                 await context.models.delete_unused_files()
             except OSError as error:
                 logger.warning("cannot delete unused models: %s", error)
+
+    async def _sync_held_updates(self) -> None:
+        while True:
+            await asyncio.sleep(_SYNC_INTERVAL_SECONDS)
+            try:
+                await self._sync_thread.run(self._held.sync_updates)
+            except OSError as error:
+                logger.warning(
+                    "cannot fsync held updates, which a power loss would drop: %s", error
+                )
 
     async def _restore_updates(self) -> None:
         """Before the link opens, so that no Resolve of a held update abandons it."""

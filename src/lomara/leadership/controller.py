@@ -359,6 +359,7 @@ class Controller:
         context.resliced_boxes.clear()
         directory = create_directory(self.state, self.sessions.get_peer_timeout_seconds())
         directory.excluded_nodes = self.health.list_excluded_aggregators()
+        directory.has_prompt_node = bool(directory.excluded_nodes) and self.health.has_prompt_node()
         recipients = self._new_links if directory == self._directory else self.state.workers
         for worker_name in recipients:
             context.orders[worker_name].insert(0, directory)

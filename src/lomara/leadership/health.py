@@ -15,6 +15,7 @@ class HealthMonitor:
     def __init__(self, state: ClusterState) -> None:
         self._state = state
         self._unhealthy_workers: dict[str, WorkerHealth] = {}
+        self._overdue_workers: set[str] = set()
         self._hold_end_times: dict[float, float] = {}  # By blob creation time.
         self.excluded_nodes: dict[str, str] = {}  # With the reason.
 
@@ -23,6 +24,10 @@ class HealthMonitor:
             self._unhealthy_workers[worker.name] = health
         else:
             self._unhealthy_workers.pop(worker.name, None)
+        if health and health.has_overdue_sum:
+            self._overdue_workers.add(worker.name)
+        else:
+            self._overdue_workers.discard(worker.name)
         state, blob_time = self._state, health.oldest_blob_time if health else None
         if blob_time is None or worker.site:
             return
@@ -51,6 +56,13 @@ class HealthMonitor:
         workers = self._state.list_node_workers() if self.excluded_nodes else ()
         return tuple(sorted(self.excluded_nodes.keys() & {worker.node for worker in workers}))
 
+    def has_prompt_node(self) -> bool:
+        """Return whether an aggregator that gets work has had no overdue sum."""
+        workers = self._state.list_node_workers()
+        overdue_nodes = {x.node for x in workers if x.name in self._overdue_workers}
+        nodes = {worker.node for worker in workers if worker.spool_bytes} - overdue_nodes
+        return bool(nodes.difference(self.excluded_nodes, self._state.draining_nodes))
+
     def describe_problem(self, node: str) -> str:
         reason = self.excluded_nodes.get(node)
         return f"it gets no work: {reason}" if reason else ""
@@ -65,4 +77,6 @@ class HealthMonitor:
         # More slow nodes are a sign of overload, which excluding them would worsen.
         if len(slow_or_failing) <= min(max(1, self._state.copy_count - 1), len(nodes) // 2):
             return slow_or_failing
-        return failing if nodes - failing.keys() else {}
+        site = pool[0].site
+        may_bypass = site and self._state.gateway_sites.get(site, 1) == 1
+        return failing if may_bypass or nodes - failing.keys() else {}
