@@ -10,4 +10,5 @@
 - **Tests.** `tests/deployment/test_lost_copies.py`, which had required that drain to succeed. It now requires the
   refusal, and success once the node lists an empty disk.
 - **Cost.** While any blob is unavailable, removing any aggregator that is down needs `--accept-data-loss`. A node
-  that starts on an empty mount point cannot be told from one with a new disk.
+  that starts on an empty mount point cannot be told from one with a new disk. That is open:
+  `tests/deployment/test_empty_mount_point.py` is a strict xfail.

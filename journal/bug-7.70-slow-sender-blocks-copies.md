@@ -1,6 +1,6 @@
 # 7.70: one node's slow link stopped every large task
 
-Fixed, except for 7.92. `92ef98a` has it too.
+Fixed; see also 7.92. `92ef98a` has it too.
 
 - **Found by** the tester of the health changes, a model.
 - **Symptom.** With 20 MB models and `memory_budget_mb = 200` (the ratio of 200 MB to the default), one of three

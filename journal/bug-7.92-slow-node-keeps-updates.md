@@ -1,12 +1,17 @@
-# 7.92: a task whose updates are on a node with a slow link waits for it
+# 7.92: a task whose updates were on a node with a slow link waited for it
 
-Open. In `92ef98a` it is hidden by 7.70.
+Fixed for one slow node. In `92ef98a` it is hidden by 7.70.
 
 - **Found by** the tester of the health changes, a model.
 - **Symptom.** After the fix of 7.70, in two of three runs of its case, a task with 6 s rounds and four boxes
   published nothing for about 90 s. In one of them all receipts also stopped for the last 20 s, which is unexplained.
-- **Cause**, from reading. The node counts as slow only after 30 s plus 1 s for each 2 MB. Even then it keeps the
-  updates that it has received, because `store_sum` returns them only after a failure. Their boxes wait.
-- **Test.** `storage/test_slow_senders.py::test_excluded_worker_returns_the_updates_of_an_overdue_sum`, a strict xfail.
-- **Untried fix.** Abandon an overdue sum on an excluded node. If every link is slow, that could move updates from
-  node to node without storing any, so it needs a test of that case.
+- **Cause.** An excluded node kept the updates that it had received, because `store_sum` returned them only after a
+  failure. Their boxes waited.
+- **Fix.** An excluded worker that has had an overdue sum abandons each sum that outlasts `train_seconds`. It does so
+  only while another node has had no overdue sum, so updates do not move forever if every link is slow. The error is
+  retryable: a gateway took the previous one for a refusal, and rejected the sum's updates.
+- **Tests.** `storage/test_slow_senders.py` and `leadership/test_exclusion_alternatives.py`.
+- **Limits.** A sum is overdue only after 30 s plus 1 s for each 2 MB, and the node gets work again when its slow
+  state expires. With 20 MB models and one node sending copies at 125 kB/s, 6 s rounds had two gaps of about 45 s in 110 s.
+- **Open.** Two slow senders fill both budgets for incoming copies:
+  `test_copy_overtakes_those_of_two_slow_senders` is a strict xfail.

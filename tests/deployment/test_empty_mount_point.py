@@ -1,0 +1,36 @@
+"""A node that starts while its disk is not mounted."""
+
+import numpy as np
+import pytest
+from support.waiting import wait_until
+
+from lomara.client import TaskSpec
+from lomara.deployment.local import LocalCluster
+from lomara.deployment.membership import drain_node
+from lomara.protocol.errors import LomaraError
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="7.60: it is like a new disk")
+def test_drain_is_refused_while_an_unmounted_disk_has_the_last_copy(tmp_path):
+    keys = {"dataset": "data", "trainer": "trainer", "train_seconds": 1, "round_seconds": 60}
+    spec = TaskSpec(name="task", tenant="tenant", min_updates=1, **keys)
+    with (
+        LocalCluster.create(tmp_path, 1, 2, separate_aggregators=True) as cluster,
+        cluster.create_client() as client,
+    ):
+        client.submit_task(spec, {"weights": np.ones(4, np.float32)})
+        wait_until(lambda: any(node.blob_count for node in client.get_status().nodes))
+        (holder,) = (node.name for node in client.get_status().nodes if node.blob_count)
+
+        def has_listed_empty_disk():
+            status = client.get_status()
+            node = next(node for node in status.nodes if node.name == holder)
+            return status.unavailable_blob_count and not (node.problem or node.last_copy_count)
+
+        cluster.kill_nodes([holder])
+        (cluster.get_node_directory(holder) / "data").rename(tmp_path / "unmounted")
+        cluster.start_node(holder)
+        wait_until(has_listed_empty_disk)
+
+        with pytest.raises(LomaraError, match="last copy"):
+            drain_node(client, holder, timeout=30)
