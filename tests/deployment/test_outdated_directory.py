@@ -3,6 +3,7 @@
 import shutil
 from collections.abc import Iterator
 from pathlib import Path
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -69,6 +70,34 @@ async def test_first_change_in_etcd_keeps_the_nodes_that_the_copy_lacks(
         await operator.replace_node("node1")
 
     assert copy.load_config() == etcd.local.directory.load_config()
+
+
+async def test_copy_replaces_the_only_live_coordinator_that_it_lists(
+    etcd: EtcdCluster, tmp_path: Path
+) -> None:
+    copy = copy_directory(etcd.local.directory, tmp_path / "copy", 2)
+    etcd.kill("node1")
+    await etcd.commit("node0", b"confirmed")  # Waits for any election.
+
+    async with connect_operator(copy) as operator:
+        await operator.replace_node("node0")
+
+    assert copy.load_config() == etcd.local.directory.load_config()
+
+
+@pytest.mark.parametrize("etcd", [5], indirect=True)
+async def test_removal_takes_the_roles_from_the_cluster(etcd: EtcdCluster, tmp_path: Path) -> None:
+    copy = copy_directory(etcd.local.directory, tmp_path / "copy", 5)
+    cluster = copy.load_config()
+    nodes = (*cluster.nodes[:4], replace(cluster.nodes[4], roles=("aggregator",)))
+    save_toml(copy.path / CLUSTER_FILE_NAME, replace(cluster, nodes=nodes))
+
+    with mock.patch("lomara.deployment.membership.Client"):  # No coordinator could drain a node.
+        async with connect_operator(copy) as operator:
+            await operator.remove_node("node4", drain_timeout=0)
+
+    members = (await etcd.read_membership("node0")).members
+    assert "node4" not in [member.name for member in members]
 
 
 async def test_removal_revokes_a_certificate_that_the_copy_lacks(tmp_path: Path) -> None:

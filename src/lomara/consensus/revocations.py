@@ -7,6 +7,7 @@ from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 
 from lomara.config import NodeConfig
+from lomara.runtime.files import create_memory_file
 from lomara.security.certificates import NODE_LIFETIME, load_certificate, load_private_key
 
 
@@ -16,7 +17,7 @@ class RevocationList:
     def __init__(self, config: NodeConfig) -> None:
         self._config = config
         self._serial_numbers: list[int] | None = None
-        self.descriptor = os.memfd_create("removed-nodes.crl")
+        self.descriptor = create_memory_file("removed-nodes.crl")
         self.path = f"/proc/self/fd/{self.descriptor}"
 
     def update_entries(self) -> None:

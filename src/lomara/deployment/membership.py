@@ -216,6 +216,9 @@ class ClusterOperator:
         self, name: str, drain_timeout: float, *, accept_data_loss: bool = False
     ) -> None:
         node = self._directory.load_config().get_node(name)
+        cluster = (await self._read_membership(excluded_name=name)).cluster
+        # The directory's entry may be outdated, but an interrupted removal leaves no other.
+        node = next((item for item in cluster.nodes if item.name == name), node)
         await self._plan_removal(node)
         if node.is_aggregator:
             with Client(self._directory.operator_directory) as client:
@@ -348,8 +351,11 @@ class ClusterOperator:
 
     async def _read_membership(self, excluded_name: str = "") -> Membership:
         cluster = self._directory.load_config()
-        endpoints = _list_endpoints([n for n in cluster.coordinators if n.name != excluded_name])
-        for _ in range(QUORUM_CHECK_COUNT):
+        nodes = cluster.coordinators
+        for attempt_index in range(QUORUM_CHECK_COUNT):
+            if attempt_index == 1:  # The directory may list none of the other live coordinators.
+                nodes = (await self._find_coordinators())[0].coordinators
+            endpoints = _list_endpoints([n for n in nodes if n.name != excluded_name])
             if endpoint := await self._etcd.find_quorum(endpoints, QUORUM_CHECK_SECONDS):
                 endpoint = await find_intact_endpoint(self._etcd, [endpoint, *endpoints], cluster)
                 membership = await read_membership(self._etcd, endpoint, cluster)

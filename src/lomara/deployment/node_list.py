@@ -11,6 +11,7 @@ from lomara.consensus.endpoints import get_client_url
 from lomara.consensus.keys import CLUSTER_KEY
 from lomara.consensus.membership import decode_cluster
 from lomara.consensus.messages import KeyValue
+from lomara.runtime.files import create_memory_file
 from lomara.runtime.toml import encode_toml, save_toml
 
 SAVE_RETRY_SECONDS = 1.0
@@ -39,7 +40,7 @@ class NodeListWriter:
         self._path = config.directory / CLUSTER_FILE_NAME
         self._cluster = config.cluster
         self._is_unsaved = asyncio.Event()
-        self._descriptor = os.memfd_create(CLUSTER_FILE_NAME)
+        self._descriptor = create_memory_file(CLUSTER_FILE_NAME)
         os.environ[UNSAVED_CLUSTER_VARIABLE] = f"/proc/{os.getpid()}/fd/{self._descriptor}"
 
     def publish_list(self, cluster: ClusterConfig) -> None:
@@ -67,7 +68,7 @@ class NodeListWriter:
                 self._is_unsaved.clear()
 
     def _replace_memory_file(self, content: bytes) -> None:
-        with open(os.memfd_create(CLUSTER_FILE_NAME), "wb") as file:
+        with open(create_memory_file(CLUSTER_FILE_NAME), "wb") as file:
             file.write(content)
             file.flush()
             os.dup2(file.fileno(), self._descriptor, inheritable=False)

@@ -1,6 +1,7 @@
 """Crash-safe writes, and reads of mapped files and logs."""
 
 import contextlib
+import ctypes
 import fcntl
 import logging
 import mmap
@@ -12,6 +13,8 @@ from collections.abc import Iterator, Mapping
 from pathlib import Path
 
 from lomara.protocol.errors import LomaraError
+
+_MFD_CLOEXEC = 1
 
 logger = logging.getLogger(__name__)
 
@@ -99,6 +102,14 @@ def sync_directory(directory: Path) -> None:
         os.fsync(descriptor)
     finally:
         os.close(descriptor)
+
+
+def create_memory_file(name: str) -> int:
+    """Like os.memfd_create, which a Python lacks if it was built for glibc before 2.27."""
+    descriptor: int = ctypes.CDLL(None, use_errno=True).memfd_create(name.encode(), _MFD_CLOEXEC)
+    if descriptor < 0:
+        raise OSError(ctypes.get_errno(), f"memfd_create({name!r}) failed")
+    return descriptor
 
 
 def map_file(path: Path, access: int = mmap.ACCESS_COPY) -> mmap.mmap:

@@ -1,0 +1,9 @@
+# 7.140: a removal from an outdated cluster directory left an etcd voter
+
+- **Found by** the tester of the log's fixes, a model.
+- **Symptom.** An aggregator was removed and added again as a coordinator. `cluster remove` from a copy that predated this
+  succeeded, but etcd kept four voters for three coordinators. One crash then lost the quorum.
+- **Cause.** The command took the node's roles from the directory, and they decide on the drain and the member's removal.
+- **Fix.** It takes them from the committed node list.
+- **Tests.** `tests/deployment/test_outdated_directory.py`: `test_removal_takes_the_roles_from_the_cluster`.
+- **Cost.** One more read of the membership for each removal.
