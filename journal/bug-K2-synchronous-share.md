@@ -34,6 +34,19 @@ Means limit each share to 0.70 to 0.94.
 | Extending a round whatever other jobs need | `all-synchronous` fell to 0.60 to 0.73. `_blocks_round` now prevents that. |
 | Phases 50 s apart with rounds of 200 s, set by hand | 5.4 with any `speed_sigma` up to 0.2: 0.82 to 0.88. In the run that we read, the first windows lost while the phases moved apart. |
 
+## Designs that help but do not suffice
+
+The scheduler has neither. The entitlement assumes that a box's time is divisible. Jobs in phase leave the same slots idle before their seals, and all their lags then sit at the cap, which no longer ranks them. Some of each set below served for tuning.
+
+| Design | Workloads | Pass | Mean worst share |
+| --- | --- | --- | --- |
+| Rank jobs that fill the fleet by their uncapped window shortfall and real slots, and reward extensions that separate their seals | 70 with 1 to 6 equal tasks | 36, then 42 | 0.889, then 0.922 |
+| The same | 10 variations of 5.4 | 4, then 4 | 0.805, then 0.859 |
+| At `max_leases`, if lease times vary, extend the round to whole leases and give the last ones to boxes that end them near the seal | 60 | 30, then 35 | 0.909, then 0.913 |
+
+No workload of these sets that passed then failed. Without its condition on lease times the last design passes 38, but one falls from 0.906 to 0.886.
+Starting half of the leases at the opening and the others as late as possible raised 15 mixed workloads from 4 to 8 passes, but lowered the mean worst share of 28 mostly full fleets from 0.823 to 0.803.
+
 ## What to try next
 
 A fluid linear program over start times, with rounds fixed and no dropouts, reached 0.94 to 1.12 on the mixed workloads and 0.98 on `all-synchronous`. It pools the slots of

@@ -3,7 +3,7 @@
 - **Found by:** the developers of an earlier round, models, in their own measurements.
 - **How it showed:** the synchronous task of `unreliable-declarations` got 0.40. It now gets the same.
 - **Cause:** the entitlement uses declared speeds. The links of 40% of the sites fall to 0.3 of their rate, and a lease there no longer fits a round.
-- **Fix:** none. [Extending the round](bug-5.4-equal-synchronous-tasks.md) gained nothing: the task already needs every box in each round, so a longer round loses on the fast boxes what it gains on the slow ones. No second design was tried.
+- **Fix:** none. [Extending the round](bug-5.4-equal-synchronous-tasks.md) gained nothing: the task already needs every box in each round, so a longer round loses on the fast boxes what it gains on the slow ones. A second design extended every round from the slowdown on by a fixed factor. Factors of 1, 1.25, 1.5, 1.75 and 2 gave simulated shares of 0.50, 0.63, 0.71, 0.71 and 0.73. It is not in the scheduler.
 - **Test:** `tests/scheduling/test_known_misses.py`, a strict expected failure: `boxes-slower-than-declared`.
 
-Leases that are known to expire would raise the device time and train nothing, so the scheduler grants none. Next: compute the best round length from the real lease times, to learn whether any reaches 0.90.
+Leases that are known to expire would raise the device time and train nothing, so the scheduler grants none. Next: extend a round whenever that raises the share that it would really get, even if the added leases give under 90%.
