@@ -130,6 +130,16 @@ def test_update_without_samples_of_a_group_that_arrives_after_the_split_excludes
     assert scenario.publish("y") == [lease, own_lease]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.142")
+def test_version_lists_one_update_of_a_box_that_gains_samples_after_the_split():
+    scenario = create_family()
+    upload_update(scenario, scenario.grant("a", "x"), y=0)
+    scenario.apply(commands.SplitJob([["x"], ["y"]]))
+    scenario.compose("y")
+    upload_update(scenario, scenario.grant("a", "y"))
+    assert len(scenario.publish("y")) == 1
+
+
 def test_update_without_samples_does_not_make_an_outlier_of_its_box_count():
     scenario = create_family(y={"min_updates": 3})
     for box, count in zip("abc", (0, 10, 10), strict=True):
