@@ -36,7 +36,7 @@ Means limit each share to 0.70 to 0.94.
 
 ## Designs that help but do not suffice
 
-The scheduler has neither. The entitlement assumes that a box's time is divisible. Jobs in phase leave the same slots idle before their seals, and all their lags then sit at the cap, which no longer ranks them. Some of each set below served for tuning.
+The scheduler has neither. [The patch](bug-K2-seal-separation.patch) applies to `a14b566`; it has no tests, and the generated sweeps were not run with it. The entitlement assumes that a box's time is divisible. Jobs in phase leave the same slots idle before their seals, and all their lags then sit at the cap, which no longer ranks them. Some of each set below served for tuning.
 
 | Design | Workloads | Pass | Mean worst share |
 | --- | --- | --- | --- |
