@@ -77,3 +77,12 @@ def test_failed_evaluation_of_one_member_keeps_the_others(tmp_path):
     losses.clear()
     with pytest.raises(KeyError):
         run_execution(tmp_path, trainer, train=False)
+
+
+@pytest.mark.xfail(strict=True, raises=TypeError, reason="7.143")
+def test_invalid_evaluation_of_one_member_keeps_the_others(tmp_path):
+    def evaluate_model(model, context):
+        return EvaluationResult(1, {"loss": 2.0 if context.task == "b" else None})
+
+    summary = run_execution(tmp_path, Trainer(return_model, evaluate_model), train=False).evaluation
+    assert summary.scalars["b"] == {"loss": 2.0}
