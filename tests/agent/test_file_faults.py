@@ -1,16 +1,21 @@
 """Deleted, damaged or hung files on a box, and the residual that a lease leaves for the next."""
 
 import contextlib
+import errno
+import json
+import logging
 import os
 import shutil
 import threading
+from unittest import mock
 
 import numpy as np
 import pytest
 from agent.test_failures import TRAINER, install_trainer
 from support.scripted_worker import wait_until
-from support.sites import get_delta, run_lease, run_site
+from support.sites import get_delta, open_checked_site, run_lease, run_site
 
+from lomara.agent.site import availability
 from lomara.protocol.box import Release, Revoke
 from lomara.protocol.tasks import PrivacySpec
 from lomara.protocol.tensors import serialize_tensors
@@ -118,3 +123,70 @@ async def test_bundle_trains_while_another_dataset_hangs(worker, tmp_path, monke
         release = await run_lease(worker, "box:1", trainer=BUNDLE, timeout_seconds=3.0)
 
     assert release.outcome == "uploaded"
+
+
+@contextlib.contextmanager
+def fail_egress_writes(kind):
+    """Give the entries of that kind a full disk, which takes half of the line."""
+    emit = logging.StreamHandler.emit
+
+    def emit_to_full_disk(handler, record):
+        if (record.name, record.msg) != ("egress", kind):
+            return emit(handler, record)
+        stream = handler.stream
+
+        def write_half(text):
+            stream.write(text[: len(text) // 2])
+            stream.flush()
+            raise OSError(errno.ENOSPC, "No space left on device")
+
+        with mock.patch.object(handler, "stream", mock.Mock(wraps=stream, write=write_half)):
+            emit(handler, record)
+
+    with mock.patch.object(logging.StreamHandler, "emit", emit_to_full_disk):
+        yield
+
+
+async def test_update_stays_on_the_box_without_its_egress_entry(worker, tmp_path, state_directory):
+    async with run_site(worker, install_trainer(tmp_path)):
+        with fail_egress_writes("update"):
+            release = await run_lease(worker, "box:1")
+        assert (release.outcome, release.error_type) == ("failed", "unavailable")
+        await run_lease(worker, "box:2")
+
+    assert list(worker.uploads) == ["box:2"]
+    _, _, *lines = (state_directory / "egress.jsonl").read_text().splitlines()
+    assert [json.loads(line)["message"] for line in lines] == ["control", "update", "control"]
+
+
+async def test_box_is_offline_while_it_cannot_log_its_messages(worker, tmp_path, caplog):
+    async with run_site(worker, install_trainer(tmp_path)):
+        with fail_egress_writes("control"):
+            await worker.send_grant("box:1", dataset="unknown")
+            await wait_until(lambda: "egress.jsonl, so nothing is sent" in caplog.text)
+        await worker.welcome_box()  # It fails if the refusal's Release has arrived.
+
+
+async def test_dataset_is_not_offered_while_its_check_hangs_or_raises(
+    tmp_path, monkeypatch, caplog
+):
+    is_released, find_path_error = threading.Event(), availability._find_path_error
+    monkeypatch.setattr(availability, "_CHECK_INTERVAL_SECONDS", 0.01)
+    path = install_trainer(tmp_path, datasets={"data": {}, "archive": {"path": "."}})
+    async with open_checked_site(path) as site:
+        monkeypatch.setattr(availability, "_DISK_TIMEOUT_SECONDS", 0.2, raising=False)
+        hung_check = mock.Mock(side_effect=lambda path: is_released.wait() and None)
+        try:
+            for check in (hung_check, mock.Mock(side_effect=ValueError("embedded null byte"))):
+                monkeypatch.setattr(availability, "_find_path_error", check)
+                await wait_until(lambda check=check: check.called)
+                await wait_until(lambda: site.get_capacity().datasets == ("data",))
+                assert is_released.is_set() or hung_check.call_count == 1
+                monkeypatch.setattr(availability, "_find_path_error", find_path_error)
+                is_released.set()
+                await wait_until(lambda: site.get_capacity().datasets == ("data", "archive"))
+        finally:
+            is_released.set()
+
+    assert "datasets.archive is not offered: its check has taken over" in caplog.text
+    assert "embedded null byte" in caplog.text

@@ -36,6 +36,7 @@ from lomara.protocol.box import (
 )
 from lomara.protocol.clock import ClusterClock
 from lomara.protocol.duplicates import DUPLICATE_NAME_MESSAGE
+from lomara.protocol.errors import LomaraError
 from lomara.protocol.uplink import get_max_uplink
 
 logger = logging.getLogger(__name__)
@@ -259,8 +260,12 @@ class Box:
 
     def _write_message(self, connection: ControlConnection, message: BoxMessage) -> None:
         encoded_message = encode_message(message)
-        self._host.record_message(encoded_message)
-        connection.socket.send_text(encoded_message)
+        try:
+            self._host.record_message(encoded_message)
+        except LomaraError as error:
+            connection.socket.abort(error.message)  # The next Hello supersedes the message.
+        else:
+            connection.socket.send_text(encoded_message)
 
     async def _send_evaluation(self, evaluation: Evaluation) -> None:
         await self.connected.wait()

@@ -7,12 +7,14 @@ import math
 import os
 import time
 from collections.abc import Awaitable, Callable
+from typing import TypeVar
 
 from msgspec.structs import replace
 
 from lomara.agent.site.policy import BundlePolicy, DatasetPolicy, Policy, TrainerPolicy
 from lomara.agent.site.pool import TrainerPool
 from lomara.agent.site.programs import Program, Programs
+from lomara.runtime.concurrency import call_in_thread
 
 logger = logging.getLogger(__name__)
 
@@ -20,7 +22,11 @@ _CHECK_INTERVAL_SECONDS = 2.0
 # Repeated imports of a broken trainer take at most this fraction of the time.
 _MAX_CHECK_TIME_FRACTION = 0.05
 _MAX_CONCURRENT_IMPORT_COUNT = 8
+# It exceeds the time for which a box waits at its start, so a slow mount does not end the agent.
+_DISK_TIMEOUT_SECONDS = 20.0
+_DISK_WAIT_COUNT = 10
 
+_Result = TypeVar("_Result")
 _Entry = DatasetPolicy | TrainerPolicy | BundlePolicy
 
 
@@ -41,25 +47,55 @@ class _Monitor:
         self.error: str | None = f"{key} is not checked yet"
         self.checked = asyncio.Event()
         self._key = key
-        self.task = asyncio.create_task(self._repeat_check(find_error))
+        self._find_error = find_error
+        self.task = asyncio.create_task(self._repeat_check())
 
-    async def _repeat_check(self, find_error: Callable[[], Awaitable[str | None]]) -> None:
+    async def _repeat_check(self) -> None:
         while True:
-            start_time = time.monotonic()
-            cause = await find_error()
-            error = cause and f"{self._key} is not offered: {cause}"
-            if error and error != self.error:
-                logger.error(error)
-            elif self.error and not error:
-                logger.info("%s is offered", self._key)
-            self.error = error
-            self.checked.set()
-            if error is None and isinstance(self.entry, BundlePolicy):
-                return  # From now on, a sandbox that does not start is the error of a lease.
-            duration = min(time.monotonic() - start_time, self._get_import_seconds())
-            await asyncio.sleep(max(_CHECK_INTERVAL_SECONDS, duration / _MAX_CHECK_TIME_FRACTION))
-            while error is None and not await asyncio.to_thread(self._is_outdated):
+            try:
+                start_time = time.monotonic()
+                check = self._find_error()
+                is_import = not isinstance(self.entry, DatasetPolicy)  # It may take any time.
+                self._set_result(await (check if is_import else self._wait_for_disk(check)))
+                if self.error is None and isinstance(self.entry, BundlePolicy):
+                    return  # From now on, a sandbox that does not start is the error of a lease.
+                duration = min(time.monotonic() - start_time, self._get_import_seconds())
+                await asyncio.sleep(
+                    max(_CHECK_INTERVAL_SECONDS, duration / _MAX_CHECK_TIME_FRACTION)
+                )
+                await self._wait_until_outdated()
+            except Exception as error:
+                self._set_result(f"its check failed with {type(error).__name__}: {error}")
                 await asyncio.sleep(_CHECK_INTERVAL_SECONDS)
+
+    async def _wait_until_outdated(self) -> None:
+        while self.error is None:
+            if await self._wait_for_disk(call_in_thread(self._is_outdated)):
+                return
+            await asyncio.sleep(_CHECK_INTERVAL_SECONDS)
+
+    async def _wait_for_disk(self, check: Awaitable[_Result]) -> _Result:
+        """Withdraw the entry while `check` hangs. A second thread would only hang as well."""
+        future = asyncio.ensure_future(check)
+        try:
+            # Counting short waits instead of one long wait leaves out a pause of this process.
+            for _ in range(_DISK_WAIT_COUNT):
+                await asyncio.wait([future], timeout=_DISK_TIMEOUT_SECONDS / _DISK_WAIT_COUNT)
+                if future.done():
+                    return future.result()
+            self._set_result(f"its check has taken over {_DISK_TIMEOUT_SECONDS:g} s")
+            return await future
+        finally:
+            future.cancel()
+
+    def _set_result(self, cause: str | None) -> None:
+        error = cause and f"{self._key} is not offered: {cause}"
+        if error and error != self.error:
+            logger.error(error)
+        elif self.error and not error:
+            logger.info("%s is offered", self._key)
+        self.error = error
+        self.checked.set()
 
 
 class Availability:
@@ -130,7 +166,7 @@ class Availability:
 
     async def _find_error(self, name: str, entry: _Entry) -> str | None:
         if isinstance(entry, DatasetPolicy):
-            return entry.path and await asyncio.to_thread(_find_path_error, entry.path)
+            return entry.path and await call_in_thread(_find_path_error, entry.path)
         if isinstance(entry, BundlePolicy):
             return await self._programs.find_bundle_error(entry)
         async with self._imports:

@@ -1,13 +1,16 @@
 """The site's record of what leaves a box."""
 
 import contextlib
+import io
 import logging
 import logging.handlers
+import os
 from datetime import datetime
 from pathlib import Path
 
 import msgspec
 
+from lomara.protocol.errors import LomaraError
 from lomara.runtime.logs import JsonFormatter
 
 _EGRESS_FILE_BYTES = 64 << 20
@@ -39,11 +42,30 @@ def find_last_update(path: Path, task: str) -> UpdateEntry | None:
     return None
 
 
+class _RaisingFileHandler(logging.handlers.RotatingFileHandler):
+    """The standard handler reports a failed write on standard error, and returns."""
+
+    def handleError(self, record: logging.LogRecord) -> None:
+        stream, self.stream = self.stream, None
+        if stream is not None:
+            with contextlib.suppress(OSError):
+                stream.close()
+        raise  # The exception that `emit` is handling.
+
+    def _open(self) -> io.TextIOWrapper:
+        """Terminate the line that a failed write or a power loss left incomplete."""
+        with open(self.baseFilename, "a+b") as file:
+            if (size := file.tell()) and os.pread(file.fileno(), 1, size - 1) != b"\n":
+                file.write(b"\n")
+        return super()._open()
+
+
 class EgressLog:
     """JSON lines that describe everything that the box sends, except heartbeats."""
 
     def __init__(self, path: Path) -> None:
-        self._handler = logging.handlers.RotatingFileHandler(
+        self._path = path
+        self._handler = _RaisingFileHandler(
             path, maxBytes=_EGRESS_FILE_BYTES, backupCount=_EGRESS_FILE_COUNT - 1, encoding="utf-8"
         )
         self._handler.setFormatter(JsonFormatter("agent"))
@@ -52,7 +74,12 @@ class EgressLog:
         self._logger.addHandler(self._handler)
 
     def record(self, kind: str, **fields: object) -> None:
-        self._logger.info(kind, extra={"format_version": 1, **fields})
+        """Raise LomaraError if the entry cannot be written. The caller must then send nothing."""
+        try:
+            self._logger.info(kind, extra={"format_version": 1, **fields})
+        except OSError as error:
+            message = f"cannot write {self._path}, so nothing is sent: {error}"
+            raise LomaraError("unavailable", message) from error
 
     def close(self) -> None:
         self._handler.close()

@@ -98,8 +98,8 @@ async def maintain_certificate(
         expiry = load_certificate(credentials.certificate_path).not_valid_after_utc
         if expiry - datetime.now(UTC) < _RENEWAL_MARGIN:
             signing_request = create_signing_request(load_private_key(credentials.key_path))
-            egress_log.record("renewal", certificate_request=signing_request)
             try:
+                egress_log.record("renewal", certificate_request=signing_request)
                 issued = await connector.send_request(
                     routes.RENEW_CERTIFICATE, api.RenewRequest(signing_request)
                 )
