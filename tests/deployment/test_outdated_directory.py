@@ -1,5 +1,6 @@
 """The operator's commands, run from a copy of the cluster directory that lacks later changes."""
 
+import asyncio
 import shutil
 from collections.abc import Iterator
 from pathlib import Path
@@ -9,8 +10,10 @@ import pytest
 from msgspec.structs import replace
 from support.etcd import EtcdCluster, run_etcd_cluster, wait_until
 
+from lomara.cli import certificate
 from lomara.config import CLUSTER_FILE_NAME, NodeSpec, load_node_config
 from lomara.consensus.endpoints import create_etcd_client
+from lomara.consensus.peers import create_node_list
 from lomara.consensus.serials import read_node_serials
 from lomara.deployment.initialize import ClusterDirectory, create_cluster, plan_nodes
 from lomara.deployment.local import LocalCluster
@@ -130,3 +133,79 @@ def test_former_coordinator_has_no_authority_key_as_an_aggregator(tmp_path: Path
     node_directory = directory.create_node_directory("node2")
 
     assert [path.name for path in node_directory.glob("*.key")] == ["identity.key"]
+
+
+async def test_removal_revokes_a_node_that_never_started(etcd: EtcdCluster, tmp_path: Path) -> None:
+    directory = etcd.local.directory
+    copy = copy_directory(directory, tmp_path / "copy", 3)
+    with mock.patch("lomara.deployment.membership.Client"):
+        async with connect_operator(directory) as operator:
+            await operator.add_node(NodeSpec(name="added", roles=("aggregator",)), base_port=1)
+        shutil.copy(directory.path / CLUSTER_FILE_NAME, copy.path)
+
+        async with connect_operator(copy) as operator:
+            await operator.remove_node("added", drain_timeout=0)
+
+    assert list(copy.load_config().revoked_node_serials) == directory.list_node_serials("added")
+
+
+@pytest.mark.parametrize("etcd", [5], indirect=True)
+async def test_removal_without_a_known_certificate_raises_the_version(
+    etcd: EtcdCluster, tmp_path: Path
+) -> None:
+    copy = copy_directory(etcd.local.directory, tmp_path / "copy", 5)
+    (copy.authority_directory / "node4.serials").unlink()
+    previous_version = create_node_list(copy.load_config()).version
+
+    with mock.patch("lomara.deployment.membership.Client"):
+        async with connect_operator(copy) as operator:
+            await operator.remove_node("node4", drain_timeout=0)
+
+    assert create_node_list(copy.load_config()).version > previous_version
+
+
+@pytest.mark.parametrize("etcd", [5], indirect=True)
+@pytest.mark.parametrize(
+    "is_offline", [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="7.126"))]
+)
+async def test_removal_revokes_a_reissued_certificate_that_no_node_has_used(
+    etcd: EtcdCluster, tmp_path: Path, is_offline: bool
+) -> None:
+    directory, node_directory = etcd.local.directory, etcd.get_directory("node4")
+    copy = copy_directory(directory, tmp_path / "copy", 5)
+    if is_offline:
+        etcd.kill(*etcd.names)
+    await asyncio.to_thread(certificate.reissue_certificates, [node_directory], directory.path)
+    if is_offline:
+        etcd.start(*etcd.names[:4])
+        await etcd.wait_for_voters(*etcd.names[:4])
+
+    with mock.patch("lomara.deployment.membership.Client"):
+        async with connect_operator(copy) as operator:
+            await operator.remove_node("node4", drain_timeout=0)
+
+    serial = Credentials(node_directory).load_identity().serial
+    assert serial in copy.load_config().revoked_node_serials
+
+
+@pytest.mark.xfail(strict=True, reason="7.125")
+@pytest.mark.parametrize("etcd", [5], indirect=True)
+async def test_recovery_finds_coordinators_that_no_listed_one_knows(
+    etcd: EtcdCluster, tmp_path: Path
+) -> None:
+    copy = copy_directory(etcd.local.directory, tmp_path / "copy", 3)
+    await etcd.commit("node2", b"earlier")
+    etcd.kill("node2")
+    await etcd.commit("node0", b"confirmed")
+    etcd.kill("node0", "node1", "node3", "node4")
+    shutil.copy(copy.path / CLUSTER_FILE_NAME, etcd.get_directory("node2"))
+    etcd.start("node2", "node3", "node4")
+
+    async def have_started() -> bool:
+        return len(await etcd.get_statuses()) == 3
+
+    await wait_until(have_started)
+    async with connect_operator(copy) as operator:
+        await operator.recover_quorum()
+
+    assert await etcd.read("node2") == [b"earlier", b"confirmed"]

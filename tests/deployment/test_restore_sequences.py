@@ -192,6 +192,34 @@ async def test_backup_keeps_a_pause_that_a_recovery_lost(deployment):
     assert deployment.state.site_rules["north"].is_paused
 
 
+@pytest.mark.xfail(strict=True, reason="7.127")
+async def test_restore_after_an_earlier_releases_recovery_keeps_later_site_rules(deployment):
+    await deployment.change_site("north", is_paused=True)
+    backup = await deployment.create_backup()
+    await deployment.change_site("north", is_paused=False)
+    await recover_from_minority(deployment)
+    deployment.state.recovered_positions = []  # Format 2 records none.
+    await deployment.synchronize_nodes()
+
+    await deployment.restore_backup(backup)
+
+    assert not deployment.state.site_rules["north"].is_paused
+
+
+async def test_restore_refuses_a_directory_that_lacks_an_added_node(deployment):
+    backup, path = await deployment.create_backup(), deployment.directory.path / CLUSTER_FILE_NAME
+    initial_cluster = deployment.directory.load_config()
+    await deployment.add_node()
+    cluster = deployment.directory.load_config()
+    save_toml(path, initial_cluster)
+
+    with pytest.raises(LomaraError, match="lacks the added nodes node"):
+        await deployment.restore_backup(backup)
+
+    save_toml(path, cluster)
+    await deployment.restore_backup(backup)
+
+
 async def test_later_enrolments_keep_their_site(deployment):
     backup = await deployment.create_backup()
     await deployment.execute(EnrolBox("box", "north"))

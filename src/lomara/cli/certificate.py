@@ -52,11 +52,14 @@ def reissue_certificates(
     as_json: JsonOption = False,
 ) -> None:
     """Replace certificates, also expired ones. Their keys and identities stay the same."""
+    import asyncio
+
     from lomara.deployment import reissue
     from lomara.deployment.initialize import ClusterDirectory
 
-    _print_certificates(
-        reissue.reissue_certificates(ClusterDirectory(directory), paths or []), as_json
-    )
+    cluster = ClusterDirectory(directory)
+    paths = reissue.reissue_certificates(cluster, paths or [])
+    asyncio.run(reissue.report_node_serials(cluster, paths))
+    _print_certificates(paths, as_json)
     if not as_json:
         print("Copy each identity.crt to its owner. A node uses it after its next restart.")

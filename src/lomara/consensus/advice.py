@@ -15,6 +15,12 @@ def describe_start_failure(name: str, failure: str) -> str:
 
 def describe_missing_nodes(missing: Sequence[str], statuses: Mapping[str, SupervisorStatus]) -> str:
     names = ", ".join(missing)
+    if all(status.may_bootstrap and status.has_seed for status in statuses.values()):
+        return (
+            f"no quorum: waiting for {names}, because a restored cluster forms when every "
+            "coordinator has started. Start or reconnect them, or see their logs. Only if they are "
+            f"lost, run {_RECOVERY_COMMAND}"
+        )
     if all(status.may_bootstrap for status in statuses.values()):
         return (
             f"no quorum: waiting for {names}, because a new cluster forms when every coordinator "

@@ -6,7 +6,7 @@ import secrets
 import time
 from collections.abc import Callable, Collection, Sequence
 
-from lomara.config import NodeSpec
+from lomara.config import ClusterConfig, NodeSpec
 from lomara.consensus.groups import Group, list_safe_groups, select_history
 from lomara.consensus.history import History
 from lomara.consensus.peers import DiskReport, Prepare, Release, Start, SupervisorClient
@@ -42,12 +42,17 @@ class ColdStart:
         """Try each safe group. True if one has a quorum. Each timeout advances start_timeout."""
         return await self._try_groups(start_timeout, None)
 
-    async def recover(self, allocate_number: AllocateNumber) -> None:
-        """Force a quorum among the reachable nodes. May lose writes. Raises `unavailable`."""
+    async def recover(
+        self, allocate_number: AllocateNumber, cluster: ClusterConfig | None = None
+    ) -> None:
+        """Force a quorum among the reachable nodes. May lose writes. Raises `unavailable`.
+
+        `cluster` replaces an earlier node list in the log of a sole survivor.
+        """
         # A surviving majority loses nothing unless one of its disks is old.
         start_timeout = Backoff(RECOVERY_START_SECONDS, FORCED_START_SECONDS)
         if not await self._try_groups(start_timeout, allocate_number):
-            await self._force_sole_voter(allocate_number)
+            await self._force_sole_voter(allocate_number, cluster)
 
     async def _try_groups(
         self, start_timeout: Backoff, allocate_number: AllocateNumber | None
@@ -76,19 +81,26 @@ class ColdStart:
                 return True
             failed_groups.add(group.names)
 
-    async def _force_sole_voter(self, allocate_number: AllocateNumber) -> None:
-        """Make the node with the highest log the only voter."""
+    async def _force_sole_voter(
+        self, allocate_number: AllocateNumber, cluster: ClusterConfig | None
+    ) -> None:
+        """Make the node with the highest log, or else with a restore's seed, the only voter."""
         await self._prepare_nodes(FORCED_START_SECONDS, is_forced=True)
         history = select_history(self.reports.values())
         ranks = self._get_ranks(history)
-        name = max(sorted(ranks), key=ranks.__getitem__)
-        if ranks[name] == LogRank():
+        statuses = await self._supervisors.get_statuses(self._reachable_nodes[x] for x in ranks)
+        seeded_names = {x for x, item in statuses.items() if item.has_seed and item.may_bootstrap}
+        name = max(sorted(ranks), key=lambda name: (ranks[name], name in seeded_names))
+        if ranks[name] == LogRank() and name not in seeded_names:
             await self._release_nodes()
             raise LomaraError(
                 "not_found", f"no log on {sorted(self.reports)}; run `lomara restore`"
             )
         new_history = History(allocate_number(history.last_number), history.generation + 1)
         request = Start(self._attempt_id, as_sole_voter=True, history=new_history)
+        # A supervisor of an earlier release reports no list, and refuses a request above 4 kB.
+        if name not in statuses or statuses[name].node_list:
+            request.cluster = cluster
         await self._supervisors.start([self._reachable_nodes[name]], request, FORCED_START_SECONDS)
         timeout = Backoff(FORCED_START_SECONDS, FORCED_START_SECONDS)
         if not await self._wait_for_voter([name], timeout):

@@ -25,6 +25,7 @@ from lomara.consensus.configuration import Configuration
 from lomara.consensus.connections import ConnectionPool
 from lomara.consensus.endpoints import get_advertised_client_url, get_client_url, get_peer_url
 from lomara.consensus.history import ETCD_DIRECTORY_NAME, History, read_history, write_history
+from lomara.consensus.log import SEED_FILE_NAME
 from lomara.consensus.output import EtcdOutput
 from lomara.consensus.revocations import RevocationList
 from lomara.consensus.wal import LogSummary, list_segments, read_log_summary
@@ -71,6 +72,7 @@ class LocalMember:
         self.revocation_list = RevocationList(node_config)
         self.directory = node_config.data_directory / ETCD_DIRECTORY_NAME
         self._bootstrap_path = node_config.data_directory / BOOTSTRAP_FILE_NAME
+        self.seed_path = node_config.data_directory / SEED_FILE_NAME
         self.recovered_directory = self.directory.with_suffix(".recovered")
         self._previous_directory = self.directory.with_suffix(".before-recovery")
         self.history = self._stored_history = History()  # They differ until finish_recovery.
@@ -93,6 +95,10 @@ class LocalMember:
     @property
     def has_log(self) -> bool:
         return os.path.exists(self.directory / "member" / "wal")
+
+    @property
+    def has_seed(self) -> bool:
+        return os.path.exists(self.seed_path)
 
     def collect_exit(self) -> None:
         """Update `failure` if etcd has exited by itself. A removed member exits with status 0."""

@@ -90,6 +90,16 @@ class Membership:
         lock = MembershipLock(node.name, self._list_member_ids(node))
         await self._retire_members(lock, operations)
 
+    async def remove_unlisted_member(self) -> None:
+        """Remove one member of no coordinator, if the lock is free and each of them has its own.
+
+        Otherwise it may be a replaced coordinator's, which the successor removes as it joins.
+        """
+        nodes = self.cluster.coordinators
+        is_complete = all(any(_is_member_of(m, node) for m in self.members) for node in nodes)
+        if self.stored_cluster and is_complete and (member_ids := self._list_unlisted_ids()):
+            await self._retire_members(MembershipLock(f"id-{member_ids[0]}", member_ids[:1]))
+
     async def add_learner(self, node: NodeSpec) -> dict[str, str]:
         """Return the peer URLs by member name, with which the learner must start."""
         peer_url = get_peer_url(node)
@@ -125,8 +135,11 @@ class Membership:
         """Return the node's members. A placeholder has no name, and a replaced node a new URL."""
         if own_ids := [item.id for item in self.members if _is_member_of(item, node)]:
             return own_ids
+        return self._list_unlisted_ids()[:1]
+
+    def _list_unlisted_ids(self) -> list[int]:
         nodes = self.cluster.coordinators
-        return [m.id for m in self.members if not any(_is_member_of(m, n) for n in nodes)][:1]
+        return [m.id for m in self.members if not any(_is_member_of(m, n) for n in nodes)]
 
     async def _retire_members(
         self, lock: MembershipLock, operations: Sequence[Operation] = ()

@@ -36,6 +36,11 @@ def create_node_list(cluster: ClusterConfig) -> NodeList:
     return NodeList(version, cluster.coordinators, cluster)
 
 
+def select_latest_cluster(*clusters: ClusterConfig | None) -> ClusterConfig:
+    """Return the first of those with the highest version."""
+    return max(filter(None, clusters), key=lambda cluster: create_node_list(cluster).version)
+
+
 class SupervisorStatus(Struct):
     # "voter": the member is caught up and has a quorum. "running": it is started, but no voter yet.
     state: Literal["stopped", "running", "voter"]
@@ -47,6 +52,7 @@ class SupervisorStatus(Struct):
     disk_error: str = ""  # Why the last cold start could not read the disk.
     history: History = History()  # Of a member that runs.
     node_list: NodeList | None = None
+    has_seed: bool = False  # A restore has left the state with which the log will begin.
 
 
 class Prepare(Struct):
@@ -79,6 +85,7 @@ class Start(Struct):
     history: History | None = None  # Stored on the disk once the member votes.
     # Discard the disk, and start as the node's member among these, which a running peer lists.
     reset_configuration: Configuration = ()
+    cluster: ClusterConfig | None = None  # With as_sole_voter: the latest list that is known.
 
 
 class Release(Struct):

@@ -5,13 +5,18 @@ Members that join later replay the log, and then disagree with the survivor.
 """
 
 import asyncio
+import contextlib
 import secrets
 import shutil
 import ssl
 
+import msgspec
+
+from lomara.config import ClusterConfig
 from lomara.consensus.client import EtcdClient
 from lomara.consensus.history import History
 from lomara.consensus.keys import (
+    CLUSTER_KEY,
     GENERATION_KEY,
     HEAD_KEY,
     MEMBERSHIP_LOCK_KEY,
@@ -22,46 +27,81 @@ from lomara.consensus.keys import (
 from lomara.consensus.log import decode_head, get_first_epoch
 from lomara.consensus.member import LocalMember
 from lomara.consensus.messages import get_range, put_key
-from lomara.consensus.wal import commit_all_entries
+from lomara.consensus.peers import select_latest_cluster
+from lomara.consensus.snapshots import Seed, SnapshotStore
+from lomara.consensus.wal import commit_all_entries, list_segments
+from lomara.protocol.errors import LomaraError
 
 TIMEOUT_SECONDS = 60.0
 KEYS_PER_REQUEST = 8  # This many snapshot chunks fit in one request.
 
 
 async def rebuild_as_sole_voter(
-    member: LocalMember, history: History, ssl_context: ssl.SSLContext
+    member: LocalMember, history: History, cluster: ClusterConfig, ssl_context: ssl.SSLContext
 ) -> None:
-    """Replace the stopped member's disk. It is unchanged until the new one is complete."""
-    source_directory = member.directory.with_suffix(".source")
-    target_directory = member.recovered_directory
-    for directory in (source_directory, target_directory):
-        shutil.rmtree(directory, ignore_errors=True)
-    await asyncio.to_thread(shutil.copytree, member.directory, source_directory)
-    await asyncio.to_thread(commit_all_entries, source_directory)
+    """Replace the stopped member's disk. It is unchanged until the new one is complete.
 
-    async with (
-        member.run_privately(source_directory, force_new_cluster="true") as endpoint,
-        EtcdClient(lambda: [endpoint], ssl_context) as client,
-    ):
-        head = decode_head(await client.get(HEAD_KEY, TIMEOUT_SECONDS))
-        values = await _read_all_keys(client)
+    `cluster` replaces the log's node list if the member has missed a change of it.
+    """
+    shutil.rmtree(member.recovered_directory, ignore_errors=True)
+    head, values = await _read_member(member, ssl_context)
+    seed = None
     # These fence the replicas of the old log, which may be ahead of the recovered one.
     values[GENERATION_KEY] = b"%d" % history.generation
-    new_head = Head(epoch=get_first_epoch(history.id, head.epoch), index=head.index)
-    values[HEAD_KEY] = encode_head(new_head)
+    if HEAD_KEY not in values and member.history.id:  # The restored log has not begun.
+        seed = _read_seed(member)
+        seed.epoch = get_first_epoch(history.id, seed.epoch)
+    else:
+        new_head = Head(epoch=get_first_epoch(history.id, head.epoch), index=head.index)
+        values[HEAD_KEY] = encode_head(new_head)
     values.pop(MEMBERSHIP_LOCK_KEY, None)
+    with contextlib.suppress(KeyError, msgspec.DecodeError, UnicodeError):
+        stored_cluster = msgspec.json.decode(values[CLUSTER_KEY], type=ClusterConfig)
+        cluster = select_latest_cluster(stored_cluster, cluster)
+    values[CLUSTER_KEY] = msgspec.json.encode(cluster)
 
     operations = [put_key(key, value) for key, value in values.items()]
     token = f"recovery-{secrets.token_hex(8)}"  # A new cluster ID shuts the old members out.
     async with (
-        member.run_privately(target_directory, initial_cluster_token=token) as endpoint,
+        member.run_privately(member.recovered_directory, initial_cluster_token=token) as endpoint,
         EtcdClient(lambda: [endpoint], ssl_context) as client,
     ):
         for start in range(0, len(operations), KEYS_PER_REQUEST):
             request = operations[start : start + KEYS_PER_REQUEST]
             await client.write([], request, timeout=TIMEOUT_SECONDS)
+        if seed:
+            await SnapshotStore(client).install_seed(seed)
     member.replace_data(history)
-    shutil.rmtree(source_directory)
+
+
+async def _read_member(
+    member: LocalMember, ssl_context: ssl.SSLContext
+) -> tuple[Head, dict[bytes, bytes]]:
+    """Return the head and all keys, with the effects of the member's uncommitted entries."""
+    if not list_segments(member.directory):
+        return Head(), {}
+    directory = member.directory.with_suffix(".source")
+    shutil.rmtree(directory, ignore_errors=True)
+    await asyncio.to_thread(shutil.copytree, member.directory, directory)
+    await asyncio.to_thread(commit_all_entries, directory)
+    async with (
+        member.run_privately(directory, force_new_cluster="true") as endpoint,
+        EtcdClient(lambda: [endpoint], ssl_context) as client,
+    ):
+        head = decode_head(await client.get(HEAD_KEY, TIMEOUT_SECONDS))
+        values = await _read_all_keys(client)
+    shutil.rmtree(directory)
+    return head, values
+
+
+def _read_seed(member: LocalMember) -> Seed:
+    try:
+        return msgspec.msgpack.decode(member.seed_path.read_bytes(), type=Seed)
+    except (OSError, msgspec.DecodeError) as error:
+        raise LomaraError(
+            "corrupt",
+            f"cannot read {member.seed_path} ({error}); copy it again from the cluster directory",
+        ) from error
 
 
 async def _read_all_keys(client: EtcdClient) -> dict[bytes, bytes]:

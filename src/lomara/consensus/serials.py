@@ -1,4 +1,4 @@
-"""The serial numbers of the certificates with which nodes have run.
+"""The serial numbers of the certificates that were issued to nodes.
 
 A removal revokes them, because a copy of the cluster directory lacks those that were issued later.
 """
@@ -11,9 +11,11 @@ _READ_TIMEOUT_SECONDS = 10.0
 _WRITE_TIMEOUT_SECONDS = 1.0
 
 
-async def store_node_serial(client: EtcdClient, name: str, serial: str) -> None:
+async def store_node_serial(
+    client: EtcdClient, name: str, serial: str, timeout: float = _WRITE_TIMEOUT_SECONDS
+) -> None:
     operation = put_key(get_serial_key(name, serial), serial.encode())
-    await client.write([], [operation], timeout=_WRITE_TIMEOUT_SECONDS)
+    await client.write([], [operation], timeout=timeout)
 
 
 async def read_node_serials(client: EtcdClient, name: str) -> list[str]:

@@ -42,6 +42,7 @@ from lomara.consensus.peers import (
     SupervisorStatus,
     create_node_list,
     get_advice_path,
+    select_latest_cluster,
 )
 from lomara.consensus.recovery import rebuild_as_sole_voter
 from lomara.consensus.repair import MemberRepair
@@ -115,7 +116,7 @@ class Supervisor:
         self._set_advice("")
         with contextlib.suppress(OSError):  # A cold start tries again, and reports the error.
             self._member.undo_unfinished_recovery()
-        app = web.Application(client_max_size=4096, middlewares=[self._refuse_removed_node])
+        app = web.Application(middlewares=[self._refuse_removed_node])
         app.router.add_get("/v1/status", self._handle_status)
         app.router.add_post("/v1/prepare", self._handle_prepare)
         app.router.add_post("/v1/start", self._handle_start)
@@ -161,11 +162,14 @@ class Supervisor:
                     await self._finish_removal()
 
     async def _finish_removal(self) -> None:
-        """Remove the member of a node that an interrupted command took off the node list."""
+        """Remove the member of a node that a command took off only the node list."""
         endpoint = self._member.client_url
         membership = await read_membership(self._etcd, endpoint, self._config.cluster)
         names = [node.name for node in membership.cluster.coordinators]
-        if membership.get_lock_holder() not in (None, *names):
+        holder = membership.get_lock_holder()
+        if holder is None:
+            await membership.remove_unlisted_member()
+        elif holder not in names:
             await membership.cancel_change()
 
     @web.middleware
@@ -418,6 +422,7 @@ class Supervisor:
             disk_error=self._disk_error,
             history=member.history,
             node_list=create_node_list(self._config.cluster),
+            has_seed=member.has_seed,
         )
         if member.is_running:
             status.state = "voter" if self._is_voter else "running"
@@ -475,7 +480,8 @@ class Supervisor:
             old = member.history
             history = message.history or History(old.last_number + 1, old.generation + 1)
             ssl_context = self._config.credentials.create_client_context()
-            await rebuild_as_sole_voter(member, history, ssl_context)
+            cluster = select_latest_cluster(self._config.cluster, message.cluster)
+            await rebuild_as_sole_voter(member, history, cluster, ssl_context)
         elif message.history and message.reset_configuration:
             logger.warning("discarding a disk that is not that of this node's member")
             await asyncio.to_thread(member.delete_data)

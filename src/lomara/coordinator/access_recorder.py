@@ -95,6 +95,7 @@ class AccessRecorder:
             saved is None
             or saved.position.epoch != update.order.epoch
             or saved.revoked_node_serials != (self._node.cluster.revoked_node_serials or ())
+            or saved.node_names != self._list_node_names()
             or saved.rules != update.record.rules
         ):
             if self._driver.is_leader:
@@ -192,11 +193,15 @@ class AccessRecorder:
                     cluster_id=self._node.cluster.cluster_id,
                     position=update.order,
                     revoked_node_serials=self._node.cluster.revoked_node_serials or (),
+                    node_names=self._list_node_names(),
                 )
                 await self._write_record(record)
                 self._saved = record
         finally:
             self._lock.release()
+
+    def _list_node_names(self) -> tuple[str, ...]:
+        return tuple(node.name for node in self._node.cluster.nodes)
 
     def _read_position(self) -> LogPosition:
         with contextlib.suppress(OSError, msgspec.DecodeError):  # The next record replaces it.

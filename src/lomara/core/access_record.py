@@ -44,6 +44,7 @@ class AccessRecord(Struct):
     position: LogPosition = LogPosition()
     revoked_node_serials: tuple[str, ...] = ()
     recovered_positions: list[tuple[int, float]] = []  # As in ClusterState.
+    node_names: tuple[str, ...] = ()
 
 
 def copy_access_rules(state: ClusterState) -> AccessRules:

@@ -18,6 +18,7 @@ from functools import partial
 from pathlib import Path
 
 import msgspec
+from cryptography import x509
 
 from lomara.client import Client
 from lomara.config import (
@@ -41,7 +42,7 @@ from lomara.consensus.membership import Membership, read_membership
 from lomara.consensus.messages import Operation, put_key
 from lomara.consensus.peers import NodeList, SupervisorClient, SupervisorStatus, create_node_list
 from lomara.consensus.scrub import find_intact_endpoint
-from lomara.consensus.serials import read_node_serials
+from lomara.consensus.serials import read_node_serials, store_node_serial
 from lomara.core.state import AuditEntry
 from lomara.deployment.initialize import ClusterDirectory
 from lomara.deployment.ports import PortAllocator
@@ -50,7 +51,7 @@ from lomara.protocol.errors import LomaraError
 from lomara.protocol.validation import convert_table
 from lomara.runtime.toml import load_toml, save_toml
 from lomara.security.credentials import Credentials
-from lomara.security.identity import Identity
+from lomara.security.identity import Identity, format_serial
 from lomara.security.profile import load_profile
 
 # A check that is sent during an election is never answered, so it is repeated.
@@ -64,6 +65,7 @@ LAST_COPY_TIMEOUT_SECONDS = 30.0
 # Every drain, also a repeated one, first waits for a new inventory of each node.
 MIN_DRAIN_TIMEOUT_SECONDS = 5.0
 AUDIT_TIMEOUT_SECONDS = 3.0
+SERIAL_TIMEOUT_SECONDS = 3.0
 AUDIT_ACTOR = "operator:cluster-directory"  # These commands use no user's certificate.
 MIN_COORDINATOR_COUNT = 3
 CERTIFICATE_LIFETIME = timedelta(days=1)
@@ -248,7 +250,7 @@ class ClusterOperator:
         cold_start = ColdStart(self._supervisors, nodes, statuses)
         for attempt_count in itertools.count(1):
             try:
-                await cold_start.recover(self._directory.allocate_history_number)
+                await cold_start.recover(self._directory.allocate_history_number, node_list.cluster)
                 break
             except LomaraError as error:
                 # A supervisor's own attempt at a cold start can supersede this one.
@@ -306,11 +308,17 @@ class ClusterOperator:
                     f"live majority. Add one first, or run `lomara cluster replace {node.name}`",
                 )
         cluster = _change_nodes(membership.cluster, nodes)
-        return membership, await self._revoke_node(cluster, node.name)
+        is_listed = len(nodes) < len(membership.cluster.nodes)
+        return membership, await self._revoke_node(cluster, node.name, is_listed=is_listed)
 
-    async def _revoke_node(self, cluster: ClusterConfig, name: str) -> ClusterConfig:
+    async def _revoke_node(
+        self, cluster: ClusterConfig, name: str, *, is_listed: bool = True
+    ) -> ClusterConfig:
         serials = {*(cluster.revoked_node_serials or ()), *self._directory.list_node_serials(name)}
         serials.update(await read_node_serials(self._etcd, name))
+        if is_listed and serials == set(cluster.revoked_node_serials or ()):
+            # The version of a node list counts these, and must rise even if none is known.
+            serials.add(format_serial(x509.random_serial_number()))
         return msgspec.structs.replace(cluster, revoked_node_serials=tuple(sorted(serials)))
 
     async def _admit_node(
@@ -329,8 +337,20 @@ class ClusterOperator:
         node_directory = self._directory.create_node_directory(node.name, settings)
         for name in (BOOTSTRAP_FILE_NAME, CLUSTER_FILE_NAME):  # From `init` or a restore.
             (node_directory / DATA_DIRECTORY_NAME / name).unlink(missing_ok=True)
+        await self.store_serials([Credentials(node_directory).load_identity()])
         await self._wait_for_audit()
         return node_directory
+
+    async def store_serials(self, identities: Sequence[Identity]) -> None:
+        """Let a removal from another copy of the directory revoke these nodes' certificates.
+
+        Without a quorum, each node stores its serial when it starts.
+        """
+        with contextlib.suppress(LomaraError, OSError):
+            for identity in identities:
+                await store_node_serial(
+                    self._etcd, identity.name, identity.serial, SERIAL_TIMEOUT_SECONDS
+                )
 
     def _choose_settings(
         self, node: NodeSpec, cluster: ClusterConfig, listen_host: str | None

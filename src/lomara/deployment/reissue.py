@@ -7,6 +7,7 @@ from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric import ec
 
 from lomara.deployment.initialize import ClusterDirectory
+from lomara.deployment.membership import connect_operator
 from lomara.protocol.errors import LomaraError
 from lomara.runtime.files import write_file_atomically
 from lomara.security.certificates import (
@@ -19,7 +20,7 @@ from lomara.security.certificates import (
 from lomara.security.credentials import Credentials
 from lomara.security.identity import OPERATOR
 
-_LIFETIME_BY_ROLE = {"node": NODE_LIFETIME, "box": BOX_LIFETIME}
+_LIFETIME_BY_ROLE = {"node": NODE_LIFETIME, "box": BOX_LIFETIME, "gateway": BOX_LIFETIME}
 
 
 def list_certificate_paths(directory: ClusterDirectory) -> list[Path]:
@@ -44,6 +45,14 @@ def reissue_certificates(directory: ClusterDirectory, paths: list[Path]) -> list
     for path, chain_pem in zip(paths, chains, strict=True):
         write_file_atomically(path, chain_pem.encode())
     return paths
+
+
+async def report_node_serials(directory: ClusterDirectory, paths: list[Path]) -> None:
+    """Store the serials of the node certificates among `paths`, if the cluster has a quorum."""
+    identities = [get_certificate_identity(load_certificate(path)) for path in paths]
+    if identities := [identity for identity in identities if identity.role == "node"]:
+        async with connect_operator(directory) as operator:
+            await operator.store_serials(identities)
 
 
 def _sign_again(directory: ClusterDirectory, path: Path) -> str:

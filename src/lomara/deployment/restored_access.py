@@ -144,15 +144,24 @@ class RestoredAccess:
                 "--accept-lost-revocations and repeat every later revocation."
                 + (note if self._last_restore else ""),
             )
-        serials = set(self._cluster.revoked_node_serials or ())
         for name, record in self._records.items():
-            if self._is_own(record) and not serials.issuperset(record.revoked_node_serials):
+            if self._is_own(record) and (change := self._describe_missing_change(record)):
                 raise LomaraError(
                     "conflict",
-                    f"{self._directory.path / CLUSTER_FILE_NAME} lacks the removal or replacement "
-                    "of a node. Use the current cluster directory, or copy that file from the "
-                    f"node directory on the machine of {name}",
+                    f"{self._directory.path / CLUSTER_FILE_NAME} lacks {change}. Use the current "
+                    "cluster directory, or copy that file from the node directory on the machine "
+                    f"of {name}",
                 )
+
+    def _describe_missing_change(self, record: AccessRecord) -> str:
+        """Return "" unless the record was saved with a later node list than the directory's."""
+        serials = set(self._cluster.revoked_node_serials or ())
+        if not serials.issuperset(record.revoked_node_serials):
+            return "the removal or replacement of a node"
+        added_names = set(record.node_names).difference(node.name for node in self._cluster.nodes)
+        if added_names and serials == set(record.revoked_node_serials):
+            return f"the added nodes {', '.join(sorted(added_names))}"
+        return ""
 
     def _merge_rules(self) -> AccessRules:
         rules, last = self._sources[-1].rules, self._last_restore

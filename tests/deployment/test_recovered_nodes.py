@@ -1,0 +1,118 @@
+"""The node list and the log after a forced recovery, a restore or a removal."""
+
+import contextlib
+import shutil
+from pathlib import Path
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+from support.etcd import EtcdCluster, run_etcd_cluster, wait_until
+from support.restores import Deployment
+
+from lomara.config import CLUSTER_FILE_NAME, NodeSpec
+from lomara.consensus.endpoints import create_etcd_client
+from lomara.consensus.keys import CLUSTER_KEY
+from lomara.consensus.messages import put_key
+from lomara.core.commands import SetRevoked
+from lomara.deployment.backup import restore_backup
+from lomara.deployment.local import LocalCluster
+from lomara.deployment.membership import connect_operator
+from lomara.leadership.formats import decode_snapshot
+from lomara.protocol.errors import LomaraError
+from lomara.runtime.toml import save_toml
+
+
+async def recover_quorum(etcd, *survivor_names):
+    async def have_no_quorum():
+        statuses = await etcd.get_statuses()
+        is_complete = sorted(statuses) == list(survivor_names)
+        return is_complete and all(status.state != "voter" for status in statuses.values())
+
+    await wait_until(have_no_quorum)
+    async with connect_operator(etcd.local.directory) as operator:
+        return await operator.recover_quorum()
+
+
+async def store_node_list(etcd, cluster):
+    async with create_etcd_client(etcd.get_config("node0")) as client:
+        await client.write([], [put_key(CLUSTER_KEY, msgspec.json.encode(cluster))], timeout=60)
+
+
+@pytest.fixture
+def etcd(request, tmp_path):
+    with run_etcd_cluster(tmp_path / "cluster", getattr(request, "param", 3)) as cluster:
+        yield cluster
+
+
+@pytest.mark.parametrize("source", ["cluster_directory", "survivor_file", "survivor_log"])
+async def test_recovery_from_a_minority_keeps_the_latest_node_list(etcd, source):
+    initial = etcd.local.directory.load_config()
+    added = NodeSpec(name="added", roles=("aggregator",), base_port=1)
+    latest = replace(initial, nodes=(*initial.nodes, added), revoked_node_serials=("ab",))
+    await store_node_list(etcd, latest if source == "survivor_log" else initial)
+    await etcd.commit("node2", b"confirmed")
+    etcd.kill(*etcd.names)
+    if source != "survivor_log":
+        is_survivor = source == "survivor_file"
+        directory = etcd.get_directory("node2") if is_survivor else etcd.local.directory.path
+        save_toml(directory / CLUSTER_FILE_NAME, latest)
+    etcd.start("node2")
+
+    async def has_started():
+        return "node2" in await etcd.get_statuses()
+
+    await wait_until(has_started)
+    async with connect_operator(etcd.local.directory) as operator:
+        await operator.recover_quorum()
+
+    assert (await etcd.read_membership("node2")).cluster == latest
+    assert (await etcd.read_membership("node2")).stored_cluster
+    assert await etcd.read("node2") == [b"confirmed"]
+
+
+@pytest.mark.parametrize("survivor_names", [("node1",), ("node0", "node2")])
+async def test_recovery_starts_a_restored_cluster_without_its_lost_coordinators(
+    etcd, tmp_path, survivor_names
+):
+    original = Deployment(tmp_path / "original")
+    original.controller.apply(SetRevoked("user", "maya", True))
+    backup_directory = await original.create_backup()
+    etcd.kill(*etcd.names)
+    for name in etcd.names:
+        shutil.rmtree(etcd.get_directory(name) / "data")
+    restore_backup(backup_directory, etcd.local.directory)
+    etcd.start(*survivor_names)
+
+    lost_names = await recover_quorum(etcd, *survivor_names)
+
+    assert lost_names == [name for name in etcd.names if name not in survivor_names]
+    await etcd.wait_for_voters(*survivor_names)
+    etcd.start(*lost_names)
+    await etcd.wait_for_voters(*etcd.names)
+    async with etcd.open_log(lost_names[0]) as log:
+        snapshot, _ = await log.load()
+    assert decode_snapshot(snapshot)[0].revoked["user"] == ["maya"]
+
+
+async def test_recovery_does_not_form_an_empty_cluster(tmp_path: Path):
+    """A node directory from `lomara init` may be the replacement of a coordinator with data."""
+    with contextlib.closing(LocalCluster.create(tmp_path)) as local:
+        etcd = EtcdCluster(local)
+        etcd.start("node0", "node1")
+
+        with pytest.raises(LomaraError, match="no log on"):
+            await recover_quorum(etcd, "node0", "node1")
+
+
+@pytest.mark.parametrize("etcd", [5], indirect=True)
+async def test_voter_of_an_unlisted_node_is_removed(etcd):
+    cluster = etcd.local.directory.load_config()
+    etcd.kill("node4")
+    await store_node_list(etcd, replace(cluster, nodes=cluster.nodes[:4]))
+
+    async def has_only_listed_members():
+        members = (await etcd.read_membership("node0")).members
+        return sorted(member.name for member in members) == etcd.names[:4]
+
+    await wait_until(has_only_listed_members)
