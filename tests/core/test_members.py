@@ -15,12 +15,12 @@ from lomara.aggregation import (
     get_sum_layout,
 )
 from lomara.core import commands
-from lomara.core.held_updates import is_minimum_uploaded
-from lomara.core.leases import find_lease
+from lomara.core.leases import find_lease, get_answer
+from lomara.core.members import count_member_boxes
 from lomara.core.metrics import compute_means
 from lomara.core.splits import plan_member_split
 from lomara.protocol import api, link
-from lomara.protocol.box import Evaluation, Release
+from lomara.protocol.box import Evaluation, Receipt, Release
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tensors import encode_update, parse_layout, serialize_tensors, view_tensors
 
@@ -40,6 +40,21 @@ def upload_update(scenario, lease, sample_count=10, scalars=None, **member_count
     scenario.report(link.BoxSent(Release(lease, "uploaded")))
     origin = link.SumOrigin(find_lease(scenario.state, lease).model_id, ())
     scenario.report(link.SumStored(scenario.create_blob(), [update], origin))
+    return get_answer(scenario.state, lease) == Receipt(lease)
+
+
+def publish_first_version(scenario):
+    """The job then knows that every box has samples of every member."""
+    for box in "abc":
+        upload_update(scenario, scenario.grant(box, "x"))
+    scenario.publish("x")
+
+
+def list_published_boxes(scenario, task):
+    scenario.advance(60)
+    entries = scenario.get_job(task).sealed_round.entries
+    scenario.report(replace(scenario.create_aggregation_report(task), has_head_rules=True))
+    return sorted(entry.lease.partition(":")[0] for entry in entries)
 
 
 def test_head_keeps_its_weights_in_the_round_that_a_split_passes_on():
@@ -65,8 +80,9 @@ def test_head_keeps_its_weights_in_the_round_that_a_split_passes_on():
 
 def test_box_without_samples_of_a_member_does_not_count_for_its_minimum():
     scenario = create_family(y={"min_updates": 2})
+    publish_first_version(scenario)
     upload_update(scenario, scenario.grant("a", "x"))
-    upload_update(scenario, scenario.grant("b", "x"), y=0)
+    assert upload_update(scenario, scenario.grant("b", "x"), y=0)
     scenario.advance(60)
     assert scenario.get_job("y").sealed_round is None
 
@@ -80,19 +96,35 @@ def test_member_without_samples_leaves_a_stalled_job():
     upload_update(scenario, scenario.grant("a", "x"), y=0)
     scenario.advance(241)
     assert plan_member_split(scenario.state, job) is None
-    scenario.report(link.BoxSent(Release(running, "uploaded")))
-    assert plan_member_split(scenario.state, job) is None
 
     upload_update(scenario, running, y=0)
     scenario.apply(plan_member_split(scenario.state, job))
     scenario.compose("x")
+    for box in "ab":
+        assert upload_update(scenario, scenario.grant(box, "x"))
 
-    assert len(scenario.publish("x")) == 2
+    assert list_published_boxes(scenario, "x") == ["a", "b"]
     assert (scenario.get_job("x").tasks, scenario.get_job("x").measure_affinity) == (
         ("x", "z"),
         True,
     )
     assert scenario.get_job("y").sealed_round is None
+
+
+def test_member_does_not_leave_a_job_whose_minimum_may_be_uploaded():
+    scenario = create_family()
+    publish_first_version(scenario)
+    job, running = scenario.get_job("x"), scenario.grant("b", "x")
+    assert upload_update(scenario, scenario.grant("a", "x"), y=0)
+    scenario.advance(241)
+    scenario.report(link.BoxSent(Release(running, "uploaded")))
+    assert plan_member_split(scenario.state, job) is None
+
+    assert upload_update(scenario, running, y=0)
+    scenario.apply(plan_member_split(scenario.state, job))
+    assert list_published_boxes(scenario, "x") == ["a", "b"]
+    assert upload_update(scenario, scenario.grant("c", "y"))
+    assert list_published_boxes(scenario, "y") == ["a", "b", "c"]
 
 
 @pytest.mark.parametrize("empty_members", ["yy", "xy"])
@@ -104,15 +136,14 @@ def test_box_without_samples_of_a_member_can_train_it_after_the_split(empty_memb
     assert plan_member_split(scenario.state, scenario.get_job("x")) is None
     scenario.advance(2)
     scenario.apply(plan_member_split(scenario.state, scenario.get_job("x")))
-    scenario.compose("y")
 
-    for box, member in zip("ab", empty_members, strict=True):
-        assert scenario.get_job(member).sealed_round is None
-        upload_update(scenario, scenario.grant(box, member))
-        with pytest.raises(LomaraError, match="has contributed"):
-            scenario.grant(box, member)
     for name in "xy":
-        assert len(scenario.publish(name)) == 2 + empty_members.count(name)
+        for box in "ab":
+            assert upload_update(scenario, scenario.grant(box, name))
+            with pytest.raises(LomaraError, match="has contributed"):
+                scenario.grant(box, name)
+    for name in "xy":
+        assert list_published_boxes(scenario, name) == ["a", "b"]
 
 
 def test_update_without_samples_of_a_group_that_arrives_after_the_split_excludes_no_box():
@@ -120,43 +151,99 @@ def test_update_without_samples_of_a_group_that_arrives_after_the_split_excludes
     lease = scenario.grant("a", "x")
     scenario.apply(commands.SplitJob([["y"], ["x"]]))
     scenario.compose("y")
-    upload_update(scenario, lease, y=0)
-    assert scenario.get_job("x").contributors == {"a"}
+    assert not upload_update(scenario, lease, y=0)
 
-    own_lease = scenario.grant("a", "y")
-    scenario.report(link.BoxSent(Release(own_lease, "uploaded")))
-    assert is_minimum_uploaded(scenario.state, scenario.get_job("y"))
-    upload_update(scenario, own_lease)
-    assert scenario.publish("y") == [lease, own_lease]
+    for name in "xy":
+        assert upload_update(scenario, own_lease := scenario.grant("a", name))
+        assert scenario.publish(name) == [own_lease]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.142")
 def test_version_lists_one_update_of_a_box_that_gains_samples_after_the_split():
     scenario = create_family()
     upload_update(scenario, scenario.grant("a", "x"), y=0)
     scenario.apply(commands.SplitJob([["x"], ["y"]]))
-    scenario.compose("y")
     upload_update(scenario, scenario.grant("a", "y"))
     assert len(scenario.publish("y")) == 1
 
 
-def test_update_without_samples_does_not_make_an_outlier_of_its_box_count():
-    scenario = create_family(y={"min_updates": 3})
-    for box, count in zip("abc", (0, 10, 10), strict=True):
-        upload_update(scenario, scenario.grant(box, "x"), y=count)
+def test_acknowledged_box_without_samples_gets_no_second_lease_after_the_split():
+    scenario = create_family()
+    publish_first_version(scenario)
+    assert upload_update(scenario, scenario.grant("a", "x"), y=0)
     scenario.apply(commands.SplitJob([["x"], ["y"]]))
-    scenario.compose("y")
-    upload_update(scenario, scenario.grant("a", "y"), 10**15)
+
+    with pytest.raises(LomaraError, match="has contributed"):
+        scenario.grant("a", "y")
+    scenario.advance(1000)
+    assert plan_member_split(scenario.state, scenario.get_job("y")) is None
+    upload_update(scenario, scenario.grant("b", "y"))
+    assert list_published_boxes(scenario, "y") == ["a", "b"]
+
+
+def test_boxes_with_samples_of_different_members_train_one_version_together():
+    scenario = create_family(x={"min_updates": 1}, y={"min_updates": 1})
+    assert not upload_update(scenario, scenario.grant("a", "x"), y=0)
+    assert scenario.state.tasks["y"].error_counts == {"no_samples": 1}
+    with pytest.raises(LomaraError, match="has contributed"):
+        scenario.grant("a", "x")
+
+    assert upload_update(scenario, scenario.grant("b", "x"), x=0)
+    assert upload_update(scenario, scenario.grant("a", "x"), y=0)
+    assert list_published_boxes(scenario, "x") == ["a", "b"]
+    for box, member in zip("ab", "yx", strict=True):
+        assert upload_update(scenario, scenario.grant(box, "x"), **{member: 0})
+    assert list_published_boxes(scenario, "x") == ["a", "b"]
+
+
+@pytest.mark.parametrize("cause", ["offline", "config", "empty"])
+def test_empty_updates_leave_a_member_the_boxes_for_its_minimum(cause):
+    scenario = create_family(y={"min_updates": 2})
+    publish_first_version(scenario)
+    if cause == "offline":
+        scenario.report(link.BoxLeft("c", 1, 0.0))
+    elif cause == "config":
+        scenario.apply(commands.UpdateTask("y", {"config": {"label": 2}}, None))
+    else:
+        assert upload_update(scenario, scenario.grant("c", "x"), y=0)
+
+    assert not upload_update(scenario, scenario.grant("a", "x"), y=0)
+    scenario.apply(commands.UpdateTask("y", {"min_updates": 1}, None))
+    assert upload_update(scenario, scenario.grant("a", "x"))
+
+
+def test_only_the_empty_update_of_a_divisible_sum_is_refused():
+    scenario = create_family(y={"min_updates": 2})
+    empty, other = (link.Update(scenario.grant(box, "x"), 10, 10, 1.0, {}) for box in "ab")
+    empty.members = {"y": link.MemberWeight(0, 0.0)}
+    report = link.SumStored(scenario.create_blob(), [empty, other], is_divisible=True)
+    [verdict] = (x for x in scenario.report(report) if isinstance(x, link.SumVerdict))
+
+    assert ([x.lease for x in verdict.rejected], verdict.acknowledged) == ([empty.lease], [])
+    assert scenario.store_sum(other.lease).acknowledged == [other.lease]
+
+
+@pytest.mark.parametrize("is_split", [False, True])
+def test_update_without_samples_does_not_make_an_outlier_of_its_box_count(is_split):
+    scenario = create_family(y={"min_updates": 3})
+    scenario.join("d")
+    late = scenario.grant("d", "x")
+    publish_first_version(scenario)
+    assert upload_update(scenario, late, y=0)
+    for box in "bc":
+        upload_update(scenario, scenario.grant(box, "x"))
+    if is_split:
+        scenario.apply(commands.SplitJob([["x"], ["y"]]))
+    upload_update(scenario, scenario.grant("d", "y"), 10**15)
     scenario.advance(1000)
 
-    assert scenario.get_job("y").open_round.box_count == 2
+    assert scenario.get_job("y").sealed_round is None
+    assert count_member_boxes(scenario.get_job("y").open_round, "y") == 2
 
 
 def test_member_can_end_before_a_round_that_lacks_its_own_minimum():
     scenario = create_family()
-    upload_update(scenario, scenario.grant("a", "x"))
-    scenario.publish("x")
-    upload_update(scenario, scenario.grant("a", "x"), y=0)
+    publish_first_version(scenario)
+    assert upload_update(scenario, scenario.grant("a", "x"), y=0)
     scenario.apply(commands.SplitJob([["x"], ["y"]]))
     scenario.apply(commands.UpdateTask("y", {"max_versions": 1}, None))
 

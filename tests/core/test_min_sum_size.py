@@ -293,16 +293,37 @@ def test_sum_waits_for_the_box_that_must_replace_an_outlier(own_boxes, witnesses
 def test_member_without_samples_defers_no_sum_that_completes_another(empty_members, is_deferred):
     site = Site(3, "abcde")
     for name in "xy":
-        site.submit(name, **FAMILY, min_updates=5)
+        site.submit(name, **FAMILY)
     site.compose("x")
+    site.get_job("x").empty_members = {"a": ()}  # It has samples of both.
     for box, member in zip("de", empty_members, strict=True):
         site.state.boxes[box].site = "other"
         upload_update(site, site.grant(box, "x"), **{member: 0})
+    for name in "xy":
+        site.apply(commands.UpdateTask(name, {"min_updates": 5}, None))
     leases = [site.grant(box, "x") for box in "abc"]
     for lease in leases:
         send_release(site, lease, "uploaded")
 
     assert site.is_deferred(leases) == is_deferred
+
+
+def test_sum_does_not_wait_for_boxes_whose_empty_updates_were_refused():
+    site = Site(2, "abcd")
+    for name in "xy":
+        site.submit(name, **FAMILY, min_updates=3)
+    site.compose("x")
+    leases = [site.grant(box, "x") for box in "abcd"]
+    for lease in leases:
+        send_release(site, lease, "uploaded")
+    updates = [link.Update(lease, 10, 10, 1.0, {}) for lease in leases[:2]]
+    updates[0].members = {"y": link.MemberWeight(0, 0.0)}
+    site.report(link.SumStored(site.create_blob(), updates))
+
+    assert site.get_job("x").open_round.refused_boxes == {"a", "b"}
+    assert not site.is_deferred(leases[2:])
+    site.store_sum(*leases[2:])
+    assert site.get_job("x").contributors == {"c", "d"}
 
 
 def test_sum_leaves_before_it_expires_if_the_other_boxes_suffice():

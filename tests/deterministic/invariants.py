@@ -4,7 +4,7 @@ from collections import Counter
 from itertools import zip_longest
 
 from lomara.core.demand import compute_demand
-from lomara.core.state import ClusterState, Job, ManifestEntry
+from lomara.core.state import ClusterState
 
 
 def validate_state(state: ClusterState) -> None:
@@ -60,24 +60,17 @@ def _validate_jobs(state: ClusterState) -> None:
                 }
                 assert version.evaluating_boxes == expected
         for current in filter(None, (job.open_round, job.sealed_round)):
-            assert current.boxes == _find_boxes_with_samples(job, current.entries)
+            assert current.boxes == {entry.lease.partition(":")[0] for entry in current.entries}
+            bases = {(entry.lease.partition(":")[0], entry.staleness) for entry in current.entries}
+            assert len(bases) == len(current.entries), "a box has two updates of one base version"
             ends = [0, *(item.end_index for item in current.sums)]
             assert [item.start_index for item in current.sums] == ends[:-1]
         if job.sealed_round:
             counted = [x for x in job.sealed_round.entries if not x.is_outlier]
-            boxes = _find_boxes_with_samples(job, counted)
+            boxes = {entry.lease.partition(":")[0] for entry in counted}
             assert job.sealed_round.box_count >= job.spec.min_updates
             # A round that format 2 sealed has no outlier_boxes.
             assert len(boxes) == job.sealed_round.box_count or not job.sealed_round.outlier_boxes
-
-
-def _find_boxes_with_samples(job: Job, entries: list[ManifestEntry]) -> set[str]:
-    return {
-        entry.lease.partition(":")[0]
-        for entry in entries
-        if not entry.members
-        or set(job.tasks) - {task for task, x in entry.members.items() if x.sample_count == 0}
-    }
 
 
 def _validate_references(state: ClusterState) -> None:

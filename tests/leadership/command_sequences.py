@@ -213,6 +213,8 @@ class CommandSequence:
                 affinity = [[self.random.uniform(-1, 1) for _ in lease.tasks] for _ in lease.tasks]
                 norm = 1e6 if self.draw_bool(0.05) else 1.0
                 update = link.Update(lease.id, 10, 10.0, norm, scalars, affinity)
+                if len(lease.tasks) > 1 and self.draw_bool(0.25):
+                    update.members = {self.random.choice(lease.tasks): link.MemberWeight(0, 0.0)}
                 origin = link.SumOrigin(lease.model_id, lease.task_ids)
                 reports.append(link.SumStored(self.create_blob(), [update], origin))
             self.report(*reports)

@@ -19,6 +19,7 @@ from lomara.core.demand import (
     is_complete,
     refresh_demand,
 )
+from lomara.core.empty_updates import readmit_refused_boxes
 from lomara.core.evaluations import (
     mark_if_fully_evaluated,
     readmit_failed_evaluators,
@@ -220,6 +221,7 @@ def apply_due_changes(context: Context, job: Job) -> None:
         return
     job.spec = replace(create_job_spec(tasks), merge_size=job.spec.merge_size)
     job.scalars = list_scalars([task.spec for task in tasks])
+    readmit_refused_boxes(job)
     job.open_round.due_time = None
     if job.open_round.box_count < job.spec.min_updates:
         job.open_round.minimum_time = None
@@ -236,6 +238,7 @@ def apply_due_changes(context: Context, job: Job) -> None:
         finish_if_complete(state, task, job)
     pairs = zip(previous_specs, tasks, strict=True)
     if any(_is_lease_changed(spec, task.spec, state.format_version) for spec, task in pairs):
+        job.empty_members = {}  # The new settings may select other samples.
         _revoke_latest_leases(context, job)
     revoke_unusable_leases(context, job)
     # An observer derives what it knows of a job from the spec that the job had at first.

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from lomara.core.demand import get_latest_version
 from lomara.core.leases import get_base_version, get_job_leases
 from lomara.core.magnitudes import MIN_WITNESS_COUNT
-from lomara.core.members import count_member_boxes
+from lomara.core.members import count_member_boxes, get_member_minimum
 from lomara.core.state import Box, ClusterState, Job, Lease, Round
 from lomara.protocol.eligibility import is_job_offered
 from lomara.protocol.gateways import MAX_HOLD_SECONDS
@@ -38,7 +38,7 @@ def _list_missing_counts(state: ClusterState, job: Job, uploaded_boxes: set[str]
     missing_count = max(job.spec.min_updates, current.min_box_count) - current.box_count
     counts = dict.fromkeys(job.tasks, missing_count)
     for name in current.empty_boxes:
-        required_count = max(state.tasks[name].spec.min_updates, current.min_box_count)
+        required_count = get_member_minimum(state, current, name)
         counts[name] = max(missing_count, required_count - count_member_boxes(current, name))
     added_count = len(uploaded_boxes - current.boxes)
     return [count - added_count for count in counts.values()]
@@ -73,6 +73,7 @@ def is_sum_premature(state: ClusterState, job: Job, leases: Sequence[Lease]) -> 
         return False
     members = {lease.box for lease in leases}
     uploaded = members.union(_iterate_deliverable_boxes(state, job, members))
+    uploaded |= job.open_round.refused_boxes  # They train again only after further sums.
     missing_counts = _list_missing_counts(state, job, uploaded)
     missing_count = max(missing_counts)
     if missing_count <= 0:

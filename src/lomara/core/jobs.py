@@ -12,7 +12,6 @@ from lomara.core.context import Context
 from lomara.core.demand import is_waiting_for_members, refresh_demand
 from lomara.core.format_1_limits import set_max_sample_count
 from lomara.core.leases import get_job_leases
-from lomara.core.members import find_empty_boxes
 from lomara.core.rounds import advance_round, create_round, list_sum_ids, revoke_unusable_leases
 from lomara.core.state import ClusterState, Job, Round, Task
 from lomara.protocol.link import JobComposed
@@ -182,7 +181,7 @@ def _inherit_trunk(context: Context, parent: Job, child: Job, replaced_tasks: se
 def _inherit_round(state: ClusterState, inherited: Round, round_id: int, group: list[str]) -> Round:
     for blob_id in list_sum_ids(inherited):
         retain_blob(state, blob_id)
-    empty_boxes, earlier = find_empty_boxes(inherited, group), inherited.earlier_integer_changes
+    earlier = inherited.earlier_integer_changes
     if earlier and len(group) == 1:
         earlier = earlier.get_part(group[0])
     return replace(
@@ -190,11 +189,10 @@ def _inherit_round(state: ClusterState, inherited: Round, round_id: int, group: 
         id=round_id,
         sums=list(inherited.sums),
         entries=list(inherited.entries),
-        boxes=inherited.boxes - empty_boxes,
-        empty_boxes={
-            x: boxes - empty_boxes for x, boxes in inherited.empty_boxes.items() if x in group
-        },
-        outlier_boxes=inherited.outlier_boxes - empty_boxes,
+        boxes=set(inherited.boxes),
+        empty_boxes={x: set(boxes) for x, boxes in inherited.empty_boxes.items() if x in group},
+        scarce_members=(),
+        refused_boxes=set(),
         held_sums=list(inherited.held_sums),
         integer_changes=dict(inherited.integer_changes),
         earlier_integer_changes=earlier,
@@ -216,7 +214,8 @@ def _create_child(state: ClusterState, parent: Job, group: list[str]) -> Job:
         for lease in get_job_leases(state, parent)
         if not set(group).isdisjoint(lease.tasks)
     }
-    child.contributors = parent.contributors - find_empty_boxes(parent.open_round, group)
+    child.contributors = parent.contributors - parent.open_round.refused_boxes
+    child.empty_members = dict(parent.empty_members)
     child.evaluators = set(parent.evaluators)
     child.evaluation_count = parent.evaluation_count
     child.model_norm = parent.model_norm

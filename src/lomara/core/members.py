@@ -1,6 +1,6 @@
 """What each member of a merged job keeps as its own: weights, tensor rules and its minimum."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from itertools import chain
 
 from msgspec.structs import replace
@@ -69,30 +69,33 @@ def create_head_rules(state: ClusterState, job: Job, sealed: Round) -> dict[str,
     }
 
 
-def has_samples(update: Update | ManifestEntry, tasks: Iterable[str]) -> bool:
-    """False for an update from before a split whose box had samples only of other groups."""
-    members = update.members
-    return not members or any(task not in members or members[task].weight for task in tasks)
-
-
-def record_contributor(job: Job, box_name: str, update: Update, *, is_latest: bool) -> None:
-    """A box without samples of any member counts for nothing, and may train the version again."""
-    if not has_samples(update, job.tasks):
-        return
+def record_empty_members(job: Job, box_name: str, update: Update) -> None:
+    """Call before the box is added to the open round's `boxes`."""
     current = job.open_round
     for task in job.tasks if update.members or current.empty_boxes else ():
         if update.get_member_weight(task):
             current.empty_boxes.get(task, set()).discard(box_name)
         elif box_name not in current.boxes:
             current.empty_boxes.setdefault(task, set()).add(box_name)
-    current.boxes.add(box_name)
-    if is_latest:
-        job.contributors.add(box_name)
 
 
-def find_empty_boxes(source: Round, tasks: Iterable[str]) -> set[str]:
-    """Return the round's boxes that had no sample of any of `tasks`."""
-    return source.boxes.intersection(*(source.empty_boxes.get(task, ()) for task in tasks))
+def recompute_empty_members(job: Job, box_name: str, entries: Sequence[ManifestEntry]) -> None:
+    """`entries` are those of the box in the open round that are not outliers."""
+    empty_boxes = job.open_round.empty_boxes
+    for task in job.tasks:
+        if any(entry.get_member_weight(task) for entry in entries):
+            empty_boxes.get(task, set()).discard(box_name)
+        else:
+            empty_boxes.setdefault(task, set()).add(box_name)
+
+
+def get_member_minimum(state: ClusterState, current: Round, task: str) -> int:
+    return max(state.tasks[task].spec.min_updates, current.min_box_count)
+
+
+def count_reported_boxes(current: Round) -> int:
+    """Return the box_count that the round would have with the updates that it refused."""
+    return current.box_count + len(current.refused_boxes - current.boxes)
 
 
 def count_member_boxes(current: Round, task: str) -> int:
@@ -105,8 +108,7 @@ def list_members_below_minimum(state: ClusterState, job: Job) -> list[str]:
     return [
         name
         for name in current.empty_boxes
-        if count_member_boxes(current, name)
-        < max(state.tasks[name].spec.min_updates, current.min_box_count)
+        if count_member_boxes(current, name) < get_member_minimum(state, current, name)
     ]
 
 

@@ -22,9 +22,9 @@ from lomara.core.magnitudes import (
     create_outlier_terms,
     merge_magnitudes,
 )
-from lomara.core.members import has_samples
+from lomara.core.members import recompute_empty_members
 from lomara.core.metrics import add_scalars
-from lomara.core.state import ClusterState, HeldSum, Job, Round, Sum
+from lomara.core.state import ClusterState, HeldSum, Job, ManifestEntry, Round, Sum
 from lomara.protocol.link import BoxMagnitude, PooledVerdict, Update
 from lomara.protocol.values import parse_lease_id
 
@@ -158,17 +158,20 @@ def review_held_sums(state: ClusterState, job: Job) -> None:
     outlier_indexes = {
         index for held, excess in _judge_sums(state, job) if excess for index in held.entry_indexes
     }
-    is_counted: dict[str, bool] = {}
+    counted_entries: dict[str, list[ManifestEntry]] = {}
     for index, entry in enumerate(current.entries):
-        if entry.lease.startswith(prefixes) and has_samples(entry, job.tasks):
+        if entry.lease.startswith(prefixes):
             box_name = parse_lease_id(entry.lease)[0]
+            entries = counted_entries.setdefault(box_name, [])
             if index in outlier_indexes:
-                is_counted.setdefault(box_name, False)
                 job.discounted_boxes.add(box_name)
             else:
-                is_counted[box_name] = True
+                entries.append(entry)
                 job.discounted_boxes.discard(box_name)
-    current.outlier_boxes = frozenset(name for name in is_counted if not is_counted[name])
+    current.outlier_boxes = frozenset(name for name, x in counted_entries.items() if not x)
+    for box_name, entries in counted_entries.items():
+        if entries:
+            recompute_empty_members(job, box_name, entries)
 
 
 def _admit_ordinary_sums(job: Job, comparison: MagnitudeComparison) -> None:

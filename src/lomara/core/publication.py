@@ -79,6 +79,7 @@ def publish_round(context: Context, report: RoundAggregated) -> None:
     release_blob(context, job.trunk_id)
     job.sealed_round = job.trunk_id = None
     job.contributors, job.evaluators = set(), set()
+    job.empty_members = {name: x for name, x in job.empty_members.items() if name in state.boxes}
     job.evaluation_count = 0
     derive_max_sample_count(state, job, sealed)
     if job.measure_affinity and len(job.tasks) > 1:

@@ -3,7 +3,7 @@
 from lomara.core.commands import SplitJob
 from lomara.core.demand import get_open_version
 from lomara.core.held_updates import is_minimum_uploaded
-from lomara.core.members import list_members_below_minimum
+from lomara.core.members import count_reported_boxes, list_members_below_minimum
 from lomara.core.state import ClusterState, Job
 from lomara.protocol.api import Split
 
@@ -20,18 +20,19 @@ def record_split(state: ClusterState, job: Job, groups: list[list[str]], reason:
 def plan_member_split(state: ClusterState, job: Job) -> SplitJob | None:
     """Split off the members without enough boxes with samples, once they stall the job.
 
-    Apart, each can lease the boxes again that had samples only of the others.
+    Apart, every group can lease the boxes whose updates were refused.
     """
     current, spec = job.open_round, job.spec
-    if not current.empty_boxes or job.demand != "train":
+    if len(job.tasks) == 1 or job.demand != "train":
         return None
-    task, members = state.tasks[job.tasks[0]], list_members_below_minimum(state, job)
+    task = state.tasks[job.tasks[0]]
+    members = current.scarce_members or list_members_below_minimum(state, job)
     others = [name for name in job.tasks if name not in members]
     idle_seconds = state.time - max(task.versions[-1].publish_time, job.demand_time)
     if (
         not members
         or idle_seconds <= (spec.max_staleness + 2) * spec.round_seconds
-        or current.box_count < max(spec.min_updates, current.min_box_count)
+        or count_reported_boxes(current) < max(spec.min_updates, current.min_box_count)
         or task.running_count
         or is_minimum_uploaded(state, job)
     ):

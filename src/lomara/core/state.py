@@ -198,6 +198,9 @@ class Round(Struct):
     delayed_end_time: float = 0.0  # From the last DelayRound.
     outlier_boxes: frozenset[str] = frozenset()  # Those of `boxes` that have only outliers.
     earlier_integer_changes: IntegerChanges | None = None  # The largest that its job has accepted.
+    # The members for which the updates of refused_boxes were rejected: see empty_updates.py.
+    scarce_members: tuple[str, ...] = ()
+    refused_boxes: set[str] = set()  # They are in the job's `contributors`. Never iterated.
 
     @property
     def box_count(self) -> int:
@@ -248,6 +251,8 @@ class Job(Struct):
     # Those whose last update is an outlier or invalid. Never iterated.
     discounted_boxes: set[str] = set()
     max_sample_count: int = 0  # Of an evaluation. 0 after format 1.
+    # By box name: the members of which its last merged update had no samples.
+    empty_members: dict[str, tuple[str, ...]] = {}
 
     @property
     def excluded_boxes(self) -> set[str]:

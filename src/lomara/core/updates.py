@@ -4,6 +4,7 @@ from lomara.core.blobs import add_blob, discard_blobs, is_referenceable
 from lomara.core.bounds import record_integer_changes
 from lomara.core.context import Context
 from lomara.core.demand import get_latest_version, get_open_version, is_complete, refresh_demand
+from lomara.core.empty_updates import refuse_empty_updates
 from lomara.core.error_counts import record_error
 from lomara.core.evaluation_pools import remove_pooled_box
 from lomara.core.evaluations import add_evaluation
@@ -16,7 +17,7 @@ from lomara.core.leases import (
     get_lease_jobs,
     revoke_lease,
 )
-from lomara.core.members import STALENESS_EXPONENT, record_contributor
+from lomara.core.members import STALENESS_EXPONENT, record_empty_members
 from lomara.core.metrics import (
     add_scalars,
     add_site_scalars,
@@ -78,6 +79,11 @@ def commit_sum(context: Context, report: SumStored) -> SumVerdict:
         return verdict
 
     jobs, base_version = get_lease_jobs(state, leases[0]), get_base_version(leases[0])
+    if refused := refuse_empty_updates(context, jobs, report, leases):
+        answers = (get_answer(state, lease.id) for lease in refused)
+        verdict.rejected += (answer for answer in answers if isinstance(answer, Rejection))
+        discard_blobs(context, [report.blob])
+        return verdict
     for job in jobs if report.is_divisible and state.format_version >= 3 else ():
         verdict.separated += tuple(list_doubtful_leases(state, job, base_version, report.updates))
     if verdict.separated:
@@ -128,9 +134,11 @@ def _add_sum(state: ClusterState, job: Job, report: SumStored, leases: list[Leas
     )
     held = next((x for x in current.held_sums[-1:] if x.sum is item), None)
     box_names = [lease.box for lease in leases]
-    is_latest = base_version == get_latest_version(state, job)
     for update, box_name in zip(report.updates, box_names, strict=True):
-        record_contributor(job, box_name, update, is_latest=is_latest)
+        record_empty_members(job, box_name, update)
+    current.boxes.update(box_names)
+    if base_version == get_latest_version(state, job):
+        job.contributors.update(box_names)
     first_task = state.tasks[job.tasks[0]]
     has_affinity = job.measure_affinity and leases[0].tasks == job.tasks
     for update, lease, box_name in zip(report.updates, leases, box_names, strict=True):

@@ -1,7 +1,7 @@
 """Why a running task publishes no version, whatever share it holds."""
 
 from lomara.core.demand import get_latest_version, is_waiting_for_members
-from lomara.core.members import count_member_boxes, find_member_below_minimum
+from lomara.core.members import count_member_boxes, count_reported_boxes, find_member_below_minimum
 from lomara.core.rounds import list_sum_ids
 from lomara.core.state import ClusterState, Job, Task
 from lomara.leadership.explanations import describe_incomplete_family
@@ -88,10 +88,14 @@ def describe_stall(state: ClusterState, task: Task, share: ShareStatus) -> str:
     # A round's own clock restarts when it is aborted, and a lease may last for several rounds.
     idle_seconds = state.time - max(task.versions[-1].publish_time, job.demand_time)
     if idle_seconds > (spec.max_staleness + 2) * spec.round_seconds:
-        if member is not None and current.box_count >= required_count:
+        member = next(iter(current.scarce_members), member)
+        if member is not None and count_reported_boxes(current) >= required_count:
+            advice = "the other members continue after a split"
+            if len(job.tasks) == 1:
+                advice = "add a box with samples, or lower min_updates"
             return (
                 f"only {count_member_boxes(current, member)} of the round's boxes have samples of "
-                f"task {member}, fewer than it needs; the other members continue after a split"
+                f"task {member}, fewer than it needs; {advice}"
             )
         return (
             f"after {idle_seconds:.0f} s of training, the round has {current.box_count} of the "

@@ -1,0 +1,88 @@
+"""When a merged update without samples of a member may be acknowledged.
+
+Its receipt holds for that member too, so its box could never train the member on that version.
+It is refused unless other boxes can fill the member's minimum. Its box trains again once they can.
+"""
+
+from collections.abc import Sequence
+
+from lomara.core.context import Context
+from lomara.core.demand import get_latest_version, refresh_demand
+from lomara.core.error_counts import record_error
+from lomara.core.leases import decide_lease, get_base_version
+from lomara.core.members import count_member_boxes, get_member_minimum
+from lomara.core.state import ClusterState, Job, Lease
+from lomara.protocol.eligibility import is_job_offered
+from lomara.protocol.link import SumStored
+
+
+def refuse_empty_updates(
+    context: Context, jobs: Sequence[Job], report: SumStored, leases: Sequence[Lease]
+) -> list[Lease]:
+    """Record which members each box has samples of, and return the leases that this rejects."""
+    state = context.state
+    if len(leases[0].tasks) == 1 or state.format_version < 3:
+        return []
+    empty_members = {
+        lease.box: tuple(name for name in lease.tasks if not update.get_member_weight(name))
+        for lease, update in zip(leases, report.updates, strict=True)
+    }
+    names = {name for members in empty_members.values() for name in members}
+    scarce_members: list[str] = []
+    for job in jobs:
+        job.empty_members.update(empty_members)
+        if not all(_is_member_scarce(state, job, name) for name in job.open_round.scarce_members):
+            readmit_refused_boxes(job)
+            refresh_demand(context, job, changed=True)
+        # Otherwise a later version frees the box.
+        if job.sealed_round is None and get_base_version(leases[0]) == get_latest_version(
+            state, job
+        ):
+            scarce_members += (
+                name for name in job.tasks if name in names and _is_member_scarce(state, job, name)
+            )
+    refused = [x for x in leases if not set(empty_members[x.box]).isdisjoint(scarce_members)]
+    for lease in refused:
+        for name in (name for name in empty_members[lease.box] if name in scarce_members):
+            message = "the merged update has no samples of this task, and too few boxes have any"
+            record_error(
+                state.tasks[name], state.boxes[lease.box], "no_samples", state.time, message
+            )
+    if refused and not report.is_divisible:
+        refused = list(leases)
+    for job in jobs if refused else ():
+        _exclude_boxes(job, refused, scarce_members)
+    for lease in refused:
+        decide_lease(context, lease, "lease_ended")
+    return refused
+
+
+def _is_member_scarce(state: ClusterState, job: Job, task: str) -> bool:
+    """Whether the open round lacks the task's minimum even with the boxes known to have samples."""
+    current = job.open_round
+    missing_count = get_member_minimum(state, current, task) - count_member_boxes(current, task)
+    for name, empty_members in job.empty_members.items():
+        if missing_count <= 0:
+            break
+        box = state.boxes.get(name)
+        is_counted = name in current.boxes and name not in current.empty_boxes.get(task, ())
+        if box and box.worker is not None and not is_counted and task not in empty_members:
+            missing_count -= is_job_offered(box.capacity, job.spec, job.tenants, job.tasks)
+    return missing_count > 0
+
+
+def _exclude_boxes(job: Job, leases: Sequence[Lease], scarce_members: Sequence[str]) -> None:
+    """After a split, a group without these members, or of one task, can use the boxes at once."""
+    current = job.open_round
+    if len(job.tasks) > 1 and not set(job.tasks).isdisjoint(scarce_members):
+        names = {*current.scarce_members, *scarce_members}
+        current.scarce_members = tuple(name for name in job.tasks if name in names)
+        current.refused_boxes.update(lease.box for lease in leases)
+        job.contributors.update(lease.box for lease in leases)
+
+
+def readmit_refused_boxes(job: Job) -> None:
+    """The caller notifies the observer."""
+    current = job.open_round
+    job.contributors -= current.refused_boxes
+    current.refused_boxes, current.scarce_members = set(), ()
