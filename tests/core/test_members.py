@@ -91,7 +91,7 @@ def test_box_without_samples_of_a_member_does_not_count_for_its_minimum():
 
 
 def test_member_without_samples_leaves_a_stalled_job():
-    scenario = create_family("xyz")
+    scenario = create_family("xyz", x={"min_updates": 2})
     job, running = scenario.get_job("x"), scenario.grant("b", "x")
     upload_update(scenario, scenario.grant("a", "x"), y=0)
     scenario.advance(241)
