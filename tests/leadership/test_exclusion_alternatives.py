@@ -3,10 +3,15 @@
 from unittest import mock
 
 import pytest
+from leadership.test_health import report_health
+from support.leader import Leader
 
 from lomara.leadership.health import HealthMonitor
 from lomara.protocol.health import WorkerHealth
-from lomara.protocol.link import WorkerInfo
+from lomara.protocol.link import Directory, SumStored, WorkerInfo
+from lomara.protocol.values import Blob
+
+SUM_BYTES = 1000
 
 
 def create_monitor(reports, site="", min_sum_size=1):
@@ -20,13 +25,36 @@ def create_monitor(reports, site="", min_sum_size=1):
     return monitor
 
 
-@pytest.mark.parametrize("has_overdue_sum", [False, True])
-def test_node_with_an_overdue_sum_is_no_alternative(has_overdue_sum):
-    slow = WorkerHealth(slowness="slow", has_overdue_sum=True)
-    monitor = create_monitor({"a": slow, "b": WorkerHealth(has_overdue_sum=has_overdue_sum)})
+def report_overdue_sums(leader, healths, nodes):
+    """Make each node the only slow one in turn, and return the directory for the last."""
+    for node in nodes:
+        healths.clear()
+        healths[node] = WorkerHealth(slowness="slow", overdue_sum_sizes=(SUM_BYTES,))
+        directory = leader.collect_orders(Directory, 1)[-1]
+        assert (directory.excluded_nodes, directory.has_alternative_node) == ((node,), True)
+    return directory
 
-    assert list(monitor.excluded_nodes) == ["a"]
-    assert monitor.has_prompt_node() is not has_overdue_sum
+
+@pytest.mark.parametrize(("nodes", "expected"), [("a", ()), ("ba", ()), ("cba", (SUM_BYTES,))])
+def test_node_with_an_overdue_sum_is_no_alternative(nodes, expected):
+    healths = report_health(leader := Leader())
+
+    assert report_overdue_sums(leader, healths, nodes).overdue_sum_sizes == expected
+
+
+@pytest.mark.parametrize(
+    ("node", "size", "expected"),
+    [("b", SUM_BYTES, ()), ("b", SUM_BYTES - 1, (SUM_BYTES,)), ("a", SUM_BYTES, (SUM_BYTES,))],
+)
+def test_one_sum_that_is_stored_in_time_makes_idle_nodes_alternatives_again(node, size, expected):
+    healths = report_health(leader := Leader())
+    report_overdue_sums(leader, healths, "cba")
+
+    leader.report(node, SumStored(Blob("0-sum", "digest", size, [node, "c"]), []))
+    healths.clear()
+    leader.collect_orders(Directory, 1)
+
+    assert report_overdue_sums(leader, healths, "a").overdue_sum_sizes == expected
 
 
 @pytest.mark.parametrize(("min_sum_size", "expected"), [(1, ["gateway"]), (2, [])])

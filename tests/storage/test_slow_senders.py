@@ -99,22 +99,24 @@ async def test_reader_asks_an_excluded_holder_last(nodes):
     assert nodes["node1"].get_count == 0
 
 
-async def start_overdue_sum(nodes, monkeypatch, train_seconds, has_prompt_node):
+async def start_overdue_sum(nodes, monkeypatch, train_seconds, **directory_fields):
     monkeypatch.setattr(peers, "MIN_TRANSFER_TIMEOUT_SECONDS", 0.0)
     monkeypatch.setattr(sums, "OVERDUE_CHECK_SECONDS", 0.01, raising=False)
     await nodes["node1"].start_fault("slow")
     await nodes["node2"].start_fault("slow")
     node = nodes["node0"]
     node.blobs.peers.client.set_timeout(60)
-    directory = mock.Mock(workers=[], excluded_nodes=("node0",), has_prompt_node=has_prompt_node)
-    context = mock.Mock(node="node0", blobs=node.blobs, directory=directory, overdue_sum_bytes=0)
+    fields = {"has_alternative_node": True, "overdue_sum_sizes": (), **directory_fields}
+    directory = mock.Mock(workers=[], excluded_nodes=("node0",), **fields)
+    context = mock.Mock(node="node0", blobs=node.blobs, directory=directory)
+    context.overdue_sum_sizes = set()
     context.link.get_cluster_time.return_value, context.cluster_clock = 0.0, REAL_TIME_CLOCK
     ticket = mock.Mock(job="a", lease="b", train_seconds=train_seconds)
     return context, asyncio.create_task(ReplicatedSumStore(context).store_sum(DATA, [ticket], []))
 
 
 async def test_excluded_worker_returns_the_updates_of_an_overdue_sum(nodes, monkeypatch):
-    _, store = await start_overdue_sum(nodes, monkeypatch, 0.0, has_prompt_node=True)
+    _, store = await start_overdue_sum(nodes, monkeypatch, 0.0, overdue_sum_sizes=(len(DATA) + 1,))
 
     with pytest.raises(UnusableUpdatesError) as caught:
         await asyncio.wait_for(store, 20)
@@ -122,14 +124,17 @@ async def test_excluded_worker_returns_the_updates_of_an_overdue_sum(nodes, monk
     assert caught.value.code in RETRYABLE_CODES  # Otherwise a gateway would reject the updates.
 
 
-@pytest.mark.parametrize(("train_seconds", "has_prompt_node"), [(0.0, False), (3600.0, True)])
+@pytest.mark.parametrize(
+    ("train_seconds", "fields"),
+    [(0, {"has_alternative_node": False}), (0, {"overdue_sum_sizes": (len(DATA),)}), (3600, {})],
+)
 async def test_overdue_sum_continues_unless_another_node_would_be_faster(
-    nodes, monkeypatch, train_seconds, has_prompt_node
+    nodes, monkeypatch, train_seconds, fields
 ):
-    context, store = await start_overdue_sum(nodes, monkeypatch, train_seconds, has_prompt_node)
+    context, store = await start_overdue_sum(nodes, monkeypatch, train_seconds, **fields)
     for _ in range(2):  # The second check shows that the first has not abandoned the sum.
-        await wait_until_async(lambda: context.overdue_sum_bytes, timeout=20)
-        context.overdue_sum_bytes = 0
+        await wait_until_async(lambda: context.overdue_sum_sizes, timeout=20)
+        context.overdue_sum_sizes.clear()
 
     assert store.cancel()
     await asyncio.wait([store])

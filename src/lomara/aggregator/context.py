@@ -91,7 +91,7 @@ class WorkerContext(IngestContext):
         )
         super().__init__(create_link_settings(config), listener, access, config.worker_memory_bytes)
         self.config = config
-        self.overdue_sum_bytes = 0  # Of the latest one, until one as large is stored in time.
+        self.overdue_sum_sizes: set[int] = set()  # As in WorkerHealth.
         self.directory.copy_count = config.cluster.copy_count
         self.signer = TicketSigner(config.ticket_secret)
         self.blobs = NodeBlobs(

@@ -85,7 +85,7 @@ class ReplicatedSumStore:
     async def _store_blob(self, total: memoryview, key: str, train_seconds: float) -> Blob:
         """An excluded worker abandons a sum that takes longer than training its updates again.
 
-        It needs a node without an overdue sum for that, so sums complete if every link is slow.
+        It needs a node on which that size was not overdue, so sums complete if every link is slow.
         """
         context, size, seconds = self._context, len(total), 0.0
         max_seconds = get_transfer_timeout(size)
@@ -95,11 +95,12 @@ class ReplicatedSumStore:
             while not (await asyncio.wait([store], timeout=OVERDUE_CHECK_SECONDS))[0]:
                 seconds += OVERDUE_CHECK_SECONDS
                 if seconds > max_seconds:
-                    context.overdue_sum_bytes = size
+                    context.overdue_sum_sizes.add(size)
                 if (
-                    context.overdue_sum_bytes
+                    context.overdue_sum_sizes
                     and context.node in context.directory.excluded_nodes
-                    and context.directory.has_prompt_node
+                    and context.directory.has_alternative_node
+                    and size not in context.directory.overdue_sum_sizes
                     and seconds > context.cluster_clock.to_real_seconds(train_seconds)
                 ):
                     message = f"node {context.node} did not store {size} bytes in {seconds:g} s"
@@ -107,10 +108,7 @@ class ReplicatedSumStore:
         finally:
             if store.cancel():
                 await asyncio.wait([store])
-        blob = store.result()
-        if seconds <= max_seconds and size >= context.overdue_sum_bytes:
-            context.overdue_sum_bytes = 0
-        return blob
+        return store.result()
 
 
 class SumWriter:

@@ -128,11 +128,13 @@ class Worker(IngestWorker[WorkerContext, SumWriter]):
 
     def get_health(self) -> WorkerHealth:
         spool, blobs = super().get_health(), self._context.blobs.get_health()
+        if not blobs.slowness:
+            self._context.overdue_sum_sizes.clear()
         return WorkerHealth(
             blobs.failure or spool.failure,
             blobs.slowness or spool.slowness,
             blobs.oldest_blob_time,
-            has_overdue_sum=self._context.overdue_sum_bytes > 0,
+            tuple(self._context.overdue_sum_sizes),
         )
 
     def get_statistics(self) -> WorkerStatistics:

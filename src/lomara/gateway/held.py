@@ -7,6 +7,8 @@ a power loss damages before that fails its digest and is dropped.
 import contextlib
 import logging
 import os
+import shutil
+import threading
 from collections.abc import Collection
 from pathlib import Path
 from typing import Literal
@@ -24,6 +26,7 @@ logger = logging.getLogger(__name__)
 _RECORD_SUFFIX = ".json"
 _DATA_SUFFIX = ".update"
 _MEMBERS_SUFFIX = ".members"
+_COPY_SUFFIX = ".copy"
 
 
 class UpdateRecord(msgspec.Struct):
@@ -38,6 +41,12 @@ class _MembersRecord(msgspec.Struct):
     leases: list[str]
 
 
+def _sync_file(path: Path) -> None:
+    with path.open("rb") as file:
+        start_disk_step(os.fstat(file.fileno()).st_size)
+        os.fsync(file.fileno())
+
+
 class HeldUpdates:
     """One worker's directory. Every method blocks, and may raise OSError."""
 
@@ -45,6 +54,8 @@ class HeldUpdates:
         directory.mkdir(parents=True, exist_ok=True)
         self._directory = directory
         self._unsynced_lease_ids: set[str] = set()
+        self._call_counts: dict[str, int] = {}  # Of sync_updates, by lease that is not durable.
+        self._deletion_lock = threading.Lock()  # A rewrite must not restore a deleted update.
 
     def save_update(self, record: UpdateRecord, slot: Slot) -> None:
         self.delete_update(record.lease)
@@ -53,22 +64,59 @@ class HeldUpdates:
         self._unsynced_lease_ids.add(record.lease)
 
     def sync_updates(self) -> None:
-        """Fsync the updates that were saved since the last call, and are still held."""
-        lease_ids = self._unsynced_lease_ids.copy()
-        for lease_id in lease_ids:
+        """Fsync the held updates that are not durable yet, and raise the last error, if any.
+
+        An update that has failed is written again, after a number of calls that doubles.
+        """
+        last_error, synced_ids = None, []
+        for lease_id in self._unsynced_lease_ids.copy():
             self._unsynced_lease_ids.discard(lease_id)
-            for suffix in (_DATA_SUFFIX, _RECORD_SUFFIX):
-                path = self._get_path(lease_id, suffix)
-                with contextlib.suppress(FileNotFoundError), path.open("rb") as file:
-                    start_disk_step(os.fstat(file.fileno()).st_size)
-                    os.fsync(file.fileno())
-        if lease_ids:
+            self._call_counts[lease_id] = 0
+        for lease_id, call_count in list(self._call_counts.items()):
+            self._call_counts[lease_id] += 1
+            if call_count.bit_count() > 1:
+                continue
+            try:
+                for suffix in (_DATA_SUFFIX, _RECORD_SUFFIX):
+                    with contextlib.suppress(FileNotFoundError):
+                        sync_file = self._rewrite_file if call_count else _sync_file
+                        sync_file(self._get_path(lease_id, suffix))
+                synced_ids.append(lease_id)
+            except OSError as error:
+                last_error = error
+        if synced_ids:
             start_disk_step()
             sync_directory(self._directory)
+        for lease_id in synced_ids:
+            del self._call_counts[lease_id]
+        if last_error:
+            raise last_error
+
+    def _rewrite_file(self, path: Path) -> None:
+        """After a failure Linux marks the pages clean, so another fsync would write nothing.
+
+        The file may be a link to a spool file that the next upload reuses, so it is only read.
+        """
+        copy_path = path.with_suffix(_COPY_SUFFIX)
+        with path.open("rb") as source:
+            status = os.fstat(source.fileno())
+            try:
+                with copy_path.open("wb") as copy:
+                    copy_path.chmod(status.st_mode)
+                    start_disk_step(status.st_size)
+                    shutil.copyfileobj(source, copy)
+                    copy.flush()
+                    os.fsync(copy.fileno())
+                with self._deletion_lock:
+                    if os.path.samestat(status, path.stat()):
+                        copy_path.replace(path)
+            finally:
+                copy_path.unlink(missing_ok=True)
 
     def delete_update(self, lease_id: str) -> None:
-        for suffix in (_RECORD_SUFFIX, _DATA_SUFFIX):
-            self._get_path(lease_id, suffix).unlink(missing_ok=True)
+        with self._deletion_lock:
+            for suffix in (_RECORD_SUFFIX, _DATA_SUFFIX):
+                self._get_path(lease_id, suffix).unlink(missing_ok=True)
 
     def save_members(self, sum_id: str, lease_ids: Collection[str]) -> None:
         record = msgspec.json.encode(_MembersRecord(1, sorted(lease_ids)))

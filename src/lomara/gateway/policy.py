@@ -1,6 +1,7 @@
 """A gateway's policy file, and the layout of its state directory."""
 
 import socket
+from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Annotated, Literal
@@ -90,23 +91,25 @@ def load_gateway_policy(path: Path | None) -> GatewayPolicy:
     return policy
 
 
-def find_source_host(policy: GatewayPolicy, coordinator_address: str) -> str:
-    """Return this machine's address on the route to the cluster. Nothing is sent."""
-    host: str | None
-    port: int | None
+def find_source_host(policy: GatewayPolicy, coordinator_addresses: Sequence[str]) -> str:
+    """Return this machine's address on the first route to the cluster. Nothing is sent."""
+    targets: list[tuple[str | None, int | None]]
     if policy.proxy is None:
-        host, port = parse_address(coordinator_address)
+        targets = list(map(parse_address, coordinator_addresses))
     else:
         url = parse_proxy(policy.proxy, "proxy").url
-        host, port = url.raw_host, url.port
-    try:
-        family, kind, _, _, address = socket.getaddrinfo(host, port, type=socket.SOCK_DGRAM)[0]
-        with socket.socket(family, kind) as probe:
-            probe.connect(address)
-            return str(probe.getsockname()[0])
-    except OSError as error:
-        raise LomaraError(
-            "unavailable",
-            f"no route to {host} ({error}); check the network and the policy's `proxy`, "
-            "or set `host` to start before the network does",
-        ) from error
+        targets = [(url.raw_host, url.port)]
+    problems = []
+    for host, port in targets:
+        try:
+            family, kind, _, _, address = socket.getaddrinfo(host, port, type=socket.SOCK_DGRAM)[0]
+            with socket.socket(family, kind) as probe:
+                probe.connect(address)
+                return str(probe.getsockname()[0])
+        except OSError as error:
+            problems.append(f"{host} ({error})")
+    raise LomaraError(
+        "unavailable",
+        f"no route to {' or '.join(problems)}; check the network and the policy's `proxy`, "
+        "or set `host` to start before the network does",
+    )

@@ -38,7 +38,7 @@ async def run_gateway(policy: GatewayPolicy, token: str | None, name: str) -> No
             credentials.directory, token, "gateway", name, policy.proxy, egress_log
         )
         host = policy.host or await asyncio.to_thread(
-            find_source_host, policy, profile.coordinators[0]
+            find_source_host, policy, profile.coordinators
         )
         policy = replace(policy, host=host, listen_host=policy.listen_host or host)
         if listen_error := find_listen_error(policy.listen_host or host, policy.ports):

@@ -248,6 +248,7 @@ class Controller:
         self.sessions.record_frame(worker_name, frame.credits.queue_seconds if frame.credits else 0)
         if frame.sequence <= worker.last_sequence:
             return
+        self.health.record_reports(frame.reports)
         logged_reports = [x for x in frame.reports if type(x) not in _UNLOGGED_REPORT_TYPES]
         self.apply(ApplyReports(worker_name, session, frame.sequence, logged_reports))
         for report in [report for report in frame.reports if type(report) in _SOFT_REPORT_TYPES]:
@@ -359,7 +360,9 @@ class Controller:
         context.resliced_boxes.clear()
         directory = create_directory(self.state, self.sessions.get_peer_timeout_seconds())
         directory.excluded_nodes = self.health.list_excluded_aggregators()
-        directory.has_prompt_node = bool(directory.excluded_nodes) and self.health.has_prompt_node()
+        if directory.excluded_nodes and (nodes := self.health.list_alternative_nodes()):
+            directory.has_alternative_node = True
+            directory.overdue_sum_sizes = self.health.list_overdue_sizes(nodes)
         recipients = self._new_links if directory == self._directory else self.state.workers
         for worker_name in recipients:
             context.orders[worker_name].insert(0, directory)

@@ -4,7 +4,7 @@ from collections import defaultdict
 
 from lomara.core.state import ClusterState, Worker
 from lomara.protocol.health import WorkerHealth
-from lomara.protocol.link import WorkerInfo
+from lomara.protocol.link import Report, SumStored, WorkerInfo
 
 # Real seconds. A blob holds the horizon from this age, and for as long after it was last named,
 # because a worker's reports can wait behind its heartbeats.
@@ -15,7 +15,8 @@ class HealthMonitor:
     def __init__(self, state: ClusterState) -> None:
         self._state = state
         self._unhealthy_workers: dict[str, WorkerHealth] = {}
-        self._overdue_workers: set[str] = set()
+        # By the size of a sum, until a healthy node stores one of that size.
+        self._overdue_nodes: defaultdict[int, set[str]] = defaultdict(set)
         self._hold_end_times: dict[float, float] = {}  # By blob creation time.
         self.excluded_nodes: dict[str, str] = {}  # With the reason.
 
@@ -24,15 +25,22 @@ class HealthMonitor:
             self._unhealthy_workers[worker.name] = health
         else:
             self._unhealthy_workers.pop(worker.name, None)
-        if health and health.has_overdue_sum:
-            self._overdue_workers.add(worker.name)
-        else:
-            self._overdue_workers.discard(worker.name)
+        for size in health.overdue_sum_sizes if health and not worker.site else ():
+            self._overdue_nodes[size].add(worker.node)
         state, blob_time = self._state, health.oldest_blob_time if health else None
         if blob_time is None or worker.site:
             return
         if blob_time < state.get_time_after(-HORIZON_HOLD_SECONDS):
             self._hold_end_times[blob_time] = state.get_time_after(HORIZON_HOLD_SECONDS)
+
+    def record_reports(self, reports: list[Report]) -> None:
+        """A node that gets no sums cannot show that it has recovered, so any healthy node does."""
+        for report in reports if self._overdue_nodes else ():
+            if isinstance(report, SumStored) and report.blob.size in self._overdue_nodes:
+                workers = self._state.list_node_workers()
+                nodes = {x.node for x in workers if x.name in self._unhealthy_workers}
+                if nodes.isdisjoint(report.blob.nodes[:1]):  # The first node has sent the copies.
+                    del self._overdue_nodes[report.blob.size]
 
     def get_max_blob_horizon(self) -> float | None:
         now = self._state.time
@@ -56,12 +64,14 @@ class HealthMonitor:
         workers = self._state.list_node_workers() if self.excluded_nodes else ()
         return tuple(sorted(self.excluded_nodes.keys() & {worker.node for worker in workers}))
 
-    def has_prompt_node(self) -> bool:
-        """Return whether an aggregator that gets work has had no overdue sum."""
-        workers = self._state.list_node_workers()
-        overdue_nodes = {x.node for x in workers if x.name in self._overdue_workers}
-        nodes = {worker.node for worker in workers if worker.spool_bytes} - overdue_nodes
-        return bool(nodes.difference(self.excluded_nodes, self._state.draining_nodes))
+    def list_alternative_nodes(self) -> set[str]:
+        """Return the aggregators that can take the updates of the excluded ones."""
+        nodes = {worker.node for worker in self._state.list_node_workers() if worker.spool_bytes}
+        return nodes.difference(self.excluded_nodes, self._state.draining_nodes)
+
+    def list_overdue_sizes(self, nodes: set[str]) -> tuple[int, ...]:
+        """Return the sizes of the sums that were overdue on all of `nodes`."""
+        return tuple(size for size, overdue in self._overdue_nodes.items() if nodes <= overdue)
 
     def describe_problem(self, node: str) -> str:
         reason = self.excluded_nodes.get(node)

@@ -7,4 +7,4 @@ class WorkerHealth(Record):
     failure: str = ""  # Why it cannot take uploads or store blobs.
     slowness: str = ""  # Why it does so too slowly.
     oldest_blob_time: float | None = None  # Cluster time, of the blobs that it has yet to report.
-    has_overdue_sum: bool = False  # It has stored no sum of that size in time since.
+    overdue_sum_sizes: tuple[int, ...] = ()  # In bytes, since it became slow.

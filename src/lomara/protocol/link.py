@@ -272,7 +272,8 @@ class Directory(Tagged):
     gateway_sites: dict[str, int] = field(default_factory=dict)  # As in the replicated state.
     other_gateway_count: int = 0  # The workers that are left out of a gateway's copy.
     excluded_nodes: tuple[str, ...] = ()  # Slow or failing, so that the others get their work.
-    has_prompt_node: bool = False  # Some node is excluded, and another has had no overdue sum.
+    has_alternative_node: bool = False  # Some node is excluded, and another can take its updates.
+    overdue_sum_sizes: tuple[int, ...] = ()  # In bytes. Overdue on each of those other nodes.
 
 
 class LeaseTerms(Record):
