@@ -78,6 +78,21 @@ def test_app_that_reads_by_position_gets_its_own_order(tmp_path, entry, source):
         assert_doubled(model, run_lease(tmp_path, entry, model, clipping_norm=1e3)[1])
 
 
+@pytest.mark.parametrize("source", ["sorted", "save_file"])
+def test_app_that_reads_unequal_shapes_by_position_trains_on_a_file(tmp_path, source):
+    network = torch_apps.create_deep_network()
+    _, deltas = run_lease(tmp_path, "deep_app", encode_network(network, source, tmp_path))
+
+    for name, parameter in network.named_parameters():
+        np.testing.assert_allclose(deltas[name], parameter.detach(), atol=1e-6)
+
+
+def test_order_that_neither_names_nor_a_reply_reveal_gives_advice(tmp_path):
+    model = encode_network(torch_apps.create_unsorted_network(), "save_file", tmp_path)
+    with pytest.raises(RuntimeError, match="does not record the order"):
+        run_lease(tmp_path, "unsorted_app", model)
+
+
 def test_first_evaluation_of_a_file_gets_the_order_of_the_app(tmp_path):
     model = encode_network(torch_apps.SquareNetwork(), "save_file", tmp_path)
     reply, _ = run_lease(tmp_path, "zipping_app", model, evaluate=True)

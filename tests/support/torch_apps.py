@@ -30,6 +30,16 @@ def create_normalized_network():
     return torch.nn.Sequential(torch.nn.Linear(3, 4), torch.nn.BatchNorm1d(4))
 
 
+def create_deep_network():
+    """Its tensors differ in shape, and it has layers 2 and 10."""
+    layers = [torch.nn.Linear(size, size + 1) for size in range(1, 12)]
+    return torch.nn.Sequential(*layers, torch.nn.BatchNorm1d(12))
+
+
+def create_unsorted_network():
+    return torch.nn.ModuleDict([("stem", torch.nn.Linear(2, 3)), ("head", torch.nn.Linear(3, 1))])
+
+
 def load_arrays(network, arrays):
     names = network.state_dict()
     network.load_state_dict({k: torch.tensor(v) for k, v in zip(names, arrays, strict=True)})
@@ -65,6 +75,8 @@ def create_app(network_type, mods=()):
 
 
 zipping_app = create_app(SquareNetwork)
+deep_app = create_app(create_deep_network)
+unsorted_app = create_app(create_unsorted_network)
 clipping_app = create_app(SquareNetwork, [fixedclipping_mod])
 private_app = create_app(SquareNetwork, [LocalDpMod(1e3, 1e-6, 1.0, 1e-5)])
 private_tied_app = create_app(TiedNetwork, [LocalDpMod(1e3, 1e-6, 1.0, 1e-5)])

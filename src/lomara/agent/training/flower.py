@@ -4,6 +4,7 @@ It sends the messages of Flower's FedAvg strategy. Arrays are in the order of th
 """
 
 import inspect
+import re
 import secrets
 import time
 from collections.abc import Callable, Mapping
@@ -49,6 +50,8 @@ _NODE_ID_FILE_NAME = "flower-node-id.v1.txt"
 _ORDER_FILE_NAME = "flower-tensor-order.v1.json"
 _SAMPLE_COUNT_KEY = "num-examples"
 _MAX_NODE_ID = 2**32 - 1  # The largest seed of numpy.random.seed.
+# The order of a layer's tensors in a PyTorch state_dict.
+_LAYER_ORDER = ("weight", "bias", "running_mean", "running_var", "num_batches_tracked")
 _UNKNOWN_ORDER_MESSAGE = (
     "the model does not record the order of its tensors, because it was read from a file or "
     "has sorted names; pass the network's state_dict to Client.submit_task, or submit "
@@ -108,11 +111,12 @@ class _RecordTrainer:
         names = _load_order(model, context)
         try:
             reply, state = _send_model(self._app, MessageType.TRAIN, model, names, context)
-        except _ReplyError:
+        except Exception as error:
             if names is not None:
                 raise
-            # A mod refuses a reply whose order differs from the message's.
-            self._discover_order(model, context)
+            # A mod refuses a reply whose order differs from the message's. The app itself raises
+            # if it reads by position and a shape differs.
+            self._discover_order(model, context, None if isinstance(error, _ReplyError) else error)
             return self.train(model, context)
         (arrays,) = reply.array_records.values()
         if names is None:
@@ -138,8 +142,13 @@ class _RecordTrainer:
         _save_state(state, context)
         return EvaluationResult(*self._read_metrics(reply))
 
-    def _discover_order(self, model: Model, context: TaskContext) -> list[str]:
-        """Train without the app's mods, and keep only the order of the reply."""
+    def _discover_order(
+        self, model: Model, context: TaskContext, first_error: Exception | None = None
+    ) -> list[str]:
+        """Train without the app's mods, and keep only the order of the reply.
+
+        first_error is what the app has already raised for the stored order.
+        """
         function = self._app._registered_funcs[f"{MessageType.TRAIN}.default"]
         # Each mod wraps the function in a closure, and the app keeps no other reference to it.
         while inner := inspect.getclosurevars(function).nonlocals.get("_ffn"):
@@ -149,9 +158,19 @@ class _RecordTrainer:
             with self._app._lifespan(flower_context):
                 return function(message, flower_context)
 
-        reply, _ = _send_model(train_without_mods, MessageType.TRAIN, model, None, context)
-        (arrays,) = reply.array_records.values()
-        return _save_order(list(arrays), model, context)
+        orders: list[list[str] | None] = [] if first_error else [None]
+        if (guess := _guess_order(model)) != list(model):
+            orders.append(guess)
+        for names in orders:
+            try:
+                reply, _ = _send_model(train_without_mods, MessageType.TRAIN, model, names, context)
+            except Exception as error:
+                first_error = first_error or error
+                continue
+            (arrays,) = reply.array_records.values()
+            return _save_order(list(arrays), model, context)
+        assert first_error is not None
+        raise first_error
 
     def _read_metrics(self, reply: RecordDict) -> tuple[int, dict[str, float]]:
         (metrics,) = reply.metric_records.values()
@@ -169,6 +188,17 @@ def _load_order(model: Model, context: TaskContext) -> list[str] | None:
     if path.exists():
         return msgspec.json.decode(path.read_bytes(), type=list[str])
     return list(model) if model.is_ordered else None
+
+
+def _guess_order(model: Model) -> list[str]:
+    """Sort by layer, with numbers by value. Only the app's reply confirms an order."""
+
+    def get_sort_key(name: str) -> tuple[list[tuple[str, int]], int]:
+        layer, _, leaf = name.rpartition(".")
+        parts = [(text, int(digits or -1)) for text, digits in re.findall(r"(\D*)(\d*)", layer)]
+        return parts, _LAYER_ORDER.index(leaf) if leaf in _LAYER_ORDER else len(_LAYER_ORDER)
+
+    return sorted(model, key=get_sort_key)
 
 
 def _save_order(reply_names: list[str], model: Model, context: TaskContext) -> list[str]:
