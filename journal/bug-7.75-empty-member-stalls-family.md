@@ -6,3 +6,4 @@
 - **Fix:** `core/splits.py:plan_member_split` splits such members off once the job counts as stalled, no lease runs and no uploaded update can fill the minimum. The others keep measuring affinity.
 - **Test:** `tests/core/test_members.py:test_member_without_samples_leaves_a_stalled_job`.
 - **Cost:** The others wait for `(max_staleness + 2) * round_seconds` once. A member whose boxes are absent for that long trains apart from then on.
+- **Reverted,** by a reviewer, a model: without `plan_member_split`, three cases fail. Without the leader's call of it none did, so `test_leader_splits_off_the_member_without_samples` was added, which does.

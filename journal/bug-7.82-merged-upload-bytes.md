@@ -6,3 +6,4 @@
 - **Fix.** The worker that composes the model reports the size of its update.
 - **Tests.** `aggregator/test_composition.py`.
 - **Cost.** One optional field in `ComposeJob` and in `JobComposed`. A job that an earlier release composed keeps its estimate.
+- **Reverted,** by a reviewer, a model. Both cases fail without the worker's part, and without the state machine's. They passed without the leader's `encoding`, so they now take the leader's own order, and fail without it too.

@@ -4,6 +4,7 @@ from unittest import mock
 
 import numpy as np
 import pytest
+from core.test_lease_states import plan_orders
 from core.test_state_machine import FAMILY, Scenario
 
 from lomara.aggregator.rounds import RoundAggregator
@@ -17,7 +18,7 @@ async def test_merged_lease_has_the_exact_upload_size(encoding):
     scenario = Scenario()
     for name in ("first", "second"):
         scenario.submit(name, encoding=encoding, **FAMILY)
-    job, context = scenario.get_job("first"), mock.MagicMock()
+    context = mock.MagicMock()
     context.link.send_report = scenario.report
     context.compute_threads.run = mock.AsyncMock(side_effect=lambda function, *x: function(*x))
     aggregator = RoundAggregator(context, mock.Mock())
@@ -25,7 +26,7 @@ async def test_merged_lease_has_the_exact_upload_size(encoding):
     aggregator._load_model = mock.AsyncMock(return_value=model)
     aggregator._store = mock.AsyncMock(return_value=scenario.create_blob())
 
-    order = ComposeJob(job.name, job.open_round.id, job.members, [mock.Mock()] * 2, None, encoding)
+    (order,) = (x for x in plan_orders(scenario) if isinstance(x, ComposeJob))
     await aggregator._run_order(order)
 
     layout = get_update_layout(parse_layout(aggregator._store.call_args.args[0]), encoding)

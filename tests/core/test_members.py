@@ -19,6 +19,7 @@ from lomara.core.leases import find_lease, get_answer
 from lomara.core.members import count_member_boxes
 from lomara.core.metrics import compute_means
 from lomara.core.splits import plan_member_split
+from lomara.leadership.controller import Controller
 from lomara.protocol import api, link
 from lomara.protocol.box import Evaluation, Receipt, Release
 from lomara.protocol.errors import LomaraError
@@ -125,6 +126,16 @@ def test_member_does_not_leave_a_job_whose_minimum_may_be_uploaded():
     assert list_published_boxes(scenario, "x") == ["a", "b"]
     assert upload_update(scenario, scenario.grant("c", "y"))
     assert list_published_boxes(scenario, "y") == ["a", "b", "c"]
+
+
+def test_leader_splits_off_the_member_without_samples():
+    scenario = create_family("xy")
+    upload_update(scenario, scenario.grant("a", "x"), y=0)
+    scenario.advance(241)
+
+    Controller(scenario.state).plan()
+
+    assert [scenario.get_job(name).tasks for name in "xy"] == [("x",), ("y",)]
 
 
 @pytest.mark.parametrize("empty_members", ["yy", "xy"])

@@ -13,12 +13,19 @@ from lomara.gateway.flush import GatewayFlushRule, compute_send_time
 from lomara.gateway.policy import GatewayPolicy, load_gateway_policy
 from lomara.gateway.privacy import SumGroups, omit_rare_heads, pool_updates
 from lomara.gateway.sums import GatewaySumWriter
-from lomara.gateway.verdicts import Verdicts
+from lomara.gateway.verdicts import SiteMagnitudes, Verdicts
 from lomara.protocol.box import Evaluation
 from lomara.protocol.clock import REAL_TIME_CLOCK
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.gateways import get_pool_id
-from lomara.protocol.link import DueEvaluations, MemberWeight, RoundDeadline, Update
+from lomara.protocol.link import (
+    DueEvaluations,
+    MemberWeight,
+    OutlierReference,
+    OutlierTerms,
+    RoundDeadline,
+    Update,
+)
 
 DEADLINE = RoundDeadline(due_time=300.0, round_seconds=300.0, min_base_version=3, is_final=False)
 LEASE_TERMS = {"train": True, "due_time": 100.0}
@@ -157,10 +164,41 @@ def test_pooled_update_keeps_its_non_finite_marker():
     assert pooled == [{"loss": 2}, {"loss": 2}, {"not_finite.loss": 1}]
 
 
+def derive_verdicts(updates, model_norm, scale_limit):
+    """Judge the first updates of a task as a gateway does."""
+    magnitudes = SiteMagnitudes()
+    for update in updates:
+        magnitudes.add_update(0, update)
+    terms = OutlierTerms(-3, model_norm, scale_limit, None, None, len(updates))
+    verdicts = magnitudes.judge_updates(OutlierReference(terms, {}, 3, False, False))
+    verdicts.provisional_leases.clear()  # Its round is due.
+    return verdicts
+
+
 def test_large_hospital_shares_a_sum_with_small_ones():
     updates = [create_update(f"{count}:1", count / 100, count) for count in (20, 30, 90_000)]
+    verdicts = derive_verdicts(updates, 0.0, 10.0)
 
-    assert list(map(len, SumGroups(3).partition(updates, 100, Verdicts()))) == [3]
+    assert list(map(len, SumGroups(3).partition(updates, 100, verdicts))) == [3]
+
+
+@pytest.mark.parametrize(
+    ("norms", "model_norm", "expected_boxes"),
+    [
+        ((1, 1, 0.02), 0.0, "abc"),
+        ((1, 1, 1, 0), 0.0, "abcd"),
+        ((1, 1, 0.02, 1e6), 0.0, "abc"),
+        ((1, 0.02, 0.02), 0.0, ""),
+        ((1, 0.02, 0.02), 4.0, "abc"),
+        ((1, 0, 0), 0.0, "abc"),
+    ],
+)
+def test_norms_decide_which_updates_share_a_sum(norms, model_norm, expected_boxes):
+    updates = [create_update(f"{box}:1", norm) for box, norm in zip("abcd", norms, strict=False)]
+
+    groups = SumGroups(3).partition(updates, 100, derive_verdicts(updates, model_norm, 10.0))
+
+    assert "|".join("".join(item.lease[0] for item in group) for group in groups) == expected_boxes
 
 
 def test_head_of_too_few_boxes_has_no_weight_in_the_sum():

@@ -109,9 +109,11 @@ def test_task_with_device_time_to_spare_publishes_at_target_updates():
     task = create_task("a", train_seconds=20, round_seconds=600, max_staleness=0)
     simulator = start_simulation(create_workload([create_boxes(10)], [task], speed_sigma=0.5), 0)
     simulator.controller.apply(UpdateTask("a", {"target_updates": 5}))
-    counts = list_update_counts(simulator.run())
+    counts = list_update_counts(events := simulator.run())
     assert len(counts) > 20
     assert max(counts) <= 7
+    # Only the round that the final pause interrupts is exempt.
+    assert sum(isinstance(e, VersionPublished) for e in events) <= len(counts) + 1
 
 
 def test_revocations_together_keep_the_last_window_of_a_paused_task():

@@ -32,6 +32,14 @@ def create_sketched_round(sketch):
     ]
 
 
+def create_pending_outlier(sketch, sample_count=1, outliers=("box-1:1",), **keys):
+    """Task b lacks its second box if the claim that it sent an outlier is true."""
+    leases = [*create_lease("box-0:1", "b", 1, 10), *create_lease("box-1:1", "b", 1, 10)]
+    leases[1] = replace(leases[1], sample_count=1, sketch={"b": [4.0]})
+    leases[4] = replace(leases[4], sample_count=sample_count, sketch={"b": [sketch]})
+    return [leases, history.Pending(601, "b", ["box-0:1", "box-1:1"], outliers=[*outliers], **keys)]
+
+
 def create_failed_lease(lease, task, start_time, end_time, **keys):
     return create_lease(lease, task, start_time, end_time, "failed", **keys)
 
@@ -81,6 +89,12 @@ BROKEN_CASES = {
         "exactly_once",
         "did not publish",
         [LEASE, history.TaskStop(50, "a"), history.Pending(101, "a", ["box-0:1"])],
+    ),
+    "false outlier": ("exactly_once", "has not published", create_pending_outlier(8.0)),
+    "false outliers of a cancelled task": (
+        "exactly_once",
+        "did not publish",
+        create_pending_outlier(8.0, outliers=("box-0:1", "box-1:1"), is_cancelled=True),
     ),
     "wrong tensors": ("exactly_once", "is wrong", create_sketched_round([7.001])),
     "gap": ("versions", "after version 0", [LEASE, replace(VERSION, version=2)]),
@@ -180,6 +194,8 @@ KEPT_CASES = {
         LEASE,
         history.Pending(101, "a", ["box-0:1"], is_cancelled=True, outliers=["box-0:1"]),
     ],
+    "outlier by its norm": create_pending_outlier(121.0),
+    "outlier by its sample count": create_pending_outlier(4.0, 1001, is_cancelled=True),
     "lost receipt": [LEASE[:2], VERSION],
     "repeated receipt": [LEASE, VERSION, history.Ack(90, "box-0:1")],
     "right tensors": create_sketched_round([7.0]),

@@ -168,10 +168,6 @@ class Pending(Line, tag="pending", omit_defaults=True):
     is_cancelled: bool = False  # The drain cancelled the task and waited for its last round.
     outliers: list[str] = []  # Those of `leases` that do not count toward min_updates.
 
-    @property
-    def counted_leases(self) -> set[str]:
-        return set(self.leases).difference(self.outliers)
-
 
 Event = (
     BoxUp

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 
 from lomara.protocol.clock import ClusterClock
 from lomara.verification.history import FaultStart, VersionPublished
+from lomara.verification.outliers import list_counted_leases
 from lomara.verification.run import LeaseRecord, Run
 
 MAX_AGGREGATION_SECONDS = 60.0  # Real seconds.
@@ -40,8 +41,8 @@ def check_overdue_rounds(run: Run) -> Iterator[str]:
         overdue_time = pending.time - (task.max_staleness + 2) * task.round_seconds - margin
         boxes = {
             lease.start.box
-            for lease in map(run.leases.get, pending.counted_leases)
-            if lease and lease.ack_time is not None and lease.ack_time < overdue_time
+            for lease in list_counted_leases(run, pending)
+            if lease.ack_time is not None and lease.ack_time < overdue_time
         }
         is_idle = max(recovery_time, publish_times.get(pending.task, -math.inf)) < overdue_time
         if is_idle and len(boxes) >= max(1, task.min_updates):
