@@ -14,7 +14,7 @@ from lomara.core.leases import find_lease
 from lomara.gateway.flush import GatewayFlushRule
 from lomara.gateway.privacy import SumGroups, compute_sum_id, pool_updates
 from lomara.gateway.verdicts import UpdateJudge
-from lomara.leadership.gateways import create_round_deadlines, restrict_deadlines
+from lomara.leadership.gateways import DeadlineBroadcast, create_round_deadlines, restrict_deadlines
 from lomara.protocol import link
 from lomara.protocol.clock import REAL_TIME_CLOCK
 
@@ -298,9 +298,28 @@ def test_reference_names_only_the_boxes_of_a_site_with_min_sum_size():
     scenario.submit()
     state = scenario.state
     state.boxes["a"].site, state.gateway_sites = "north", {"north": 2, "south": 1}
+    state.boxes["b"].site = "south"
+    scenario.grant("a"), scenario.grant("b")
     scenario.get_job().magnitudes = dict.fromkeys("abc", link.BoxMagnitude(0, 1.0, 10, 1.0))
     order = create_round_deadlines(state)
 
     (reference,) = restrict_deadlines(state, order, "north").references.values()
     assert list(reference.magnitudes) == ["a", ":1", ":2"]
     assert not restrict_deadlines(state, order, "south").references
+
+
+def test_site_receives_references_from_its_first_lease_of_the_task():
+    scenario, broadcast = Scenario(), DeadlineBroadcast()
+    scenario.submit()
+    state = scenario.state
+    state.boxes["a"].site, state.gateway_sites = "north", {"north": 2}
+    scenario.grant("b")
+    order = create_round_deadlines(state)
+    assert broadcast.record_order(state, order)
+    assert not broadcast.record_order(state, order)
+    assert not restrict_deadlines(state, order, "north").references
+
+    scenario.grant("a")
+
+    assert broadcast.record_order(state, create_round_deadlines(state))
+    assert restrict_deadlines(state, order, "north").references.keys() == order.deadlines.keys()

@@ -114,14 +114,19 @@ class ScriptedBox:
             self.control.socket.abort()
         await self.connector.__aexit__()
 
-    async def connect(self, address: str | None = None, uploaded: tuple[str, ...] = ()) -> None:
+    async def connect(
+        self,
+        address: str | None = None,
+        uploaded: tuple[str, ...] = (),
+        running: tuple[str, ...] = (),
+    ) -> None:
         """By default to the site's gateway."""
         while not (address or self.connector.gateways.get(self._site).control_addresses):
             await asyncio.sleep(0.2)  # The coordinator that answered may lag.
             await self.connector.refresh_control_addresses()
         address = address or self.connector.gateways.get(self._site).control_addresses[0]
         self.control = await self.connector.open_control_connection(address, 10)
-        self.send(messages.Hello(1, self.name, self._site, self._capacity, [], list(uploaded)))
+        self.send(messages.Hello(1, self.name, self._site, self._capacity, [*running], [*uploaded]))
         self.control.start_heartbeats(1, 30)
         self.welcome = await self.receive(messages.Welcome)
 

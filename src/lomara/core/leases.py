@@ -203,14 +203,19 @@ def _exclude_failed_evaluator(state: ClusterState, lease: Lease) -> None:
             exclude_evaluators(state, lease, job)
 
 
-def _report_missing_evaluation(context: Context, lease: Lease, release: Release) -> Release:
+def _report_missing_evaluation(
+    context: Context, lease: Lease, release: Release, is_evaluation_held: bool
+) -> Release:
     """Return the release with the error of a lease that ends without its evaluation."""
-    if release.outcome not in ("uploaded", "evaluated") or (lease.train and release.error_type):
-        return release
-    if set_pool_status(context, lease, "reported"):
+    is_expected = release.outcome in ("uploaded", "evaluated") and not (
+        lease.train and release.error_type
+    )
+    if (is_expected or is_evaluation_held) and set_pool_status(context, lease, "reported"):
         for job in (jobs := get_lease_jobs(context.state, lease)):
             exclude_evaluators(context.state, lease, job)
         end_evaluation(context, lease, jobs)
+        return release
+    if not is_expected:
         return release
     if lease.train:
         return replace(release, error_type="evaluate.no_evaluation")
@@ -230,14 +235,16 @@ def _add_running_count(state: ClusterState, lease: Lease, increment: int) -> Non
             state.tasks[task].running_count += increment
 
 
-def release_lease(context: Context, lease: Lease, release: Release) -> None:
+def release_lease(
+    context: Context, lease: Lease, release: Release, is_evaluation_held: bool = False
+) -> None:
     """Free the lease's capacity, on its box's confirmation."""
     if not lease.holding:
         return
     state = context.state
     box = state.boxes[lease.box]
     if lease.evaluate and state.format_version >= 3:
-        release = _report_missing_evaluation(context, lease, release)
+        release = _report_missing_evaluation(context, lease, release, is_evaluation_held)
     lease.holding = False
     recompute_free_capacity(box)
     stop_lease(context, lease, release.outcome, state.time, release)

@@ -137,7 +137,7 @@ def apply_report(context: Context, worker: Worker, report: link.Report) -> None:
             message = report.message
             if isinstance(message, Release):
                 if lease := leases.find_lease(state, message.lease):
-                    leases.release_lease(context, lease, message)
+                    leases.release_lease(context, lease, message, report.is_evaluation_held)
             elif isinstance(message, Evaluation):
                 updates.record_evaluation(context, message)
             else:

@@ -1,5 +1,7 @@
 """What the parts of a gateway's worker share, and the reports that may leave the site."""
 
+import asyncio
+import time
 from collections.abc import Callable
 
 from msgspec.structs import replace
@@ -13,7 +15,7 @@ from lomara.gateway.evaluations import EvaluationForwarder, HeldEvaluations
 from lomara.gateway.models import ModelCache
 from lomara.gateway.policy import GatewayDirectory, GatewayPolicy
 from lomara.protocol import link
-from lomara.protocol.box import Evaluation, Resolve
+from lomara.protocol.box import Evaluation, Release, Resolve
 from lomara.protocol.clock import ClusterClock
 from lomara.protocol.gateway_api import GatewaySettings
 from lomara.protocol.gateways import get_gateway_node_name
@@ -65,6 +67,9 @@ class GatewayContext(IngestContext):
         peer_context.load_verify_locations(cadata=settings.client_authority)
         self.forwarder = EvaluationForwarder(self.worker_name, policy.min_sum_size, peer_context)
         self._evaluating_tickets: dict[str, Ticket] = {}  # By lease ID.
+        self._evaluated_tickets: dict[str, Ticket] = {}  # Likewise, until the lease's Release.
+        # Until this time.monotonic(), the worker that collects the evaluations may be starting.
+        self.forwarding_time = 0.0
         self.is_update_held: Callable[[str], bool] = lambda lease_id: False
         self._ticket_key = settings.ticket_key
 
@@ -81,10 +86,13 @@ class GatewayContext(IngestContext):
         return order.ticket
 
     def forget_expired_tickets(self, min_deadline: float) -> None:
-        tickets = self._evaluating_tickets.values()
-        self._evaluating_tickets = {x.lease: x for x in tickets if x.deadline >= min_deadline}
+        for tickets in (self._evaluating_tickets, self._evaluated_tickets):
+            for lease_id in [x.lease for x in tickets.values() if x.deadline < min_deadline]:
+                del tickets[lease_id]
 
     async def _collect_evaluation(self, ticket: Ticket, evaluation: Evaluation) -> None:
+        if (seconds := self.forwarding_time - time.monotonic()) > 0:
+            await asyncio.sleep(seconds)
         if not await self.forwarder.forward_evaluation(self.directory.gateways, ticket, evaluation):
             self.evaluations.add_evaluation(ticket, evaluation)
 
@@ -99,8 +107,12 @@ class GatewayContext(IngestContext):
                 return
             if isinstance(message, Evaluation) and self.policy.min_sum_size > 1:
                 if ticket := self._evaluating_tickets.pop(message.lease, None):
+                    self._evaluated_tickets[ticket.lease] = ticket
                     self.tasks.start(self._collect_evaluation(ticket, message))
                 return
+            if isinstance(message, Release) and message.lease in self._evaluated_tickets:
+                del self._evaluated_tickets[message.lease]
+                report = link.BoxSent(message, is_evaluation_held=True)
         elif isinstance(report, link.UpdateRejected) and self.policy.min_sum_size > 1:
             message_text = "the site's gateway rejected the update; its box's log has the reason"
             report = link.UpdateRejected(report.lease, report.code, message_text)

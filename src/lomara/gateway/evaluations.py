@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from lomara.aggregator.tickets import Ticket
 from lomara.gateway.privacy import pool_evaluations
+from lomara.gateway.saved_evaluations import SavedPool
 from lomara.protocol.box import Evaluation
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.gateways import get_pool_id, get_task_key
@@ -59,6 +60,14 @@ class HeldEvaluations:
             del self._pools[next(iter(self._pools))]
         if pool_id in self._due:
             self._report_pool(self._due[pool_id])
+
+    def list_pools(self) -> list[SavedPool]:
+        pools = self._pools.items()
+        return [SavedPool(key, x.task, x.ticket.text, x.evaluations) for key, x in pools]
+
+    def restore_pool(self, saved: SavedPool, ticket: Ticket) -> None:
+        pool = self._pools.setdefault(saved.pool_id, _Pool(saved.task, ticket))
+        pool.evaluations |= saved.evaluations
 
     def set_due_evaluations(self, due: Sequence[DueEvaluations]) -> None:
         self._due = {item.pool_id: item for item in due}

@@ -3,9 +3,12 @@
 import argparse
 import asyncio
 import logging
+import time
 from contextlib import AsyncExitStack
 from functools import partial
 from pathlib import Path
+
+import msgspec
 
 from lomara.agent.connector import Connector
 from lomara.agent.site.egress import EgressLog
@@ -15,6 +18,7 @@ from lomara.gateway.context import UPLOAD_MEMORY_SHARE, GatewayContext
 from lomara.gateway.held import HeldUpdates
 from lomara.gateway.policy import GatewayDirectory, GatewayPolicy
 from lomara.gateway.reachability import watch_coordinators, watch_workers
+from lomara.gateway.saved_evaluations import save_pools, take_pools
 from lomara.gateway.sums import GatewaySumWriter
 from lomara.protocol import link, routes
 from lomara.protocol.addresses import format_address
@@ -35,6 +39,8 @@ logger = logging.getLogger(__name__)
 
 _SETTINGS_RETRY_SECONDS = 1.0
 _SYNC_INTERVAL_SECONDS = 1.0
+# Real seconds within which workers that restart together know of each other.
+_RESTART_SECONDS = 3.0
 
 
 class GatewayWorker(IngestWorker[GatewayContext, GatewaySumWriter]):
@@ -49,7 +55,8 @@ class GatewayWorker(IngestWorker[GatewayContext, GatewaySumWriter]):
         context = GatewayContext(policy, directory, settings, self, index)
         self._credentials = directory.credentials
         self._index = index
-        self._held = HeldUpdates(directory.get_held_directory(index))
+        self._held_directory = directory.get_held_directory(index)
+        self._held = HeldUpdates(self._held_directory)
         self._sync_thread = DiskThreads("sync", 1)
         self._egress_log = EgressLog(directory.get_egress_log_path(f"worker-{index}"))
         budget_mb = policy.spool_budget_mb
@@ -92,6 +99,8 @@ class GatewayWorker(IngestWorker[GatewayContext, GatewaySumWriter]):
             context.forwarder.close,
         ):
             stack.callback(close)
+        self._restore_evaluations()
+        stack.callback(self._save_evaluations)
         await self._restore_updates()
         context.tasks.start(self._sync_held_updates())
         context.tasks.start(watch_workers(context))
@@ -147,6 +156,26 @@ class GatewayWorker(IngestWorker[GatewayContext, GatewaySumWriter]):
                 logger.warning(
                     "cannot fsync held updates, which a power loss would drop: %s", error
                 )
+
+    def _save_evaluations(self) -> None:
+        try:
+            if self._context.policy.min_sum_size > 1:
+                save_pools(self._held_directory, self._context.evaluations.list_pools())
+        except OSError as error:
+            logger.warning("cannot save the held evaluations, which are lost: %s", error)
+
+    def _restore_evaluations(self) -> None:
+        """Before _restore_updates, which deletes every other file."""
+        context = self._context
+        try:
+            pools = take_pools(self._held_directory)
+            for pool in pools or ():
+                context.evaluations.restore_pool(pool, context.decode_ticket(pool.ticket))
+        except (LomaraError, OSError, msgspec.DecodeError) as error:
+            logger.warning("dropping held evaluations: %s", error)
+            return
+        if pools is not None and context.policy.worker_count > 1:
+            context.forwarding_time = time.monotonic() + _RESTART_SECONDS
 
     async def _restore_updates(self) -> None:
         """Before the link opens, so that no Resolve of a held update abandons it."""

@@ -36,7 +36,11 @@ from lomara.leadership.credits import CreditLedger
 from lomara.leadership.expiry import ExpiryQueue
 from lomara.leadership.explanations import explain_share
 from lomara.leadership.formats import convert_to_stored_form, decode_snapshot, encode_snapshot
-from lomara.leadership.gateways import DeadlineBroadcast, create_round_deadlines
+from lomara.leadership.gateways import (
+    DeadlineBroadcast,
+    create_round_deadlines,
+    list_unticketed_leases,
+)
 from lomara.leadership.grants import GrantWriter
 from lomara.leadership.health import HealthMonitor
 from lomara.leadership.pools import WorkerPools
@@ -251,6 +255,8 @@ class Controller:
         self.health.record_reports(frame.reports)
         logged_reports = [x for x in frame.reports if type(x) not in _UNLOGGED_REPORT_TYPES]
         self.apply(ApplyReports(worker_name, session, frame.sequence, logged_reports))
+        if worker.info.min_sum_size > 1:
+            self._granted += list_unticketed_leases(self.state, logged_reports)
         for report in [report for report in frame.reports if type(report) in _SOFT_REPORT_TYPES]:
             if isinstance(report, OrderFailed):
                 self._dispatcher.record_failure(worker_name, report)

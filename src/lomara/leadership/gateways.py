@@ -5,7 +5,7 @@ A gateway is a worker with one site's rights. Its reports are filtered before th
 
 import math
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from itertools import islice
 from statistics import median_low
 
@@ -16,7 +16,8 @@ from lomara.core.evaluation_pools import list_due_evaluations
 from lomara.core.leases import get_job_leases
 from lomara.core.magnitudes import MIN_WITNESS_COUNT, create_outlier_terms
 from lomara.core.rounds import get_end_time, is_abort_due
-from lomara.core.state import ClusterState, Job
+from lomara.core.state import ClusterState, Job, Lease
+from lomara.core.task_records import get_records
 from lomara.protocol import link
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.gateways import get_task_key
@@ -116,12 +117,15 @@ def restrict_directory(state: ClusterState, directory: link.Directory, site: str
 def restrict_deadlines(
     state: ClusterState, order: link.RoundDeadlines, site: str
 ) -> link.RoundDeadlines:
-    """Leave out other sites' evaluations, and the names of their boxes."""
+    """Leave out other sites' evaluations and box names, and the sizes of tasks without the site."""
     references = {}
-    for key, reference in order.references.items() if state.gateway_sites.get(site, 1) > 1 else ():
+    for name, task in state.tasks.items() if state.gateway_sites.get(site, 1) > 1 else ():
+        reference = order.references.get(key := get_task_key(name, task.id))
+        if reference is None or not any(site in x.sites for x in get_records(state, task)):
+            continue
         magnitudes = {
-            name if _is_known_box_of_site(state, name, site) else f":{index}": item
-            for index, (name, item) in enumerate(reference.magnitudes.items())
+            box if _is_known_box_of_site(state, box, site) else f":{index}": item
+            for index, (box, item) in enumerate(reference.magnitudes.items())
         }
         references[key] = replace(reference, magnitudes=magnitudes)
     due = tuple(item for item in order.due_evaluations if item.site == site)
@@ -130,6 +134,15 @@ def restrict_deadlines(
 
 def _is_known_box_of_site(state: ClusterState, box_name: str, site: str) -> bool:
     return box_name in state.boxes and state.boxes[box_name].site == site
+
+
+def list_unticketed_leases(state: ClusterState, reports: Iterable[link.Report]) -> list[Lease]:
+    """Return the evaluating leases of the boxes that have joined a worker, to be granted again.
+
+    With min_sum_size, a worker can pool an evaluation only if it has seen the lease's ticket.
+    """
+    boxes = (state.boxes.get(x.hello.box) for x in reports if isinstance(x, link.BoxJoined))
+    return [lease for box in boxes if box for lease in box.leases.values() if lease.evaluate]
 
 
 def create_round_deadlines(state: ClusterState) -> link.RoundDeadlines:
@@ -152,16 +165,24 @@ class DeadlineBroadcast:
     def __init__(self) -> None:
         self._order: link.RoundDeadlines | None = None
         self._reference_time = 0.0  # Until then, a change of the references alone is not sent.
+        self._site_use_count = 0
 
     def record_order(self, state: ClusterState, order: link.RoundDeadlines) -> bool:
         """Return whether every gateway must receive `order`."""
         previous = self._order
         if previous and state.time < self._reference_time:
             previous = replace(previous, references=order.references)
-        if order == previous:
+        # A site's first lease of a task entitles it to the reference, which its update needs.
+        site_use_count = _count_site_uses(state) if order.references else 0
+        if order == previous and site_use_count == self._site_use_count:
             return False
+        self._site_use_count = site_use_count
         self._order, self._reference_time = order, state.get_time_after(_REFERENCE_INTERVAL_SECONDS)
         return True
+
+
+def _count_site_uses(state: ClusterState) -> int:
+    return sum(len(x.sites) for task in state.tasks.values() for x in get_records(state, task))
 
 
 def _is_minimum_sent(state: ClusterState, job: Job) -> bool:

@@ -81,6 +81,8 @@ class BoxSent(Tagged):
     """A message whose lease the worker has checked to be the sending box's own."""
 
     message: Release | Evaluation | Resolve
+    # With a Release: a gateway with min_sum_size has taken the lease's evaluation.
+    is_evaluation_held: bool = False
 
 
 class MemberWeight(Record):

@@ -1,0 +1,7 @@
+# 7.146 With min_sum_size, evaluations did not count if training failed
+
+- **Found by:** a tester, a model.
+- **Symptom:** When `train` raised on every box of such a site, version 0 never got an evaluation. Without `min_sum_size` it does.
+- **Cause:** The leader inferred from a lease's outcome whether the gateway held its evaluation, and took a failed lease to have none. The pool never had enough boxes to become due.
+- **Fix:** The gateway states it with the lease's release, in `BoxSent.is_evaluation_held`. An earlier leader ignores the field.
+- **Test:** `tests/gateway/test_held_evaluations.py::test_evaluations_count_although_training_fails`, which failed first.

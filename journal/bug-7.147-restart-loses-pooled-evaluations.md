@@ -1,0 +1,8 @@
+# 7.147 A gateway's renewal lost pooled evaluations
+
+- **Found by:** a tester, a model, from reading.
+- **Symptom:** With `min_sum_size`, the restart at each renewal lost the evaluations that waited, and those of every running lease. So did a box's move to another worker.
+- **Causes:** Pools were only in memory. A worker dropped an evaluation unless it had itself delivered the lease's grant, which has the ticket.
+- **Fix:** A worker saves its pools when it stops, and deletes the file durably before it can send one. The leader repeats an evaluating lease's grant when its box joins such a worker. After a restart of several workers, each waits 3 s before it chooses the one that collects.
+- **Test:** `tests/gateway/test_held_evaluations.py::test_restart_keeps_held_evaluations_and_those_of_running_leases`, which failed first.
+- **Remaining:** A crash still loses the pools. An evaluation is also lost if it is in transit at the stop, or its lease is suspended when its box joins. Each is reported as `evaluate.no_evaluation`, or repeated by a task that only evaluates.

@@ -1,0 +1,54 @@
+"""The evaluations that wait at a real gateway with min_sum_size."""
+
+import asyncio
+
+import pytest
+from gateway.test_held_updates import start_leases, wait_in_thread
+from support.gateways import submit_task
+
+from lomara.protocol.box import Evaluation, Release
+
+
+async def send_result(client, box, loss, outcome):
+    task = box.grant.members[0].task
+    running_count = client.get_task(task).running_count
+    box.send(Evaluation(box.grant.lease, 10, {task: {"loss": loss}}))
+    box.send(Release(box.grant.lease, outcome))
+    if outcome == "evaluated":
+        await wait_in_thread(lambda: client.get_task(task).running_count < running_count)
+
+
+async def check_mean(client, task, expected_loss, expected_count):
+    await wait_in_thread(lambda: client.get_version(task).evaluation_count)
+    version = client.get_version(task)
+    assert version.evaluation == {"loss": pytest.approx(expected_loss)}
+    assert version.evaluation_count == expected_count
+
+
+async def test_evaluations_count_although_training_fails(client, start_gateway, create_box):
+    start_gateway("failing", min_sum_size=2)
+    submit_task(client, "failing", evaluation_box_count=2, min_updates=2)
+    for box, loss in zip(await start_leases(create_box, "failing", 2), (1, 2), strict=True):
+        await send_result(client, box, loss, "failed")
+
+    await check_mean(client, "failing", 1.5, 2)
+
+
+async def test_restart_keeps_held_evaluations_and_those_of_running_leases(
+    client, start_gateway, create_box
+):
+    gateway = start_gateway("kept", min_sum_size=3)
+    submit_task(client, "kept", max_versions=0, evaluation_box_count=3)
+    first, second, running = await start_leases(create_box, "kept", 3)
+    await send_result(client, first, 1, "evaluated")
+    await send_result(client, second, 2, "evaluated")
+
+    gateway.process.terminate()
+    await asyncio.to_thread(gateway.process.wait)
+    await wait_in_thread(lambda: not gateway.get_status().worker_count)
+    await asyncio.to_thread(gateway.start)
+    await running.connect(running=(running.grant.lease,))
+    await send_result(client, running, 6, "evaluated")
+
+    await check_mean(client, "kept", 3, 3)
+    assert not list(gateway.directory.glob("state/held/*/*"))
