@@ -6,9 +6,11 @@ import pytest
 from leadership.test_health import report_health
 from support.leader import Leader
 
+from lomara.core.state import ClusterState
+from lomara.leadership.gateways import MAX_REJECTION_LENGTH, filter_frame
 from lomara.leadership.health import HealthMonitor
 from lomara.protocol.health import WorkerHealth
-from lomara.protocol.link import Directory, SumStored, WorkerInfo
+from lomara.protocol.link import Credits, Directory, ReportFrame, SumStored, WorkerInfo
 from lomara.protocol.values import Blob
 
 SUM_BYTES = 1000
@@ -62,3 +64,12 @@ def test_only_gateway_with_a_stalled_disk_is_excluded_unless_required(min_sum_si
     monitor = create_monitor({"gateway": WorkerHealth(failure="stalled")}, "north", min_sum_size)
 
     assert list(monitor.excluded_nodes) == expected
+
+
+def test_leader_receives_only_the_failure_in_a_gateways_health():
+    health = WorkerHealth("x" * 10_000, "slow", 0.0, (SUM_BYTES,))
+    frame = ReportFrame(1, [], Credits(1.0, 1.0, 0, health=health))
+
+    filtered = filter_frame(ClusterState(copy_count=2), "north", frame, lambda report: False)
+
+    assert filtered.credits.health == WorkerHealth("x" * MAX_REJECTION_LENGTH)

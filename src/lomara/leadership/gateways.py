@@ -21,6 +21,7 @@ from lomara.core.task_records import get_records
 from lomara.protocol import link
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.gateways import get_task_key
+from lomara.protocol.health import WorkerHealth
 
 MAX_REJECTION_LENGTH = 500
 _MAX_NUMBER = 10**15
@@ -44,11 +45,14 @@ def filter_frame(
 ) -> link.ReportFrame:
     """Return the frame of a gateway of `site` with bounded values, or raise "forbidden"."""
     reports = [_filter_report(state, site, report, is_signed) for report in frame.reports]
+    health = frame.credits and frame.credits.health
     credits = frame.credits and link.Credits(
         _clamp_number(frame.credits.leases_per_second, _MIN_CREDIT),
         _clamp_number(frame.credits.bytes_per_second, _MIN_CREDIT),
         aggregation_count=0,
         queue_seconds=_clamp_number(frame.credits.queue_seconds),
+        # Without its slowness: dividing a job among further gateways would add sums.
+        health=WorkerHealth(health.failure[:MAX_REJECTION_LENGTH]) if health else None,
     )
     return link.ReportFrame(int(_clamp_number(frame.sequence)), reports, credits)
 

@@ -1,0 +1,44 @@
+"""A real gateway whose disk does not answer."""
+
+import asyncio
+import os
+
+from gateway.test_held_updates import start_leases
+from support.gateways import submit_task
+
+from lomara.protocol.box import Grant, Receipt
+
+STALL_INJECTOR = """
+import os, shutil, time
+from lomara.storage import disk_threads
+
+def get_disk_usage(path, get_usage=shutil.disk_usage):
+    while os.path.exists(os.environ["STALL_PATH"]):
+        disk_threads.STALL_TIMEOUT_SECONDS = 0.5
+        time.sleep(0.1)
+    return get_usage(path)
+
+shutil.disk_usage = get_disk_usage
+"""
+
+
+async def test_leases_move_to_the_nodes_and_the_gateway_still_serves_a_box_that_requires_it(
+    client, start_gateway, create_box, tmp_path, monkeypatch
+):
+    (tmp_path / "sitecustomize.py").write_text(STALL_INJECTOR)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+    monkeypatch.setenv("STALL_PATH", str(stall_path := tmp_path / "stall"))
+    gateway = await asyncio.to_thread(start_gateway, "stall")
+    submit_task(client, "stall", min_updates=2, target_updates=2)
+    free, strict = await start_leases(create_box, "stall", 2)
+
+    stall_path.touch()
+    moved = await free.receive(Grant)
+
+    assert moved.lease == free.grant.lease
+    assert moved.bulk_address != free.grant.bulk_address
+    await strict.receive(Grant)
+    uploads = [await free.upload(1, address=moved.bulk_address), await strict.upload(1)]
+    for box, upload in zip((free, strict), uploads, strict=True):
+        assert await upload.wait_for_answer() == Receipt(box.grant.lease)
+    assert set.union(*gateway.list_sent_sums()) == {"stall-1"}
