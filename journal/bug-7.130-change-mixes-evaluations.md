@@ -7,6 +7,9 @@
 - **Fix.** Such a task's evaluations follow the rule for updates: with `from_version` the change is a `conflict`, and
   without it the answer counts them. The check is in the API, so stored logs replay as before. Discarding the results
   was rejected, because a change would then erase the outcome of a finished task.
+- **Remainder.** Changing `max_versions` from or to 0 in the same request skipped the check, as a tester read and
+  `test_change_of_max_versions_does_not_skip_the_check` showed. An extension is now exempt only if version 0 needs no
+  further evaluation.
 - **Test.** `tests/api/test_evaluation_changes.py`.
 - **Limit.** A task that trains is not refused for its evaluations of version N-1, or it could not be extended from
   version N with another `config`.

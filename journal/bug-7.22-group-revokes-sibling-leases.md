@@ -14,6 +14,9 @@
 - **Failed attempt.** Detaching the lease from the changed task alone. A random run of the core tester's checker then
   reported 17 receipts that were in no version of one of their tasks.
 - **Expected failure.** `test_limit_of_one_group_revokes_no_lease_of_the_other`: the shared lease gets no receipt.
+- **Also open.** A task that joins an unstarted family revokes a lease that a paused member shares
+  (`test_joining_member_revokes_no_lease_of_a_paused_one`). The update lacks the new head, so the joined job cannot
+  publish it. Keeping the lease would make the new task train apart for good, although it was submitted in time.
 
 ## Why the rest has no fix
 

@@ -15,6 +15,7 @@ from support.sites import get_delta, has_exited, run_lease, run_site
 
 from lomara.agent.lease import Lease
 from lomara.protocol.box import Evaluation, Release, Revoke
+from lomara.protocol.tasks import Member
 from lomara.protocol.tensors import serialize_tensors
 
 TRAINER = """
@@ -244,3 +245,44 @@ async def test_lease_runs_the_code_that_is_installed_now(worker, tmp_path, chang
         await run_lease(worker, "box:2")
 
     assert [get_delta(worker, f"box:{index}")["weight"][0] for index in (1, 2)] == [1, 2]
+
+
+MERGED_GRANT = {
+    "members": [Member("x"), Member("y")],
+    "base_versions": [0, 0],
+    "configs": [{}, {}],
+    "member_scalars": dict.fromkeys("xy", ("loss",)),
+}
+
+
+@pytest.mark.parametrize(
+    ("is_accepted", "expected"),
+    [(True, ("uploaded", "train.KeyError")), (False, ("failed", "KeyError"))],
+)
+async def test_failure_of_one_member_is_reported_and_replaces_the_process(
+    worker, tmp_path, is_accepted, expected
+):
+    source = """
+        calls = []
+        def train(model, context):
+            calls.append(context.task)
+            return TrainResult(model, {"x": len(calls)}[context.task])
+    """
+    worker.accepts_member_sample_counts = is_accepted
+    async with run_site(worker, install_trainer(tmp_path, source)):
+        for lease in ("box:1", "box:2"):
+            release = await run_lease(worker, lease, **MERGED_GRANT)
+            assert (release.outcome, release.error_type) == expected
+
+    uploads = [upload for upload, _ in worker.uploads.values()]
+    counts = [(upload.sample_count, upload.member_sample_counts) for upload in uploads]
+    assert counts == [(1, {"y": 0})] * 2 * is_accepted
+
+
+async def test_merged_update_has_a_marker_that_its_grant_omits(worker, tmp_path):
+    source = 'def train(model, context): return TrainResult(model, 1, {"loss": float("nan")})'
+    worker.accepts_member_sample_counts = True
+    async with run_site(worker, install_trainer(tmp_path, source)):
+        await run_lease(worker, "box:1", **MERGED_GRANT)
+
+    assert worker.uploads["box:1"][0].scalars == {task: {"not_finite.loss": 1.0} for task in "xy"}

@@ -16,6 +16,7 @@ from lomara.protocol.tasks import Member, OptimizerSpec
 from lomara.protocol.tensors import (
     DTYPES,
     allocate_buffer,
+    compute_model_norm,
     encode_update,
     parse_layout,
     serialize_tensors,
@@ -217,3 +218,15 @@ def test_split_group_continues_from_the_merged_sums_and_optimizer_state(group, o
     for member in group:
         expected = extract_member(unsplit, member, MEMBERS)
         assert extract_member(result.model, member, group) == expected
+
+
+@pytest.mark.parametrize(
+    ("dtype", "value"), [("F32", -1e9), ("BF16", -1e4), ("F16", -65504), ("F32", 3e38)]
+)
+def test_model_norm_omits_a_constant_mask(dtype, value):
+    mask = np.triu(np.full((4, 4), value, np.float32), 1).astype(DTYPES[dtype])
+    model = serialize_tensors({"mask": mask, "weight": np.float32([3]), "frozen": np.float32([4])})
+    trained = {"mask": mask, "weight": np.float32([3e5]), "frozen": np.float32([4])}
+
+    assert compute_model_norm(model) == 5
+    assert run_round(model, [trained]).model_norm == pytest.approx(3e5)

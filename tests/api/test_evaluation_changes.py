@@ -6,15 +6,18 @@ from core.test_spec_limits import create_call
 from core.test_state_machine import Scenario
 
 from lomara.coordinator.api.task_operations import update_task
+from lomara.core.commands import UpdateTask
 from lomara.protocol.api import UpdateRequest
 from lomara.protocol.errors import LomaraError
 
 
-def list_evaluation_warnings(result_count, changes, from_version):
+def list_evaluation_warnings(result_count, changes, from_version, max_versions=0):
     scenario = Scenario()
     scenario.submit(max_versions=0, evaluation_box_count=3)
     for box in "abc"[:result_count]:
         run_evaluation_lease(scenario, box, 1.0)
+    if max_versions:
+        scenario.apply(UpdateTask("task", {"max_versions": max_versions}, None))
     change = update_task(create_call(scenario, "task", UpdateRequest(changes, from_version)))
     return [warning for warning in change.response.warnings if "previous settings" in warning]
 
@@ -28,6 +31,13 @@ def test_results_of_the_previous_settings_are_a_conflict_or_counted(changes):
     assert list_evaluation_warnings(2, changes, from_version=None) == [
         "version 0 keeps 2 evaluations that were made with the previous settings"
     ]
+
+
+@pytest.mark.parametrize(("previous", "changed"), [(0, 5), (0, None), (5, 0)])
+def test_change_of_max_versions_does_not_skip_the_check(previous, changed):
+    changes = {"config": {"threshold": 2}, "max_versions": changed}
+    with pytest.raises(LomaraError, match="already has 1 evaluations"):
+        list_evaluation_warnings(1, changes, from_version=1, max_versions=previous)
 
 
 @pytest.mark.parametrize(

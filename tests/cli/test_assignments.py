@@ -30,6 +30,12 @@ def test_quotes_are_no_part_of_a_key():
     assert patch == {"config": {"a.b": 2, "c d": None}}
 
 
+@pytest.mark.parametrize("key", ['config."a"."b"', "config.'a'.b", 'config.a."b"', 'config."a'])
+def test_key_with_quotes_must_be_one_key(key):
+    with pytest.raises(LomaraError, match="expected one key"):
+        parse_assignments([f"{key}=2"], [])
+
+
 def test_repeated_key_is_refused():
     with pytest.raises(LomaraError, match="given twice"):
         parse_assignments(["config.x=1"], ["config"])

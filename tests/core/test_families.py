@@ -175,3 +175,21 @@ def test_limit_of_one_group_revokes_no_lease_of_the_other(patch):
 
     assert scenario.upload(lease.id).acknowledged == [lease.id]
     assert scenario.publish("y") == [lease.id]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.22")
+def test_joining_member_revokes_no_lease_of_a_paused_one():
+    scenario = create_family("xyz")
+    lease = scenario.grant("a", "x")
+    apply_actions(scenario, "pause", task="y")
+    scenario.submit("w", **FAMILY)
+
+    assert scenario.upload(lease).acknowledged == [lease]
+
+
+def test_groups_keep_the_count_of_aborted_rounds():
+    scenario = create_family(x={"abort_seconds": 100}, y={"abort_seconds": 100})
+    scenario.advance(100)
+    scenario.apply(commands.SplitJob([["x"], ["y"]]))
+
+    assert [scenario.get_job(name).abort_count for name in "xy"] == [1, 1]

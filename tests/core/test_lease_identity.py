@@ -135,6 +135,20 @@ def test_submission_can_be_repeated_after_the_record_of_version_0_is_dropped(sce
             scenario.apply(commands.SubmitTask(spec, task.info, blob))
 
 
+def test_submission_can_be_repeated_after_a_change_of_the_weight(scenario):
+    scenario.submit(weight=2.0)
+    task = scenario.state.tasks["task"]
+    spec, model = task.spec, replace(scenario.create_blob(), digest=task.initial_digest)
+    for weight in (3.0, 4.0):
+        scenario.apply(commands.SetWeight("task", "task", weight))
+
+    for weight in (2.0, 4.0):
+        scenario.apply(commands.SubmitTask(replace(spec, weight=weight), task.info, model))
+    assert task.spec.weight == 4.0
+    with pytest.raises(LomaraError, match="exists and is running"):
+        scenario.apply(commands.SubmitTask(replace(spec, weight=5.0), task.info, model))
+
+
 def create_format_2_task(scenario, monkeypatch):
     """Return the initial models of a deleted task, and of its successor that lost version 0."""
     monkeypatch.setattr(retention, "MAX_VERSION_RECORD_COUNT", 2)

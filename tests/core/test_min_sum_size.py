@@ -17,7 +17,7 @@ from lomara.gateway.privacy import compute_sum_id
 from lomara.leadership.formats import decode_snapshot, encode_snapshot
 from lomara.leadership.gateways import create_round_deadlines
 from lomara.protocol import link
-from lomara.protocol.box import Evaluation
+from lomara.protocol.box import Evaluation, Release
 from lomara.protocol.gateways import MAX_HOLD_SECONDS, get_pool_id
 from lomara.protocol.site_api import SiteRules
 
@@ -306,6 +306,21 @@ def test_member_without_samples_defers_no_sum_that_completes_another(empty_membe
         send_release(site, lease, "uploaded")
 
     assert site.is_deferred(leases) == is_deferred
+
+
+@pytest.mark.parametrize(
+    ("error_type", "expected"), [("train.KeyError", "reported"), ("evaluate.KeyError", "failed")]
+)
+def test_failed_training_of_a_member_keeps_the_pooled_evaluation(error_type, expected):
+    site = Site(2, "ab")
+    for name in "xy":
+        site.submit(name, **FAMILY, evaluation_box_count=2)
+    site.compose("x")
+    lease, _ = (site.grant(box, "x") for box in "ab")
+    site.report(link.BoxSent(Release(lease, "uploaded", error_type)))
+    site.store_sum(lease)
+
+    assert {pool.boxes["a"] for pool in site.state.evaluation_pools.values()} == {expected}
 
 
 def test_sum_does_not_wait_for_boxes_whose_empty_updates_were_refused():

@@ -43,6 +43,7 @@ class ScriptedWorker:
         self.time_scale = 1.0
         self.heartbeat_seconds = 5.0
         self.echoes_heartbeats = True
+        self.accepts_member_sample_counts = False
         self.upload_reply: str = "receipt"  # Or "disconnect" or "pending", after the body.
         self.uploads: dict[str, tuple[Upload, bytes]] = {}  # By lease.
         self.received_bytes = bytearray()  # Every control message, upload header and body.
@@ -93,11 +94,11 @@ class ScriptedWorker:
 
     async def send_welcome(self, revoked: tuple[str, ...] = ()) -> None:
         addresses = [self.control_address]
-        await self.send_message(
-            Welcome(
-                [*revoked], self.time_scale, self.heartbeat_seconds, self.bulk_address, addresses
-            )
+        welcome = Welcome(
+            [*revoked], self.time_scale, self.heartbeat_seconds, self.bulk_address, addresses
         )
+        welcome.accepts_member_sample_counts = self.accepts_member_sample_counts
+        await self.send_message(welcome)
 
     async def welcome_box(self, revoked: tuple[str, ...] = ()) -> Hello:
         hello = await self.receive_message(Hello)

@@ -18,7 +18,7 @@ from lomara.agent.work import (
     Work,
     WorkError,
 )
-from lomara.protocol.box import Evaluation, Grant, Receipt, Rejection
+from lomara.protocol.box import MEMBER_ERROR_PREFIX, Evaluation, Grant, Receipt, Rejection
 from lomara.protocol.clock import REAL_TIME_CLOCK, ClusterClock
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.gateways import split_gateway_address
@@ -245,8 +245,12 @@ class Lease:
             return "evaluated"
         if result.update.sample_count <= 0:
             raise WorkError("no_samples")
+        if result.member_error_type and not self._context.accepts_member_sample_counts:
+            raise WorkError(result.member_error_type)  # The member would count as trained.
         await self._upload_update(result.update)
         self.error_type = result.error_type
+        if result.member_error_type and not result.error_type:
+            self.error_type = f"{MEMBER_ERROR_PREFIX}{result.member_error_type}"[:64]
         return "uploaded"
 
     async def _send_metrics(self, metrics: HeldOutMetrics | None) -> None:
@@ -307,7 +311,10 @@ class Lease:
 
     async def _upload_update(self, update: Update) -> None:
         grant, context, size = self.grant, self._context, update.size
-        update.scalars = select_scalars(update.scalars, grant.scalars)
+        names = list(grant.scalars)
+        if len(grant.members) > 1 and context.accepts_member_sample_counts:
+            names = add_non_finite_markers(names)  # A large family's grant omits some.
+        update.scalars = select_scalars(update.scalars, set(names))
         request = Upload(
             grant.ticket, size, update.digest, update.sample_count, update.scalars, update.affinity
         )

@@ -46,6 +46,7 @@ class WorkResult:
     update: Update | None = None
     metrics: HeldOutMetrics | None = None
     error_type: str | None = None  # Of a failure that does not affect the update.
+    member_error_type: str | None = None  # Of `train`, for a merged member that the update omits.
 
 
 class Work(Protocol):

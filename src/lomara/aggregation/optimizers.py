@@ -27,7 +27,12 @@ from lomara.protocol.tensors.dtypes import get_sum_dtype, is_integer
 from lomara.protocol.tensors.layout import allocate_file, view_components
 from lomara.protocol.tensors.members import matches_any
 from lomara.protocol.tensors.normalization import VARIANCE_TENSORS, is_statistic
-from lomara.protocol.tensors.norms import BLOCK_SIZE, sum_block_squares
+from lomara.protocol.tensors.norms import (
+    BLOCK_SIZE,
+    MIN_MASK_MAGNITUDE,
+    sum_block_squares,
+    sum_unmasked_squares,
+)
 from lomara.protocol.values import IntegerChanges
 
 _STATE_METADATA = {"format": "lomara-optimizer-state", "format_version": "1"}
@@ -170,7 +175,7 @@ def _view_moments(state: Buffer | None, optimizer: OptimizerSpec) -> dict[str, A
 def _aggregate_blocks(
     add_noise: _Noise | None, blocks: Sequence[tuple[_TensorStep, slice]]
 ) -> float:
-    """Write the blocks, and return the sum of squares of the floating-point ones."""
+    """Write the blocks, and return the sum of squares of the floating-point ones, without masks."""
     squares = 0.0
     with np.errstate(all="ignore"):
         for step, indices in blocks:
@@ -188,7 +193,10 @@ def _aggregate_blocks(
                 [None if moment is None else moment[indices] for moment in step.moments],
                 [moment[indices] for moment in step.output_moments],
             )
-            squares += _add_saturating(current, change, output, step.is_variance)
+            block_squares = _add_saturating(current, change, output, step.is_variance)
+            if block_squares >= MIN_MASK_MAGNITUDE**2:
+                block_squares = sum_unmasked_squares(output, current)
+            squares += block_squares
     return squares
 
 

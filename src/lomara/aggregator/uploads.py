@@ -17,7 +17,7 @@ from lomara.protocol.box import NoAnswer, Rejection
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import MemberWeight, Update, UpdateRejected
 from lomara.protocol.tensors import Layout
-from lomara.protocol.values import BYTES_PER_MEGABIT, IntegerChanges
+from lomara.protocol.values import BYTES_PER_MEGABIT, IntegerChanges, get_non_finite_marker
 from lomara.storage.spool import Slot, Spool, SpoolError
 from lomara.transport.connection import Connection
 from lomara.transport.messages import Continue, Failure, Pending, Received, SumMember, Upload
@@ -71,7 +71,12 @@ def check_declared_values(ticket: Ticket, request: Upload | SumMember) -> None:
         )
     if not request.scalars.keys() <= set(ticket.tasks):
         raise LomaraError("invalid", f"the update has scalars of a task other than {ticket.tasks}")
-    if any(not names.keys() <= set(ticket.scalars) for names in request.scalars.values()):
+    undeclared = set[str]().union(*request.scalars.values()).difference(ticket.scalars)
+    if (
+        undeclared and len(ticket.tasks) > 1
+    ):  # A large family's ticket has no room for every marker.
+        undeclared.difference_update(map(get_non_finite_marker, ticket.scalars))
+    if undeclared:
         raise LomaraError(
             "invalid", f"the update has an undeclared scalar; the task allows {ticket.scalars}"
         )

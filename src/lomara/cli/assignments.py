@@ -1,5 +1,6 @@
 """KEY=VALUE arguments, as a patch of a task's spec."""
 
+import contextlib
 import json
 import re
 import tomllib
@@ -10,7 +11,7 @@ from lomara.protocol.patches import Patch
 
 _TABLE_KEYS = ("config", "optimizer", "privacy")
 _NAME_KEYS = ("trainer", "bundle", "best_metric")  # A digest may look like a number.
-_QUOTED_KEY = re.compile(r"""(["'])(?P<name>.+)\1""")  # As a task file has a key with a dot.
+_OPENING_QUOTE = re.compile(r"""(^|\.)\s*["']""")  # As a task file has a key with a dot.
 # A word needs no quotes, unless another language spells a Boolean or a missing value that way.
 _WORD = re.compile(r"(?!(true|false|none|null|nan|inf)\Z)[^\W\d][\w./-]*\Z", re.IGNORECASE)
 
@@ -27,14 +28,25 @@ def parse_assignments(assignments: Sequence[str], unset_keys: Sequence[str]) -> 
     patch: Patch = {}
     for key, value in items:
         table_key, _, name = key.partition(".")
-        if match := _QUOTED_KEY.fullmatch(name):
-            name = match["name"]
+        if _OPENING_QUOTE.search(name):
+            name = _parse_quoted_name(key, name)
         is_nested = bool(name) and table_key in _TABLE_KEYS
         table = patch.setdefault(table_key, {}) if is_nested else patch
         if not isinstance(table, dict) or (name if is_nested else key) in table:
             raise LomaraError("invalid", f"key `{key}` is given twice")
         table[name if is_nested else key] = value
     return patch
+
+
+def _parse_quoted_name(key: str, name: str) -> str:
+    with contextlib.suppress(ValueError):
+        ((parsed_name, value),) = tomllib.loads(f"{name} = 0").items()
+        if parsed_name and value == 0:
+            return parsed_name
+    raise LomaraError(
+        "invalid",
+        f'key `{key}`: expected one key in the table, such as config."a.b"; none is nested',
+    )
 
 
 def _parse_value(key: str, text: str) -> object:

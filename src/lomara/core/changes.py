@@ -102,11 +102,15 @@ def plan_change(
 
 
 def count_earlier_evaluations(task: Task, spec: TaskSpec) -> int:
-    """Count the results of a task that only evaluates which `spec` would have made differently."""
-    is_evaluation_only = task.spec.max_versions == spec.max_versions == 0
-    if not is_evaluation_only or not _is_lease_changed(task.spec, spec, FORMAT_VERSION):
-        return 0
-    return task.versions[-1].evaluation_count + sum(task.versions[-1].pooled_counts.values())
+    """Count the results of a task that only evaluates which `spec` would have made differently.
+
+    An extension keeps them apart only if version 0 needs no further one.
+    """
+    latest = task.versions[-1]
+    count = latest.evaluation_count + sum(latest.pooled_counts.values())
+    is_mixed = task.spec.max_versions == 0 and count < spec.evaluation_box_count
+    is_affected = is_mixed or spec.max_versions == 0
+    return count if is_affected and _is_lease_changed(task.spec, spec, FORMAT_VERSION) else 0
 
 
 def _count_shared_leases(state: ClusterState, job: Job) -> int:

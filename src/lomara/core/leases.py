@@ -24,7 +24,7 @@ from lomara.core.receipts import get_recorded_answer, record_answer
 from lomara.core.state import CAPACITY_TOLERANCE, Box, ClusterState, Job, Lease, Task
 from lomara.core.task_records import record_lease
 from lomara.core.usage import confirm_upload, record_stop, record_usage
-from lomara.protocol.box import Receipt, Rejection, Release
+from lomara.protocol.box import MEMBER_ERROR_PREFIX, Receipt, Rejection, Release
 from lomara.protocol.eligibility import is_job_offered
 from lomara.protocol.errors import ErrorCode, LomaraError
 from lomara.protocol.link import DisconnectBox, RevokeLease
@@ -207,9 +207,8 @@ def _report_missing_evaluation(
     context: Context, lease: Lease, release: Release, is_evaluation_held: bool
 ) -> Release:
     """Return the release with the error of a lease that ends without its evaluation."""
-    is_expected = release.outcome in ("uploaded", "evaluated") and not (
-        lease.train and release.error_type
-    )
+    has_failed = release.error_type and not release.error_type.startswith(MEMBER_ERROR_PREFIX)
+    is_expected = release.outcome in ("uploaded", "evaluated") and not (lease.train and has_failed)
     if (is_expected or is_evaluation_held) and set_pool_status(context, lease, "reported"):
         for job in (jobs := get_lease_jobs(context.state, lease)):
             exclude_evaluators(context.state, lease, job)
@@ -249,7 +248,7 @@ def release_lease(
     recompute_free_capacity(box)
     stop_lease(context, lease, release.outcome, state.time, release)
     record_usage(state, lease, box.site, release)
-    if release.outcome == "uploaded" and release.error_type:  # Only its evaluation failed.
+    if release.outcome == "uploaded" and release.error_type:  # Its evaluation or a member failed.
         count_error(state, lease, release.error_type)
     if lease.decision == "open" and release.outcome != "uploaded" and not lease.sum_id:
         if release.outcome in ("failed", "refused", "expired"):

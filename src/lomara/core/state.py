@@ -342,6 +342,7 @@ class Task(Struct):
     rankings: list[Ranking] = []  # Earlier and scheduled ones, whose best versions are retained.
     initial_digest: str = ""  # Of version 0. Empty if an earlier release dropped that record.
     has_replaced_trunk: bool = False  # Its leases of version 0 have another member's trunk.
+    initial_weight: float | None = None  # As submitted, once SetWeight has replaced it.
 
 
 class Family(Struct):

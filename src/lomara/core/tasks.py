@@ -106,7 +106,10 @@ def _join_job(context: Context, task: Task, incumbent: Job | None) -> None:
 def _is_repeated_submission(state: ClusterState, task: Task, command: SubmitTask) -> bool:
     if state.format_version < 3:
         return True  # The leader logged no submission that it refused.
-    return task.initial_digest == command.model.digest and is_same_spec(task.spec, command.spec)
+    spec = command.spec
+    if spec.weight == task.initial_weight:
+        spec = replace(spec, weight=task.spec.weight)
+    return task.initial_digest == command.model.digest and is_same_spec(task.spec, spec)
 
 
 def start_complete_family(context: Context, family: str) -> None:
@@ -211,6 +214,8 @@ def set_weight(context: Context, command: SetWeight) -> None:
         context.state.tenant_weights[command.name] = command.weight
     else:
         task = get_task(context.state, command.name)
+        if task.initial_weight is None and context.state.format_version >= 3:
+            task.initial_weight = task.spec.weight
         task.spec = replace(task.spec, weight=command.weight)
     context.observer.on_weights_changed()
 

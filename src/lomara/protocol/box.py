@@ -23,6 +23,8 @@ from lomara.protocol.values import (
 PROTOCOL_VERSION = 1
 CONTROL_PATH = "/v1/control"
 MAX_UNANSWERED_COUNT = 1024
+# Of the error_type of an uploaded update that lacks a member, because its training failed.
+MEMBER_ERROR_PREFIX = "train."
 
 Names = Annotated[tuple[Name, ...], Meta(max_length=256)]
 WithdrawalKey = Annotated[str, Meta(pattern=r"^[\w.-]{1,64}/[\w.-]{1,64}\Z")]  # tenant/task

@@ -165,10 +165,10 @@ class TrainerProcess:
         except BaseException:
             await self.stop()
             raise
+        if request.train and (reply.error_type or reply.member_error_type):
+            await self.stop()
         if reply.error_type is None:
             return reply
-        if request.train:
-            await self.stop()
         raise WorkError(reply.error_type)
 
     def set_stopped(self, is_stopped: bool) -> None:

@@ -104,7 +104,8 @@ class TrainerWork:
                 if self._grant.privacy is None:
                     self.finished_metrics = result.metrics
             start_time = self._timer.get_time()
-            summary = (await self._run_trainer(train=True)).update
+            reply = await self._run_trainer(train=True)
+            summary, result.member_error_type = reply.update, reply.member_error_type
             train_seconds = self._timer.get_time() - start_time
             self._history.train_seconds = train_seconds / self._grant.work_fraction
         finally:

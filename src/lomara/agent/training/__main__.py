@@ -7,7 +7,6 @@ which may quote patient data, goes to a local log file.
 import json
 import os
 import queue
-import re
 import signal
 import socket
 import sys
@@ -16,11 +15,10 @@ import traceback
 
 import msgspec
 
-from lomara.agent.training.execution import Execution
+from lomara.agent.training.execution import Execution, get_error_type
 from lomara.agent.training.loading import is_forked_child, load_trainer
 from lomara.agent.training.messages import WorkReply, WorkRequest
 from lomara.agent.training.sources import ImportRecorder
-from lomara.agent.work import WorkError
 from lomara.runtime.process_trees import signal_descendants
 
 
@@ -37,8 +35,7 @@ def _read_requests(channel: socket.socket, requests: queue.SimpleQueue[bytes]) -
 def _report_error(error: BaseException) -> WorkReply:
     """Log the traceback locally, and return only the exception's class name."""
     traceback.print_exception(error)
-    name = error.error_type if isinstance(error, WorkError) else type(error).__name__
-    return WorkReply(re.sub(r"[^A-Za-z0-9_]", "", name).lstrip("_")[:64] or "Exception")
+    return WorkReply(get_error_type(error))
 
 
 def _send_reply(channel: socket.socket, reply: WorkReply, imports: ImportRecorder) -> None:

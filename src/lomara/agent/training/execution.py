@@ -4,10 +4,12 @@ import dataclasses
 import logging
 import math
 import operator
-from collections.abc import Mapping
+import re
+from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import TypeVar
 
+import msgspec
 import numpy as np
 
 from lomara.agent.training.loading import Trainer, is_forked_child
@@ -23,8 +25,11 @@ from lomara.agent.training.messages import (
 from lomara.agent.work import WorkError
 from lomara.grouping.affinity import measure_cosine_affinity
 from lomara.protocol.errors import LomaraError
+from lomara.protocol.tasks import Encoding
 from lomara.protocol.tensors import (
     Array,
+    Buffer,
+    EncodedUpdate,
     combine_member_tensors,
     compute_digest,
     encode_update,
@@ -37,7 +42,7 @@ from lomara.protocol.tensors import (
 from lomara.protocol.tensors.arrays import convert_tensors
 from lomara.protocol.tensors.naming import drop_tied_tensors, expand_tensors, read_member_naming
 from lomara.protocol.tensors.normalization import is_statistic
-from lomara.protocol.values import MAX_SCALAR_MAGNITUDE, get_non_finite_marker
+from lomara.protocol.values import MAX_SCALAR_MAGNITUDE, NonNegativeInt, get_non_finite_marker
 from lomara.runtime.files import map_file, write_file_atomically
 from lomara.trainer import (
     EvaluationResult,
@@ -58,6 +63,7 @@ class Execution:
     def __init__(self, trainer: Trainer, request: WorkRequest) -> None:
         self._trainer = trainer
         self._request = request
+        self._member_error: Exception | None = None  # The first one.
         self._directory = Path(request.lease_directory)
         self._base = map_file(self._directory / MODEL_FILE_NAME)
         self._trunk_names = tuple(
@@ -75,7 +81,9 @@ class Execution:
 
     def run(self) -> WorkReply:
         if self._request.train:
-            return WorkReply(update=self._save_update(self._train_models()))
+            update = self._save_update(self._train_models())
+            error_type = None if self._member_error is None else get_error_type(self._member_error)
+            return WorkReply(update=update, member_error_type=error_type)
         return WorkReply(evaluation=self._evaluate_models())
 
     def _create_context(self, index: int) -> TaskContext:
@@ -111,27 +119,40 @@ class Execution:
         except LomaraError as error:
             raise WorkError("invalid_tensors") from error
 
-    def _evaluate_models(self) -> EvaluationSummary | None:
-        if self._trainer.evaluate is None:
-            return None
-        counts, scalars, errors = {}, {}, []
+    def _run_members(self, run_member: Callable[[TaskContext], int]) -> dict[str, int]:
+        """Return the sample counts from run_member. A member that fails has no samples.
+
+        The first failure is raised if no member has any.
+        """
+        counts = dict.fromkeys(self._contexts, 0)
         for task, context in self._contexts.items():
             try:
-                result = self._trainer.evaluate(self._load_models()[task], context)
+                counts[task] = run_member(context)
             except Exception as error:
                 if is_forked_child() or len(self._contexts) == 1:
                     raise
-                logger.exception("`evaluate` failed for task %s", task)
-                errors.append(error)
-                continue
-            if result is not None:
-                counts[task] = _require_type(result, EvaluationResult).sample_count
-                scalars[task] = self._copy_scalars(task, result)
-        if errors and not any(counts.values()):
-            raise errors[0]
-        if not counts:
+                logger.exception("the trainer failed for task %s", task)
+                if self._member_error is None:
+                    self._member_error = error
+        if self._member_error is not None and not any(counts.values()):
+            raise self._member_error
+        return counts
+
+    def _evaluate_models(self) -> EvaluationSummary | None:
+        if (evaluate := self._trainer.evaluate) is None:
             return None
-        counts = self._convert_counts(counts, 0)
+        scalars: dict[str, Scalars] = {}
+
+        def evaluate_member(context: TaskContext) -> int:
+            if (result := evaluate(self._load_models()[context.task], context)) is None:
+                return 0
+            count = _convert_count(_require_type(result, EvaluationResult).sample_count)
+            scalars[context.task] = self._copy_scalars(context.task, result)
+            return count
+
+        counts = self._run_members(evaluate_member)
+        if not scalars:
+            return None
         return EvaluationSummary(max(counts.values()), self._select_scalars(scalars), counts)
 
     def _copy_scalars(self, task: str, result: TrainResult | EvaluationResult) -> Scalars:
@@ -140,28 +161,41 @@ class Execution:
         items = result.scalars.items() if result.sample_count else ()
         return {name: float(value) if name in names else value for name, value in items}
 
-    def _convert_counts(self, counts: Mapping[str, int], default: int) -> dict[str, int]:
-        return {task: operator.index(counts.get(task, default)) for task in self._contexts}
-
     def _train_models(self) -> MergedResult:
-        if len(self._contexts) > 1 and self._trainer.train_merged is not None:
+        is_merged = len(self._contexts) > 1
+        if is_merged and self._trainer.train_merged is not None:
             result = self._trainer.train_merged(self._load_models(), self._contexts)
             return _require_type(result, MergedResult)
-        models, scalars, counts = {}, {}, {}
-        is_merged = len(self._contexts) > 1
+        models: dict[str, dict[str, Array]] = {}
+        scalars: dict[str, Scalars] = {}
         work_fraction = self._request.work_fraction / len(self._contexts)
-        for task, context in self._contexts.items():
-            context = dataclasses.replace(context, work_fraction=work_fraction)
+
+        def train_member(context: TaskContext) -> int:
+            task, context = context.task, dataclasses.replace(context, work_fraction=work_fraction)
             trained = self._trainer.train(self._load_models()[task], context)
-            trained = _require_type(trained, TrainResult)
-            is_unused = is_merged and trained.sample_count == 0  # Its tensors may not be finite.
-            tensors = self._load_models()[task] if is_unused else trained.model
-            models[task] = self._convert_model(task, tensors)
-            if is_merged:  # The trainer may reuse its tensors for the next member.
-                models[task] = {name: array.copy() for name, array in models[task].items()}
-            scalars[task], counts[task] = self._copy_scalars(task, trained), trained.sample_count
+            count = _convert_count(_require_type(trained, TrainResult).sample_count)
+            if is_merged and count == 0:  # Its tensors may not be finite.
+                return 0
+            model = self._convert_model(task, trained.model)
+            if is_merged:
+                # Invalid tensors must fail this member before they enter the mean trunk.
+                _encode_update(serialize_tensors(self._load_stored_tensors(task)), model)
+                # The trainer may reuse its tensors for the next member.
+                model = {name: array.copy() for name, array in model.items()}
+            scalars[task] = self._copy_scalars(task, trained)
+            models[task] = model
+            return count
+
+        counts = self._run_members(train_member)
+        models = {x: models[x] if x in models else self._load_stored_tensors(x) for x in counts}
         affinity = self._average_trunks(models, counts) if is_merged else None
         return MergedResult(models, max(counts.values()), scalars, affinity, counts)
+
+    def _load_stored_tensors(self, task: str) -> dict[str, Array]:
+        """Return the task's base version without its tied names."""
+        members = self._request.members
+        member = next(member for member in members if member.task == task)
+        return select_member_tensors(view_tensors(self._base), member, members)
 
     def _average_trunks(
         self, models: dict[str, dict[str, Array]], counts: Mapping[str, int]
@@ -192,18 +226,22 @@ class Execution:
 
     def _save_update(self, result: MergedResult) -> UpdateSummary:
         request = self._request
+        counts = {
+            task: operator.index(result.member_sample_counts.get(task, result.sample_count))
+            for task in self._contexts
+        }
         models = [self._convert_model(task, result.models[task]) for task in self._contexts]
+        for task, model in zip(self._contexts, models, strict=True):
+            if counts[task] == 0 and len(models) > 1:  # Its head may not be finite.
+                stored = self._load_stored_tensors(task)
+                model.update({name: stored[name] for name in stored.keys() - self._trunk_names})
         residual = _load_residual(Path(request.residual_path))
         trained = combine_member_tensors(models, request.members)
-        try:
-            update = encode_update(self._base, trained, request.encoding, residual)
-        except LomaraError as error:
-            raise WorkError("invalid_tensors") from error
+        update = _encode_update(self._base, trained, request.encoding, residual)
         (self._directory / UPDATE_FILE_NAME).write_bytes(update.data)
         if update.residual:
             next_residual = serialize_tensors(update.residual)
             write_file_atomically(self._directory / RESIDUAL_FILE_NAME, next_residual)
-        counts = self._convert_counts(result.member_sample_counts, result.sample_count)
         return UpdateSummary(
             compute_digest(update.data),
             max(counts.values()),
@@ -230,6 +268,32 @@ class Execution:
                     logger.warning("scalar %r is %r; reported as not finite", name, float(value))
                     values[get_non_finite_marker(name)] = 1.0
         return selected
+
+
+def get_error_type(error: BaseException) -> str:
+    """Return the name that leaves the box in place of the exception."""
+    name = error.error_type if isinstance(error, WorkError) else type(error).__name__
+    return re.sub(r"[^A-Za-z0-9_]", "", name).lstrip("_")[:64] or "Exception"
+
+
+def _convert_count(sample_count: int) -> int:
+    try:
+        count: int = msgspec.convert(operator.index(sample_count), NonNegativeInt)
+    except msgspec.ValidationError as error:
+        raise WorkError("invalid_result") from error
+    return count
+
+
+def _encode_update(
+    base: Buffer,
+    trained: Mapping[str, Array],
+    encoding: Encoding = "native",
+    residual: Mapping[str, Array] | None = None,
+) -> EncodedUpdate:
+    try:
+        return encode_update(base, trained, encoding, residual)
+    except LomaraError as error:
+        raise WorkError("invalid_tensors") from error
 
 
 def _load_residual(path: Path) -> dict[str, Array] | None:

@@ -54,6 +54,7 @@ class WorkReply(Struct):
     """The reply to a WorkRequest. The process also sends one after it has loaded its trainer."""
 
     error_type: Name | None = None
+    member_error_type: Name | None = None  # `train` failed for a member that the update omits.
     update: UpdateSummary | None = None
     evaluation: EvaluationSummary | None = None
     sources: dict[str, Signature | None] = {}  # The modules' files imported since the last reply.

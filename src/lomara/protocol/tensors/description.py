@@ -24,7 +24,12 @@ from lomara.protocol.tensors.normalization import (
     find_unnamed_statistics,
     needs_known_statistics,
 )
-from lomara.protocol.tensors.norms import sum_squares
+from lomara.protocol.tensors.norms import (
+    BLOCK_SIZE,
+    MIN_MASK_MAGNITUDE,
+    sum_squares,
+    sum_unmasked_squares,
+)
 from lomara.protocol.tensors.updates import SCALES_TENSOR, get_update_layout
 
 MAX_MODEL_BYTES = 2 << 30
@@ -76,16 +81,21 @@ def describe_model(model: Buffer, spec: TaskSpec) -> ModelInfo:
 
 
 def compute_model_norm(model: Buffer) -> float:
-    """Return the L2 norm of the floating-point tensors, which must be finite."""
-    total = 0.0
+    """Return the L2 norm of the floating-point tensors, which must be finite, without masks."""
+    total = unmasked_total = 0.0
     for name, entry in parse_layout(model).tensors.items():
         if not is_integer(entry.dtype):
-            total += sum_squares(view_components(model, entry))
+            values = view_components(model, entry)
+            total += (squares := sum_squares(values))
             if not math.isfinite(total):
                 raise LomaraError(
                     "invalid", f"tensor {name!r} has NaN, infinity or a magnitude above 1e150"
                 )
-    return math.sqrt(total)
+            if squares >= MIN_MASK_MAGNITUDE**2:
+                blocks = (values[x : x + BLOCK_SIZE] for x in range(0, values.size, BLOCK_SIZE))
+                squares = sum(sum_unmasked_squares(block, block) for block in blocks)
+            unmasked_total += squares
+    return math.sqrt(unmasked_total)
 
 
 def _check_limit(subject: str, value: int, limit: int, unit: str) -> None:

@@ -9,6 +9,9 @@ from lomara.protocol.tensors.dtypes import Array
 # Elements in a block. A block's operands fit the L3 cache. Smaller blocks take the GIL so often
 # that threads slow each other down: see journal/aggregation-kernels.md.
 BLOCK_SIZE = 1 << 18
+# A constant element of this magnitude, as in an attention mask, says nothing about a step's size.
+# The common fill value -1e4 is -9984 in bfloat16.
+MIN_MASK_MAGNITUDE = 8192.0
 
 
 def sum_block_squares(block: Array) -> float:
@@ -23,6 +26,11 @@ def sum_block_squares(block: Array) -> float:
             return total
     # Unlike np.dot on float64, einsum starts no BLAS threads.
     return float(np.einsum("i,i", block, block, dtype=np.float64))
+
+
+def sum_unmasked_squares(block: Array, previous: Array) -> float:
+    """Like sum_block_squares, without the elements of a mask: large, and equal in `previous`."""
+    return sum_block_squares(block[(block != previous) | (np.abs(block) < MIN_MASK_MAGNITUDE)])
 
 
 def sum_squares(values: Array) -> float:
