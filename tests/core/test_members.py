@@ -1,5 +1,7 @@
 """Each member's own weights, tensor rules and trunk, from the state machine's orders to tensors."""
 
+import random
+
 import msgspec
 import numpy as np
 import pytest
@@ -220,6 +222,56 @@ def test_empty_updates_leave_a_member_the_boxes_for_its_minimum(cause):
     assert not upload_update(scenario, scenario.grant("a", "x"), y=0)
     scenario.apply(commands.UpdateTask("y", {"min_updates": 1}, None))
     assert upload_update(scenario, scenario.grant("a", "x"))
+
+
+def test_refused_box_trains_again_after_the_update_of_a_box_that_has_left():
+    scenario = create_family(x={"min_updates": 2})
+    assert not upload_update(scenario, scenario.grant("a", "x"), y=0)
+    lease = scenario.grant("b", "x")
+    scenario.report(link.BoxSent(Release(lease, "uploaded")))
+    scenario.report(link.BoxLeft("b", 1, 0.0))
+    assert scenario.store_sum(lease).acknowledged == [lease]
+
+    assert upload_update(scenario, scenario.grant("a", "x"), y=0)
+
+
+def test_sum_is_accepted_if_its_box_with_samples_has_left():
+    scenario = create_family()
+    updates = [link.Update(scenario.grant(box, "x"), 10, 10, 1.0, {}) for box in "ab"]
+    updates[0].members = {"y": link.MemberWeight(0, 0.0)}
+    scenario.report(link.BoxSent(Release(updates[1].lease, "uploaded")))
+    scenario.report(link.BoxLeft("b", 1, 0.0))
+    scenario.report(link.SumStored(scenario.create_blob(), updates))
+
+    assert scenario.get_job("x").open_round.boxes == {"a", "b"}
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_every_member_publishes_once_all_boxes_have_its_samples(seed):
+    generator = random.Random(seed)
+    keys = {name: {"min_updates": generator.randint(1, 3)} for name in "xyz"}
+    scenario = create_family("xyz", **keys)
+
+    def run_steps(empty_probability):
+        for _ in range(40):
+            job, box = scenario.get_job(generator.choice("xyz")), generator.choice("abc")
+            if job.model_id is None:
+                scenario.compose(job.tasks[0])
+            elif job.sealed_round:
+                list_published_boxes(scenario, job.tasks[0])
+            elif split := plan_member_split(scenario.state, job):
+                scenario.apply(split)
+            elif box not in job.contributors:
+                counts = {x: 0 for x in job.tasks if generator.random() < empty_probability}
+                if len(counts) < len(job.tasks):
+                    upload_update(scenario, scenario.grant(box, job.tasks[0]), **counts)
+            scenario.advance(30)
+
+    run_steps(generator.random())
+    numbers = {name: task.versions[-1].number for name, task in scenario.state.tasks.items()}
+    for _ in range(4):
+        run_steps(0.0)
+    assert all(x.versions[-1].number > numbers[name] for name, x in scenario.state.tasks.items())
 
 
 def test_only_the_empty_update_of_a_divisible_sum_is_refused():

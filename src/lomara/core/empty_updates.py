@@ -4,7 +4,7 @@ Its receipt holds for that member too, so its box could never train the member o
 It is refused unless other boxes can fill the member's minimum. Its box trains again once they can.
 """
 
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 
 from lomara.core.context import Context
 from lomara.core.demand import get_latest_version, refresh_demand
@@ -31,15 +31,15 @@ def refuse_empty_updates(
     scarce_members: list[str] = []
     for job in jobs:
         job.empty_members.update(empty_members)
-        if not all(_is_member_scarce(state, job, name) for name in job.open_round.scarce_members):
-            readmit_refused_boxes(job)
-            refresh_demand(context, job, changed=True)
+        review_refused_boxes(context, job, empty_members)
         # Otherwise a later version frees the box.
         if job.sealed_round is None and get_base_version(leases[0]) == get_latest_version(
             state, job
         ):
             scarce_members += (
-                name for name in job.tasks if name in names and _is_member_scarce(state, job, name)
+                name
+                for name in job.tasks
+                if name in names and _is_member_scarce(state, job, name, empty_members)
             )
     refused = [x for x in leases if not set(empty_members[x.box]).isdisjoint(scarce_members)]
     for lease in refused:
@@ -57,17 +57,32 @@ def refuse_empty_updates(
     return refused
 
 
-def _is_member_scarce(state: ClusterState, job: Job, task: str) -> bool:
+def review_refused_boxes(context: Context, job: Job, uploaded_boxes: Container[str] = ()) -> None:
+    """Readmit them once a member for which they were refused has enough other boxes."""
+    state, names = context.state, job.open_round.scarce_members
+    if not all(_is_member_scarce(state, job, name, uploaded_boxes) for name in names):
+        readmit_refused_boxes(job)
+        refresh_demand(context, job, changed=True)
+
+
+def _is_member_scarce(
+    state: ClusterState, job: Job, task: str, uploaded_boxes: Container[str]
+) -> bool:
     """Whether the open round lacks the task's minimum even with the boxes known to have samples."""
     current = job.open_round
     missing_count = get_member_minimum(state, current, task) - count_member_boxes(current, task)
     for name, empty_members in job.empty_members.items():
         if missing_count <= 0:
             break
+        if task in empty_members:
+            continue
         box = state.boxes.get(name)
         is_counted = name in current.boxes and name not in current.empty_boxes.get(task, ())
-        if box and box.worker is not None and not is_counted and task not in empty_members:
-            missing_count -= is_job_offered(box.capacity, job.spec, job.tenants, job.tasks)
+        if box and not is_counted:
+            missing_count -= name in uploaded_boxes or (
+                box.worker is not None
+                and is_job_offered(box.capacity, job.spec, job.tenants, job.tasks)
+            )
     return missing_count > 0
 
 

@@ -8,6 +8,7 @@ from lomara.core.bounds import compute_accepted_changes
 from lomara.core.commands import DelayRound
 from lomara.core.context import Context
 from lomara.core.demand import can_publish, get_open_limit, get_open_version, refresh_demand
+from lomara.core.empty_updates import review_refused_boxes
 from lomara.core.held_updates import is_minimum_uploaded
 from lomara.core.leases import (
     get_base_version,
@@ -50,6 +51,7 @@ def advance_round(context: Context, job: Job) -> None:
     """Seal the open round if it is due, or abort it after abort_seconds under min_updates."""
     state, spec, current = context.state, job.spec, job.open_round
     review_held_sums(state, job)
+    review_refused_boxes(context, job)
     box_count = current.box_count
     if (
         box_count < spec.min_updates
