@@ -143,3 +143,16 @@ async def test_mistyped_name_does_not_seem_to_withdraw_access(api_cluster):
 async def test_invalid_name_is_explained_in_words(api_cluster):
     reply = await api_cluster.call(routes.CREATE_SITE_TOKEN, {"site": "St Mary"})
     assert "key `site`: expected a name of up to 64 letters" in reply.json["message"]
+
+
+async def test_only_a_revoked_name_is_reinstated(api_cluster):
+    request = {"kind": "user", "name": "maya", "force": True}
+    await api_cluster.call(routes.SET_REVOCATION, request)
+    for kind, name in (("user", "maia"), ("box", "maya"), ("serial", "ab")):
+        request = {"kind": kind, "name": name, "revoked": False}
+        assert (await api_cluster.call(routes.SET_REVOCATION, request)).code == "not_found"
+
+    for _ in range(2):  # An operator repeats the command if access.json was not saved.
+        request = {"kind": "user", "name": "maya", "revoked": False}
+        assert (await api_cluster.call(routes.SET_REVOCATION, request)).status == 200
+    assert api_cluster.state.revoked["user"] == []

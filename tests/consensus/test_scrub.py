@@ -5,6 +5,7 @@ import contextlib
 import mmap
 import re
 import zlib
+from unittest import mock
 
 import msgspec
 import pytest
@@ -13,11 +14,13 @@ from support.etcd import acquire_log, run_etcd_cluster, wait_until, write_etcd_w
 from lomara.consensus.client import NO_OPERATION, EtcdError
 from lomara.consensus.corruption import LogCorrupt
 from lomara.consensus.endpoints import create_etcd_client, get_client_url
-from lomara.consensus.keys import CLUSTER_KEY
+from lomara.consensus.keys import AUDIT_PREFIX, CLUSTER_KEY
 from lomara.consensus.messages import Empty, KeyValue, TransactionResult, get_range, put_key
 from lomara.consensus.repair import MemberRepair
 from lomara.consensus.scrub import compare_members
+from lomara.coordinator.node_audit import move_entries
 from lomara.core.commands import EnrolBox
+from lomara.core.state import AuditEntry
 from lomara.deployment.node_list import confirm_node_list
 from lomara.leadership.formats import encode_batch
 from lomara.protocol.errors import LomaraError
@@ -32,6 +35,8 @@ TARGETS = {
     "snapshot": zlib.compress(SNAPSHOT, 1)[:50],
     "node_list": b'"copy_count":2',
     "node_list_key": CLUSTER_KEY,
+    "audit_entry": b'"target":"node7',
+    "audit_key": AUDIT_PREFIX + b"request",
 }
 
 
@@ -114,6 +119,35 @@ async def test_member_with_a_corrupt_node_list_is_replaced(etcd, target):
     await corrupt_first_member(etcd, target)
 
     await wait_for_repair(etcd, "node0", target)
+
+
+async def store_audit_entry(etcd):
+    entry = AuditEntry("", "operator", "remove_node", "node7", request_id="request")
+    operation = put_key(TARGETS["audit_key"], msgspec.json.encode(entry))
+    async with create_etcd_client(etcd.get_config("node0")) as client:
+        await client.write([], [operation], timeout=60)
+
+
+@pytest.mark.parametrize("target", ["audit_entry", "audit_key"])
+async def test_member_with_a_corrupt_audit_entry_is_replaced(etcd, target):
+    await store_audit_entry(etcd)
+    await corrupt_first_member(etcd, target)
+
+    await wait_for_repair(etcd, "node0", target)
+
+
+async def test_audit_entry_needs_a_second_copy(etcd):
+    await store_audit_entry(etcd)
+    etcd.kill("node2")  # Without it, the member is not replaced.
+    await corrupt_first_member(etcd, "audit_entry")
+    driver = mock.Mock(execute=mock.AsyncMock())
+    driver.controller.state.audit_log = []
+
+    async with create_etcd_client(etcd.get_config("node0")) as client:
+        with pytest.raises(LomaraError, match="no quorum"):
+            await move_entries(driver, client)
+
+    assert not driver.execute.called
 
 
 @pytest.mark.parametrize("target", ["batch", "snapshot"])

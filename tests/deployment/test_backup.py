@@ -4,12 +4,15 @@ import contextlib
 import shutil
 from pathlib import Path
 
+import numpy as np
 import pytest
 from support.training import TASK_NAME, run_training, wait_for_new_version
+from support.waiting import wait_until
 
 from lomara.deployment.backup import create_backup, restore_backup
 from lomara.deployment.local import LocalCluster
 from lomara.protocol.errors import LomaraError
+from lomara.protocol.tasks import TaskSpec
 
 
 @pytest.fixture(scope="module")
@@ -68,3 +71,39 @@ def test_restore_refuses_an_incomplete_or_corrupt_backup(
         with pytest.raises(LomaraError, match=blob_path.name):
             restore_backup(damaged_path, cluster.directory)
     assert not list(tmp_path.glob("cluster/nodes/*/data/bootstrap"))
+
+
+def test_backup_saves_the_other_tasks_and_names_the_one_with_a_lost_blob(tmp_path: Path) -> None:
+    keys = {"dataset": "data", "trainer": "trainer", "train_seconds": 1, "round_seconds": 60}
+    backup_directory = tmp_path / "backup"
+    with (
+        LocalCluster.create(tmp_path / "original", 1) as cluster,
+        cluster.create_client() as client,
+    ):
+        for name in ("damaged", "intact"):
+            spec = TaskSpec(name=name, tenant=f"{name}-tenant", min_updates=1, **keys)
+            client.submit_task(spec, {"weights": np.ones(len(name), np.float32)})
+        digest = client.pull_model("intact").digest
+        state = create_backup(client, tmp_path / "complete")
+        lost_id = state.tasks["damaged"].versions[0].model_id
+        cluster.kill_nodes(["node0"])
+        (cluster.get_node_directory("node0") / "data/blobs" / lost_id).unlink()
+        cluster.start_node("node0")
+        wait_until(lambda: client.get_status().unavailable_blob_count == 1)
+        client.pull_model("intact")
+
+        with cluster.create_client(retry_seconds=3) as quick_client:
+            with pytest.raises(LomaraError, match="incomplete") as error:
+                create_backup(quick_client, backup_directory)
+    assert "task 'damaged' of tenant 'damaged-tenant' (version 0" in error.value.message
+    assert "intact" not in error.value.message
+
+    cluster = LocalCluster.create(tmp_path / "restored", 1)
+    with pytest.raises(LomaraError, match=r"task 'damaged'.*--accept-missing-blobs"):
+        restore_backup(backup_directory, cluster.directory)
+    restore_backup(backup_directory, cluster.directory, accept_missing_blobs=True)
+    with cluster, cluster.create_client() as client:
+        assert client.pull_model("intact").digest == digest
+        wait_until(lambda: client.get_status().unavailable_blob_count == 1)
+        client.delete_task("damaged")
+        assert list(create_backup(client, tmp_path / "later").tasks) == ["intact"]

@@ -16,9 +16,10 @@ from lomara.config import (
 )
 from lomara.consensus.log import get_first_epoch
 from lomara.coordinator import access_recorder
-from lomara.core.commands import AddEnrolmentToken, EnrolBox, RestoreBackup, SetRevoked, SetWallTime
+from lomara.coordinator.api.known_names import check_user_exists
+from lomara.core.commands import AddEnrolmentToken, EnrolBox, RecordAudit, RestoreBackup, SetRevoked, SetWallTime
 from lomara.core.site_state import Bundle
-from lomara.core.state import EnrolmentToken
+from lomara.core.state import AuditEntry, EnrolmentToken
 from lomara.deployment import staged_data
 from lomara.deployment.reissue import reissue_certificates
 from lomara.protocol.errors import LomaraError
@@ -218,6 +219,18 @@ async def test_restore_refuses_a_directory_that_lacks_an_added_node(deployment):
 
     save_toml(path, cluster)
     await deployment.restore_backup(backup)
+
+
+async def test_user_who_was_created_after_the_backup_is_known(deployment):
+    backup = await deployment.create_backup()
+    await deployment.execute(RecordAudit(AuditEntry("", "operator", "create_user", "maya")))
+
+    for _ in range(2):
+        await deployment.restore_backup(backup)
+
+        check_user_exists(deployment.state, "maya")
+        with pytest.raises(LomaraError, match="the closest is 'maya'"):
+            check_user_exists(deployment.state, "maia")
 
 
 async def test_later_enrolments_keep_their_site(deployment):

@@ -31,10 +31,10 @@ async def collect_node_changes(driver: Driver, config: NodeConfig) -> None:
             await asyncio.sleep(INTERVAL_SECONDS)
             if driver.is_leader:
                 with contextlib.suppress(LomaraError):
-                    await _move_entries(driver, client)
+                    await move_entries(driver, client)
 
 
-async def _move_entries(driver: Driver, client: EtcdClient) -> None:
+async def move_entries(driver: Driver, client: EtcdClient) -> None:
     operation = get_range(AUDIT_PREFIX, AUDIT_PREFIX + b"\xff", ENTRIES_PER_READ)
     items = (await client.read([operation], TIMEOUT_SECONDS)).get_values(0)
     for item in sorted(items, key=lambda item: item.mod_revision):
