@@ -84,6 +84,9 @@ class MemoryLog:
     async def save_snapshot(self, index, data):
         pass
 
+    async def read_snapshot_index(self):
+        return 0
+
     async def read(self, after_index):
         tail = await self._get_tail()
         return tail._replace(batches=tail.batches[after_index:])

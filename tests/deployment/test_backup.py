@@ -92,9 +92,11 @@ def test_backup_saves_the_other_tasks_and_names_the_one_with_a_lost_blob(tmp_pat
         wait_until(lambda: client.get_status().unavailable_blob_count == 1)
         client.pull_model("intact")
 
-        with cluster.create_client(retry_seconds=3) as quick_client:
-            with pytest.raises(LomaraError, match="incomplete") as error:
-                create_backup(quick_client, backup_directory)
+        with (
+            cluster.create_client(retry_seconds=3) as quick_client,
+            pytest.raises(LomaraError, match="incomplete") as error,
+        ):
+            create_backup(quick_client, backup_directory)
     assert "task 'damaged' of tenant 'damaged-tenant' (version 0" in error.value.message
     assert "intact" not in error.value.message
 
@@ -105,5 +107,6 @@ def test_backup_saves_the_other_tasks_and_names_the_one_with_a_lost_blob(tmp_pat
     with cluster, cluster.create_client() as client:
         assert client.pull_model("intact").digest == digest
         wait_until(lambda: client.get_status().unavailable_blob_count == 1)
+        client.cancel_task("damaged")
         client.delete_task("damaged")
         assert list(create_backup(client, tmp_path / "later").tasks) == ["intact"]

@@ -17,7 +17,10 @@ from lomara.security.identity import Identity
 
 
 def create_credentials(path: Path, role: str):
-    directory, credentials = create_cluster(path / "cluster", plan_nodes()), Credentials(path / role)
+    directory, credentials = (
+        create_cluster(path / "cluster", plan_nodes()),
+        Credentials(path / role),
+    )
     directory.issue_credentials(credentials, Identity(role, "name", "north"), BOX_LIFETIME)
     return directory, credentials
 

@@ -17,7 +17,14 @@ from lomara.config import (
 from lomara.consensus.log import get_first_epoch
 from lomara.coordinator import access_recorder
 from lomara.coordinator.api.known_names import check_user_exists
-from lomara.core.commands import AddEnrolmentToken, EnrolBox, RecordAudit, RestoreBackup, SetRevoked, SetWallTime
+from lomara.core.commands import (
+    AddEnrolmentToken,
+    EnrolBox,
+    RecordAudit,
+    RestoreBackup,
+    SetRevoked,
+    SetWallTime,
+)
 from lomara.core.site_state import Bundle
 from lomara.core.state import AuditEntry, EnrolmentToken
 from lomara.deployment import staged_data

@@ -152,6 +152,9 @@ class Log:
         if index > self._store.snapshot[1]:
             self._store.snapshot = (data, index)
 
+    async def read_snapshot_index(self):
+        return self._store.snapshot[1]
+
     async def read(self, after_index):
         def get_tail():
             store = self._store

@@ -6,6 +6,7 @@ from typing import Annotated
 import typer
 
 from lomara.cli.options import DEFAULT_CLUSTER_DIRECTORY, ClusterDirectoryOption, ProfileOption
+from lomara.cli.output import print_warning
 
 
 def create_backup(
@@ -32,15 +33,27 @@ def restore_backup(
             "backup regains access.",
         ),
     ] = False,
+    accept_missing_blobs: Annotated[
+        bool,
+        typer.Option(
+            "--accept-missing-blobs",
+            help="Restore an incomplete backup. The models, updates and bundles that it lacks "
+            "are lost.",
+        ),
+    ] = False,
 ) -> None:
     """Write a backup into the node directories of a stopped cluster that has no data."""
     from lomara.deployment import backup
+    from lomara.deployment.blob_owners import describe_blobs
     from lomara.deployment.initialize import ClusterDirectory
 
     state = backup.restore_backup(
         backup_directory,
         ClusterDirectory(directory.resolve()),
         accept_lost_revocations=accept_lost_revocations,
+        accept_missing_blobs=accept_missing_blobs,
     )
     print(f"Restored {backup.describe_state(state)}.")
+    if missing_ids := {blob.id for blob in state.blobs.values() if not blob.copies}:
+        print_warning(f"the backup lacked {describe_blobs(state, missing_ids)}")
     print("Copy each node directory to its machine and start every node, or run `lomara up`.")

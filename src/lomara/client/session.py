@@ -76,10 +76,11 @@ class Session:
         body: Sequence[bytes | memoryview] = (),
         *,
         is_transfer: bool = False,
+        should_retry: bool = True,
     ) -> T:
         """Return read(response). After a failure `read` is called again with a new response.
 
-        Every coordinator is tried at least once, and then again until retry_seconds have passed.
+        Every coordinator is tried at least once, and with should_retry for retry_seconds.
         All attempts of an action carry one idempotency key, so that it takes effect once, and the
         cluster time before the first, so that the leader can tell what a late one has missed.
         """
@@ -120,7 +121,7 @@ class Session:
                     self._preferred_index, self._has_answer = index, True
                     return result
             is_permanent = all(error.code == "unauthenticated" for error in errors.values())
-            if is_permanent or time.monotonic() >= deadline:
+            if is_permanent or not should_retry or time.monotonic() >= deadline:
                 raise _combine_errors(errors)
             time.sleep(_RETRY_INTERVAL_SECONDS)
 

@@ -19,6 +19,7 @@ from lomara.consensus.history import ETCD_DIRECTORY_NAME, read_history
 from lomara.consensus.keys import (
     GENERATION_KEY,
     HEAD_KEY,
+    SNAPSHOT_KEY,
     Head,
     encode_head,
     get_batch_key,
@@ -33,7 +34,7 @@ from lomara.consensus.messages import (
     get_range,
     put_key,
 )
-from lomara.consensus.snapshots import Seed, SnapshotStore
+from lomara.consensus.snapshots import Seed, SnapshotStore, decode_record
 from lomara.leadership.checksums import lacks_checksum
 from lomara.protocol.errors import LomaraError
 from lomara.runtime.files import write_file_atomically
@@ -138,6 +139,10 @@ class ReplicatedLog:
     async def save_snapshot(self, index: int, data: bytes) -> None:
         """Store the state after the committed batch `index`, unless a later snapshot exists."""
         await self._snapshots.save(index, data, self._generation)
+
+    async def read_snapshot_index(self) -> int:
+        stored = await self._client.get(SNAPSHOT_KEY, READ_TIMEOUT_SECONDS)
+        return decode_record(stored).index if stored else 0
 
     async def read(self, after_index: int) -> LogTail:
         """Read the head and, if any exist, at least one batch after after_index, linearizably."""

@@ -15,8 +15,9 @@ import xxhash
 
 from lomara.config import ClusterConfig
 from lomara.consensus.client import NO_OPERATION, EtcdClient, EtcdError
-from lomara.consensus.corruption import TIMEOUT_SECONDS, LogCorrupt
+from lomara.consensus.corruption import TIMEOUT_SECONDS, LogCorrupt, decode_json_value
 from lomara.consensus.keys import (
+    AUDIT_PREFIX,
     CLUSTER_KEY,
     GENERATION_KEY,
     HEAD_KEY,
@@ -29,6 +30,7 @@ from lomara.consensus.log import CHUNK_HEADER, decode_head
 from lomara.consensus.membership import decode_cluster, decode_generation, decode_lock
 from lomara.consensus.messages import KeyValue, TransactionResult, get_key, get_range
 from lomara.consensus.snapshots import SnapshotRecord, decode_record
+from lomara.core.state import AuditEntry
 from lomara.leadership.checksums import extract_payload
 from lomara.protocol.errors import LomaraError
 
@@ -64,15 +66,19 @@ async def compare_members(
     With include_log, also transfer the snapshot and the batches after it.
     """
     first, second = await _read_keys_twice(client, list(dict.fromkeys(endpoints)))
-    keys = [key for key in _KEYS if all(first[url][key] == second[url][key] for url in second)]
-    expected_keys = [key for key in keys if any(values[key] for values in second.values())]
+    keys = [
+        key
+        for key in sorted({key for values in second.values() for key in values})
+        if all(first[url].get(key) == second[url].get(key) for url in second)
+    ]
+    expected_keys = [key for key in keys if any(values.get(key) for values in second.values())]
     # The reads are linearizable, so a member below this position has skipped a committed append.
     min_position = max(filter(None, map(_get_position, first.values())), default=(0, 0))
     result = _rank_copies(
         {
             url: _Copy(
-                [values[key] for key in keys],
-                sum(not _is_valid(key, values[key], cluster) for key in expected_keys)
+                [values.get(key) for key in keys],
+                sum(not _is_valid(key, values.get(key), cluster) for key in expected_keys)
                 + ((_get_position(values) or min_position) < min_position),
             )
             for url, values in second.items()
@@ -112,14 +118,16 @@ async def _read_members(
 async def _read_keys_twice(
     client: EtcdClient, endpoints: list[str]
 ) -> tuple[dict[str, _Values], dict[str, _Values]]:
-    request = {"success": [*map(get_key, _KEYS), NO_OPERATION]}
+    audit_range = get_range(AUDIT_PREFIX, AUDIT_PREFIX + b"\xff", limit=0)  # 0: no limit.
+    request = {"success": [*map(get_key, _KEYS), audit_range, NO_OPERATION]}
     cluster_ids: dict[str, int] = {}
 
     async def read_keys(url: str) -> _Values:
         result = await client.call(url, "kv/txn", request, TransactionResult, TIMEOUT_SECONDS)
         if cluster_ids.setdefault(url, result.header.cluster_id) != result.header.cluster_id:
             raise EtcdError(f"{url} has joined another etcd cluster")
-        return {key: result.get_value(index) for index, key in enumerate(_KEYS)}
+        values: _Values = {item.key: item for item in result.get_values(len(_KEYS))}
+        return values | {key: result.get_value(index) for index, key in enumerate(_KEYS)}
 
     first = await _read_members(endpoints, read_keys)
     first = {x: first[x] for x in first if cluster_ids[x] == cluster_ids.get(endpoints[0])}
@@ -147,6 +155,8 @@ def _is_valid(key: bytes, stored: KeyValue | None, cluster: ClusterConfig) -> bo
     try:
         if key == CLUSTER_KEY:
             return decode_cluster(stored) == cluster
+        if key not in decoders:
+            return key == AUDIT_PREFIX + decode_json_value(stored, AuditEntry).request_id.encode()
         decoders[key](stored)
     except LogCorrupt:
         return False

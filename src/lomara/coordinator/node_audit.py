@@ -6,10 +6,9 @@ The operator commits such a change to etcd together with its entry, also while n
 import asyncio
 import contextlib
 
-import msgspec
-
 from lomara.config import NodeConfig
 from lomara.consensus.client import EtcdClient
+from lomara.consensus.corruption import decode_json_value, read_confirmed_values
 from lomara.consensus.endpoints import create_etcd_client
 from lomara.consensus.keys import AUDIT_PREFIX
 from lomara.consensus.messages import delete_key, get_range
@@ -37,8 +36,11 @@ async def collect_node_changes(driver: Driver, config: NodeConfig) -> None:
 async def move_entries(driver: Driver, client: EtcdClient) -> None:
     operation = get_range(AUDIT_PREFIX, AUDIT_PREFIX + b"\xff", ENTRIES_PER_READ)
     items = (await client.read([operation], TIMEOUT_SECONDS)).get_values(0)
-    for item in sorted(items, key=lambda item: item.mod_revision):
-        entry = msgspec.json.decode(item.value, type=AuditEntry)
+    if not items:
+        return
+    confirmed_items = await read_confirmed_values(client, [item.key for item in items])
+    for item in sorted(filter(None, confirmed_items), key=lambda item: item.mod_revision):
+        entry = decode_json_value(item, AuditEntry)
         entry.cluster_time = driver.get_term().get_cluster_time()
         if all(other.request_id != entry.request_id for other in driver.controller.state.audit_log):
             await driver.execute(RecordAudit(entry))

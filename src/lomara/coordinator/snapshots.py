@@ -1,6 +1,7 @@
 """Periodic snapshots, which bound the log."""
 
 import asyncio
+import contextlib
 import logging
 
 from lomara.config import NodeConfig
@@ -9,31 +10,50 @@ from lomara.leadership.controller import Controller
 from lomara.protocol.errors import LomaraError
 
 SNAPSHOT_INTERVAL_SECONDS = 20.0  # Real seconds.
+MAX_MISSED_ROTATION_COUNT = 2
 
 logger = logging.getLogger(__name__)
 
 
 class SnapshotWriter:
-    """Coordinators take the intervals of cluster time in rotation, so they need no agreement."""
+    """Coordinators take the intervals of cluster time in rotation, so they need no agreement.
+
+    Encoding stalls a leader, so it leaves that to its followers unless none of them saves one.
+    """
 
     def __init__(self, config: NodeConfig, log: ReplicatedLog) -> None:
         self._config = config
         self._log = log
         self._last_interval = 0
         self._task: asyncio.Task[None] | None = None
+        self._stored_index = 0
+        self._unchanged_count = 0  # Of the leader's reads of that index, one in each interval.
 
-    def encode_if_due(self, controller: Controller) -> bytes | None:
+    def encode_if_due(self, controller: Controller, *, is_leader: bool = False) -> bytes | None:
         state = controller.state
         interval = int(state.clock.to_real_seconds(state.time) / SNAPSHOT_INTERVAL_SECONDS)
         if interval == self._last_interval or (self._task and not self._task.done()):
             return None
         self._last_interval = interval
         coordinators = self._config.cluster.coordinators
+        if is_leader and len(coordinators) > 1:
+            if self._unchanged_count < MAX_MISSED_ROTATION_COUNT * len(coordinators):
+                self._task = asyncio.create_task(self._check_stored_index())
+                return None
+            self._unchanged_count = 0
+            return controller.save()
+        self._unchanged_count = 0
         is_own_interval = coordinators[interval % len(coordinators)].name == self._config.name
         return controller.save() if is_own_interval else None
 
     def start_saving(self, index: int, snapshot: bytes) -> None:
         self._task = asyncio.create_task(self._save(index, snapshot))
+
+    async def _check_stored_index(self) -> None:
+        with contextlib.suppress(LomaraError):
+            index = await self._log.read_snapshot_index()
+            self._unchanged_count = self._unchanged_count + 1 if index == self._stored_index else 0
+            self._stored_index = index
 
     async def _save(self, index: int, snapshot: bytes) -> None:
         try:

@@ -268,9 +268,7 @@ class Term:
                 deliveries.append((link, worker.last_sequence, orders.get(name, [])))
             else:
                 link.close()
-        # Followers write the snapshots when there are any, so that the leader never stalls.
-        has_followers = len(self._config.cluster.coordinators) > 1
-        snapshot = None if has_followers else self._snapshots.encode_if_due(controller)
+        snapshot = self._snapshots.encode_if_due(controller, is_leader=True)
         batch = encode_batch(commands)
         self._batch_cpu_time, self._batch_plan_seconds = time.thread_time(), 0.0
         workers = state.workers.values()

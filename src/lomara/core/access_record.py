@@ -33,6 +33,7 @@ class AccessRules(Struct):
     enrolled_boxes: dict[str, str] = {}
     enrolled_gateways: dict[str, str] = {}
     bundle_digests: list[str] = []
+    user_names: list[str] = []
 
 
 class AccessRecord(Struct):
@@ -58,7 +59,14 @@ def copy_access_rules(state: ClusterState) -> AccessRules:
         dict(state.enrolled_boxes),
         dict(state.enrolled_gateways),
         list(state.bundles),
+        list_user_names(state),
     )
+
+
+def list_user_names(state: ClusterState) -> list[str]:
+    actions = ("create_user", "renew_certificate")
+    names = {entry.target for entry in state.audit_log if entry.action in actions}
+    return sorted(names.union(state.restored_user_names))
 
 
 def apply_access_rules(state: ClusterState, rules: AccessRules) -> None:
@@ -68,7 +76,7 @@ def apply_access_rules(state: ClusterState, rules: AccessRules) -> None:
     """
     rules = merge_earlier_rules(rules, copy_access_rules(state))
     state.revoked, state.site_rules = rules.revoked, rules.site_rules
-    state.gateway_sites = rules.gateway_sites
+    state.gateway_sites, state.restored_user_names = rules.gateway_sites, rules.user_names
     state.enrolled_boxes, state.enrolled_gateways = rules.enrolled_boxes, rules.enrolled_gateways
     state.enrolment_tokens = {x: rules.tokens[x] for x in rules.token_digests if x in rules.tokens}
 
@@ -94,6 +102,7 @@ def merge_earlier_rules(rules: AccessRules, earlier: AccessRules) -> AccessRules
         tokens=earlier.tokens | rules.tokens,
         enrolled_boxes=boxes | rules.enrolled_boxes,
         enrolled_gateways=gateways | rules.enrolled_gateways,
+        user_names=sorted({*earlier.user_names, *rules.user_names}),
     )
 
 

@@ -451,6 +451,7 @@ class ClusterState(Struct):
     # The epoch and the time of each state from which a forced recovery continued.
     # None from a restore until its history starts.
     recovered_positions: list[tuple[int, float]] | None = []
+    restored_user_names: list[str] = []  # At the last restore, which lost later audit entries.
 
     @property
     def clock(self) -> ClusterClock:

@@ -1,12 +1,11 @@
 """Backup and restore of a whole cluster.
 
 A backup is a directory with a snapshot of the replicated state and every blob that it references.
-The snapshot is written last, so a directory without one is an incomplete backup.
+The snapshot is written last, so a directory without one is an interrupted backup.
 """
 
 import secrets
 from concurrent.futures import ThreadPoolExecutor
-from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -24,12 +23,13 @@ from lomara.consensus.history import ETCD_DIRECTORY_NAME, History, write_history
 from lomara.consensus.log import RECOVERY_EPOCH_INCREMENT, SEED_FILE_NAME, get_first_epoch
 from lomara.consensus.snapshots import Seed
 from lomara.core.state import ClusterState, StoredBlob
+from lomara.deployment.blob_owners import describe_blobs
 from lomara.deployment.initialize import ClusterDirectory
 from lomara.deployment.node import LOCK_FILE_NAME, find_node_pid
 from lomara.deployment.restored_access import RestoredAccess
 from lomara.leadership.formats import decode_snapshot, encode_snapshot
 from lomara.protocol import routes
-from lomara.protocol.errors import LomaraError
+from lomara.protocol.errors import RETRYABLE_CODES, LomaraError
 from lomara.protocol.tensors import compute_digest
 from lomara.protocol.values import Blob
 from lomara.runtime.files import write_file_atomically
@@ -50,40 +50,67 @@ def describe_state(state: ClusterState) -> str:
 
 
 def create_backup(client: Client, output_directory: Path) -> ClusterState:
-    """Copy the state at one instant, and its blobs, while the cluster runs."""
+    """Copy the state at one instant, and its blobs, while the cluster runs.
+
+    If the cluster cannot read some blobs, save the rest and then raise `unavailable`.
+    """
     if output_directory.exists() and any(output_directory.iterdir()):
         raise LomaraError("conflict", f"{output_directory} is not empty")
     output_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     blob_store = BlobStore(output_directory / BLOB_DIRECTORY_NAME)
     route = routes.CREATE_SNAPSHOT
-    for attempt_count in range(1, MAX_ATTEMPT_COUNT + 1):
+    failed_ids: set[str] = set()
+    for _ in range(MAX_ATTEMPT_COUNT):
         snapshot = client.session.send(
             route.method, route.format_path(), lambda reply: reply.read(), is_transfer=True
         )
         state, _ = decode_snapshot(snapshot)
-        try:
-            _download_blobs(client, state, blob_store)
+        errors = _download_blobs(client, state, blob_store)
+        # A leader postpones deletions during a backup, but its successor does not know of it.
+        # So a blob is unreadable only if a later snapshot also references it.
+        if failed_ids.issuperset(errors):
             break
-        except LomaraError as error:
-            # A leader postpones deletions during a backup, but its successor does not know of it.
-            if error.code not in ("not_found", "unavailable") or attempt_count == MAX_ATTEMPT_COUNT:
-                raise
+        failed_ids.update(errors)
     blob = Blob(SNAPSHOT_BLOB_ID, compute_digest(snapshot), len(snapshot), [])
     BlobStore(output_directory).write(blob, memoryview(snapshot))
+    if errors:
+        raise LomaraError(
+            "unavailable",
+            f"the backup in {output_directory} is incomplete: it has everything except "
+            f"{describe_blobs(state, errors)}. Start the nodes that hold them and repeat the "
+            "backup. If they are lost, keep the earlier backups; deleting those tasks and "
+            f"bundles makes later ones complete. The first error: {next(iter(errors.values()))}",
+        )
     return state
 
 
-def _download_blobs(client: Client, state: ClusterState, blob_store: BlobStore) -> None:
+def _download_blobs(client: Client, state: ClusterState, blob_store: BlobStore) -> dict[str, str]:
+    """Return the error of each blob that failed. Raises if the whole cluster is unavailable."""
     present_ids = set(blob_store.list_ids())
     blob_store.delete(present_ids - state.blobs.keys())
+    errors: dict[str, str] = {}
+
+    def try_download(blob: StoredBlob) -> None:
+        try:
+            # One timeout covers a node's restart. One for each lost blob could take days.
+            _download_blob(client, blob_store, blob, should_retry=not errors)
+        except LomaraError as error:
+            if error.code not in (*RETRYABLE_CODES, "not_found", "corrupt"):
+                raise
+            client.session.call(routes.GET_READINESS)
+            errors[blob.id] = error.message
+
     # The newest blobs are unpublished sums, which are deleted first.
     missing = [blob for blob in reversed(state.blobs.values()) if blob.id not in present_ids]
     with ThreadPoolExecutor(DOWNLOAD_THREAD_COUNT) as executor:
-        for _ in executor.map(partial(_download_blob, client, blob_store), missing):
+        for _ in executor.map(try_download, missing):
             pass
+    return errors
 
 
-def _download_blob(client: Client, blob_store: BlobStore, blob: StoredBlob) -> None:
+def _download_blob(
+    client: Client, blob_store: BlobStore, blob: StoredBlob, *, should_retry: bool
+) -> None:
     def read_blob(reply: Response) -> bytes:
         data = reply.read()
         if compute_digest(data) != blob.digest:
@@ -92,7 +119,9 @@ def _download_blob(client: Client, blob_store: BlobStore, blob: StoredBlob) -> N
 
     route = routes.DOWNLOAD_BLOB
     path = f"{route.format_path(blob=blob.id)}?digest={blob.digest}&size={blob.size}"
-    data = client.session.send(route.method, path, read_blob, is_transfer=True)
+    data = client.session.send(
+        route.method, path, read_blob, is_transfer=True, should_retry=should_retry
+    )
     blob_store.write(Blob(blob.id, blob.digest, blob.size, []), memoryview(data))
 
 
@@ -101,6 +130,7 @@ def restore_backup(
     cluster_directory: ClusterDirectory,
     *,
     accept_lost_revocations: bool = False,
+    accept_missing_blobs: bool = False,
 ) -> ClusterState:
     """Fill the data directories of a stopped cluster, whose nodes may differ from the old ones."""
     if not (backup_directory / SNAPSHOT_BLOB_ID).exists():
@@ -108,6 +138,14 @@ def restore_backup(
     state, saved_scheduler = decode_snapshot(
         bytes(BlobStore(backup_directory, durable=False).read(SNAPSHOT_BLOB_ID))
     )
+    source = BlobStore(backup_directory / BLOB_DIRECTORY_NAME, durable=False)
+    missing_ids = {blob_id for blob_id in state.blobs if not source.get_path(blob_id).exists()}
+    if missing_ids and not accept_missing_blobs:
+        raise LomaraError(
+            "not_found",
+            f"{backup_directory} lacks {describe_blobs(state, missing_ids)}. Use another backup, "
+            "or pass --accept-missing-blobs to restore everything else",
+        )
     cluster = cluster_directory.load_config()
     data_directories = {}
     for node in cluster.nodes:
@@ -122,14 +160,15 @@ def restore_backup(
     for node in cluster.coordinators:
         (data_directories[node.name] / BOOTSTRAP_FILE_NAME).unlink(missing_ok=True)
 
-    source = BlobStore(backup_directory / BLOB_DIRECTORY_NAME, durable=False)
     targets = [
         (node.name, BlobStore(data_directories[node.name] / BLOB_DIRECTORY_NAME))
         for node in cluster.aggregators
     ]
     for blob_index, blob in enumerate(state.blobs.values()):
-        data = source.read(blob.id, blob.digest)
         blob.copies = {}
+        if blob.id in missing_ids:
+            continue
+        data = source.read(blob.id, blob.digest)
         for copy_index in range(cluster.copy_count):
             name, blob_store = targets[(blob_index + copy_index) % len(targets)]
             blob_store.write(Blob(blob.id, blob.digest, blob.size, []), data)

@@ -23,15 +23,15 @@ from lomara.security.certificates import (
     validate_identity,
 )
 from lomara.security.credentials import Credentials, create_anonymous_context
-from lomara.security.identity import Identity
+from lomara.security.identity import Identity, format_serial
 from lomara.security.profile import PROFILE_FILE_NAME, Profile, load_profile
 
 logger = logging.getLogger(__name__)
 
 # Renewing after a third of the lifetime tolerates two months offline or of clock error.
 _RENEWAL_MARGIN = BOX_LIFETIME * 2 / 3
-_RENEWAL_CHECK_SECONDS = 3600.0
-_RENEWAL_RETRY_SECONDS = 60.0
+_RENEWAL_CHECK_SECONDS = 60.0
+_REPEATED_RENEWAL_SECONDS = 3600.0
 _COORDINATOR_CHECK_SECONDS = 600.0
 
 
@@ -93,24 +93,39 @@ async def maintain_certificate(
     egress_log: EgressLog,
     on_renewal: Callable[[], None],
 ) -> None:
-    """Renew the certificate whenever it is due, until cancelled."""
+    """Renew the certificate whenever it is due, and load a reissued one, until cancelled."""
+    loaded = load_certificate(credentials.certificate_path)
+
+    def load_changed_certificate() -> None:
+        nonlocal loaded
+        try:
+            if (certificate := load_certificate(credentials.certificate_path)) == loaded:
+                return
+            connector.ssl_context, loaded = credentials.create_client_context(), certificate
+        except (LomaraError, OSError) as error:
+            logger.warning("cannot load the changed certificate: %s", error)
+            return
+        on_renewal()
+        logger.info(
+            "renewed the certificate", extra={"serial": format_serial(loaded.serial_number)}
+        )
+
     while True:
-        expiry = load_certificate(credentials.certificate_path).not_valid_after_utc
-        if expiry - datetime.now(UTC) < _RENEWAL_MARGIN:
+        load_changed_certificate()
+        if (expiry := loaded.not_valid_after_utc) - datetime.now(UTC) < _RENEWAL_MARGIN:
             signing_request = create_signing_request(load_private_key(credentials.key_path))
+            egress_log.record("renewal", certificate_request=signing_request)
             try:
-                egress_log.record("renewal", certificate_request=signing_request)
                 issued = await connector.send_request(
                     routes.RENEW_CERTIFICATE, api.RenewRequest(signing_request)
                 )
                 credentials.save_certificate(issued.certificate)
             except (LomaraError, OSError) as error:
                 logger.warning("cannot renew the certificate: %s", error, extra={"expiry": expiry})
-                await asyncio.sleep(_RENEWAL_RETRY_SECONDS)
-                continue
-            connector.ssl_context = credentials.create_client_context()
-            on_renewal()
-            logger.info("renewed the certificate", extra={"serial": issued.serial})
+            else:
+                load_changed_certificate()
+                if loaded.not_valid_after_utc - datetime.now(UTC) < _RENEWAL_MARGIN:
+                    await asyncio.sleep(_REPEATED_RENEWAL_SECONDS)  # The local clock is ahead.
         await asyncio.sleep(_RENEWAL_CHECK_SECONDS)
 
 

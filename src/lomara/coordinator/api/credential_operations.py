@@ -10,7 +10,12 @@ from msgspec.structs import replace
 
 from lomara.coordinator.api.calls import Action, Call, Change, Query
 from lomara.coordinator.api.gateway_operations import list_shared_addresses
-from lomara.coordinator.api.known_names import check_user_exists, describe_user
+from lomara.coordinator.api.known_names import (
+    check_user_exists,
+    check_was_revoked,
+    describe_revocation,
+    describe_user,
+)
 from lomara.coordinator.api.site_operations import check_site_exists
 from lomara.core.commands import AddEnrolmentToken, Command, EnrolBox, SetRevoked, SetSiteRules
 from lomara.core.sites import get_site_rules
@@ -168,9 +173,11 @@ def set_revocation(call: Call) -> Change:
             call.state.find_enrolled_site(name) or name in call.state.boxes
         ):
             raise LomaraError("not_found", f"box {name!r} has not enrolled; {advice}")
+    elif not request.force:
+        check_was_revoked(call.state, kind, name)
     commands = _record_revoking_site(call, name, request.revoked) if kind == "box" else []
     commands.append(SetRevoked(kind, name, request.revoked))
-    return Change(commands, name, f"kind={kind} revoked={request.revoked}")
+    return Change(commands, name, describe_revocation(kind, request.revoked))
 
 
 def _record_revoking_site(call: Call, box: str, revoked: bool) -> list[Command]:

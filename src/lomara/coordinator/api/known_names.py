@@ -1,8 +1,9 @@
-"""Refuses a mistyped user or tenant, with which an action would only seem to succeed."""
+"""Refuses a mistyped name, with which an action would only seem to succeed."""
 
 import difflib
 from collections.abc import Collection
 
+from lomara.core.access_record import list_user_names
 from lomara.core.requests import MAX_AUDIT_ENTRY_COUNT
 from lomara.core.state import ClusterState
 from lomara.protocol.errors import LomaraError
@@ -28,13 +29,25 @@ def check_tenant_exists(state: ClusterState, tenant: str) -> None:
 def check_user_exists(state: ClusterState, user: str) -> None:
     if len(state.audit_log) >= MAX_AUDIT_ENTRY_COUNT:
         return  # The entry that created the user may have been dropped.
-    users = {OPERATOR.name, FLEET.name, *state.revoked["user"]}
-    users.update(
-        entry.target
-        for entry in state.audit_log
-        if entry.action in ("create_user", "renew_certificate")
-    )
-    _check_name(user, users, f"user {user!r} was never created; nothing was revoked")
+    users = {OPERATOR.name, FLEET.name, *state.revoked["user"], *list_user_names(state)}
+    _check_name(user, users, f"the cluster has no record of user {user!r}; nothing was revoked")
+
+
+def describe_revocation(kind: str, is_revoked: bool) -> str:
+    """Return the audit detail of set_revocation."""
+    return f"kind={kind} revoked={is_revoked}"
+
+
+def check_was_revoked(state: ClusterState, kind: str, name: str) -> None:
+    """A reinstatement may be repeated, as it must be if access.json was not saved."""
+    detail = describe_revocation(kind, False)
+    if name not in state.revoked[kind] and not any(
+        entry.target == name and entry.detail == detail for entry in state.audit_log
+    ):
+        raise LomaraError(
+            "not_found",
+            f"{kind} {name!r} is not revoked; nothing was reinstated. Check the kind and the name",
+        )
 
 
 def _check_name(name: str, known_names: Collection[str], problem: str) -> None:
