@@ -25,6 +25,7 @@ DEFAULT_BASE_PORT = 7400
 CLUSTER_FILE_NAME = "cluster.toml"
 # Set by a node process: a file in memory that has the node list until cluster.toml does.
 UNSAVED_CLUSTER_VARIABLE = "_LOMARA_UNSAVED_CLUSTER"
+UNSAVED_CLUSTER_PROBLEM = f"it cannot save {CLUSTER_FILE_NAME}, so it would restart with an outdated node list; see its log"
 NODE_FILE_NAME = "node.toml"
 NODES_DIRECTORY_NAME = "nodes"  # In a cluster directory.
 # In a node directory: the default data_directory, and the only one that init and restore fill.
@@ -215,12 +216,20 @@ class ClusterFile:
     """cluster.toml, which the node process rewrites when nodes are added or removed."""
 
     _RELOAD_INTERVAL_SECONDS = 0.5
+    _SAVE_TIMEOUT_SECONDS = 3.0
 
     def __init__(self, directory: Path) -> None:
         self._path = directory / CLUSTER_FILE_NAME
         self._config = load_toml(self._select_path(), ClusterConfig)
         self._version: tuple[Path, int] | None = None
-        self._check_time = time.monotonic()
+        self._check_time = self._load_time = time.monotonic()
+
+    @property
+    def is_unsaved(self) -> bool:
+        """Whether the current list has been only in memory for longer than a save takes."""
+        self.get_config()
+        is_in_memory = self._version is not None and self._version[0] != self._path
+        return is_in_memory and time.monotonic() > self._load_time + self._SAVE_TIMEOUT_SECONDS
 
     def get_config(self) -> ClusterConfig:
         if time.monotonic() - self._check_time > self._RELOAD_INTERVAL_SECONDS:
@@ -231,7 +240,7 @@ class ClusterFile:
                 version = (path, path.stat().st_mtime_ns)
                 if version != self._version:
                     self._config = load_toml(path, ClusterConfig)
-                    self._version = version
+                    self._version, self._load_time = version, time.monotonic()
         return self._config
 
     def _select_path(self) -> Path:

@@ -39,7 +39,8 @@ class SaturatedLeader:
         config = SimpleNamespace(name="node0", cluster=cluster)
         controller = controller_class(ClusterState(1))
         controller.served = self.served
-        self.term = Term(config, self, controller, None, time.monotonic())
+        snapshots = SimpleNamespace(encode_if_due=lambda controller, is_leader: None)
+        self.term = Term(config, self, controller, snapshots, time.monotonic())
 
     def _get_cpu_seconds(self):
         return len(self.served) * BATCH_CPU_SECONDS / (FRAMES_PER_BATCH - 0.5)

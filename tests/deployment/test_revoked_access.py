@@ -139,3 +139,27 @@ async def test_node_that_cannot_save_its_node_list_refuses_a_removed_node(tmp_pa
         path.rmdir()
         wait_until(path.exists)
         assert load_cluster_config(path.parent) == cluster.config
+
+
+async def test_status_names_the_nodes_that_cannot_save_their_node_list(tmp_path: Path) -> None:
+    with (
+        LocalCluster.create(tmp_path / "cluster", 1, 2, separate_aggregators=True) as cluster,
+        cluster.create_client() as client,
+    ):
+        coordinator, aggregator, removed = cluster.node_names
+        paths = [
+            cluster.get_node_directory(x) / CLUSTER_FILE_NAME for x in (coordinator, aggregator)
+        ]
+        for path in paths:
+            path.unlink()
+            path.mkdir()  # No file can replace it.
+        async with connect_operator(cluster.directory) as operator:
+            await operator.remove_node(removed, drain_timeout=30)
+
+        def list_reported_names() -> list[str]:
+            return [x.name for x in client.get_status().nodes if CLUSTER_FILE_NAME in x.problem]
+
+        wait_until(lambda: list_reported_names() == [coordinator, aggregator])
+        for path in paths:
+            path.rmdir()
+        wait_until(lambda: list_reported_names() == [])

@@ -135,6 +135,7 @@ class Worker(IngestWorker[WorkerContext, SumWriter]):
             blobs.slowness or spool.slowness,
             blobs.oldest_blob_time,
             tuple(self._context.overdue_sum_sizes),
+            self._context.config.cluster_file.is_unsaved,
         )
 
     def get_statistics(self) -> WorkerStatistics:

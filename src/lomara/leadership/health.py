@@ -19,12 +19,17 @@ class HealthMonitor:
         self._overdue_nodes: defaultdict[int, set[str]] = defaultdict(set)
         self._hold_end_times: dict[float, float] = {}  # By blob creation time.
         self.excluded_nodes: dict[str, str] = {}  # With the reason.
+        self.unsaved_list_nodes: set[str] = set()  # Their cluster.toml is outdated.
 
     def record_health(self, worker: WorkerInfo, health: WorkerHealth | None) -> None:
         if health and (health.failure or health.slowness):
             self._unhealthy_workers[worker.name] = health
         else:
             self._unhealthy_workers.pop(worker.name, None)
+        if health and health.has_unsaved_node_list:
+            self.unsaved_list_nodes.add(worker.node)
+        else:
+            self.unsaved_list_nodes.discard(worker.node)
         for size in health.overdue_sum_sizes if health and not worker.site else ():
             self._overdue_nodes[size].add(worker.node)
         state, blob_time = self._state, health.oldest_blob_time if health else None

@@ -8,3 +8,4 @@ class WorkerHealth(Record):
     slowness: str = ""  # Why it does so too slowly.
     oldest_blob_time: float | None = None  # Cluster time, of the blobs that it has yet to report.
     overdue_sum_sizes: tuple[int, ...] = ()  # In bytes, since it became slow.
+    has_unsaved_node_list: bool = False

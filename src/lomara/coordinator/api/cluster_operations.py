@@ -2,7 +2,12 @@
 
 from collections import Counter
 
-from lomara.config import NodeConfig, NodeSpec, describe_aggregator_shortage
+from lomara.config import (
+    UNSAVED_CLUSTER_PROBLEM,
+    NodeConfig,
+    NodeSpec,
+    describe_aggregator_shortage,
+)
 from lomara.coordinator.api.access import get_role
 from lomara.coordinator.api.calls import Action, Call, Change, Query
 from lomara.coordinator.dashboard.history import ShareSample, create_sample
@@ -71,7 +76,12 @@ def summarize_cluster(
                 certificate_expiry_wall_time=expiry_times.get(spec.name),
                 problem=_describe_missing_workers(spec, worker_counts[spec.name])
                 or controller.inventories.describe_problem(spec.name)
-                or controller.health.describe_problem(spec.name),
+                or controller.health.describe_problem(spec.name)
+                or (
+                    UNSAVED_CLUSTER_PROBLEM
+                    if spec.name in controller.health.unsaved_list_nodes
+                    else ""
+                ),
             )
             for spec in node.cluster.nodes
         ],

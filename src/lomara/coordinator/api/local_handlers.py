@@ -10,7 +10,7 @@ import aiohttp
 import msgspec
 from aiohttp import web
 
-from lomara.config import NodeConfig
+from lomara.config import UNSAVED_CLUSTER_PROBLEM, NodeConfig
 from lomara.consensus.peers import read_advice
 from lomara.coordinator.api import cluster_operations, task_operations
 from lomara.coordinator.api.access import can_access_site, can_access_tenant, check_revocation
@@ -52,6 +52,7 @@ class Probe(msgspec.Struct):
     certificate_expiry_time: float | None = None
     unlinked_nodes: tuple[str, ...] = ()  # Whose workers reach this follower, but no leader.
     format_version: int = 2  # The latest that it reads. Releases up to that one omit the field.
+    has_unsaved_node_list: bool = False
 
 
 class LocalHandlers:
@@ -206,6 +207,8 @@ class LocalHandlers:
                 if probe.advice:
                     status.advice.append(f"{node.name}: {probe.advice}")
                 node.certificate_expiry_wall_time = probe.certificate_expiry_time
+                if probe.has_unsaved_node_list:
+                    node.problem = node.problem or UNSAVED_CLUSTER_PROBLEM
             if node.role == "unreachable":
                 node.problem = "its coordinator does not answer" if node.worker_count else "down"
             if expiry_time := node.certificate_expiry_wall_time:
@@ -237,6 +240,7 @@ class LocalHandlers:
     def _create_probe(self) -> Probe:
         advice, expiry_time = read_advice(self._node), self._certificate_expiry_time
         probe = Probe("no_quorum", advice, expiry_time, format_version=FORMAT_VERSION)
+        probe.has_unsaved_node_list = self._node.cluster_file.is_unsaved
         if self._driver.leader is None:
             return probe
         if self._driver.is_leader:
