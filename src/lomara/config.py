@@ -25,7 +25,7 @@ DEFAULT_BASE_PORT = 7400
 CLUSTER_FILE_NAME = "cluster.toml"
 # Set by a node process: a file in memory that has the node list until cluster.toml does.
 UNSAVED_CLUSTER_VARIABLE = "_LOMARA_UNSAVED_CLUSTER"
-UNSAVED_CLUSTER_PROBLEM = f"it cannot save {CLUSTER_FILE_NAME}, so it would restart with an outdated node list; see its log"
+UNSAVED_CLUSTER_PROBLEM = f"its {CLUSTER_FILE_NAME} is outdated and cannot be saved; see its log"
 NODE_FILE_NAME = "node.toml"
 NODES_DIRECTORY_NAME = "nodes"  # In a cluster directory.
 # In a node directory: the default data_directory, and the only one that init and restore fill.
