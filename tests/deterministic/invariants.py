@@ -59,10 +59,13 @@ def _validate_jobs(state: ClusterState) -> None:
                     x.box for x in leases if x.evaluate and x.base_versions[0] == version.number
                 }
                 assert version.evaluating_boxes == expected
+        # A restore joins such a task's two rounds, and each staleness refers to its former round.
+        task = state.tasks[job.tasks[0]]
+        is_spent = task.info.privacy and task.info.privacy.last_version == task.versions[-1].number
         for current in filter(None, (job.open_round, job.sealed_round)):
             assert current.boxes == {entry.lease.partition(":")[0] for entry in current.entries}
             bases = {(entry.lease.partition(":")[0], entry.staleness) for entry in current.entries}
-            assert len(bases) == len(current.entries), "a box has two updates of one base version"
+            assert is_spent or len(bases) == len(current.entries), "a box trained a version twice"
             ends = [0, *(item.end_index for item in current.sums)]
             assert [item.start_index for item in current.sums] == ends[:-1]
         if job.sealed_round:
