@@ -5,3 +5,4 @@
 - **Cause:** The leader inferred from a lease's outcome whether the gateway held its evaluation, and took a failed lease to have none. The pool never had enough boxes to become due.
 - **Fix:** The gateway states it with the lease's release, in `BoxSent.is_evaluation_held`. An earlier leader ignores the field.
 - **Test:** `tests/gateway/test_held_evaluations.py::test_evaluations_count_although_training_fails`, which failed first.
+- **Real processes:** of four agents whose `train` raises, 0 evaluations counted before the fix, and 4 after it.
