@@ -183,3 +183,23 @@ async def test_installed_namespace_package_is_visible(worker, tmp_path, monkeypa
 
     async with run_site(worker, write_bundle_policy(tmp_path, {"data": "samples.txt"})):
         assert await read_files(root=str(home)) == {"package", "library", *record}
+
+
+LIBRARY_FINDING_TRAINER = """
+import ctypes.util, os
+from lomara.trainer import TrainResult
+
+def train(model, context):
+    os.environ["PATH"] = "/missing"  # A box has no compiler to fall back on.
+    assert ctypes.util.find_library("m")
+    return TrainResult(model, 1)
+"""
+
+
+@pytest.mark.usefixtures("read_files")
+async def test_system_library_is_found_by_name(worker, tmp_path):
+    write_files(tmp_path, {f"state/bundles/{DIGEST}/trainer.py": LIBRARY_FINDING_TRAINER})
+
+    async with run_site(worker, write_bundle_policy(tmp_path, {"data": "."})):
+        await worker.send_grant("box:1", trainer=f"bundle:{DIGEST}")
+        assert (await worker.receive_message(Release)).outcome == "uploaded"

@@ -105,10 +105,12 @@ import asyncio, pathlib, sys
 from lomara.agent.site.policy import TrainerPolicy
 from lomara.agent.site.processes import TrainerProcess
 from lomara.agent.site.programs import Program
+from lomara.agent.site.sources import SourceFiles
 
 async def main():
     policy = TrainerPolicy(entry="trainers", directory=sys.argv[1])
-    process = TrainerProcess(Program("trainer", policy), 1, pathlib.Path(sys.argv[2]))
+    sources = SourceFiles(pathlib.Path(policy.directory), pathlib.Path(policy.python))
+    process = TrainerProcess(Program("trainer", policy), 1, pathlib.Path(sys.argv[2]), sources)
     await process.wait_until_loaded()
     process.set_stopped(True)
     await asyncio.sleep(600)

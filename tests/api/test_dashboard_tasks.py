@@ -130,3 +130,13 @@ async def test_refresh_keeps_scrolling_focus_and_selection_at_390_px(api_cluster
         await page.go_back()
         await dashboard.expect_text(dashboard.view, "Healthy nodes")
         assert await page.evaluate("scrollY") == list_offset
+
+
+async def test_config_shows_its_numbers_as_submitted(api_cluster):
+    await api_cluster.submit(create_spec(config={"seeds": [2**60 + 1], "rate": 1.0}))
+    body = {"changes": {"config": {"seed": 2**60 + 3}}, "from_version": 5}
+    await api_cluster.call(routes.UPDATE_TASK, body, task="xray")
+
+    async with open_dashboard(api_cluster.create_profile(MEMBER)) as dashboard:
+        await dashboard.open_link("xray", f'"seed":{2**60 + 3}')
+        await dashboard.expect_text(dashboard.view.locator("pre"), str(2**60 + 1))

@@ -6,6 +6,8 @@ import pytest
 
 from lomara.client.models import Model
 
+MODEL = Model("task", 1, "", memoryview(b"content"))
+
 
 @pytest.mark.parametrize(("umask", "expected_mode"), [(0o077, 0o600), (0o022, 0o644)])
 def test_file_mode_follows_the_umask(tmp_path, umask, expected_mode):
@@ -17,3 +19,21 @@ def test_file_mode_follows_the_umask(tmp_path, umask, expected_mode):
 
     (path,) = tmp_path.iterdir()
     assert (path.read_bytes(), path.stat().st_mode & 0o777) == (b"content", expected_mode)
+
+
+def test_link_keeps_its_target_and_the_target_its_mode(tmp_path):
+    (target := tmp_path / "target").touch(0o600)
+    (link := tmp_path / "link").symlink_to("target")
+
+    MODEL.save(link)
+
+    assert link.is_symlink()
+    assert (target.read_bytes(), target.stat().st_mode & 0o777) == (b"content", 0o600)
+
+
+def test_pipe_receives_the_model(tmp_path):
+    os.mkfifo(path := tmp_path / "pipe")
+    with open(os.open(path, os.O_RDONLY | os.O_NONBLOCK), "rb") as reader:
+        MODEL.save(path)
+
+        assert (reader.read(), path.is_fifo()) == (b"content", True)

@@ -55,18 +55,18 @@ def pull_model(
     task: TaskArgument,
     version: VersionOption = "latest",
     output: Annotated[
-        Path | None,
+        str,
         typer.Option(
             "--output", "-o", help="A file or a directory. Default: TASK-VERSION.safetensors."
         ),
-    ] = None,
+    ] = "",
     profile: ProfileOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Download a version as a safetensors file."""
     model = create_client(profile).pull_model(task, _parse_version(version))
-    path = output or Path()
-    if path.is_dir():
+    path = Path(output)
+    if path.is_dir() or output.endswith("/"):
         path /= f"{task}-{model.version}.safetensors"
     model.save(path)
     result = {"task": task, "version": model.version, "digest": model.digest, "path": str(path)}

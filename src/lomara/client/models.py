@@ -47,16 +47,23 @@ class Model:
         return convert_to_state_dict(self.to_numpy())
 
     def save(self, path: str | os.PathLike[str]) -> None:
+        """Replace a file atomically. A link is followed, and a pipe or a device is written to."""
         try:
             target = expand_path(path)
-            write_file_atomically(target, self.content, _find_file_mode(target.parent))
+            if target.exists() and not target.is_file():
+                target.write_bytes(self.content)
+            else:
+                target = Path(os.path.realpath(target))
+                write_file_atomically(target, self.content, _find_file_mode(target))
         except OSError as error:
             raise LomaraError("invalid", f"cannot write {path}: {error.strerror}") from error
 
 
-def _find_file_mode(directory: Path) -> int:
-    """Return a new file's mode. os.umask cannot read the umask without changing it."""
-    with tempfile.TemporaryDirectory(dir=directory, prefix=".incomplete-") as temporary:
+def _find_file_mode(target: Path) -> int:
+    """Return its mode, or a new file's. os.umask cannot read the umask without changing it."""
+    if target.exists():
+        return target.stat().st_mode & 0o777
+    with tempfile.TemporaryDirectory(dir=target.parent, prefix=".incomplete-") as temporary:
         (path := Path(temporary, "model")).touch(0o644)
         return path.stat().st_mode & 0o777
 

@@ -48,7 +48,10 @@ def compare_specs(detail: TaskDetail, target: TaskSpec, from_version: int | None
         target = msgspec.structs.replace(target, weight=current.weight)
     # Client.submit_tasks may have raised merge_size.
     target = msgspec.structs.replace(target, merge_size=current.merge_size)
-    return create_patch(_convert_to_builtins(current), _convert_to_builtins(target))
+    patch = create_patch(_convert_to_builtins(current), _convert_to_builtins(target))
+    if patch.get("best_metric"):  # Without the key, loss and accuracy would get their own mode.
+        patch["best_mode"] = target.best_mode
+    return patch
 
 
 def _check_finite(table: Mapping[str, object], prefix: str = "") -> None:

@@ -63,8 +63,12 @@ def finish_if_complete(state: ClusterState, task: Task, job: Job) -> bool:
     return True
 
 
-def needs_evaluation(state: ClusterState, job: Job) -> bool:
-    """Whether a member's latest version has too few evaluations, received or leased."""
+def needs_evaluation(state: ClusterState, job: Job, training_box: str | None = None) -> bool:
+    """Whether a member's latest version has too few evaluations, received or leased.
+
+    training_box is about to get its only lease on that version, so it could not replace a missing
+    result later. For it, the leased evaluations that may not count are left out.
+    """
     if state.format_version < 3:
         return job.evaluation_count < job.spec.evaluation_box_count
     for name in job.tasks:
@@ -72,7 +76,12 @@ def needs_evaluation(state: ClusterState, job: Job) -> bool:
         latest = task.versions[-1]
         if latest.number == 0 and task.has_replaced_trunk:
             continue
-        if latest.evaluation_count + latest.pending_count < task.spec.evaluation_box_count:
+        count = latest.evaluation_count + latest.pending_count
+        # One failed evaluator does not replace another, or `evaluate` could fail in every lease.
+        if training_box is not None and training_box not in job.failed_evaluators:
+            failed_boxes = latest.evaluating_boxes & job.failed_evaluators
+            count -= len(failed_boxes | latest.undersized_pool_boxes)
+        if count < task.spec.evaluation_box_count:
             return True
     return False
 

@@ -90,8 +90,13 @@ def remove_pooled_box(context: Context, lease: Lease) -> None:
 def _update_versions(context: Context, pool: EvaluationPool) -> None:
     """The results of too few boxes may never leave, so other leases replace them meanwhile."""
     state, count = context.state, len(_list_boxes(pool, "reported"))
-    is_viable = count + len(_list_boxes(pool, "leased")) >= state.gateway_sites[pool.site]
+    leased_boxes = set(_list_boxes(pool, "leased"))
+    missing_count = state.gateway_sites[pool.site] - count
+    is_viable = len(leased_boxes) >= missing_count
     for task, version in _find_versions(state, pool):
+        version.undersized_pool_boxes.difference_update(pool.boxes)
+        if len(leased_boxes - state.jobs[task.job].failed_evaluators) < missing_count:
+            version.undersized_pool_boxes |= leased_boxes & version.evaluating_boxes
         if count and is_viable:
             version.pooled_counts[pool.id] = count
         else:

@@ -62,6 +62,7 @@ def end_evaluation(context: Context, lease: Lease, jobs: list[Job]) -> None:
     for job in jobs:
         for task, version in _find_versions(context.state, lease, job):
             version.evaluating_boxes.discard(lease.box)
+            version.undersized_pool_boxes.discard(lease.box)
             forget_evaluated_boxes(task, version)
         refresh_demand(context, job)
 
@@ -104,6 +105,7 @@ def count_evaluation(
         if not names:
             continue
         is_usable = True
+        job.failed_evaluators.discard(box.name)
         if version is task.versions[-1]:
             job.evaluators.add(box.name)
         if box.name in version.evaluated_boxes or (version.number == 0 and task.has_replaced_trunk):
@@ -121,5 +123,6 @@ def count_evaluation(
         if finish_if_complete(state, task, job):
             refresh_demand(context, job, changed=True)
     for task in incomplete_tasks if is_usable else ():
+        state.jobs[task.job].failed_evaluators.add(box.name)
         record_error(task, box, "evaluate.no_metric", state.time)
     return is_usable

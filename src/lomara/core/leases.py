@@ -116,7 +116,8 @@ def grant_lease(context: Context, grant: GrantLease) -> Lease:
         upload_worker=grant.upload_worker,
         upload_bytes=job.upload_bytes if train else 0,
         train=train,
-        evaluate=box.name not in job.evaluators and needs_evaluation(state, job),
+        evaluate=box.name not in job.evaluators
+        and needs_evaluation(state, job, box.name if train else None),
         measure_affinity=train and job.measure_affinity and len(job.tasks) > 1,
     )
     lease.task_ids, lease.serial = job.task_ids, box.serial
@@ -244,6 +245,9 @@ def release_lease(
     box = state.boxes[lease.box]
     if lease.evaluate and state.format_version >= 3:
         release = _report_missing_evaluation(context, lease, release, is_evaluation_held)
+        if lease.evaluate and release.error_type:
+            for job in get_lease_jobs(state, lease):
+                job.failed_evaluators.add(box.name)
     lease.holding = False
     recompute_free_capacity(box)
     stop_lease(context, lease, release.outcome, state.time, release)

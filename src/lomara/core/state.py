@@ -253,6 +253,8 @@ class Job(Struct):
     max_sample_count: int = 0  # Of an evaluation. 0 after format 1.
     # By box name: the members of which its last merged update had no samples.
     empty_members: dict[str, tuple[str, ...]] = {}
+    # Those whose last lease with `evaluate` lacked a member's result. Never iterated.
+    failed_evaluators: set[str] = set()
 
     @property
     def excluded_boxes(self) -> set[str]:
@@ -282,6 +284,8 @@ class Version(Struct):
     evaluation_ranges: dict[str, ValueRange] = {}
     pooled_counts: dict[str, int] = {}  # The results that gateways will report, by pool ID.
     is_fully_evaluated: bool = False  # It has reached an evaluation_box_count of its job.
+    # The evaluating_boxes whose pool has fewer than min_sum_size boxes so far. Never iterated.
+    undersized_pool_boxes: set[str] = set()
 
     @property
     def pending_count(self) -> int:

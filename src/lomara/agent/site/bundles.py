@@ -10,7 +10,11 @@ from pathlib import Path
 
 from lomara.protocol import bundles, routes
 from lomara.protocol.errors import LomaraError
-from lomara.runtime.files import delete_directory, write_directory_atomically
+from lomara.runtime.files import (
+    delete_directory,
+    write_directory_atomically,
+    write_file_atomically,
+)
 
 logger = logging.getLogger(__name__)
 
@@ -23,11 +27,20 @@ class BundleCache:
         self.download: Callable[[str], Awaitable[bytes]] | None = None
         self._root = root
         self._downloads: dict[str, asyncio.Task[LomaraError | None]] = {}
+        self._unverified_digests: set[str] = set()
+
+    def request_verification(self, digest: str) -> None:
+        """Compare the files with the digest before their next use, and repair them."""
+        self._unverified_digests.add(digest)
 
     async def fetch_bundle(self, digest: str) -> tuple[Path, str]:
         """Return the bundle's directory and entry. A download outlives the lease that began it."""
         directory = self._root / digest
-        if not directory.exists():
+        is_damaged = False
+        if digest in self._unverified_digests:
+            is_damaged = await asyncio.to_thread(_compute_directory_digest, directory) != digest
+            self._unverified_digests.discard(digest)
+        if is_damaged or not directory.exists():
             if digest not in self._downloads:
                 self._downloads[digest] = asyncio.create_task(self._download_bundle(digest))
             if error := await asyncio.shield(self._downloads[digest]):
@@ -58,10 +71,36 @@ class BundleCache:
 
     def _store_bundle(self, digest: str, archive: bytes) -> None:
         files = bundles.unpack_verified_bundle(archive, digest)
-        write_directory_atomically(self._root / digest, files)
+        if (self._root / digest).exists():
+            _repair_files(self._root / digest, files)
+        else:
+            write_directory_atomically(self._root / digest, files)
         for directory in list(self._root.iterdir()):
             if directory.stat().st_mtime < time.time() - _MAX_UNUSED_SECONDS:
                 # After a crash, a part of the bundle must not remain under its digest.
                 delete_directory(
                     directory.replace(tempfile.mkdtemp(dir=self._root, prefix=".old-"))
                 )
+
+
+def _compute_directory_digest(directory: Path) -> str | None:
+    """Return None if the files are unreadable or no valid bundle."""
+    try:
+        paths = {x.relative_to(directory).as_posix(): x for x in directory.rglob("*")}
+        paths = {
+            name: x for name, x in paths.items() if x.is_file() and not bundles.is_ignored(name)
+        }
+        bundles.check_bundle_size(len(paths), sum(x.stat().st_size for x in paths.values()))
+        archive = bundles.pack_bundle({name: x.read_bytes() for name, x in paths.items()})
+    except (OSError, LomaraError):
+        return None
+    return bundles.compute_bundle_digest(archive)
+
+
+def _repair_files(directory: Path, files: bundles.BundleFiles) -> None:
+    """The directory and its intact files stay, because another lease may be using them."""
+    for name, content in files.items():
+        if not (path := directory / name).is_file() or path.read_bytes() != content:
+            logger.warning("repairing %s", path)
+            path.parent.mkdir(parents=True, exist_ok=True)
+            write_file_atomically(path, content)

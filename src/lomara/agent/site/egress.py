@@ -45,6 +45,19 @@ def find_last_update(path: Path, task: str) -> UpdateEntry | None:
 class _RaisingFileHandler(logging.handlers.RotatingFileHandler):
     """The standard handler reports a failed write on standard error, and returns."""
 
+    def shouldRollover(self, record: logging.LogRecord) -> int:
+        """Also leave a file that the site has moved or deleted. The base class then reopens."""
+        if self.stream is not None and not self._is_at_path(self.stream.fileno()):
+            stream, self.stream = self.stream, None
+            stream.close()
+        return super().shouldRollover(record)
+
+    def _is_at_path(self, descriptor: int) -> bool:
+        try:
+            return os.path.samestat(os.fstat(descriptor), os.stat(self.baseFilename))
+        except FileNotFoundError:
+            return False
+
     def handleError(self, record: logging.LogRecord) -> None:
         stream, self.stream = self.stream, None
         if stream is not None:

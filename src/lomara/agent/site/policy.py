@@ -3,6 +3,7 @@
 import json
 import os
 import sys
+from collections.abc import Iterable
 from functools import partial
 from pathlib import Path
 from typing import Annotated, Literal
@@ -131,13 +132,21 @@ class Policy(_Table):
         rules, dataset = self.bundles, self.datasets.get(grant.dataset)
         if not (rules and dataset and grant.bundle and self.is_bundle_allowed(grant.bundle)):
             return None
-        if not rules.sandbox:
-            return rules.python
-        # Another dataset matters only if the sandbox has to hide it.
-        roots = [os.path.realpath(path) for path in (dataset.path, *rules.read_paths) if path]
-        paths = {Path(os.path.realpath(x.path)) for x in self.datasets.values() if x.path}
-        hidden_paths = {path for path in paths if any(map(path.is_relative_to, roots))}
-        return replace(rules, digests=None), hidden_paths
+        return replace(rules, digests=None) if rules.sandbox else rules.python
+
+    def list_dataset_paths(self) -> set[str]:
+        return {dataset.path for dataset in self.datasets.values() if dataset.path}
+
+    def list_exposing_datasets(self, paths: Iterable[str]) -> set[str]:
+        """Return the datasets whose sandboxes show one of `paths`. This reads the disk."""
+        real_paths = [Path(os.path.realpath(path)) for path in paths]
+        read_paths = self.bundles.read_paths if self.bundles else ()
+        return {
+            name
+            for name, dataset in self.datasets.items()
+            for root in map(os.path.realpath, filter(None, (dataset.path, *read_paths)))
+            if any(path.is_relative_to(root) for path in real_paths)
+        }
 
     def get_capacity(self) -> Capacity:
         suspended_count = self.capacity.max_suspended_leases

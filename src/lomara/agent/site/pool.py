@@ -8,9 +8,11 @@ from pathlib import Path
 from lomara.agent.site.cpus import CpuDemand, assign_cpus, count_cpus
 from lomara.agent.site.processes import TrainerProcess
 from lomara.agent.site.programs import Program
+from lomara.agent.site.sources import SourceFiles
 from lomara.agent.site.throttling import CpuThrottle
 from lomara.agent.work import WorkError
 from lomara.protocol.box import Capacity
+from lomara.runtime.concurrency import call_in_thread
 from lomara.runtime.files import read_last_line
 
 _MAX_LOG_BYTES = 16 << 20
@@ -25,6 +27,11 @@ _CAPACITY_POLL_SECONDS = 0.05
 # Checks that would delay a lease are exempt from the process limit, up to this total of memory.
 _MAX_EXEMPT_CHECK_BYTES = 250 * 10**6
 _MEMORY_POLL_SECONDS = 0.25
+
+
+async def _read_sources(program: Program) -> SourceFiles:
+    trainer = program.trainer
+    return await call_in_thread(SourceFiles, Path(trainer.directory), Path(trainer.python))
 
 
 class TrainerPool:
@@ -83,12 +90,13 @@ class TrainerPool:
         """Return a running process. It may have to wait for the time slice of a large check."""
         thread_count = count_cpus(compute_units, self._usable_cpus)
         log_path = self._prepare_log(program)
+        sources = await _read_sources(program)
         self._waiting_lease_count += 1
         try:
-            while (process := self._take_idle_process(program, thread_count, tenants)) is None:
+            while not (process := await self._take_idle_process(program, thread_count, tenants)):
                 # Without a check, only leases are left, and the box has admitted them all.
                 if self._evict_processes(is_for_lease=True) or not self._list_counted_checks():
-                    process = self._start_process(program, thread_count, log_path)
+                    process = self._start_process(program, thread_count, log_path, sources)
                     break
                 await asyncio.sleep(_CAPACITY_POLL_SECONDS)
         finally:
@@ -121,10 +129,11 @@ class TrainerPool:
 
     async def _run_check(self, program: Program, log_path: Path, time_slice_seconds: float) -> bool:
         """Return False if the import was preempted, and raise WorkError if it failed."""
+        sources = await _read_sources(program)
         async with self._check_lock:
             while self._waiting_lease_count or not self._evict_processes(is_for_lease=False):
                 await asyncio.sleep(_CAPACITY_POLL_SECONDS)
-            process = self._start_process(program, 1, log_path)
+            process = self._start_process(program, 1, log_path, sources)
             self._checking[process] = time.monotonic() + time_slice_seconds
         try:
             self._update_cpus()
@@ -141,7 +150,23 @@ class TrainerPool:
             self.release_process(process)
         return True
 
-    def _take_idle_process(
+    async def _take_idle_process(
+        self, program: Program, thread_count: int, tenants: frozenset[str]
+    ) -> TrainerProcess | None:
+        while process := self._find_idle_process(program, thread_count, tenants):
+            self._idle.remove(process)
+            self._leased[process] = 0.0  # It counts toward the limit, and nothing else takes it.
+            try:
+                if await process.check_reusable():
+                    return process
+            except asyncio.CancelledError:
+                self.release_process(process)
+                raise
+            del self._leased[process]
+            process.kill()
+        return None
+
+    def _find_idle_process(
         self, program: Program, thread_count: int, tenants: frozenset[str]
     ) -> TrainerProcess | None:
         """A process never serves two tasks of one name, under which it may have cached state."""
@@ -153,12 +178,7 @@ class TrainerPool:
             and (process.tenants == tenants or not process.request_count)
             and all(process.task_directories.get(name, path) == path for name, path in directories)
         ]
-        for process in sorted(suitable, key=lambda x: (not x.is_loaded, not x.request_count)):
-            self._idle.remove(process)
-            if process.check_reusable():
-                return process
-            process.kill()
-        return None
+        return min(suitable, key=lambda x: (not x.is_loaded, not x.request_count), default=None)
 
     def _evict_processes(self, *, is_for_lease: bool) -> bool:
         """Kill processes until one more is within the limit, and return whether it is."""
@@ -229,8 +249,10 @@ class TrainerPool:
             process.set_cpus(cpus)
         self._throttle.set_processes({x for x in running if x.is_alive}, self._compute_units)
 
-    def _start_process(self, program: Program, thread_count: int, log_path: Path) -> TrainerProcess:
-        process = TrainerProcess(program, thread_count, log_path)
+    def _start_process(
+        self, program: Program, thread_count: int, log_path: Path, sources: SourceFiles
+    ) -> TrainerProcess:
+        process = TrainerProcess(program, thread_count, log_path, sources)
         process.add_load_callback(self._update_cpus)
         if program.sandbox is None:
             self._newest[program.log_name] = process

@@ -22,6 +22,7 @@ from lomara.agent.site.sandbox import receive_outputs, send_inputs
 from lomara.agent.site.sources import SourceFiles
 from lomara.agent.training.messages import WorkReply, WorkRequest
 from lomara.agent.work import WorkError
+from lomara.runtime.concurrency import call_in_thread
 from lomara.runtime.files import delete_directory
 from lomara.runtime.process_trees import (
     continue_on_close,
@@ -62,7 +63,9 @@ class ResourceUsage(NamedTuple):
 class TrainerProcess:
     """Loads its trainer from construction on, whatever becomes of the leases that wait for it."""
 
-    def __init__(self, program: Program, thread_count: int, log_path: Path) -> None:
+    def __init__(
+        self, program: Program, thread_count: int, log_path: Path, sources: SourceFiles
+    ) -> None:
         self.program = program
         policy = program.trainer
         self.thread_count = thread_count
@@ -72,7 +75,7 @@ class TrainerProcess:
         self.task_directories: dict[str, Path] = {}  # Of the tasks that it has served, by name.
         self.request_count = 0
         self.load_seconds = 0.0  # Set when the trainer is loaded.
-        self._sources = SourceFiles(Path(policy.directory), Path(policy.python))
+        self._sources = sources
         self.cpus: list[int] = []
         self._pin_time = self.start_time
         self._import_process_ids: set[int] = set()  # The tree when the trainer was loaded.
@@ -125,10 +128,10 @@ class TrainerProcess:
     def is_alive(self) -> bool:
         return not self._is_killed and self._process.poll() is None
 
-    def check_reusable(self) -> bool:
+    async def check_reusable(self) -> bool:
         """Return whether the process is alive and its code is still the installed code."""
         has_directory = self._exchange_directory is None or self._exchange_directory.exists()
-        return self.is_alive and has_directory and self._sources.is_current()
+        return has_directory and await call_in_thread(self._sources.is_current) and self.is_alive
 
     def is_load_outdated(self) -> bool:
         """Return whether its import failed, or no longer shows that the installed code loads."""
@@ -277,7 +280,8 @@ class TrainerProcess:
         finally:
             if self._relay:
                 self._relay.copy_output()  # The caller may quote the log's last line.
-        self._sources.add_files(reply.sources)
+        if reply.sources:
+            await call_in_thread(self._sources.add_files, reply.sources)
         return reply
 
     async def _receive_bytes(self) -> bytes:

@@ -71,6 +71,7 @@ class Programs:
         self._interpreters: dict[str, _Interpreter] = {}
         # A dataset's mount may hang, which must not use up the event loop's default threads.
         self._executor = ThreadPoolExecutor(1)
+        self._executor_key: object = None
 
     async def prepare_program(self, grant: Grant, policy: Policy) -> tuple[Program, list[Path]]:
         """Return the program and each member's state directory."""
@@ -127,6 +128,9 @@ class Programs:
         read_paths: list[str],
         write_paths: list[Path],
     ) -> Sandbox:
+        # The thread may be blocked on a path that the policy no longer has.
+        if (key := (rules, hidden_paths)) != self._executor_key:
+            self._executor, self._executor_key = ThreadPoolExecutor(1), key
         return await asyncio.get_running_loop().run_in_executor(
             self._executor, self._plan_sandbox, rules, hidden_paths, read_paths, write_paths
         )

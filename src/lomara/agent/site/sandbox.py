@@ -24,6 +24,7 @@ SYSTEM_PATHS = (
     *("/usr/bin", "/usr/lib", "/usr/lib64", "/usr/libexec", "/usr/share", "/usr/include"),
     *("/usr/local/bin", "/usr/local/lib", "/bin", "/lib", "/lib64"),
     *("/etc/alternatives", "/etc/ld.so.cache", "/etc/localtime", "/sys/devices/system/cpu"),
+    *("/sbin/ldconfig", "/sbin/ldconfig.real"),  # ctypes.util.find_library runs it.
 )
 NETWORK_PATHS = ("/etc/resolv.conf", "/etc/hosts", "/etc/nsswitch.conf", "/etc/ssl/certs")
 

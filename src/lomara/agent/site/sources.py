@@ -9,7 +9,7 @@ from lomara.agent.training.sources import Signature, read_signature
 
 
 class SourceFiles:
-    """Created before the process starts."""
+    """Created before the process starts. Every method reads the disk, whose mount may hang."""
 
     def __init__(self, directory: Path, interpreter: Path) -> None:
         self._start_time_ns = time.time_ns()

@@ -54,6 +54,7 @@ class LeaseFiles:
         """Delete the files. The residual of an acknowledged update replaces the job's last one."""
         next_residual_path = self.directory / RESIDUAL_FILE_NAME
         if is_acknowledged and next_residual_path.exists():
+            self.residual_path.parent.mkdir(mode=0o700, exist_ok=True)
             next_residual_path.replace(self.residual_path)
             for path in self.residual_path.parent.iterdir():
                 if path.stat().st_mtime < time.time() - _MAX_RESIDUAL_AGE_SECONDS:

@@ -299,7 +299,10 @@ def _encode_update(
 def _load_residual(path: Path) -> dict[str, Array] | None:
     """Only an acknowledged update replaces the file, so a damaged one must not fail the lease."""
     try:
-        return view_tensors(map_file(path)) if path.exists() else None
+        residual = view_tensors(map_file(path)) if path.exists() else {}
+        if not all(np.isfinite(tensor).all() for tensor in residual.values()):
+            raise ValueError("it has NaN or infinity")
+        return residual
     except (OSError, ValueError, LomaraError) as error:
         logger.warning("ignored the unreadable residual %s: %s", path, error)
         return None

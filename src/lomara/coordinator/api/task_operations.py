@@ -24,7 +24,7 @@ from lomara.leadership.obstacles import check_feasibility
 from lomara.protocol import api
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.spec_encoding import convert_to_table
-from lomara.protocol.tasks import OptimizerSpec, TaskSpec
+from lomara.protocol.tasks import STANDARD_SCALARS, OptimizerSpec, TaskSpec
 from lomara.protocol.validation import convert_table
 from lomara.protocol.values import parse_lease_id
 
@@ -157,6 +157,8 @@ def update_task(call: Call) -> Change:
         # A misspelled key whose value is null would vanish when the patch is applied.
         unknown = dict.fromkeys(optimizer.keys() - OptimizerSpec.__struct_fields__, 0)
         convert_table(unknown, OptimizerSpec, f"task {name!r}: key `optimizer`")
+    if request.changes.get("best_metric") in STANDARD_SCALARS:
+        request.changes.setdefault("best_mode", None)  # Not the previous metric's mode.
     plan = plan_change(call.state, task, request.changes, request.from_version)
     others = [call.get_task(member).spec.name for member in plan.patches if member != name]
     check_change_limits(call.state, task, plan)
@@ -165,6 +167,12 @@ def update_task(call: Call) -> Change:
     warnings += describe_misplaced_keys(
         key for key in plan.spec.config if key not in task.spec.config
     )
+    is_metric_changed = request.changes.get("best_metric") not in (None, task.spec.best_metric)
+    if is_metric_changed and "best_mode" not in request.changes:
+        warnings.append(
+            f"best_metric={plan.spec.best_metric!r} keeps the previous metric's "
+            f"best_mode={plan.spec.best_mode!r}; if that is wrong, change best_mode too"
+        )
     if others:
         warnings.append(f"the keys that merged tasks share also change in {', '.join(others)}")
     if plan.earlier_update_count:

@@ -38,10 +38,16 @@ let updateTime = null;
 let latestRefreshId = 0;
 let refreshTimer;
 
+// A number would round an integer of a task's config, such as a seed, beyond 2**53.
+function keepLargeInteger(_, value, context) {
+  return /^-?\d+$/.test(context?.source) && !Number.isSafeInteger(value) ? JSON.rawJSON(context.source) : value;
+}
+
 async function fetchJson(path) {
   // The path is relative because the loopback proxy serves the page under a prefix.
   const response = await fetch(`../v1/${path}`, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
-  const body = await response.json();
+  const text = await response.text();
+  const body = JSON.parse(text, /[:,[]-?\d{16,}[,\]}]/.test(text) ? keepLargeInteger : undefined);
   if (!response.ok) throw Object.assign(new Error(body.message.replace(`${body.code}: `, "")), { code: body.code });
   return body;
 }

@@ -1,0 +1,8 @@
+# 7.188 Evaluations that could not count took the place of those that could
+
+- **Found by:** a tester of clients, a model.
+- **Symptom:** On two sites of two boxes with `min_sum_size = 2`, `evaluation_box_count = 1` evaluated no version but the last, with no error, and 3 gave 2 results. Without gateways, one of three boxes without held-out samples left 6 of 9 versions with 1 of 2 results.
+- **Cause:** A grant counted every leased evaluation. The other boxes got leases that only train, and a box trains a version once, so none could replace the missing result.
+- **Fix:** For a training lease, the count leaves out the boxes whose pool is still too small, and those whose last evaluation lacked a result (format 3). One such box does not replace another, so an `evaluate` that fails everywhere runs in at most twice the requested number of concurrent leases. It costs up to `min_sum_size` - 1 unused evaluations at each site for each version. Asking only the first evaluator's site to fill its pool was rejected on paper, because that site may have no further box.
+- **Test:** `tests/core/test_doubtful_evaluators.py`.
+- **Limit:** The version on which a box first fails can still lack that result, if every other box already has its lease.

@@ -1,0 +1,85 @@
+"""Files that a site moves, deletes or damages while its agent runs."""
+
+import json
+import shutil
+
+import numpy as np
+import pytest
+from agent.test_failures import TRAINER, install_trainer
+from support.scripted_worker import wait_until
+from support.sites import get_delta, open_checked_site, run_lease, run_site
+
+from lomara.agent.site.egress import EgressLog
+from lomara.agent.site.storage import LeaseFiles
+from lomara.agent.training.messages import RESIDUAL_FILE_NAME
+from lomara.protocol.bundles import compute_bundle_digest, pack_bundle
+from lomara.protocol.tensors import serialize_tensors
+
+
+@pytest.fixture
+def state_directory(worker, tmp_path):
+    worker.model = bytes(serialize_tensors({"weight": np.zeros(2, np.float32)}))
+    return tmp_path / "lomara-agent"
+
+
+@pytest.mark.parametrize("has_successor", [False, True])
+def test_egress_log_continues_at_its_path_after_a_move(tmp_path, has_successor):
+    log = EgressLog(path := tmp_path / "egress.jsonl")
+    log.record("first")
+    archive = path.rename(tmp_path / "archive")
+    if has_successor:
+        path.touch()
+    log.record("second")
+    log.close()
+
+    assert [json.loads(x.read_text())["message"] for x in (archive, path)] == ["first", "second"]
+
+
+async def test_residual_that_is_not_finite_is_ignored(worker, tmp_path, state_directory):
+    async with run_site(worker, install_trainer(tmp_path)):
+        await run_lease(worker, "box:1", encoding="bfloat16")
+        await wait_until(lambda: any((state_directory / "residuals").iterdir()))
+        (path,) = (state_directory / "residuals").iterdir()
+        path.write_bytes(path.read_bytes()[:-4] + b"\xff" * 4)
+        assert (await run_lease(worker, "box:2", encoding="bfloat16")).outcome == "uploaded"
+
+    assert get_delta(worker, "box:2")["weight"].tolist() == [1, 1]
+
+
+def test_receipt_after_the_residuals_were_deleted(tmp_path):
+    (directory := tmp_path / "lease").mkdir()
+    (directory / RESIDUAL_FILE_NAME).write_text("residual")
+
+    LeaseFiles("box:1", directory, tmp_path / "residuals/job").close(is_acknowledged=True)
+
+    assert (tmp_path / "residuals/job").read_text() == "residual"
+    assert not directory.exists()
+
+
+async def test_bundle_is_repaired_after_a_failed_lease(worker, tmp_path, state_directory):
+    files = {
+        "trainer.py": b"from code_package.main import train",
+        "code_package/main.py": TRAINER.encode(),
+    }
+    digest, download_paths = compute_bundle_digest(archive := pack_bundle(files)), []
+
+    async def download_archive(path):
+        download_paths.append(path)
+        return archive
+
+    path = install_trainer(tmp_path, bundles={"sandbox": False})
+    async with open_checked_site(path) as site, worker.create_connector() as connector:
+        box = site.create_box("box", "site", connector)
+        site._programs.bundle_cache.download = download_archive
+
+        async def run_bundle(number, **fields):
+            release = await run_lease(worker, f"box:{number}", trainer=f"bundle:{digest}", **fields)
+            return release.outcome, len(download_paths)
+
+        async with worker.run_box(box):
+            assert await run_bundle(1) == ("uploaded", 1)
+            shutil.rmtree(state_directory / "bundles" / digest / "code_package")
+            assert await run_bundle(2) == ("failed", 1)
+            assert await run_bundle(3) == ("uploaded", 2)
+            assert await run_bundle(4, model_digest="0" * 32) == ("failed", 2)
+            assert await run_bundle(5) == ("uploaded", 2)
