@@ -39,7 +39,7 @@ class Client:
 
     `profile` is a profile directory; the default is LOMARA_PROFILE, or else the operator of the
     local cluster. `coordinators` overrides the profile's addresses. A call fails over between
-    coordinators for up to `retry_seconds`. Threads may share a client.
+    coordinators for up to `retry_seconds`. Threads and forked processes may share a client.
     """
 
     def __init__(

@@ -1,6 +1,7 @@
 """HTTPS requests that fail over between coordinators."""
 
 import contextlib
+import os
 import secrets
 import ssl
 import time
@@ -13,6 +14,7 @@ from urllib.parse import urlencode
 import msgspec
 import urllib3
 
+from lomara.client.specs import convert_numpy_value
 from lomara.client.stalls import ExtendedTimeoutSocket, handle_stalls
 from lomara.protocol import api
 from lomara.protocol.errors import RETRYABLE_CODES, ErrorCode, LomaraError
@@ -47,9 +49,14 @@ class Session:
         self._addresses = tuple(coordinators)
         context = credentials.create_client_context()
         context.sslsocket_class = ExtendedTimeoutSocket
-        self._pools = [_create_pool(address, context) for address in coordinators]
+        self._context = context
+        self._create_pools()
         self._preferred_index = 0
         self._has_answer = False
+
+    def _create_pools(self) -> None:
+        self._pools = [_create_pool(address, self._context) for address in self._addresses]
+        self._process_id = os.getpid()
 
     def close(self) -> None:
         for pool in self._pools:
@@ -65,7 +72,7 @@ class Session:
             fields = msgspec.structs.asdict(request).items()
             path += "?" + urlencode({key: value for key, value in fields if value is not None})
         elif request is not None:
-            body = [msgspec.json.encode(request)]
+            body = [msgspec.json.encode(request, enc_hook=convert_numpy_value)]
         return self.send(route.method, path, lambda reply: decode_reply(reply, route), body)
 
     def send(
@@ -166,6 +173,9 @@ class Session:
         timeout: urllib3.Timeout,
         read: Callable[[Response], T],
     ) -> T:
+        if self._process_id != os.getpid():
+            # On an inherited connection, a forked child can read another process's response.
+            self._create_pools()
         response = self._pools[index].urlopen(
             method,
             f"https://{self._addresses[index]}{path}",

@@ -68,18 +68,18 @@ def _check_finite(table: Mapping[str, object], prefix: str = "") -> None:
 
 
 def _convert_to_builtins(value: object) -> Patch:
-    table: Patch = msgspec.to_builtins(value, enc_hook=_convert_numpy_value)
+    table: Patch = msgspec.to_builtins(value, enc_hook=convert_numpy_value)
     return table
 
 
-def _convert_numpy_value(value: object) -> object:
+def convert_numpy_value(value: object) -> object:
     """Accept NumPy scalars and arrays, which hyperparameter sweeps produce."""
     import numpy as np
 
     if not isinstance(value, np.number | np.bool_ | np.str_ | np.ndarray):
         raise LomaraError(
             "invalid",
-            f"the spec contains a {type(value).__name__}; "
+            f"an argument or the spec contains a {type(value).__name__}; "
             "expected a number, a string, a Boolean or a list of them",
         )
     return value.tolist()
