@@ -71,7 +71,8 @@ async def test_copies_of_many_slow_senders_all_finish_within_twice_the_limit():
     assert max(counts) == 2
 
 
-async def test_worker_is_slow_for_as_long_as_a_store_is_overdue(nodes, monkeypatch):
+async def test_worker_is_slow_from_an_overdue_store_until_a_probe_is_fast(nodes, monkeypatch):
+    monkeypatch.setattr(node_blobs, "PROBE_INTERVAL_SECONDS", 0.01)
     monkeypatch.setattr(node_blobs, "get_transfer_timeout", lambda size: 0.0)
     monkeypatch.setattr(health, "MIN_SLOW_SECONDS", 0.0)
     await nodes["node1"].start_fault("slow")
@@ -83,7 +84,17 @@ async def test_worker_is_slow_for_as_long_as_a_store_is_overdue(nodes, monkeypat
     store.cancel()
     await asyncio.wait([store])
 
-    assert not blobs.get_health().slowness
+    assert blobs.get_health().slowness
+    timeouts = mock.Mock(return_value=0.01)
+    monkeypatch.setattr(node_blobs, "get_transfer_timeout", timeouts)
+    probes = asyncio.create_task(blobs.run_probes(lambda: 0.0))
+    await wait_until_async(lambda: timeouts.call_count > 2, timeout=30)
+    assert blobs.get_health().slowness
+
+    nodes["node1"].fault = nodes["node2"].fault = ""
+    timeouts.return_value = 60.0
+    await wait_until_async(lambda: not blobs.get_health().slowness, timeout=30)
+    probes.cancel()
     await blobs.close()
 
 

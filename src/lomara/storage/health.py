@@ -18,7 +18,7 @@ MAX_PROBE_DELAY_SECONDS = 120.0
 
 
 class SlownessDetector:
-    """Only real work shows whether the cause remains, so the state expires, later each time."""
+    """An idle worker cannot tell whether the cause remains, so this expires, later each time."""
 
     def __init__(self) -> None:
         self._backoff = Backoff(MIN_SLOW_SECONDS, MAX_SLOW_SECONDS)

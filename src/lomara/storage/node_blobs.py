@@ -43,6 +43,7 @@ MAX_CONCURRENT_REPAIR_COUNT = 4
 SCRUB_INTERVAL_SECONDS = 15.0
 DIRECTORY_CHECK_SECONDS = 0.5
 PROBE_INTERVAL_SECONDS = 1.0
+MAX_PROBE_BYTES = 8 * 10**6
 _MIN_SCRUB_PAUSE_SECONDS = 0.02
 _ABANDONED_FILE_SECONDS = 3600.0
 _MIN_RELAY_TIMEOUT_SECONDS = 2.0
@@ -70,6 +71,7 @@ class NodeBlobs:
         self._threads = DiskThreads("disk", DISK_THREAD_COUNT)
         self._failures = FailureDetector()
         self._slowness = SlownessDetector()
+        self._overdue_bytes = 0  # Of the largest overdue blob since a probe was fast enough.
         self._unreported_times: list[float] = []  # Cluster times.
         self._store = BlobStore(config.data_directory / BLOB_DIRECTORY_NAME)
         self._shared_cache = None
@@ -96,7 +98,8 @@ class NodeBlobs:
         self._inventory_thread.close()
 
     def get_health(self) -> WorkerHealth:
-        is_slow = self._slowness.is_slow or self._threads.max_step_seconds > SLOW_STEP_SECONDS
+        is_slow = self._slowness.is_slow or self._overdue_bytes > 0
+        is_slow |= self._threads.max_step_seconds > SLOW_STEP_SECONDS
         return WorkerHealth(
             _STALLED_DISK_PROBLEM if self._threads.is_stalled else self._failures.message,
             "it stores blobs slowly; check its disk and its network" if is_slow else "",
@@ -113,7 +116,7 @@ class NodeBlobs:
             self._unreported_times.remove(cluster_time)
 
     async def run_probes(self, get_cluster_time: Callable[[], float]) -> None:
-        """A failing worker gets no work that shows its recovery. A probe's blob is an orphan."""
+        """An excluded worker gets no work that shows its recovery. A probe's blob is an orphan."""
         while True:
             await asyncio.sleep(PROBE_INTERVAL_SECONDS)
             if self._failures.is_probe_due:
@@ -122,6 +125,22 @@ class NodeBlobs:
                     self._failures.record_success(is_probe=True)
                 except LomaraError as error:
                     self._record_store_failure(error)
+            elif self._overdue_bytes and not (self._slowness.is_slow or self._failures.message):
+                await self._probe_speed(get_cluster_time())
+
+    async def _probe_speed(self, cluster_time: float) -> None:
+        """Remain slow unless a probe has the rate that the overdue blob needed."""
+        size = min(self._overdue_bytes, MAX_PROBE_BYTES)
+        max_seconds = get_transfer_timeout(self._overdue_bytes) * size / self._overdue_bytes
+        try:
+            async with asyncio.timeout(max_seconds):
+                await self._store_copies(memoryview(bytes(size)), cluster_time, self._node)
+        except TimeoutError:
+            self._slowness.record_slow_operation()
+            return
+        except LomaraError:  # It shows no speed, and real stores report such a failure quickly.
+            pass
+        self._overdue_bytes = 0
 
     def _record_store_failure(self, error: LomaraError) -> None:
         directory = self._get_directory()
@@ -132,13 +151,16 @@ class NodeBlobs:
         self, data: memoryview, cluster_time: float, key: str, *, is_urgent: bool = False
     ) -> Blob:
         """Fsync `data`, which must never change again, on f+1 nodes; or raise "unavailable"."""
-        max_seconds = get_transfer_timeout(len(data))
+        max_seconds, start_time = get_transfer_timeout(len(data)), time.monotonic()
         try:
             with self.hold_horizon(cluster_time), self._slowness.track_operation(max_seconds):
                 blob = await self._store_copies(data, cluster_time, key, is_urgent)
         except LomaraError as error:
             self._record_store_failure(error)
             raise
+        finally:
+            if time.monotonic() - start_time > max_seconds:
+                self._overdue_bytes = max(self._overdue_bytes, len(data))
         self._failures.record_success()
         return blob
 
