@@ -9,9 +9,12 @@ from unittest import mock
 import pytest
 from gateway.test_held_updates import start_leases, wait_in_thread
 from support.gateways import submit_task
+from support.waiting import wait_until_async
 
 from lomara.gateway.held import HeldUpdates, UpdateRecord
-from lomara.transport.messages import Upload
+from lomara.protocol.errors import LomaraError
+from lomara.transport.messages import Continue, Upload
+from lomara.transport.pool import ConnectionPool, expect_reply
 
 FSYNC_RECORDER = """
 import os
@@ -111,3 +114,37 @@ async def test_gateway_fsyncs_a_held_update(
     await box.upload(1)
 
     await wait_in_thread(lambda: ".update\n" in log_path.read_text())
+
+
+class UploadRestartedError(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=UploadRestartedError, reason="K28")
+async def test_partial_upload_resumes_after_a_restart(client, start_gateway, create_box):
+    gateway = await asyncio.to_thread(start_gateway, "partial")
+    submit_task(client, "partial")
+    (box,) = await start_leases(create_box, "partial", 1)
+    request = Upload(box.grant.ticket, len(box.model), "0" * 32, 1, {})
+    pool = ConnectionPool(box.connector.ssl_context, timeout_seconds=60, max_idle_count=0)
+
+    async def send_first_half():
+        """Return the offset at which the gateway continues."""
+        connection, reply = await pool.send_request(box.grant.bulk_address, request)
+        offset = expect_reply(reply, Continue).offset
+        await connection.send_body(memoryview(box.model)[offset : request.size // 2])
+        connection.abort()
+        return offset
+
+    await wait_until_async(send_first_half, timeout=60, interval=0.2)
+    gateway.process.terminate()
+    await asyncio.to_thread(gateway.process.wait)
+    await wait_in_thread(lambda: not gateway.get_status().worker_count)
+    await asyncio.to_thread(gateway.start)
+
+    async def resume_upload():
+        with contextlib.suppress(LomaraError):  # The worker may not have its leader yet.
+            return [await send_first_half()]
+
+    if await wait_until_async(resume_upload, timeout=60, interval=0.2) == [0]:
+        raise UploadRestartedError
