@@ -1,14 +1,30 @@
 # K18 Transfers on a coordinator's link cost the quorum
 
-Open. Recorded by the developers, who are models.
+Open. Recorded by the developers, who are models. It breaks the promise of progress while messages are delayed, for seconds at a time.
+No run lost an update.
 
 In the default layout etcd shares a link with the transfers, and a queue of 0.4 s starts an election. See faults.md and scale.md.
 
-It was reproduced once with three nodes in network namespaces on one busy machine, four agents and a 20 MB model. With
-40 Mbit/s into each node and room for a queue of 1.5 s, the cluster had no leader after 22 s. At 100 Mbit/s in both
-directions it kept its leader for the 60 s of the run. Both runs used BBR, so that congestion control is no fix.
+The runs below had three nodes in network namespaces on one busy machine, four agents and a 20 MB model. Each node's link had 40 Mbit/s and
+room for a queue of 1.5 s, inward unless stated. Each cell is one run of 70 s, so only large differences count.
 
-No fix has been attempted. A longer election timeout would delay every failover. Pacing transfers by the measured
-delay is untried.
+| Attempt | TCP | Longest queue, s | Leader | Versions |
+| --- | --- | --- | --- | --- |
+| None | Reno | 0.85 | None for 1 s | 2 |
+| None | BBR | 0.82 | Changed | 1 |
+| Every sender paces a connection whose round trip has grown by 0.1 s | Reno | 0.30 | Kept | 1, after 65 s |
+| A worker limits every connection's window, from 256 kB, by the delay of its etcd member's connections | Reno | 0.29 | Kept | 1, after 51 s |
+| The same, but only once that delay has passed 0.2 s | Reno | 0.66 | Kept, but a member lost its quorum | 1 |
+| | BBR | 0.54 | Kept | 2 |
+| | Reno, outward | 0.83 | Changed | 1 |
+| An election timeout of 3 s | Reno | 0.87 | Kept, but all members reported no quorum at times | 2 |
+| | Reno, outward | 1.54 | Kept | 1 |
 
-`faults/test_queued_links.py` is a strict xfail. It delays all links equally, so pacing would need another test.
+None was kept.
+
+- A limit that waits for a queue comes too late, because one burst fills it.
+- A limit that is always on kept the quorum, but its first version took 51 or 65 s instead of 37 s, which is a longer delay than the elections caused. It also cannot tell
+  a queue of its own from one of other traffic, so by design it would starve transfers on a hospital's busy link. That was not measured.
+- A longer timeout would add about 3 s to each failover that loses etcd's leader, and the checks of the quorum would have to be lengthened too.
+
+`--separate-coordinators` avoids the problem. `faults/test_queued_links.py` is a strict xfail. It delays all links equally, so pacing would need another test.

@@ -7,6 +7,11 @@ Fixed for held updates. Both releases have it. No acknowledged update was lost.
 - **Cause.** Held updates were never fsynced.
 - **Fix.** Each second, one thread fsyncs the new updates that are still held. An fsync before the update joins its sum
   would make every receipt wait for the gateway's disk.
-- **Test.** `gateway/test_power_loss.py` checks the calls. The run with real power losses was not repeated.
+- **Test.** `gateway/test_power_loss.py` checks the calls, and fails with the fix reverted. It first passed although no worker
+  called `sync_updates`, so it now also watches a real gateway. The run with real power losses was not repeated.
 - **Limits.** An update that arrived in the last second, or an incomplete upload, is sent again by its box if the
   lease's deadline allows, as after a crash.
+- **Open.** A partial upload survives no restart: `test_partial_upload_resumes_after_a_restart` is a strict xfail. That breaks
+  no promise, since only held updates are said to survive. Checkpoints were designed and not built. Every upload would need periodic
+  fsyncs, also those that now stay in memory. A box that has time starts again elsewhere within seconds, and the leases that were lost
+  had a margin of about 3% (faults.md), which a reboot exceeds. So they would help mainly boxes that require a gateway.
