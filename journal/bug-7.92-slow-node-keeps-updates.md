@@ -8,10 +8,13 @@ Fixed for one slow node. In `92ef98a` it is hidden by 7.70.
 - **Cause.** An excluded node kept the updates that it had received, because `store_sum` returned them only after a
   failure. Their boxes waited.
 - **Fix.** An excluded worker that has had an overdue sum abandons each sum that outlasts `train_seconds`. It does so
-  only while another node has had no overdue sum, so updates do not move forever if every link is slow. The error is
-  retryable: a gateway took the previous one for a refusal, and rejected the sum's updates.
-- **Tests.** `storage/test_slow_senders.py` and `leadership/test_exclusion_alternatives.py`.
-- **Limits.** A sum is overdue only after 30 s plus 1 s for each 2 MB, and the node gets work again when its slow
-  state expires. With 20 MB models and one node sending copies at 125 kB/s, 6 s rounds had two gaps of about 45 s in 110 s.
+  only while that size has not been overdue on every other node (7.161), so updates do not move forever if every link is slow. The error is
+  retryable (7.164).
+- **Second fix.** The node got work again whenever its slow state expired. With 20 MB models and one node sending copies at 125 kB/s, 6 s
+  rounds had two gaps of about 45 s in 110 s. The state now ends only once a probe of up to 8 MB has the rate that the overdue blob needed. The same
+  run then had one gap, of 55 s, and the node returned 8 s after its link did. Each is one run.
+- **Tests.** `storage/test_slow_senders.py` and `leadership/test_exclusion_alternatives.py`. The first fails with either fix reverted. Both passed
+  although the leader never told the workers of a faster node, so the second now reads the leader's orders.
+- **Limits.** The first sum is overdue only after 30 s plus 1 s for each 2 MB. While more than f nodes stay slow, none is excluded.
 - **Open.** Two slow senders fill both budgets for incoming copies:
   `test_copy_overtakes_those_of_two_slow_senders` is a strict xfail.
