@@ -8,4 +8,6 @@
   before such a position is superseded. An earlier release's recovery recorded none, so there the restrictions still combine.
 - **Tests.** `tests/deployment/test_restore_sequences.py`: `test_restore_after_a_recovery_keeps_later_site_rules` and
   `test_backup_keeps_a_pause_that_a_recovery_lost`.
+- **Expected failure.** `test_restore_after_an_earlier_releases_recovery_keeps_later_site_rules`. Without the position, a pause
+  that was lifted looks like one that the recovery lost, and keeping it is the safe error.
 - **Cost.** None.

@@ -188,7 +188,6 @@ async def test_removal_revokes_a_reissued_certificate_that_no_node_has_used(
     assert serial in copy.load_config().revoked_node_serials
 
 
-@pytest.mark.xfail(strict=True, reason="7.125")
 @pytest.mark.parametrize("etcd", [5], indirect=True)
 async def test_recovery_finds_coordinators_that_no_listed_one_knows(
     etcd: EtcdCluster, tmp_path: Path
@@ -201,11 +200,12 @@ async def test_recovery_finds_coordinators_that_no_listed_one_knows(
     shutil.copy(copy.path / CLUSTER_FILE_NAME, etcd.get_directory("node2"))
     etcd.start("node2", "node3", "node4")
 
-    async def have_started() -> bool:
-        return len(await etcd.get_statuses()) == 3
-
-    await wait_until(have_started)
     async with connect_operator(copy) as operator:
-        await operator.recover_quorum()
 
-    assert await etcd.read("node2") == [b"earlier", b"confirmed"]
+        async def are_survivors_listed() -> bool:
+            return sum(map(bool, (await operator.get_member_statuses()).values())) == 3
+
+        await wait_until(are_survivors_listed)
+        assert await operator.recover_quorum() == ["node0", "node1"]
+
+    assert await etcd.read("node3") == [b"earlier", b"confirmed"]

@@ -53,6 +53,7 @@ class SupervisorStatus(Struct):
     history: History = History()  # Of a member that runs.
     node_list: NodeList | None = None
     has_seed: bool = False  # A restore has left the state with which the log will begin.
+    announced_list: NodeList | None = None  # A later one, of a coordinator without a quorum.
 
 
 class Prepare(Struct):
@@ -105,6 +106,9 @@ class SupervisorClient:
 
     async def get_statuses(self, nodes: Iterable[NodeSpec]) -> dict[str, SupervisorStatus]:
         return await self._call(nodes, "status", None, SupervisorStatus, STATUS_TIMEOUT_SECONDS)
+
+    async def announce_list(self, nodes: Iterable[NodeSpec], request: NodeList) -> None:
+        await self._call(nodes, "announce", request, SupervisorStatus, STATUS_TIMEOUT_SECONDS)
 
     async def prepare(
         self, nodes: Iterable[NodeSpec], request: Prepare, timeout: float

@@ -35,6 +35,7 @@ from lomara.consensus.membership import Membership, read_membership
 from lomara.consensus.peers import (
     REMOVED_STATUS,
     DiskReport,
+    NodeList,
     Prepare,
     Release,
     Start,
@@ -73,6 +74,7 @@ INITIAL_REJOIN_DELAY_SECONDS = 0.25
 MAX_REJOIN_DELAY_SECONDS = 15.0
 MAINTENANCE_INTERVAL_SECONDS = 10.0
 REVOCATION_INTERVAL_SECONDS = 1.0
+ANNOUNCEMENT_LIFETIME_SECONDS = 60.0
 # How long a node waits for another's membership change before it cancels it: while the other's
 # etcd does not run, and while it does. The second timeout doubles likewise.
 STOPPED_HOLDER_SECONDS = 5.0
@@ -100,6 +102,8 @@ class Supervisor:
         self._quorum_time = time.monotonic()  # When any member last had a quorum.
         self._lag_start_time: float | None = None
         self._node_list = create_node_list(node_config.cluster)  # The latest that any node has.
+        self._announced_list: NodeList | None = None
+        self._announcement_expiry_time = 0.0
         self._disk_error = ""
         self._next_cold_start_time = 0.0
         self._blocked_time = time.monotonic()  # When a cold start last ran or was impossible.
@@ -118,6 +122,7 @@ class Supervisor:
             self._member.undo_unfinished_recovery()
         app = web.Application(middlewares=[self._refuse_removed_node])
         app.router.add_get("/v1/status", self._handle_status)
+        app.router.add_post("/v1/announce", self._handle_announcement)
         app.router.add_post("/v1/prepare", self._handle_prepare)
         app.router.add_post("/v1/start", self._handle_start)
         app.router.add_post("/v1/release", self._handle_release)
@@ -359,6 +364,7 @@ class Supervisor:
         statuses = await self._supervisors.get_statuses(nodes)
         node_lists = [status.node_list for status in statuses.values() if status.node_list]
         self._node_list = max([self._node_list, *node_lists], key=lambda item: item.version)
+        await self._announce_list(nodes, statuses)
         if nodes != self._get_coordinators() or not self._needs_cold_start(nodes, statuses):
             self._blocked_time = time.monotonic()
             return
@@ -381,6 +387,20 @@ class Supervisor:
             has_failure = any(status.failure for status in statuses.values())
             delay = 0 if has_failure else ADVICE_DELAY_SECONDS
             self._set_advice(describe_failed_cold_start(missing, statuses), delay)
+
+    async def _announce_list(
+        self, nodes: list[NodeSpec], statuses: dict[str, SupervisorStatus]
+    ) -> None:
+        """An operator's outdated directory may list only coordinators that missed this one."""
+        own_list = create_node_list(self._config.cluster)
+        names = [
+            name
+            for name, status in statuses.items()
+            if status.node_list
+            and status.node_list.version < own_list.version
+            and (status.announced_list or own_list).version <= own_list.version
+        ]
+        await self._supervisors.announce_list([x for x in nodes if x.name in names], own_list)
 
     def _needs_cold_start(
         self, nodes: list[NodeSpec], statuses: dict[str, SupervisorStatus]
@@ -424,9 +444,16 @@ class Supervisor:
             node_list=create_node_list(self._config.cluster),
             has_seed=member.has_seed,
         )
+        if not self._is_voter and time.monotonic() < self._announcement_expiry_time:
+            status.announced_list = self._announced_list
         if member.is_running:
             status.state = "voter" if self._is_voter else "running"
         return create_json_response(status)
+
+    async def _handle_announcement(self, request: web.Request) -> web.Response:
+        self._announced_list = msgspec.json.decode(await request.read(), type=NodeList)
+        self._announcement_expiry_time = time.monotonic() + ANNOUNCEMENT_LIFETIME_SECONDS
+        return await self._handle_status(request)
 
     async def _handle_prepare(self, request: web.Request) -> web.Response:
         message = msgspec.json.decode(await request.read(), type=Prepare)

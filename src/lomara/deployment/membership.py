@@ -121,7 +121,7 @@ class ClusterOperator:
     async def get_member_statuses(self) -> dict[str, SupervisorStatus | None]:
         node_list, statuses = await self._find_coordinators()
         for status in statuses.values():
-            status.node_list = None
+            status.node_list = status.announced_list = None
         return {node.name: statuses.get(node.name) for node in node_list.coordinators}
 
     async def _find_coordinators(self) -> tuple[NodeList, dict[str, SupervisorStatus]]:
@@ -140,7 +140,8 @@ class ClusterOperator:
             ):
                 statuses = await self._supervisors.get_statuses(node_list.coordinators)
                 results.append((node_list, statuses))
-                pending += [status.node_list for status in statuses.values() if status.node_list]
+                for status in statuses.values():
+                    pending += filter(None, (status.node_list, status.announced_list))
         return max(results, key=lambda result: (result[0].version, len(result[1])))
 
     async def add_node(
