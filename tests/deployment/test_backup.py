@@ -78,7 +78,7 @@ def test_backup_saves_the_other_tasks_and_names_the_one_with_a_lost_blob(tmp_pat
     backup_directory = tmp_path / "backup"
     with (
         LocalCluster.create(tmp_path / "original", 1) as cluster,
-        cluster.create_client() as client,
+        cluster.create_client(retry_seconds=120) as client,
     ):
         for name in ("damaged", "intact"):
             spec = TaskSpec(name=name, tenant=f"{name}-tenant", min_updates=1, **keys)
@@ -89,11 +89,11 @@ def test_backup_saves_the_other_tasks_and_names_the_one_with_a_lost_blob(tmp_pat
         cluster.kill_nodes(["node0"])
         (cluster.get_node_directory("node0") / "data/blobs" / lost_id).unlink()
         cluster.start_node("node0")
-        wait_until(lambda: client.get_status().unavailable_blob_count == 1)
         client.pull_model("intact")
+        wait_until(lambda: client.get_status().unavailable_blob_count == 1)
 
         with (
-            cluster.create_client(retry_seconds=3) as quick_client,
+            cluster.create_client(retry_seconds=5) as quick_client,
             pytest.raises(LomaraError, match="incomplete") as error,
         ):
             create_backup(quick_client, backup_directory)

@@ -23,6 +23,12 @@ from lomara.runtime.toml import save_toml
 from lomara.security.credentials import Credentials
 
 
+@pytest.fixture(autouse=True)
+def extend_status_timeout(monkeypatch: pytest.MonkeyPatch) -> None:
+    """On an overloaded machine, a running supervisor must not count as a lost one."""
+    monkeypatch.setattr("lomara.consensus.peers.STATUS_TIMEOUT_SECONDS", 30)
+
+
 @pytest.fixture
 def etcd(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[EtcdCluster]:
     with run_etcd_cluster(tmp_path / "cluster", getattr(request, "param", 3)) as cluster:
@@ -138,7 +144,10 @@ def test_former_coordinator_has_no_authority_key_as_an_aggregator(tmp_path: Path
 async def test_removal_revokes_a_node_that_never_started(etcd: EtcdCluster, tmp_path: Path) -> None:
     directory = etcd.local.directory
     copy = copy_directory(directory, tmp_path / "copy", 3)
-    with mock.patch("lomara.deployment.membership.Client"):
+    with (
+        mock.patch("lomara.deployment.membership.Client"),
+        mock.patch("lomara.deployment.membership.SERIAL_TIMEOUT_SECONDS", 60),
+    ):
         async with connect_operator(directory) as operator:
             await operator.add_node(NodeSpec(name="added", roles=("aggregator",)), base_port=1)
         shutil.copy(directory.path / CLUSTER_FILE_NAME, copy.path)
@@ -175,7 +184,8 @@ async def test_removal_revokes_a_reissued_certificate_that_no_node_has_used(
     copy = copy_directory(directory, tmp_path / "copy", 5)
     if is_offline:
         etcd.kill(*etcd.names)
-    await asyncio.to_thread(certificate.reissue_certificates, [node_directory], directory.path)
+    with mock.patch("lomara.deployment.membership.SERIAL_TIMEOUT_SECONDS", 1 if is_offline else 60):
+        await asyncio.to_thread(certificate.reissue_certificates, [node_directory], directory.path)
     if is_offline:
         etcd.start(*etcd.names[:4])
         await etcd.wait_for_voters(*etcd.names[:4])

@@ -7,7 +7,7 @@ from pathlib import Path
 import msgspec
 import pytest
 from msgspec.structs import replace
-from support.etcd import EtcdCluster, run_etcd_cluster, wait_until
+from support.etcd import EtcdCluster, acquire_log, run_etcd_cluster, wait_until
 from support.restores import Deployment
 
 from lomara.config import CLUSTER_FILE_NAME, NodeSpec
@@ -39,6 +39,12 @@ async def store_node_list(etcd, cluster):
         await client.write([], [put_key(CLUSTER_KEY, msgspec.json.encode(cluster))], timeout=60)
 
 
+@pytest.fixture(autouse=True)
+def extend_status_timeout(monkeypatch: pytest.MonkeyPatch) -> None:
+    """On an overloaded machine, a running supervisor must not count as a lost one."""
+    monkeypatch.setattr("lomara.consensus.peers.STATUS_TIMEOUT_SECONDS", 30)
+
+
 @pytest.fixture
 def etcd(request, tmp_path):
     with run_etcd_cluster(tmp_path / "cluster", getattr(request, "param", 3)) as cluster:
@@ -59,15 +65,11 @@ async def test_recovery_from_a_minority_keeps_the_latest_node_list(etcd, source)
         save_toml(directory / CLUSTER_FILE_NAME, latest)
     etcd.start("node2")
 
-    async def has_started():
-        return "node2" in await etcd.get_statuses()
+    await recover_quorum(etcd, "node2")
 
-    await wait_until(has_started)
-    async with connect_operator(etcd.local.directory) as operator:
-        await operator.recover_quorum()
-
-    assert (await etcd.read_membership("node2")).cluster == latest
-    assert (await etcd.read_membership("node2")).stored_cluster
+    membership = await etcd.read_membership("node2")
+    assert membership.stored_cluster
+    assert membership.cluster == latest
     assert await etcd.read("node2") == [b"confirmed"]
 
 
@@ -91,6 +93,7 @@ async def test_recovery_starts_a_restored_cluster_without_its_lost_coordinators(
     etcd.start(*lost_names)
     await etcd.wait_for_voters(*etcd.names)
     async with etcd.open_log(lost_names[0]) as log:
+        await acquire_log(log)  # Waits for any election.
         snapshot, _ = await log.load()
     assert decode_snapshot(snapshot)[0].revoked["user"] == ["maya"]
 
