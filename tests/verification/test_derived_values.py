@@ -24,6 +24,19 @@ def create_weighted_round(weights, total_weight, step, **keys):
     return [*events, create_version("a", 1, 20, lease_ids, **keys)]
 
 
+def create_outlier_round(*outliers):
+    """box-0 sends the delta 1 with 100 samples. Each outlier is (delta, sample count, weight)."""
+    events, lease_ids, weights, step = create_boxes(1 + len(outliers))[2:], [], [], 0.0
+    for index, (delta, sample_count, weight) in enumerate([(1.0, 100, 100), *outliers]):
+        start, end, ack = create_lease(f"box-{index}:1", "a", 1, 10, base_versions=(0,))
+        events += [start, replace(end, sample_count=sample_count, sketch={"a": [delta]}), ack]
+        lease_ids.append(start.lease)
+        weights.append(weight)
+        step += delta * weight / 100
+    keys = {"weights": weights, "total_weight": 100, "sketch": [step], "outliers": lease_ids[1:]}
+    return [*events, create_version("a", 1, 20, lease_ids, **keys)]
+
+
 def create_rounds(count, **keys):
     """Return versions from box-1, the last of which also lists box-0:1."""
     events = []
@@ -88,6 +101,17 @@ CASES = {
             create_version("a", 1, 20, ["box-0:1", "box-0:2"]),
         ],
     ),
+    "false outlier": ("exactly_once", "is no outlier", create_outlier_round((2.0, 100, 1e-9))),
+    "false outlier beside a true one": (
+        "exactly_once",
+        "box-2:1 is no outlier",
+        create_outlier_round((1000.0, 100, 1e-4), (2.0, 100, 1e-9)),
+    ),
+    "outlier at full weight": (
+        "exactly_once",
+        "expected at most",
+        create_outlier_round((1000.0, 100, 100)),
+    ),
     "only outliers": (
         "minimum",
         "from 0 boxes",
@@ -104,8 +128,16 @@ def test_violation_is_reported(promise, text, events):
     assert any(text in violation for violation in result.violations)
 
 
-def test_recorded_outlier_may_have_a_negligible_weight():
-    events = create_weighted_round([1e-12, 100], 100, 3, outliers=["box-0:1"])
+@pytest.mark.parametrize(
+    "outliers",
+    [
+        [(31.0, 100, 100 / 31**2)],
+        [(1.0, 10**6, 1e-6)],
+        [(1000.0, 100, 1e-4), (1.0, 50, 5e-5)],  # One sum, whose members share its verdict.
+    ],
+)
+def test_recorded_outlier_may_have_a_negligible_weight(outliers):
+    events = create_outlier_round(*outliers)
 
     assert check_events(SETUP, events).promises["exactly_once"].verdict == "kept"
 

@@ -1,16 +1,18 @@
-"""The cluster's claim that pending updates are outliers, checked against what the boxes sent."""
+"""The cluster's claim that updates are outliers, checked against what the boxes sent."""
 
 import math
 from collections.abc import Iterable
 from itertools import chain
 from statistics import median_low
 
-from lomara.verification.history import Pending
+from lomara.verification.history import Pending, VersionPublished
 from lomara.verification.run import LeaseRecord, Run
 
 # A tenth of the least factors that make an outlier, because a sketch only estimates a norm.
 _NORM_FACTOR = 3.0
 _SAMPLE_COUNT_FACTOR = 100.0
+# Of its ordinary weight. An outlier keeps at most the inverse square of the factor that makes it.
+_MAX_WEIGHT_FRACTION = 0.01
 
 
 def list_counted_leases(run: Run, pending: Pending) -> list[LeaseRecord]:
@@ -30,6 +32,31 @@ def list_counted_leases(run: Run, pending: Pending) -> list[LeaseRecord]:
     if any(_may_be_outlier(lease, references, outliers) for lease in outliers):
         return counted
     return counted + outliers
+
+
+def find_outlier_mismatch(
+    run: Run, version: VersionPublished, weight_fractions: dict[str, float]
+) -> str | None:
+    """weight_fractions has each outlier's weight over its ordinary weight, by lease ID.
+
+    The members of a sum share its verdict and its fraction, so one possible outlier excuses them.
+    """
+    if not weight_fractions:
+        return None
+    outliers = _find_leases(run, weight_fractions)
+    counted = _find_leases(run, (x for x in version.leases if x not in weight_fractions))
+    justified_fractions = {
+        weight_fractions[x.start.lease] for x in outliers if _may_be_outlier(x, counted, outliers)
+    }
+    for lease_id, fraction in weight_fractions.items():
+        if not any(math.isclose(fraction, x, rel_tol=1e-6) for x in justified_fractions):
+            return f"lease {lease_id} is no outlier by its sketch and sample count"
+        if fraction > _MAX_WEIGHT_FRACTION:
+            return (
+                f"outlier {lease_id} keeps {fraction:g} of its weight; "
+                f"expected at most {_MAX_WEIGHT_FRACTION:g}"
+            )
+    return None
 
 
 def _find_leases(run: Run, lease_ids: Iterable[str]) -> list[LeaseRecord]:
