@@ -93,6 +93,12 @@ def test_order_that_neither_names_nor_a_reply_reveal_gives_advice(tmp_path):
         run_lease(tmp_path, "unsorted_app", model)
 
 
+def test_app_that_echoes_the_keys_confirms_no_guessed_order(tmp_path):
+    model = encode_network(torch_apps.create_autoencoder(), "save_file", tmp_path)
+    with pytest.raises(RuntimeError, match="does not record the order"):
+        run_lease(tmp_path, "echoing_app", model)
+
+
 def test_first_evaluation_of_a_file_gets_the_order_of_the_app(tmp_path):
     model = encode_network(torch_apps.SquareNetwork(), "save_file", tmp_path)
     reply, _ = run_lease(tmp_path, "zipping_app", model, evaluate=True)

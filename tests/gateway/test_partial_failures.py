@@ -51,7 +51,20 @@ class Context:
 
 async def test_gateway_is_offline_while_no_worker_answers():
     context = Context()
-    await context.run_watcher(reachability.watch_workers(context))
+    await context.run_watcher(reachability.watch_workers(context, lambda: None))
+
+    assert context.offline_times == list(range(10, 31))
+
+
+async def test_gateway_is_offline_while_it_cannot_write_its_egress_log(monkeypatch):
+    monkeypatch.setattr(reachability, "MAX_SUSPENSION_SECONDS", 5)
+    context = Context()
+    context.worker_start_time = 0
+
+    def find_error():
+        return "full" if context.now < 30 else None
+
+    await context.run_watcher(reachability.watch_workers(context, find_error))
 
     assert context.offline_times == list(range(10, 31))
 

@@ -1,7 +1,7 @@
 """PyTorch networks, and trainers and Flower apps that use them as users write them."""
 
 import torch
-from flwr.app import ArrayRecord, Context, Message, MetricRecord, RecordDict
+from flwr.app import Array, ArrayRecord, Context, Message, MetricRecord, RecordDict
 from flwr.client import NumPyClient
 from flwr.clientapp import ClientApp
 from flwr.clientapp.mod import LocalDpMod, fixedclipping_mod
@@ -72,6 +72,23 @@ def create_app(network_type, mods=()):
         return Message(RecordDict({"metrics": metrics}), reply_to=message)
 
     return app
+
+
+def create_autoencoder():
+    """Its layers have the same shapes, and their order is not that of their names."""
+    return torch.nn.ModuleDict([(name, torch.nn.Linear(2, 2)) for name in ("encoder", "decoder")])
+
+
+echoing_app = ClientApp()
+
+
+@echoing_app.train()
+def train_and_echo_keys(message: Message, context: Context) -> Message:
+    record = message.content["arrays"]
+    tensors = load_arrays(create_autoencoder(), record.to_numpy_ndarrays()).state_dict().values()
+    arrays = ArrayRecord({key: Array(x) for key, x in zip(record, tensors, strict=True)})
+    metrics = MetricRecord({"num-examples": 5})
+    return Message(RecordDict({"arrays": arrays, "metrics": metrics}), reply_to=message)
 
 
 zipping_app = create_app(SquareNetwork)

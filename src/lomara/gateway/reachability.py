@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from collections.abc import Callable
 
 from lomara.agent.connector import Connector
 from lomara.agent.site.identity import update_coordinators
@@ -18,21 +19,27 @@ UNREACHABLE_SECONDS = 10.0
 MAX_SUSPENSION_SECONDS = 60.0
 
 
-async def watch_workers(context: GatewayContext) -> None:
-    """Leave the cluster while none of its workers answers, so that boxes use another path."""
+async def watch_workers(
+    context: GatewayContext, find_egress_error: Callable[[], str | None]
+) -> None:
+    """Leave the cluster while no sum can reach its workers, so that boxes use another path."""
     central, link = context.central, context.link
     success_time = suspension_time = context.clock.get_time()
     while True:
         await asyncio.sleep(CHECK_SECONDS)
         if not central.is_reachable:
             await central.probe_workers()
-        now = context.clock.get_time()
-        if central.is_reachable or not context.directory.workers:
+        now, egress_error = context.clock.get_time(), find_egress_error()
+        if not egress_error and (central.is_reachable or not context.directory.workers):
             success_time, link.is_suspended = now, False
         elif link.is_suspended:
-            link.is_suspended = now < suspension_time + MAX_SUSPENSION_SECONDS
+            link.is_suspended = bool(egress_error) or now < suspension_time + MAX_SUSPENSION_SECONDS
         elif link.has_quorum and now >= success_time + UNREACHABLE_SECONDS:
-            logger.error("offline until a worker of the cluster answers: %s", central.last_problem)
+            if egress_error:
+                logger.error("offline until the egress log can be written: %s", egress_error)
+            else:
+                problem = central.last_problem
+                logger.error("offline until a worker of the cluster answers: %s", problem)
             suspension_time = now
             link.suspend()
 

@@ -103,7 +103,7 @@ class GatewayWorker(IngestWorker[GatewayContext, GatewaySumWriter]):
         stack.callback(self._save_evaluations)
         await self._restore_updates()
         context.tasks.start(self._sync_held_updates())
-        context.tasks.start(watch_workers(context))
+        context.tasks.start(watch_workers(context, self._egress_log.find_write_error))
         if self._index == 0:  # The workers share the saved profile.
             context.tasks.start(watch_coordinators(context, self._credentials))
 

@@ -112,7 +112,12 @@ class GrantWriter:
         orders: dict[tuple[str, Hashable], GrantLeases] = {}
         for lease in leases:
             box = state.boxes.get(lease.box)
-            if not lease.running or lease.suspended or box is None or box.worker is None:
+            if not lease.running or box is None or box.worker is None:
+                continue
+            # A worker that pools evaluations needs the ticket, which a resumption does not carry.
+            if lease.suspended and not (
+                lease.evaluate and state.workers[box.worker].info.min_sum_size > 1
+            ):
                 continue
             key = (box.worker, _get_terms_key(lease))
             order = orders.get(key)

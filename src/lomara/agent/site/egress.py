@@ -78,6 +78,7 @@ class EgressLog:
 
     def __init__(self, path: Path) -> None:
         self._path = path
+        self._has_failed = False  # The last write.
         self._handler = _RaisingFileHandler(
             path, maxBytes=_EGRESS_FILE_BYTES, backupCount=_EGRESS_FILE_COUNT - 1, encoding="utf-8"
         )
@@ -91,8 +92,19 @@ class EgressLog:
         try:
             self._logger.info(kind, extra={"format_version": 1, **fields})
         except OSError as error:
+            self._has_failed = True
             message = f"cannot write {self._path}, so nothing is sent: {error}"
             raise LomaraError("unavailable", message) from error
+        self._has_failed = False
+
+    def find_write_error(self) -> str | None:
+        """After a failed write, try a `resumed` entry. Return the error if that fails too."""
+        try:
+            if self._has_failed:
+                self.record("resumed")
+        except LomaraError as error:
+            return error.message
+        return None
 
     def close(self) -> None:
         self._handler.close()

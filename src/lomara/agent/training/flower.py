@@ -3,6 +3,7 @@
 It sends the messages of Flower's FedAvg strategy. Arrays are in the order of the submitted model.
 """
 
+import contextlib
 import inspect
 import re
 import secrets
@@ -158,19 +159,27 @@ class _RecordTrainer:
             with self._app._lifespan(flower_context):
                 return function(message, flower_context)
 
-        orders: list[list[str] | None] = [] if first_error else [None]
-        if (guess := _guess_order(model)) != list(model):
-            orders.append(guess)
-        for names in orders:
-            try:
-                reply, _ = _send_model(train_without_mods, MessageType.TRAIN, model, names, context)
-            except Exception as error:
-                first_error = first_error or error
-                continue
+        def list_reply_names(sent: Mapping[str, NDArray], names: list[str] | None) -> list[str]:
+            reply, _ = _send_model(train_without_mods, MessageType.TRAIN, sent, names, context)
             (arrays,) = reply.array_records.values()
-            return _save_order(list(arrays), model, context)
-        assert first_error is not None
-        raise first_error
+            return list(arrays)
+
+        if first_error is None:
+            try:
+                reply_names = list_reply_names(model, None)
+            except Exception as error:
+                first_error = error
+            else:
+                return _save_order(reply_names, model, context)
+        reply_names = []
+        if (guess := _guess_order(model)) != list(model):
+            # The keys are indices, so that an app that only repeats them confirms nothing.
+            unnamed = {str(index): model[name] for index, name in enumerate(guess)}
+            with contextlib.suppress(Exception):
+                reply_names = list_reply_names(unnamed, list(unnamed))
+        if model.keys().isdisjoint(reply_names) or is_positional(reply_names):
+            raise first_error
+        return _save_order(reply_names, model, context)
 
     def _read_metrics(self, reply: RecordDict) -> tuple[int, dict[str, float]]:
         (metrics,) = reply.metric_records.values()
@@ -212,7 +221,7 @@ def _save_order(reply_names: list[str], model: Model, context: TaskContext) -> l
 def _send_model(
     handler: _Handler,
     message_type: str,
-    model: Model,
+    model: Mapping[str, NDArray],
     names: list[str] | None,
     context: TaskContext,
 ) -> tuple[RecordDict, bytes]:
