@@ -160,8 +160,8 @@ def _assign_idle_slots(
     candidates = list[LateLease]()
     for job in jobs:
         if late_leases := _list_late_leases(job, free_slot_counts, step, now):
-            limit = _get_needed_fraction(job) * policy.ESTIMATE_TOLERANCE
-            scarcer = [other for other in synchronous_jobs if _get_needed_fraction(other) > limit]
+            limit = job.needed_box_fraction * policy.ESTIMATE_TOLERANCE
+            scarcer = [other for other in synchronous_jobs if other.needed_box_fraction > limit]
             candidates += (
                 x for x in late_leases if not any(_blocks_round(x, other) for other in scarcer)
             )
@@ -174,12 +174,6 @@ def _assign_idle_slots(
             counts[job] += step
             leases.append(lease)
     return leases
-
-
-def _get_needed_fraction(job: JobState) -> float:
-    """Return the fraction of its boxes that the job needs in each round."""
-    seconds = job.supply.box_count * job.supply.slots_per_lease * job.lease_seconds
-    return job.unit_slot_count * job.job.spec.round_seconds / (seconds + 1e-9)
 
 
 def _blocks_round(lease: LateLease, job: JobState) -> bool:

@@ -141,6 +141,12 @@ class JobState:
         )
 
     @property
+    def needed_box_fraction(self) -> float:
+        """The fraction of its boxes that it needs in each round."""
+        seconds = self.supply.box_count * self.supply.slots_per_lease * self.lease_seconds
+        return self.unit_slot_count * self.job.spec.round_seconds / (seconds + 1e-9)
+
+    @property
     def is_delayed(self) -> bool:
         return self.end_time > self.open_time + self.job.spec.round_seconds
 

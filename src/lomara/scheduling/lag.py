@@ -248,7 +248,11 @@ def _compute_grace_seconds(job: JobState) -> float:
     spec, lease_size = job.job.spec, job.lease_seconds * job.supply.slots_per_lease
     if job.is_synchronous or spec.target_updates or job.job.demand == "evaluate":
         return 0.0
-    return spec.round_seconds * (lease_size > policy.GRACE_LAG_SECONDS * job.unit_slot_count)
+    if lease_size <= policy.GRACE_LAG_SECONDS * job.unit_slot_count:
+        return 0.0
+    # A box gives one lease a round, so a long delay would leave the job without boxes.
+    factor = min(policy.MAX_GRACE_BOX_FRACTION / job.needed_box_fraction, MAX_ROUND_FACTOR)
+    return spec.round_seconds * max(factor - 1, 0.0)
 
 
 def _compute_even_lease_count(job: JobState, now: float) -> float:

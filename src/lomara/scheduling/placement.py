@@ -21,7 +21,9 @@ class Placement:
             [job.compute_units for job in jobs], return_inverse=True
         )
         # A job that lags far takes any box, and so does one whose price is not solved yet.
-        lags = np.array([np.inf if job.slot_price is None else job.lag_seconds for job in jobs])
+        # The projected lag covers a job that has just arrived, or lost many slots at once.
+        lags = np.array([max(job.lag_seconds, job.projected_lag) for job in jobs])
+        lags[[job.slot_price is None for job in jobs]] = np.inf
         fractions = np.clip(1 - lags / policy.MAX_PLACEMENT_LAG_SECONDS, 0.0, 1.0)
         self._exponents = -policy.PLACEMENT_EXPONENT * fractions
 

@@ -65,6 +65,8 @@ EXTENSION_MARGIN = 1.06
 OVERTIME_BOX_FRACTION = 0.5
 # A job's long leases get a grace period if losing a mean lease would add this much to its lag.
 GRACE_LAG_SECONDS = 2.0
+# A grace period ends before the longer round would need more than this fraction of the job's boxes.
+MAX_GRACE_BOX_FRACTION = 0.75
 
 # An upload ends this long before its round is sealed, or this fraction of round_seconds if less.
 COMMIT_SECONDS = 4.0

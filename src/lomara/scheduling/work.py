@@ -86,7 +86,9 @@ def compute_grant_deadline(box: BoxState, offer: Work, uplink_mbps: float, now: 
     if job.grace_seconds and box.capacity.max_suspended_leases and job.job.name not in box.failures:
         seconds = policy.SAFE_MARGIN * offer.estimate_seconds(uplink_mbps)
         if now + seconds > job.finish_time:
-            return max(offer.deadline, job.finish_time + job.max_delay_seconds)
+            return max(
+                offer.deadline, job.finish_time + min(job.grace_seconds, job.max_delay_seconds)
+            )
     return offer.deadline
 
 
