@@ -6,17 +6,18 @@ from collections.abc import Iterable, Iterator
 from operator import attrgetter
 from typing import NamedTuple
 
+import numpy as np
+
 from lomara.core.commands import DelayRound
 from lomara.core.rounds import MAX_ROUND_FACTOR, iterate_last_round_leases
 from lomara.core.state import ClusterState
 from lomara.scheduling import policy
-from lomara.scheduling.estimates import estimate_fixed_seconds
 from lomara.scheduling.fleet import BoxState, Fleet
 from lomara.scheduling.jobs import JobState
 from lomara.scheduling.lag import get_least_share
 from lomara.scheduling.ledger import WINDOW_SECONDS
 from lomara.scheduling.queue import BoxQueue
-from lomara.scheduling.work import create_remainder, is_eligible
+from lomara.scheduling.work import create_remainder, estimate_shared_seconds, is_eligible
 
 # One pass examines about this many pairs of a job and an idle box, and samples the boxes beyond it.
 _MAX_PAIR_COUNT = 4_000
@@ -54,7 +55,8 @@ def plan_delays(
         group = [job for job in jobs if _are_in_phase(jobs[0], job)]
         jobs = [job for job in jobs if job not in group]
         leases = _assign_idle_slots(group, synchronous_jobs, free_slot_counts.copy(), step, now)
-        yield from _extend_rounds(group, leases, free_slot_counts, step, now)
+        peers = [job for job in synchronous_jobs if job.is_contended and job not in group]
+        yield from _extend_rounds(group, peers, leases, free_slot_counts, step, now)
 
 
 def _compute_wait_time(state: ClusterState, fleet: Fleet, job: JobState) -> float | None:
@@ -104,7 +106,7 @@ def _count_missing_seconds(job: JobState, now: float) -> float:
 
 
 def _are_in_phase(job: JobState, other: JobState) -> bool:
-    if job is other or not (job.runs_in_waves and other.runs_in_waves):
+    if job is other or job.is_contended or not (job.runs_in_waves and other.runs_in_waves):
         return job is other
     is_near = abs(job.end_time - other.end_time) <= policy.PHASE_TOLERANCE * job.lease_seconds
     return is_near and job.job.spec.round_seconds == other.job.spec.round_seconds
@@ -112,6 +114,7 @@ def _are_in_phase(job: JobState, other: JobState) -> bool:
 
 def _extend_rounds(
     jobs: list[JobState],
+    peers: list[JobState],
     leases: list[LateLease],
     free_slot_counts: Counter[BoxState],
     step: int,
@@ -121,9 +124,12 @@ def _extend_rounds(
 
     Subtract those slots from `free_slot_counts`, in which each box stands for `step` boxes.
     """
+    if not leases:
+        return []
     users = {lease.job for lease in leases}
     jobs = [job for job in jobs if job in users or job.is_delayed]
-    gain, rates = 0.0, {job: policy.PROMISED_SHARE * job.unit_slot_count for job in jobs}
+    share = policy.CONTENDED_EXTENSION_SHARE if jobs[0].is_contended else policy.PROMISED_SHARE
+    gain, rates = 0.0, {job: share * job.unit_slot_count for job in jobs}
     for job in jobs:  # Other jobs may have taken the slots for which a round was extended so far.
         if not job.is_delayed:
             job.undelayed_seconds = job.started_seconds
@@ -133,9 +139,11 @@ def _extend_rounds(
     missing = sum(_count_missing_seconds(job, now) for job in jobs)
     old_time = now + sum(rates[job] * (job.end_time - now) for job in jobs) / rate
     gain, best_gain, best_count = min(gain, 0.0), 0.0, 0
+    overlaps = _compute_overlaps(jobs, peers, [old_time, *(lease.end_time for lease in leases)])
     for count, lease in enumerate(leases, 1):
         gain += step * lease.seconds * lease.slot_count
-        if (net_gain := gain - rate * (lease.end_time - old_time)) > best_gain:
+        phase_gain = min(policy.PHASE_ROUND_COUNT * (overlaps[0] - overlaps[count]), max(gain, 0.0))
+        if (net_gain := gain + phase_gain - rate * (lease.end_time - old_time)) > best_gain:
             best_gain, best_count = net_gain, count
             if net_gain > missing:
                 break
@@ -146,6 +154,25 @@ def _extend_rounds(
     users, end_time = {lease.job for lease in leases[:best_count]}, leases[best_count - 1].end_time
     jobs = [job for job in jobs if (job in users or job.is_delayed) and end_time > job.end_time]
     return [DelayRound(job.job.name, end_time) for job in jobs]
+
+
+def _compute_overlaps(
+    jobs: list[JobState], peers: list[JobState], end_times: list[float]
+) -> list[float]:
+    """Estimate the slot-seconds a round that are idle if `jobs` seal at each of `end_times`.
+
+    A job frees its slots before its seal, and a peer whose own seal is near cannot take them.
+    """
+    times, overlaps = np.array(end_times), np.zeros(len(end_times))
+    total_count = sum(job.unit_slot_count for job in jobs + peers)
+    fraction = sum(job.unit_slot_count for job in jobs) / total_count
+    lease_seconds = min(job.lease_seconds for job in jobs)
+    for peer in peers:
+        period, offsets = peer.job.spec.round_seconds, times - peer.end_time
+        distances = np.abs(offsets - period * np.round(offsets / period).clip(0))
+        seconds = min(lease_seconds, peer.lease_seconds) / 2
+        overlaps += fraction * peer.unit_slot_count * (seconds - distances).clip(0)
+    return list(map(float, overlaps))
 
 
 def _assign_idle_slots(
@@ -204,13 +231,9 @@ def _list_late_leases(
 
 def _estimate_late_lease(box: BoxState, job: JobState, now: float) -> float | None:
     """Return the seconds of a lease that the box could start if only the round ended later."""
-    capacity, name = box.capacity, job.job.name
-    if not box.is_available(job) or name in box.failures:
+    if not box.is_available(job) or job.job.name in box.failures:
         return None
     if job.compute_units > box.box.free_compute_units + 1e-9 or not is_eligible(box, job):
         return None
-    fraction = min(job.count_lease_slots(capacity) / box.group.lease_count, 1.0)
-    uplink_mbps = min(job.declared_uplink or capacity.uplink_mbps * fraction, box.uplink_limit)
-    seconds = estimate_fixed_seconds(box, job, job.job.spec.min_work_fraction)
-    seconds += job.upload_megabits / uplink_mbps
+    seconds = estimate_shared_seconds(box, job)
     return seconds if now + seconds * policy.TIME_MARGIN > job.finish_time else None

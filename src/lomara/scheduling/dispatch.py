@@ -15,6 +15,7 @@ from lomara.scheduling.fleet import BoxState
 from lomara.scheduling.idle_slots import keep_slot_idle
 from lomara.scheduling.jobs import JobState
 from lomara.scheduling.lag import FLOOR_PRIORITY, update_priority
+from lomara.scheduling.last_starts import add_last_start, is_last_start
 from lomara.scheduling.packing import Packing, divide_uplink, keep_slices
 from lomara.scheduling.preferences import Preferences
 from lomara.scheduling.work import Work, compute_grant_deadline, create_offer, create_remainder
@@ -38,6 +39,7 @@ class Dispatcher:
         self._starving_values = np.zeros(len(jobs))  # FLOOR_PRIORITY for a starving job, else 0.
         self._compute_units = np.array([job.compute_units for job in jobs])
         self.upcoming_jobs: list[JobState] = []  # A box may keep a slot for their next versions.
+        self.last_start_jobs: list[JobState] = []
         for index, job in enumerate(jobs):
             job.index, job.is_open = index, False
 
@@ -49,6 +51,7 @@ class Dispatcher:
         count, core = job.lease_count, job.job
         is_open = count < job.server_lease_count and count < (core.spec.max_leases or math.inf)
         is_open = is_open and core.demand != "none" and not job.is_deferred
+        job.is_below_limits = is_open
         is_open = is_open and (count < job.paced_lease_count or job.is_round_late(now))
         if is_open and not job.is_open:
             job.search_count = -1
@@ -72,6 +75,9 @@ class Dispatcher:
             packing, revoked = displacement.choose(challengers, offers)
             if revoked:
                 return _revoke_leases(box, revoked)
+        for job in self.last_start_jobs:
+            if is_last_start(box, job, now):
+                packing = add_last_start(box, job, empty, packing, held, now)
         for job, time in self._list_awaited_jobs(box, now) if offers else ():
             is_lagging = job.projected_lag > policy.LAG_SCALE_SECONDS
             is_needed = is_lagging or not box.capacity.max_suspended_leases
@@ -79,7 +85,7 @@ class Dispatcher:
                 packing = keep_slot_idle(box, job, abs(time - now), empty, packing, now)
         works, uplink_mbps = packing.works, empty.uplink_mbps / _SLACK
         slices = divide_uplink(works, uplink_mbps)
-        if not box.capacity.max_suspended_leases and offers:
+        if not box.capacity.max_suspended_leases and (offers or self.last_start_jobs):
             self._limit_fixed_slices(box, works, slices)
         return _create_decisions(box, works, held, keep_slices(works, slices, uplink_mbps), now)
 

@@ -7,6 +7,7 @@ from lomara.scheduling import policy
 from lomara.scheduling.estimates import estimate_fixed_seconds
 from lomara.scheduling.fleet import BoxState
 from lomara.scheduling.jobs import JobState
+from lomara.scheduling.ledger import WINDOW_SECONDS
 from lomara.scheduling.packing import Packing, can_wait
 from lomara.scheduling.work import Work
 
@@ -42,6 +43,9 @@ def _compute_lag(job: JobState, wait_seconds: float) -> float:
     horizon = policy.HORIZON_SECONDS
     max_cost = policy.MAX_WAIT_COST_SECONDS + job.is_synchronous * horizon
     cost = min(horizon * wait_seconds / (job.lease_seconds / 2 + 1e-9), max_cost)
+    if job.is_contended:
+        lag = job.contended_lag + policy.CONTENDED_HORIZON_SECONDS * deficit - cost
+        return min(lag, WINDOW_SECONDS)
     return min(job.lag_seconds + horizon * deficit - cost, policy.MAX_LAG_SECONDS)
 
 

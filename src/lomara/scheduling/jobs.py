@@ -86,6 +86,8 @@ class JobState:
         self.totals = (0.0, 0.0)  # The ledger's, when lag_seconds was last updated.
         self.unit_slot_count = 1.0  # Slot-seconds over this are seconds of lag.
         self.due_seconds = self.quota_seconds = spec.round_seconds  # See count_slots.
+        self.fills_fleet = self.is_contended = False  # See update_contention.
+        self.contended_lag = 0.0  # The greatest shortfall so far of the windows that end soon.
         self.lag_error = 0.0  # A synchronous job's real shortfall in the round, less its lag's.
         self.target_slot_count = self.priority = 0.0
         self.starvation_time = math.inf  # When it will have been under its floor for too long.
@@ -94,6 +96,7 @@ class JobState:
         self.update_rate = self.slow_update_rate = 0.0  # Per window, of all and of slow leases.
         self.slow_box_weight = 1.0  # An update from a slow box counts this many times.
         self.is_open = self.is_deferred = False  # It takes another lease now; it was just refused.
+        self.is_below_limits = False  # It is open, or would be without pacing.
         self.search_count = 0  # The idle boxes that it has yet to examine. -1: all.
         self.waiting_boxes: set[str] = set()  # They keep a slot for its next version.
         self.conflicts: Counter[str] = Counter()  # How often each task's lease kept it off a box.
@@ -145,6 +148,11 @@ class JobState:
         """The fraction of its boxes that it needs in each round."""
         seconds = self.supply.box_count * self.supply.slots_per_lease * self.lease_seconds
         return self.unit_slot_count * self.job.spec.round_seconds / (seconds + 1e-9)
+
+    @property
+    def is_periodic(self) -> bool:
+        """Whether it is pending and synchronous, and has no target_updates to seal a round."""
+        return self.is_synchronous and self.is_pending and not self.job.spec.target_updates
 
     @property
     def is_delayed(self) -> bool:

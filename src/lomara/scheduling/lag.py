@@ -8,6 +8,7 @@ import numpy as np
 
 from lomara.core.rounds import MAX_ROUND_FACTOR
 from lomara.scheduling import policy
+from lomara.scheduling.contention import project_contended_lag
 from lomara.scheduling.drf import Claim, FloatArray, compute_drf_allocation
 from lomara.scheduling.jobs import JobState
 from lomara.scheduling.ledger import WINDOW_SECONDS
@@ -87,6 +88,10 @@ def update_lag(job: JobState, elapsed: float, now: float) -> None:
         lag = max(lag, (policy.TARGET_SHARE * owed - received) / unit - policy.LAG_SCALE_SECONDS)
     if elapsed:
         job.lag_factor = _compute_lag_factor(job, now)
+        if job.is_contended:
+            share, seconds = policy.TARGET_SHARE, policy.CONTENDED_WINDOW_SECONDS
+            job.contended_lag = ledger.get_max_shortfall(now, share, seconds) / unit
+            job.contended_lag += policy.CONTENDED_MARGIN_SECONDS
         job.window_lag = -math.inf if job.is_synchronous else _compute_window_lag(job, now)
     job.lag_seconds = min(lag, max(policy.MAX_LAG_SECONDS, credit))
     if job.is_synchronous:  # The correction at the seal must not remove what the cap has removed.
@@ -97,8 +102,7 @@ def update_lag(job: JobState, elapsed: float, now: float) -> None:
 
 def _compute_round_share(job: JobState, now: float) -> float:
     """Return the share that the open round needs: a synchronous job's worst window ends with it."""
-    is_periodic = job.is_synchronous and job.is_pending and not job.job.spec.target_updates
-    if not is_periodic or job.quota_seconds >= WINDOW_SECONDS:
+    if not job.is_periodic or job.quota_seconds >= WINDOW_SECONDS:
         return 0.0
     age, share = now - job.open_time, policy.SEAL_WINDOW_SHARE
     received, owed = job.ledger.get_window_totals(now, WINDOW_SECONDS - job.quota_seconds + age)
@@ -165,14 +169,18 @@ def count_spare_slots(job: JobState) -> float:
     return count + (margin - count * seconds) / policy.HORIZON_SECONDS
 
 
-def update_priority(job: JobState, now: float) -> None:
-    """Project the job's lag, as if it had half of another lease, and set its priority."""
+def _project_lag(job: JobState) -> float:
+    """Project the job's lag, as if it had half of another lease."""
     horizon, unit = policy.HORIZON_SECONDS, job.unit_slot_count
     seconds = job.lease_seconds if job.lease_seconds < horizon else horizon
     deficit = job.target_slot_count - count_slots(job)
     horizon = _get_surplus_seconds(job) if deficit < 0 else horizon
     lag = max(job.lag_seconds, job.window_lag)
-    lag += (deficit * horizon - job.supply.slots_per_lease * seconds / 2) / unit
+    return lag + (deficit * horizon - job.supply.slots_per_lease * seconds / 2) / unit
+
+
+def update_priority(job: JobState, now: float) -> None:
+    lag = project_contended_lag(job, now) if job.is_contended else _project_lag(job)
     lag *= job.lag_factor
     if not job.is_pending:  # Evaluations are few, so they go first. A paused job's leases go last.
         lag = WINDOW_SECONDS if job.job.demand == "evaluate" else -WINDOW_SECONDS
@@ -222,7 +230,7 @@ def update_peer_waits(jobs: Sequence[JobState], now: float) -> None:
     for job in sorted(jobs, key=lambda job: abs(job.version_time - now)):
         job.peer_wait_seconds = math.inf
         is_extended = job.is_synchronous and (job.is_delayed or job.was_delayed)
-        if is_extended and job.is_pending and job.runs_in_waves:
+        if is_extended and job.is_pending and job.runs_in_waves and not job.is_contended:
             groups[job.job.spec.round_seconds].append(job)
     for group in groups.values():
         for job in group if len(group) > 1 else ():

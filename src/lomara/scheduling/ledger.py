@@ -62,6 +62,14 @@ class Ledger:
         held = total_received - float(np.interp(start_time, times, received))
         return max(0.0, held), max(0.0, owed)
 
+    def get_max_shortfall(self, now: float, share: float, seconds: float) -> float:
+        """Return the most slot-seconds of `share` that a window ending within `seconds` lacks."""
+        times, received, entitled = self._samples
+        total_received, total_entitled = self.get_totals(now)
+        start_times = times.clip(now - WINDOW_SECONDS, now - WINDOW_SECONDS + seconds)
+        earlier = np.interp(start_times, times, share * entitled - received).min()
+        return share * total_entitled - total_received - float(earlier)
+
     def get_worst_share(
         self, slot_seconds: float, start_time: float, now: float, *, is_pending: bool = True
     ) -> float:

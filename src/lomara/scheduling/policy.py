@@ -53,6 +53,23 @@ SLOW_BOX_PARTICIPATION = 0.7
 # Lacking this fraction of them multiplies its preference for slow boxes by e, up to RUNNING_FACTOR.
 SLOW_BOX_SCALE = 0.1
 
+# Synchronous jobs contend with each other if together they are owed this fraction of all slots.
+CONTENDED_SLOT_FRACTION = 0.8
+# Such a job is judged by the windows that end within this time.
+CONTENDED_WINDOW_SECONDS = 200.0
+# It cannot use every free slot as a buffered job can, so its lag counts this much more.
+CONTENDED_MARGIN_SECONDS = 10.0
+# Its present deficit of slots is projected this far.
+CONTENDED_HORIZON_SECONDS = 100.0
+# Its projected lag includes this fraction of the due device time that it has not started.
+UNSTARTED_WEIGHT = 0.3
+# It also includes up to this fraction of a lease, for the slots that it loses before its seal.
+SEAL_LOSS_FRACTION = 0.2
+# Its longer round lets other jobs run too, so an extension need add only this share of its cost.
+CONTENDED_EXTENSION_SHARE = 0.75
+# An extension that separates the seals of such jobs is taken to benefit this many rounds.
+PHASE_ROUND_COUNT = 3.0
+
 # A synchronous round is extended if its job would otherwise end it with more lag than this.
 DELAY_LAG_SECONDS = 10.0
 # Rounds whose ends differ by less than this fraction of a lease are extended and opened together.

@@ -11,6 +11,7 @@ from lomara.scheduling import policy
 from lomara.scheduling.fleet import BoxState, Fleet
 from lomara.scheduling.jobs import JobState
 from lomara.scheduling.lag import FLOOR_PRIORITY
+from lomara.scheduling.last_starts import is_last_start
 
 # One step of a search examines this many boxes.
 _STEP_BOX_COUNT = 200
@@ -30,6 +31,7 @@ class BoxQueue:
     def __init__(self, fleet: Fleet, now: float) -> None:
         self._fleet = fleet
         self.changed: dict[BoxState, None] = {}
+        self.last_start_jobs: Sequence[JobState] = ()
         self._had_no_decision = False  # The caller decided nothing for the last box.
         self._batch_size = 1  # The most idle boxes that one step of a search makes ready.
         self._ready: list[BoxState] = []
@@ -127,11 +129,15 @@ class BoxQueue:
         jobs.sort(key=attrgetter("priority"), reverse=True)
         # A large fleet frees slots so often that only a starving job needs every box examined.
         is_urgent = any(now >= job.starvation_time for job in jobs)
-        fraction = 1.0 if is_urgent else _MAX_ROUTINE_RATE * self._sweep_seconds / len(boxes)
+        fraction = _MAX_ROUTINE_RATE * self._sweep_seconds / len(boxes)
+        last_start_jobs = self.last_start_jobs
         if fraction < 1 and self._generator.random() > fraction:
-            jobs.clear()
+            jobs, last_start_jobs = jobs if is_urgent else [], ()
         for box in sweep[-count:]:
-            if box.wake_time <= now or (jobs and _may_displace(box, jobs, now)):
+            is_due = box.wake_time <= now or (jobs and _may_displace(box, jobs, now))
+            if is_due or (
+                last_start_jobs and any(is_last_start(box, job, now) for job in last_start_jobs)
+            ):
                 self._ready.append(box)
         del sweep[-count:]
         return True

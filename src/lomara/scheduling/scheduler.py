@@ -8,10 +8,12 @@ import msgspec
 
 from lomara.core.state import ClusterState, Job
 from lomara.scheduling import lag, policy
+from lomara.scheduling.contention import update_contention
 from lomara.scheduling.delays import plan_delays
 from lomara.scheduling.dispatch import Decision, Dispatcher
 from lomara.scheduling.idle_slots import list_upcoming_jobs
 from lomara.scheduling.jobs import JobState
+from lomara.scheduling.last_starts import list_last_start_jobs
 from lomara.scheduling.ledger import SAMPLE_SECONDS, WINDOW_SECONDS, SavedLedger
 from lomara.scheduling.observer import SchedulingObserver
 from lomara.scheduling.planner import list_claims
@@ -167,6 +169,7 @@ class Scheduler(SchedulingObserver):
             lag.apply_drf(jobs, claims, planner.capacity)
         for job in jobs:
             job.update_times(self.state)
+        update_contention(jobs, planner.capacity[0])
         lag.update_peer_waits(jobs, now)
         for job in jobs:
             lag.update_lag(job, elapsed, now)
@@ -175,6 +178,8 @@ class Scheduler(SchedulingObserver):
         if is_plan_due:
             self._dispatcher.preferences = Preferences(jobs)
         self._dispatcher.upcoming_jobs = list_upcoming_jobs(jobs, now)
+        self._dispatcher.last_start_jobs = list_last_start_jobs(jobs, now)
+        self._queue.last_start_jobs = self._dispatcher.last_start_jobs
         planner.has_changes, self._are_delays_due = False, True
 
     def _record_samples(self, now: float) -> None:

@@ -125,6 +125,15 @@ def _fit_work(box: BoxState, job: JobState, uplink_mbps: float, seconds: float) 
     return seconds / (job.train_seconds * box.slowdown * margin + 1e-9)
 
 
+def estimate_shared_seconds(box: BoxState, job: JobState) -> float:
+    """Return the time of the least local work, with the uplink that a full box leaves a lease."""
+    capacity = box.capacity
+    fraction = min(job.count_lease_slots(capacity) / box.group.lease_count, 1.0)
+    uplink_mbps = min(job.declared_uplink or capacity.uplink_mbps * fraction, box.uplink_limit)
+    seconds = estimate_fixed_seconds(box, job, job.job.spec.min_work_fraction)
+    return seconds + job.upload_megabits / uplink_mbps
+
+
 def is_eligible(box: BoxState, job: JobState) -> bool:
     """Return whether the box can finish by the declared values, which no estimate vetoes."""
     spec = job.job.spec
