@@ -92,7 +92,10 @@ def _compute_wait_time(state: ClusterState, fleet: Fleet, job: JobState) -> floa
     received, owed = job.ledger.get_window_totals(now)
     lag_seconds = (job.revoked_seconds + lost_seconds) / max(job.unit_slot_count, 1)
     is_costly = lag_seconds > policy.LAG_SCALE_SECONDS
-    is_needed = is_costly and received - lost_seconds < policy.TARGET_SHARE * owed
+    # The present window may owe its share to a surplus that later windows no longer contain.
+    shortfall = job.ledger.get_max_shortfall(now, policy.TARGET_SHARE, WINDOW_SECONDS / 2)
+    will_lag = shortfall + lost_seconds > policy.FLOOR_LAG_SECONDS * job.unit_slot_count
+    is_needed = is_costly and (will_lag or received - lost_seconds < policy.TARGET_SHARE * owed)
     return end_time if is_needed and end_time > job.job.open_round.delayed_end_time else None
 
 
@@ -128,8 +131,10 @@ def _extend_rounds(
         return []
     users = {lease.job for lease in leases}
     jobs = [job for job in jobs if job in users or job.is_delayed]
-    share = policy.CONTENDED_EXTENSION_SHARE if jobs[0].is_contended else policy.PROMISED_SHARE
-    gain, rates = 0.0, {job: share * job.unit_slot_count for job in jobs}
+    gain, rates = (
+        0.0,
+        {job: _compute_extension_share(job, now) * job.unit_slot_count for job in jobs},
+    )
     for job in jobs:  # Other jobs may have taken the slots for which a round was extended so far.
         if not job.is_delayed:
             job.undelayed_seconds = job.started_seconds
@@ -154,6 +159,14 @@ def _extend_rounds(
     users, end_time = {lease.job for lease in leases[:best_count]}, leases[best_count - 1].end_time
     jobs = [job for job in jobs if (job in users or job.is_delayed) and end_time > job.end_time]
     return [DelayRound(job.job.name, end_time) for job in jobs]
+
+
+def _compute_extension_share(job: JobState, now: float) -> float:
+    """Return the least share that an extension must give: no more than the last round's."""
+    share = policy.CONTENDED_EXTENSION_SHARE if job.is_contended else policy.PROMISED_SHARE
+    seconds = job.job.spec.round_seconds
+    received, owed = job.ledger.get_window_totals(now, seconds)
+    return min(share, received / owed) if owed and now > job.pending_since + seconds else share
 
 
 def _compute_overlaps(
