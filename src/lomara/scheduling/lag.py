@@ -93,6 +93,10 @@ def update_lag(job: JobState, elapsed: float, now: float) -> None:
             job.contended_lag = ledger.get_max_shortfall(now, share, seconds) / unit
             job.contended_lag += policy.CONTENDED_MARGIN_SECONDS
         job.window_lag = -math.inf if job.is_synchronous else _compute_window_lag(job, now)
+    if elapsed and lag > policy.FLOOR_LAG_SECONDS and not job.is_synchronous:
+        # No window contains an older shortfall, which would otherwise outrank a recent one.
+        recent_lag = ledger.get_max_shortfall(now, policy.TARGET_SHARE, WINDOW_SECONDS) / unit
+        lag = min(lag, max(recent_lag, policy.FLOOR_LAG_SECONDS))
     job.lag_seconds = min(lag, max(policy.MAX_LAG_SECONDS, credit))
     if job.is_synchronous:  # The correction at the seal must not remove what the cap has removed.
         job.lag_error += lag - job.lag_seconds
