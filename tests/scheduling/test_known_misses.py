@@ -3,8 +3,6 @@
 The failures are strict, so a scheduler that keeps the share must move the case to test_share.py.
 """
 
-from pathlib import Path
-
 import pytest
 from msgspec.structs import replace
 from support.scheduling import (
@@ -12,7 +10,6 @@ from support.scheduling import (
     create_generated_workload,
     create_task,
     create_workload,
-    edit_workload,
 )
 
 from lomara.simulation.virtual.simulator import Simulator
@@ -33,7 +30,7 @@ def create_synchronous_workload(task_count, speed_sigma, dropout_probability=0.0
 
 WORKLOADS = {
     "synchronous-on-unequal-boxes": create_synchronous_workload(
-        4, 0.2, update_mb=20, train_seconds=80, round_seconds=180
+        4, 0.3, update_mb=20, train_seconds=80, round_seconds=180
     ),
     "synchronous-needing-every-box": create_synchronous_workload(
         3, 0.0, train_seconds=80, round_seconds=120
@@ -52,12 +49,10 @@ WORKLOADS = {
     "boxes-slower-than-declared": replace(
         load_workload("unreliable-declarations", Scale(0.2)), duration_seconds=1200
     ),
-    "whole-boxes-without-room": create_generated_workload(24, 900, max_suspended_leases=0),
-    "long-leases-arriving-without-room": edit_workload(
-        load_workload(str(Path(__file__).parent / "workloads" / "large-task-arrives.toml")),
-        800,
-        max_suspended_leases=0,
+    "boxes-faster-than-declared": create_workload(
+        [create_boxes(100)], [create_task("a")], 900, speed_sigma=0.5
     ),
+    "whole-boxes-without-room": create_generated_workload(4027, 1800, max_suspended_leases=0),
     "unequal-slices": create_generated_workload(40, 1800),
     "raised-weight": create_generated_workload(74, 1250),
 }

@@ -1,0 +1,55 @@
+"""Synchronous tasks that are owed most of a fleet."""
+
+from collections import Counter
+
+import pytest
+from msgspec.structs import replace
+from support.scheduling import create_boxes, create_task, create_workload
+
+from lomara.simulation.virtual.simulator import Simulator
+from lomara.simulation.workload import BoxClass
+from lomara.verification.history import LeaseEnd
+from lomara.verification.report import create_report
+
+
+def create_synchronous_task(index, **keys):
+    return create_task(f"t{index}", max_staleness=0, min_updates=5, **keys)
+
+
+def create_staggered_workload():
+    keys = {"update_mb": 5, "train_seconds": 34, "round_seconds": 60}
+    tasks = [create_synchronous_task(index, start_seconds=2 * index, **keys) for index in range(3)]
+    return replace(create_workload([create_boxes(60)], tasks, 1300, speed_sigma=0.2), seed=14)
+
+
+def create_mixed_workload(seed):
+    times = [(180, 70), (240, 100), (240, 110)]
+    tasks = [
+        create_synchronous_task(index, round_seconds=seconds, train_seconds=train, update_mb=5)
+        for index, (seconds, train) in enumerate(times)
+    ]
+    boxes = BoxClass("box", 80, 2, 4, (5, 20), (50, 200))
+    workload = create_workload([boxes], tasks, 1300, speed_sigma=0.2, dropout_probability=0.1)
+    return replace(workload, seed=seed)
+
+
+WORKLOADS = {"staggered": create_staggered_workload(), "mixed": create_mixed_workload(3)}
+
+
+@pytest.mark.parametrize("name", WORKLOADS)
+def test_workload_keeps_every_promise(name):
+    report = create_report(Simulator(WORKLOADS[name]).run(), include_bound=False)
+    assert report.worst_share >= 0.9
+    assert not report.is_broken
+
+
+def test_suspension_fits_three_leases_into_two_slots():
+    """Each lease takes over half of a round, so one of them must run in both slots in turn."""
+    tasks = [
+        create_synchronous_task(index, train_seconds=66 + index, round_seconds=120)
+        for index in range(3)
+    ]
+    events = Simulator(create_workload([create_boxes(30)], tasks, 900, speed_sigma=0.02)).run()
+    assert create_report(events, include_bound=False).worst_share >= 0.95
+    outcomes = Counter(event.outcome for event in events if isinstance(event, LeaseEnd))
+    assert outcomes["expired"] == 0
