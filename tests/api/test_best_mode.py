@@ -1,5 +1,7 @@
 """A change of best_metric, when the previous metric needed a best_mode."""
 
+from itertools import accumulate
+
 import msgspec
 import pytest
 from msgspec.structs import replace
@@ -7,6 +9,7 @@ from msgspec.structs import replace
 from api.cluster import create_spec
 from lomara.client.specs import compare_specs
 from lomara.protocol import routes
+from lomara.protocol.patches import apply_change
 
 SPEC = create_spec(scalars=("auc", "error"), best_metric="auc", best_mode="max")
 
@@ -38,3 +41,17 @@ async def test_task_file_states_the_mode_of_another_metric(api_cluster):
     patch = compare_specs(detail, replace(detail.spec, best_metric="loss"), None)
 
     assert patch == {"best_metric": "loss", "best_mode": "max"}
+
+
+@pytest.mark.parametrize(
+    ("from_version", "expected_modes"), [(4, ["max", "max"]), (6, ["max", None])]
+)
+async def test_restated_metric_keeps_its_mode(api_cluster, from_version, expected_modes):
+    await api_cluster.submit(replace(SPEC, best_metric="loss"))
+    for number, metric in [(5, "auc"), (from_version, "loss")]:
+        request = {"changes": {"best_metric": metric}, "from_version": number}
+        await api_cluster.call(routes.UPDATE_TASK, request, task="xray")
+
+    task = api_cluster.state.tasks["xray"]
+    specs = accumulate(task.pending_changes, apply_change, initial=task.spec)
+    assert [spec.best_mode for spec in specs][1:] == expected_modes

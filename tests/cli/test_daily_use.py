@@ -123,6 +123,27 @@ def test_weights_are_set(shell: Shell) -> None:
     assert "weight" in shell.get_error("weight task weighted 0")
 
 
+def test_task_file_reports_the_weight_that_stays(shell: Shell) -> None:
+    shell.get_output(f"task submit {write_task('heavy', addition='weight = 3')}")
+
+    write_task("heavy", addition="weight = 1")
+    (warning,) = shell.get_json("task update heavy --file heavy.toml")["warnings"]
+
+    assert "weight stays 3" in warning
+
+
+def test_word_does_not_replace_a_boolean(shell: Shell) -> None:
+    addition = "config = {augment = true, precision = 'bf16', size = 8}"
+    shell.get_output(f"task submit {write_task('typed', addition=addition)}")
+
+    for assignment in ("config.augment=no", "config.'augment'=flase", "config.shuffle=Off"):
+        assert "true or false" in shell.get_error(f"task update typed {assignment}")
+    shell.get_output('task update typed config.precision=no config.size=auto config.augment="no"')
+
+    config = shell.get_json("task status typed")["spec"]["config"]
+    assert config == {"augment": "no", "precision": "no", "size": "auto"}
+
+
 def test_family_is_submitted_together_and_split(shell: Shell) -> None:
     addition = 'merge_family = "chest"\nhead_tensors = ["head"]'
     pairs = " ".join(write_task(name, addition=addition) for name in "abc")

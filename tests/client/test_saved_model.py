@@ -1,10 +1,14 @@
 """The file that a pulled model is saved to."""
 
+import contextlib
 import os
+from types import SimpleNamespace
 
 import pytest
 
+from lomara.cli import model as model_commands
 from lomara.client.models import Model
+from lomara.protocol.errors import LomaraError
 
 MODEL = Model("task", 1, "", memoryview(b"content"))
 
@@ -37,3 +41,22 @@ def test_pipe_receives_the_model(tmp_path):
         MODEL.save(path)
 
         assert (reader.read(), path.is_fifo()) == (b"content", True)
+
+
+def test_trailing_slash_names_no_file(tmp_path):
+    with pytest.raises(LomaraError, match="names a directory"):
+        MODEL.save(f"{tmp_path}/new/")
+
+    assert not list(tmp_path.iterdir())
+
+
+def test_pull_to_standard_output_writes_only_the_model(monkeypatch, capsys):
+    client = SimpleNamespace(pull_model=lambda task, version: MODEL)
+    monkeypatch.setattr(model_commands, "create_client", lambda profile: client)
+    read_descriptor, write_descriptor = os.pipe()
+    with open(read_descriptor, "rb") as reader:
+        with open(write_descriptor, "w") as writer, contextlib.redirect_stdout(writer):
+            model_commands.pull_model("task", output=f"/dev/fd/{write_descriptor}")
+
+        assert reader.read() == b"content"
+    assert "Wrote version 1" in capsys.readouterr().err

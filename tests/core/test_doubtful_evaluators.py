@@ -5,6 +5,7 @@ from core.test_evaluations import send_evaluation
 from core.test_min_sum_size import Site
 from core.test_state_machine import FAMILY, Scenario
 
+from lomara.core.jobs import split_job
 from lomara.core.leases import find_lease
 from lomara.protocol import link
 from lomara.protocol.box import Capacity, Hello, Release
@@ -82,5 +83,17 @@ def test_box_without_one_members_result_has_a_replacement():
         scenario.submit(name, evaluation_box_count=1, **FAMILY)
     scenario.compose("task")
     run_round(scenario, "")  # Each evaluation has the scalars of only one member.
+
+    assert grant_leases(scenario, "abc")[1] == "ab"
+
+
+def test_box_without_a_result_keeps_its_replacement_after_a_split():
+    scenario = Scenario()
+    for name in ("task", "other"):
+        scenario.submit(name, evaluation_box_count=1, **FAMILY)
+    scenario.compose("task")
+    run_round(scenario, "a")
+
+    split_job(scenario.context, scenario.get_job("task"), [["task"], ["other"]])
 
     assert grant_leases(scenario, "abc")[1] == "ab"

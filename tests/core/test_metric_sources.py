@@ -13,6 +13,9 @@ from lomara.protocol import link
 from lomara.protocol.box import Evaluation
 from lomara.protocol.tasks import TaskSpec
 from lomara.protocol.tensors import describe_model, serialize_tensors
+from lomara.protocol.values import get_non_finite_marker
+
+MARKER = get_non_finite_marker("loss")
 
 
 @pytest.mark.parametrize("outlier_box", ["a", "c"])
@@ -68,3 +71,17 @@ def test_member_that_keeps_its_trunk_is_evaluated():
     split_job(scenario.context, scenario.get_job("first"), [["first"], ["different"]])
 
     assert list_evaluated_tasks(scenario, scenario.grant("a", "different")) == ["different"]
+
+
+@pytest.mark.parametrize("diverged_box", ["a", "c"])
+@pytest.mark.parametrize(("norm", "expected_count"), [(1e6, 0), (1.0, 1)])
+def test_non_finite_count_omits_an_outlier(diverged_box, norm, expected_count):
+    scenario = OutlierScenario()
+    for box, lease in [(box, scenario.grant(box)) for box in "abc"]:
+        box_norm, name = (norm, MARKER) if box == diverged_box else (1.0, "loss")
+        scenario.upload_updates([link.Update(lease, 10, 10, box_norm, {"task": {name: 1.0}})])
+
+    assert len(scenario.publish()) == 3
+
+    version = scenario.state.tasks["task"].versions[1]
+    assert version.metrics["loss"].non_finite_count == expected_count

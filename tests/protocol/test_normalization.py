@@ -125,6 +125,12 @@ def test_declared_variance_is_checked(pattern, message):
         describe_arrays([SIGNED, POSITIVE], variance_tensors=(pattern,))
 
 
+def test_declared_variance_is_checked_in_a_merge_family():
+    keys = {"merge_family": "family", "head_tensors": ("0",)}
+    with pytest.raises(LomaraError, match="variance_tensors pattern '2' matches no tensor"):
+        describe_arrays([SIGNED, POSITIVE], variance_tensors=("2",), **keys)
+
+
 @pytest.mark.xfail(strict=True, reason="a new Keras BatchNorm has exactly the same tensors")
 def test_layer_norm_zero_vector_and_rms_norm_have_no_statistics():
     assert describe_arrays([KERNEL, ONES, ZEROS, ZEROS, ONES]) == ((), ())

@@ -1,7 +1,9 @@
 """`lomara bundle`."""
 
 import hashlib
+import io
 import sys
+import tokenize
 from pathlib import Path
 from typing import Annotated
 
@@ -66,19 +68,28 @@ def list_bundles(profile: ProfileOption = None, as_json: JsonOption = False) -> 
     )
 
 
+def _decode_lines(path: str, content: bytes) -> tuple[str, list[str]]:
+    """Return the encoding and the lines. A module's `coding:` can turn a comment into code."""
+    content = content.replace(b"\r\n", b"\n").replace(b"\r", b"\n")  # Python does this first.
+    encoding = "utf-8-sig"
+    if path.endswith(".py"):
+        encoding = tokenize.detect_encoding(io.BytesIO(content).readline)[0]
+    return encoding, content.decode(encoding).split("\n")
+
+
 @app.command("show")
 def show_bundle(digest: DigestArgument, profile: ProfileOption = None) -> None:
     """Print every file. Control and invisible characters are escaped, so none can hide code."""
     for path, content in create_client(profile).bundles.read_files(digest).items():
         print(f"==> {path} ({format_size(len(content))}) <==")
         try:
-            lines = (
-                content.decode("utf-8-sig").replace("\r\n", "\n").replace("\r", "\n").split("\n")
-            )
-        except UnicodeDecodeError:
+            encoding, lines = _decode_lines(path, content)
+        except (UnicodeError, SyntaxError, LookupError):
             checksum = hashlib.sha256(content).hexdigest()
-            print(f"NOT SHOWN: not UTF-8 text, SHA-256 {checksum}; see `lomara bundle pull`\n")
+            print(f"NOT SHOWN: cannot be decoded, SHA-256 {checksum}; see `lomara bundle pull`\n")
             continue
+        if not encoding.startswith("utf-8"):
+            print(f"DECODED AS {encoding}, as it declares; an editor may show other code")
         for number, line in enumerate(lines, start=1):
             print(f"{number:5} {escape_controls(line.expandtabs())}".rstrip())
 

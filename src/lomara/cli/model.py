@@ -1,5 +1,8 @@
 """`lomara model`."""
 
+import contextlib
+import os
+import sys
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, cast
 
@@ -14,6 +17,13 @@ if TYPE_CHECKING:
 app = typer.Typer(no_args_is_help=True, help="List, download and pin published versions.")
 
 VersionOption = Annotated[str, typer.Option(help="A number, `latest` or `best`.")]
+
+
+def _is_standard_output(path: Path) -> bool:
+    try:
+        return os.path.samestat(path.stat(), os.fstat(sys.stdout.fileno()))
+    except OSError:
+        return False
 
 
 def _parse_version(text: str) -> "VersionSelector":
@@ -68,9 +78,11 @@ def pull_model(
     path = Path(output)
     if path.is_dir() or output.endswith("/"):
         path /= f"{task}-{model.version}.safetensors"
+    stream = sys.stderr if _is_standard_output(path) else sys.stdout
     model.save(path)
     result = {"task": task, "version": model.version, "digest": model.digest, "path": str(path)}
-    print_result(as_json, result, f"Wrote version {model.version} of {task} to {path}.")
+    with contextlib.redirect_stdout(stream):
+        print_result(as_json, result, f"Wrote version {model.version} of {task} to {path}.")
 
 
 @app.command("pin")

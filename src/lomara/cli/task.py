@@ -186,7 +186,9 @@ def update_task(
     """Change a task from a version on. A larger max_versions extends a finished task."""
     from lomara.cli.assignments import parse_assignments
 
-    patch = parse_assignments(assignments or [], unset or [])
+    patch = parse_assignments(
+        assignments or [], unset or [], lambda: create_client(profile).get_task(task).spec.config
+    )
     if bool(patch) == bool(file):
         raise LomaraError("invalid", "expected either --file, or KEY=VALUE and --unset arguments")
     response = create_client(profile).update_task(task, file or patch, from_version)

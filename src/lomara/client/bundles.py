@@ -2,6 +2,7 @@
 
 import os
 import re
+import tempfile
 from pathlib import Path
 
 import tomli_w
@@ -58,7 +59,15 @@ class Bundles:
         directory = expand_path(output_directory)
         if directory.exists() and (not directory.is_dir() or any(directory.iterdir())):
             raise LomaraError("conflict", f"{directory} exists; expected a new or empty directory")
-        write_directory_atomically(directory, self.read_files(digest))
+        files = self.read_files(digest)
+        if not directory.exists():
+            write_directory_atomically(directory, files)
+            return
+        # It may be a working directory, a mount point or a link, so it is not replaced.
+        with tempfile.TemporaryDirectory(dir=directory, prefix=".incomplete-") as temporary:
+            write_directory_atomically(staging_directory := Path(temporary, "files"), files)
+            for path in list(staging_directory.iterdir()):
+                path.rename(directory / path.name)
 
     def delete_bundle(self, digest: str, tenant: str | None = None) -> None:
         """Delete a bundle that no task names and that has never run."""

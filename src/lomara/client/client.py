@@ -155,15 +155,22 @@ class Client:
         tables are patched by key and None restores a default. A larger max_versions extends a
         finished task.
         """
+        warnings = []
         if isinstance(changes, Mapping):
             patch = convert_changes(changes)
         else:
             spec, detail = load_spec(changes), self.get_task(task)
+            if spec.weight == 1 != detail.weight:  # Any other difference is refused.
+                warnings.append(
+                    f"the weight stays {detail.weight:g}; only `lomara weight task` changes it"
+                )
             if not (patch := compare_specs(detail, spec, from_version)):
                 number = from_version or detail.latest.number + 1 + detail.open_round.merging
-                return api.UpdateResponse(task, number, ["the task already has this spec"])
+                warnings = warnings or ["the task already has this spec"]
+                return api.UpdateResponse(task, number, warnings)
         request = api.UpdateRequest(patch, from_version)
-        return self.session.call(routes.UPDATE_TASK, request, task=task)
+        response = self.session.call(routes.UPDATE_TASK, request, task=task)
+        return msgspec.structs.replace(response, warnings=[*response.warnings, *warnings])
 
     def list_site_metrics(self, task: str, version: int | None = None) -> list[api.SiteMetrics]:
         """List each site's latest metrics, or with its evaluation of a retained `version`."""

@@ -48,6 +48,8 @@ class Model:
 
     def save(self, path: str | os.PathLike[str]) -> None:
         """Replace a file atomically. A link is followed, and a pipe or a device is written to."""
+        if os.fspath(path).endswith("/"):
+            raise LomaraError("invalid", f"{path} names a directory; expected a file's path")
         try:
             target = expand_path(path)
             if target.exists() and not target.is_file():

@@ -217,6 +217,7 @@ def _create_child(state: ClusterState, parent: Job, group: list[str]) -> Job:
     child.contributors = parent.contributors - parent.open_round.refused_boxes
     child.empty_members = dict(parent.empty_members)
     child.evaluators = set(parent.evaluators)
+    child.failed_evaluators = set(parent.failed_evaluators)
     child.abort_count = parent.abort_count if state.format_version >= 3 else 0
     child.evaluation_count = parent.evaluation_count
     child.model_norm = parent.model_norm

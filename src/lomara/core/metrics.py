@@ -29,11 +29,15 @@ def has_scalar(scalars: dict[str, float], name: str) -> bool:
     return name in scalars or get_non_finite_marker(name) in scalars
 
 
+def is_non_finite(scalars: dict[str, float], name: str) -> bool:
+    return name not in scalars and has_scalar(scalars, name)
+
+
 def count_non_finite(
     names: Iterable[str], means: dict[str, Mean], scalars: dict[str, float]
 ) -> int:
     """Record each of `names` that the box reported as not finite, and return how many."""
-    marked_names = [name for name in names if name not in scalars and has_scalar(scalars, name)]
+    marked_names = [name for name in names if is_non_finite(scalars, name)]
     for name in marked_names:
         means.setdefault(name, Mean()).non_finite_count += 1
     return len(marked_names)

@@ -23,7 +23,7 @@ from lomara.core.magnitudes import (
     merge_magnitudes,
 )
 from lomara.core.members import recompute_empty_members
-from lomara.core.metrics import add_scalars
+from lomara.core.metrics import add_scalars, count_non_finite
 from lomara.core.state import ClusterState, HeldSum, Job, ManifestEntry, Round, Sum
 from lomara.protocol.link import BoxMagnitude, PooledVerdict, Update
 from lomara.protocol.values import parse_lease_id
@@ -286,7 +286,9 @@ def _admit_sum(job: Job, comparison: MagnitudeComparison, members: Sequence[Held
     job.open_round.total_weight += members[0].weight
     for task, scalars, weight in members[0].scalar_reports:
         if task in job.tasks:
-            add_scalars(job, job.open_round.metrics.setdefault(task, {}), scalars, weight)
+            means = job.open_round.metrics.setdefault(task, {})
+            add_scalars(job, means, scalars, weight)
+            count_non_finite(job.scalars, means, scalars)
     for member in members:
         if magnitude := job.magnitudes.get(member.box):
             job.magnitudes[member.box] = comparison.accept_update(magnitude, member)

@@ -22,6 +22,7 @@ from lomara.core.metrics import (
     add_scalars,
     add_site_scalars,
     count_non_finite,
+    is_non_finite,
     select_declared_scalars,
 )
 from lomara.core.outliers import add_sum, list_doubtful_leases
@@ -172,12 +173,12 @@ def _add_sum(state: ClusterState, job: Job, report: SumStored, leases: list[Leas
             if scalars and weight:
                 means, best_metric = current.metrics.setdefault(name, {}), task.spec.best_metric
                 if held is not None and state.format_version >= 3:
-                    declared = {key: scalars[key] for key in job.scalars if key in scalars}
+                    declared = select_declared_scalars(task.spec, scalars)
                     held.scalar_reports += ((name, declared, weight),)
                 else:
                     add_scalars(job, means, scalars, weight)
-                count_non_finite((x for x in job.scalars if x != best_metric), means, scalars)
-                if best_metric and count_non_finite([best_metric], means, scalars):
+                    count_non_finite(job.scalars, means, scalars)
+                if best_metric and is_non_finite(scalars, best_metric):
                     record_error(task, state.boxes[box_name], "not_finite", state.time)
                 by_site = current.site_metrics.setdefault(name, {})
                 add_site_scalars(job, by_site, state.boxes[box_name], scalars, weight)

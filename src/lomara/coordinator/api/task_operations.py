@@ -13,7 +13,7 @@ from lomara.coordinator.api.stalls import describe_stall
 from lomara.coordinator.api.version_operations import describe_version
 from lomara.core.changes import count_earlier_evaluations, plan_change
 from lomara.core.commands import ChangeTask, SetWeight, SplitJob, TaskAction, UpdateTask
-from lomara.core.demand import is_waiting_for_members
+from lomara.core.demand import get_open_version, is_waiting_for_members
 from lomara.core.families import find_affinity, find_rejoinable_job
 from lomara.core.members import count_member_boxes
 from lomara.core.retention import find_best_version
@@ -148,6 +148,16 @@ def list_pending_leases(call: Call) -> api.PendingLeases:
     return api.PendingLeases(task.spec.name, task.versions[-1].number, leases, outliers)
 
 
+def _find_best_metric(call: Call, task: Task, from_version: int | None) -> str | None:
+    """Return the best_metric that a change from that version on would replace."""
+    metric = task.spec.best_metric
+    number = from_version or get_open_version(call.state, call.state.jobs[task.job])
+    for change in task.pending_changes:
+        if change.from_version <= number:
+            metric = change.changes.get("best_metric", metric)
+    return metric
+
+
 def update_task(call: Call) -> Change:
     task, request = call.get_task(), call.decode_body(api.UpdateRequest)
     name, job = task.spec.name, call.state.jobs[task.job]
@@ -157,7 +167,9 @@ def update_task(call: Call) -> Change:
         # A misspelled key whose value is null would vanish when the patch is applied.
         unknown = dict.fromkeys(optimizer.keys() - OptimizerSpec.__struct_fields__, 0)
         convert_table(unknown, OptimizerSpec, f"task {name!r}: key `optimizer`")
-    if request.changes.get("best_metric") in STANDARD_SCALARS:
+    metric = request.changes.get("best_metric")
+    is_metric_changed = metric not in (None, _find_best_metric(call, task, request.from_version))
+    if is_metric_changed and metric in STANDARD_SCALARS:
         request.changes.setdefault("best_mode", None)  # Not the previous metric's mode.
     plan = plan_change(call.state, task, request.changes, request.from_version)
     others = [call.get_task(member).spec.name for member in plan.patches if member != name]
@@ -167,7 +179,6 @@ def update_task(call: Call) -> Change:
     warnings += describe_misplaced_keys(
         key for key in plan.spec.config if key not in task.spec.config
     )
-    is_metric_changed = request.changes.get("best_metric") not in (None, task.spec.best_metric)
     if is_metric_changed and "best_mode" not in request.changes:
         warnings.append(
             f"best_metric={plan.spec.best_metric!r} keeps the previous metric's "

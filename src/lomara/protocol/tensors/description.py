@@ -54,7 +54,7 @@ def describe_model(model: Buffer, spec: TaskSpec) -> ModelInfo:
         raise LomaraError("invalid", "the model has no parameters")
     if spec.merge_family is None:  # A family shares its patterns, which may name another's head.
         _check_patterns("optimizer.buffer_tensors", spec.optimizer.buffer_tensors, layout)
-        _check_patterns("variance_tensors", spec.variance_tensors or (), layout)
+    _check_patterns("variance_tensors", spec.variance_tensors or (), layout)
     info = ModelInfo(
         update_bytes=get_update_layout(layout, spec.encoding).size,
         parameter_count=parameter_count,
