@@ -8,6 +8,7 @@ import contextlib
 import os
 import time
 from dataclasses import dataclass, field
+from functools import cached_property
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -18,6 +19,7 @@ from lomara.protocol.errors import LomaraError
 from lomara.protocol.values import Name, PositiveFloat, PositiveInt
 from lomara.runtime.paths import expand_path
 from lomara.runtime.toml import load_toml
+from lomara.security.certificates import list_certificate_hosts, load_certificate
 from lomara.security.credentials import Credentials
 from lomara.security.identity import Identity
 
@@ -313,8 +315,17 @@ class NodeConfig:
 
     def get_local_address(self, offset: int) -> str:
         """Return the address at which this node reaches its own processes."""
+        return format_address(self._local_host, self.get_listen_port(offset))
+
+    @cached_property
+    def _local_host(self) -> str:
+        """TLS accepts only a host in the certificate, which lacks a listen_host set later."""
         host = {"0.0.0.0": LOOPBACK_HOST, "::": "::1"}.get(self.listen_host, self.listen_host)
-        return format_address(host, self.get_listen_port(offset))
+        if host in (LOOPBACK_HOST, "::1"):
+            return host
+        hosts = list_certificate_hosts(load_certificate(self.credentials.certificate_path))
+        is_certified = host.lower() in map(str.lower, hosts)
+        return host if is_certified else self.spec.peer_host or self.spec.host
 
     def get_address(self, node: NodeSpec, offset: int) -> str:
         """Return the address at which this node reaches a port of `node`."""

@@ -14,6 +14,7 @@ from lomara.core.leases import find_lease
 from lomara.gateway.flush import GatewayFlushRule
 from lomara.gateway.privacy import SumGroups, compute_sum_id, pool_updates
 from lomara.gateway.verdicts import UpdateJudge
+from lomara.leadership.formats import decode_snapshot, encode_snapshot
 from lomara.leadership.gateways import DeadlineBroadcast, create_round_deadlines, restrict_deadlines
 from lomara.protocol import link
 from lomara.protocol.clock import REAL_TIME_CLOCK
@@ -45,6 +46,7 @@ class Gateway:
     def add_update(self, update):
         lease = find_lease(self.scenario.state, update.lease)
         ticket = self.tickets[lease.id] = SimpleNamespace(
+            lease=lease.id,
             job=lease.job,
             tasks=lease.tasks,
             task_ids=lease.task_ids,
@@ -323,3 +325,38 @@ def test_site_receives_references_from_its_first_lease_of_the_task():
 
     assert broadcast.record_order(state, create_round_deadlines(state))
     assert restrict_deadlines(state, order, "north").references.keys() == order.deadlines.keys()
+
+
+def test_norms_of_a_history_that_a_restore_lost_admit_no_outlier():
+    scenario = Scenario()
+    scenario.join("d", connection=2)
+    gateway = Gateway(scenario, "site", 2)
+    scenario.submit(max_staleness=0)
+
+    def run_round(norms):
+        for box, norm in zip("abcd", norms, strict=True):
+            lease_id = gateway.grant_lease(box)
+            send_release(scenario, lease_id, "uploaded")
+            gateway.add_update(link.Update(lease_id, 10, 10, norm, {}))
+        while not scenario.get_job().sealed_round:
+            gateway.send_sums()
+            scenario.advance(3)
+        for lease_id in list(gateway.holds):
+            gateway.finish_update(lease_id)
+        entries = scenario.get_job().sealed_round.entries
+        scenario.report(scenario.create_aggregation_report())
+        return {entry.lease[0] for entry in entries if not entry.is_outlier}
+
+    run_round([1] * 4)
+    backup = encode_snapshot(scenario.state, b"")
+    for _ in range(6):
+        assert run_round([10**5] * 4) == set("abcd")
+    workers = list(scenario.state.workers.values())
+    scenario.state = scenario.context.state = decode_snapshot(backup)[0]
+    scenario.apply(commands.RestoreBackup(10**6))
+    for worker in workers:
+        scenario.apply(commands.StartSession(worker.info, "session"))
+    for box in "abcd":
+        scenario.join(box)
+
+    assert run_round([1, 1, 1, 10**5]) == set("abc")

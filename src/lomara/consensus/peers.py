@@ -53,6 +53,7 @@ class SupervisorStatus(Struct):
     history: History = History()  # Of a member that runs.
     node_list: NodeList | None = None
     has_seed: bool = False  # A restore has left the state with which the log will begin.
+    spec: NodeSpec | None = None  # At its start. The node exits once its entry differs.
     announced_list: NodeList | None = None  # A later one, of a coordinator without a quorum.
 
 

@@ -8,6 +8,7 @@ a cold start. See journal/consensus-store.md.
 import asyncio
 import contextlib
 import logging
+import socket
 import sys
 import time
 from pathlib import Path
@@ -22,11 +23,12 @@ from lomara.consensus.advice import (
     describe_failed_cold_start,
     describe_missing_nodes,
     describe_start_failure,
+    describe_unresolved_host,
 )
 from lomara.consensus.binary import EtcdBinary, find_node_etcd
 from lomara.consensus.client import EtcdError
 from lomara.consensus.cold_start import ColdStart
-from lomara.consensus.endpoints import create_etcd_client, get_client_url
+from lomara.consensus.endpoints import create_etcd_client, get_client_url, get_peer_url
 from lomara.consensus.groups import get_minimum_report_count, list_diverged_nodes
 from lomara.consensus.history import History
 from lomara.consensus.maintenance import reclaim_space
@@ -283,6 +285,7 @@ class Supervisor:
         if node not in membership.cluster.coordinators:
             raise LomaraError("conflict", f"{node.name} was removed or replaced; stop this node")
         await self._check_cluster_version(membership.endpoint)
+        await self._check_peer_hosts(membership)
         history = await self._read_history(membership)
         self._attempt_id = None
         self._is_voter = False
@@ -326,6 +329,24 @@ class Supervisor:
                     "Install the latest release of that series or of the next, and restart",
                 ),
             )
+
+    async def _check_peer_hosts(self, membership: Membership) -> None:
+        """Keep the disk, which a cold start may need, if etcd could not resolve a member's host.
+
+        A replaced node's former host is not checked, because only a successor's join removes it.
+        """
+        if not self._member.binary.version.resolves_all_peers:
+            return
+        peer_urls = {url for x in membership.members if not x.is_learner for url in x.peer_urls}
+        for node in membership.cluster.coordinators:
+            if get_peer_url(node) in peer_urls:
+                host = node.peer_host or node.host
+                try:
+                    await asyncio.to_thread(socket.getaddrinfo, host, None)
+                except (socket.gaierror, UnicodeError) as error:
+                    raise LomaraError(
+                        "conflict", describe_unresolved_host(node.name, host)
+                    ) from error
 
     async def _is_holder_stalled(self, membership: Membership) -> bool:
         holder = membership.get_lock_holder()
@@ -441,6 +462,7 @@ class Supervisor:
             may_bootstrap=member.may_bootstrap,
             disk_error=self._disk_error,
             history=member.history,
+            spec=self._config.spec,
             node_list=create_node_list(self._config.cluster),
             has_seed=member.has_seed,
         )

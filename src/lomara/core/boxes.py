@@ -188,6 +188,8 @@ def _set_offline(context: Context, box: Box, last_seen_time: float) -> None:
     assert box.worker is not None
     del context.state.workers[box.worker].boxes[box.name]
     box.worker, box.offline_time = None, context.state.time
+    if context.state.format_version >= 3:
+        box.offline_wall_time = context.state.find_wall_time()
     for lease in box.leases.values():
         stop_lease(context, lease, "vanished", max(last_seen_time, lease.start_time))
     context.observer.on_box_changed(box)

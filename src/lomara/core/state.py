@@ -92,6 +92,7 @@ class Box(Record):
     # What the box declared, if its site's rules make `capacity` differ from that.
     declared_capacity: Capacity | None = None
     serial: str = ""  # From its last BoxJoined.
+    offline_wall_time: float | None = None  # Of offline_time. None before format 3.
 
 
 class ReceiptArchive(Record):

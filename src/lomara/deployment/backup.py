@@ -4,8 +4,9 @@ A backup is a directory with a snapshot of the replicated state and every blob t
 The snapshot is written last, so a directory without one is an interrupted backup.
 """
 
+import contextlib
 import secrets
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import FIRST_EXCEPTION, ThreadPoolExecutor, wait
 from pathlib import Path
 
 import msgspec
@@ -42,6 +43,8 @@ from lomara.storage.blob_store import BLOB_DIRECTORY_NAME, BlobStore
 SNAPSHOT_BLOB_ID = "0-0"  # Stored as a blob, which gives it a checksum and a format version.
 DOWNLOAD_THREAD_COUNT = 4
 MAX_ATTEMPT_COUNT = 5
+# The leader postpones deletions for BACKUP_HOLD_SECONDS after each request for a blob.
+HOLD_RENEWAL_SECONDS = 30.0
 
 
 def describe_state(state: ClusterState) -> str:
@@ -102,10 +105,30 @@ def _download_blobs(client: Client, state: ClusterState, blob_store: BlobStore) 
 
     # The newest blobs are unpublished sums, which are deleted first.
     missing = [blob for blob in reversed(state.blobs.values()) if blob.id not in present_ids]
-    with ThreadPoolExecutor(DOWNLOAD_THREAD_COUNT) as executor:
-        for _ in executor.map(try_download, missing):
-            pass
+    executor = ThreadPoolExecutor(DOWNLOAD_THREAD_COUNT)
+    try:
+        pending = {executor.submit(try_download, blob) for blob in missing}
+        while pending:
+            finished, pending = wait(pending, HOLD_RENEWAL_SECONDS, FIRST_EXCEPTION)
+            for download in finished:
+                download.result()
+            if pending:
+                _renew_hold(client, min(missing, key=lambda blob: blob.size))
+    finally:
+        executor.shutdown(cancel_futures=True)
     return errors
+
+
+def _renew_hold(client: Client, blob: StoredBlob) -> None:
+    """Request a blob without reading it, because the running downloads can outlast the hold."""
+    method, path = routes.DOWNLOAD_BLOB.method, _format_blob_path(blob)
+    with contextlib.suppress(LomaraError):
+        client.session.send(method, path, lambda _: None, should_retry=False)
+
+
+def _format_blob_path(blob: StoredBlob) -> str:
+    path = routes.DOWNLOAD_BLOB.format_path(blob=blob.id)
+    return f"{path}?digest={blob.digest}&size={blob.size}"
 
 
 def _download_blob(
@@ -117,11 +140,8 @@ def _download_blob(
             raise LomaraError("corrupt", f"blob {blob.id} does not match its digest")
         return data
 
-    route = routes.DOWNLOAD_BLOB
-    path = f"{route.format_path(blob=blob.id)}?digest={blob.digest}&size={blob.size}"
-    data = client.session.send(
-        route.method, path, read_blob, is_transfer=True, should_retry=should_retry
-    )
+    method, path = routes.DOWNLOAD_BLOB.method, _format_blob_path(blob)
+    data = client.session.send(method, path, read_blob, is_transfer=True, should_retry=should_retry)
     blob_store.write(Blob(blob.id, blob.digest, blob.size, []), memoryview(data))
 
 

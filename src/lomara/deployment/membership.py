@@ -12,7 +12,7 @@ import secrets
 import ssl
 import tempfile
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
 from datetime import UTC, datetime, timedelta
 from functools import partial
 from pathlib import Path
@@ -67,6 +67,8 @@ MIN_DRAIN_TIMEOUT_SECONDS = 5.0
 AUDIT_TIMEOUT_SECONDS = 3.0
 SERIAL_TIMEOUT_SECONDS = 3.0
 AUDIT_ACTOR = "operator:cluster-directory"  # These commands use no user's certificate.
+# Drains nodes. The directory's own operator profile may be revoked or expired.
+DRAIN_IDENTITY = Identity("operator", "node-change")
 MIN_COORDINATOR_COUNT = 3
 CERTIFICATE_LIFETIME = timedelta(days=1)
 
@@ -175,10 +177,17 @@ class ClusterOperator:
                 base_port = ports.allocate_range(node.port_count)
         node = _change_node(node, host, base_port or DEFAULT_BASE_PORT)
         node_directory = await self._admit_node(membership, node, listen_host)
-        with Client(self._directory.operator_directory) as client:
+        with self._open_client(cluster) as client:
             # A removed node of this name was drained.
             await asyncio.to_thread(client.admin.drain_node, node.name, draining=False)
         return node_directory
+
+    @contextlib.contextmanager
+    def _open_client(self, cluster: ClusterConfig) -> Iterator[Client]:
+        with tempfile.TemporaryDirectory() as path:
+            self._directory.create_profile(Path(path), DRAIN_IDENTITY)
+            with Client(path, coordinators=cluster.coordinator_addresses) as client:
+                yield client
 
     async def replace_node(
         self,
@@ -212,8 +221,12 @@ class ClusterOperator:
         )
 
     async def _list_live_voters(self, nodes: Sequence[NodeSpec]) -> list[str]:
+        """Omit a node that runs with another entry than that in `nodes`: it is about to exit."""
         checks = [self._etcd.check_quorum(x, QUORUM_CHECK_SECONDS) for x in _list_endpoints(nodes)]
-        return [node.name for node in itertools.compress(nodes, await asyncio.gather(*checks))]
+        voters = list(itertools.compress(nodes, await asyncio.gather(*checks)))
+        statuses = await self._supervisors.get_statuses(voters)
+        specs = {name: status.spec for name, status in statuses.items()}
+        return [node.name for node in voters if specs.get(node.name) in (None, node)]
 
     async def remove_node(
         self, name: str, drain_timeout: float, *, accept_data_loss: bool = False
@@ -224,7 +237,7 @@ class ClusterOperator:
         node = next((item for item in cluster.nodes if item.name == name), node)
         await self._plan_removal(node)
         if node.is_aggregator:
-            with Client(self._directory.operator_directory) as client:
+            with self._open_client(cluster) as client:
                 # After an interrupted removal the cluster no longer knows the node.
                 if any(item.name == name for item in client.get_status().nodes):
                     await asyncio.to_thread(

@@ -2,7 +2,6 @@
 
 from pathlib import Path
 
-from cryptography import x509
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric import ec
 
@@ -15,6 +14,7 @@ from lomara.security.certificates import (
     NODE_LIFETIME,
     USER_LIFETIME,
     get_certificate_identity,
+    list_certificate_hosts,
     load_certificate,
 )
 from lomara.security.credentials import Credentials
@@ -73,7 +73,6 @@ def _sign_again(directory: ClusterDirectory, path: Path) -> str:
         cluster = directory.load_config()
         cluster.get_node(identity.name)  # A removed node gets no certificate.
         cluster.check_certificate(identity)  # Neither does the key of a replaced machine.
-        names = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
-        hosts = [str(name.value) for name in names]
+        hosts = list_certificate_hosts(certificate)
     lifetime = _LIFETIME_BY_ROLE.get(identity.role, USER_LIFETIME)
     return directory.sign_public_key(identity, public_key, lifetime, hosts)

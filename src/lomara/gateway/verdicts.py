@@ -17,6 +17,7 @@ from lomara.core.state import HeldSum, Sum
 from lomara.gateway.flush import GatewayFlushRule
 from lomara.protocol.clock import ClusterClock
 from lomara.protocol.gateways import MAX_HOLD_SECONDS, get_task_key
+from lomara.protocol.identifiers import get_history_id
 from lomara.protocol.link import BoxMagnitude, OutlierReference, PooledVerdict, Update
 from lomara.protocol.values import parse_lease_id
 
@@ -25,6 +26,9 @@ logger = logging.getLogger(__name__)
 # Real seconds in which every site of a blocked round reserves the sums that it can send.
 BLOCKED_SECONDS = 10.0
 _EXPIRING_SECONDS = 0.6 * MAX_HOLD_SECONDS  # Cluster seconds past the deadline of a lease.
+
+# The history ID and the task keys. A lost history's base versions would stay recent for too long.
+_JobKey = tuple[int, tuple[str, ...]]
 
 
 @dataclass
@@ -134,6 +138,10 @@ def _get_task_keys(ticket: Ticket) -> tuple[str, ...]:
     return tuple(map(get_task_key, ticket.tasks, ticket.task_ids))
 
 
+def _get_job_key(ticket: Ticket) -> _JobKey:
+    return get_history_id(parse_lease_id(ticket.lease)[1]), _get_task_keys(ticket)
+
+
 class UpdateJudge:
     """Judges the updates of all of a worker's jobs. Times are cluster seconds."""
 
@@ -142,7 +150,7 @@ class UpdateJudge:
         self._clock = clock
         self._references: dict[str, OutlierReference] = {}  # By task key.
         self._blocked_times: dict[str, float] = {}  # When is_blocked began, by task key.
-        self._jobs: dict[tuple[str, ...], SiteMagnitudes] = {}  # By their tasks' keys.
+        self._jobs: dict[_JobKey, SiteMagnitudes] = {}
 
     def set_references(self, references: dict[str, OutlierReference], now: float) -> None:
         self._references = references
@@ -150,14 +158,14 @@ class UpdateJudge:
             key: self._blocked_times.get(key, now) for key, x in references.items() if x.is_blocked
         }
         self._jobs = {
-            keys: magnitudes
-            for keys, magnitudes in self._jobs.items()
+            (history_id, keys): magnitudes
+            for (history_id, keys), magnitudes in self._jobs.items()
             if magnitudes.has_held_updates or not references.keys().isdisjoint(keys)
         }
 
     @contextlib.contextmanager
     def hold_update(self, ticket: Ticket, update: Update) -> Iterator[None]:
-        magnitudes = self._jobs.setdefault(_get_task_keys(ticket), SiteMagnitudes())
+        magnitudes = self._jobs.setdefault(_get_job_key(ticket), SiteMagnitudes())
         magnitudes.add_update(ticket.base_version, update)
         try:
             yield
@@ -170,7 +178,7 @@ class UpdateJudge:
         if (key := self._find_reference_key(ticket)) is None:
             return None
         reference = self._references[key]
-        verdicts = self._jobs[_get_task_keys(ticket)].judge_updates(reference)
+        verdicts = self._jobs[_get_job_key(ticket)].judge_updates(reference)
         if self._rule.is_verdict_due(
             ticket, now, len(tickets), is_witness_expected=reference.is_witness_expected
         ):
@@ -184,7 +192,7 @@ class UpdateJudge:
         """`updates` are held updates of the ticket's job."""
         if (key := self._find_reference_key(ticket)) is None:
             return None
-        verdicts = self._jobs[_get_task_keys(ticket)].judge_updates(self._references[key])
+        verdicts = self._jobs[_get_job_key(ticket)].judge_updates(self._references[key])
         return verdicts.summarize_members(updates)
 
     def _find_reference_key(self, ticket: Ticket) -> str | None:

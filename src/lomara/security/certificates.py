@@ -74,6 +74,12 @@ def load_certificate(path: Path) -> x509.Certificate:
         raise LomaraError("invalid", f"cannot load the certificate {path}: {error}") from error
 
 
+def list_certificate_hosts(certificate: x509.Certificate) -> list[str]:
+    """Return the DNS names and IP addresses of a node's certificate."""
+    names = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
+    return [str(name.value) for name in names]
+
+
 def get_certificate_identity(certificate: x509.Certificate) -> Identity:
     """Read the subject of a local certificate. Peers are identified by get_peer_identity."""
     subject = {attribute.oid: str(attribute.value) for attribute in certificate.subject}

@@ -118,11 +118,13 @@ def _describe_box(state: ClusterState, name: str, is_revoked: bool) -> site_api.
     if box is None:
         return site_api.BoxStatus(name, False, is_revoked, None)
     declared = get_declared_capacity(box)
+    # The conversion is late by every later outage, in which cluster time stands still.
+    offline_wall_time = box.offline_wall_time or state.get_wall_time(box.offline_time)
     return site_api.BoxStatus(
         name=name,
         is_online=box.worker is not None,
         is_revoked=is_revoked,
-        offline_wall_time=None if box.worker else state.get_wall_time(box.offline_time),
+        offline_wall_time=None if box.worker else offline_wall_time,
         slot_count=declared.slot_count,
         datasets=declared.datasets,
         trainers=declared.trainers,

@@ -1,0 +1,96 @@
+"""Members whose hosts do not resolve, or are not in their certificates."""
+
+import asyncio
+import contextlib
+from collections.abc import Iterator
+from pathlib import Path
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+from support.etcd import EtcdCluster, run_etcd_cluster, wait_until
+
+from lomara.config import NODE_FILE_NAME, NodeSettings, load_node_config
+from lomara.consensus.binary import find_etcd
+from lomara.consensus.client import EtcdError
+from lomara.consensus.endpoints import create_etcd_client, get_client_url, get_peer_url
+from lomara.consensus.keys import CLUSTER_KEY
+from lomara.consensus.messages import MemberList, put_key
+from lomara.deployment.initialize import create_cluster, plan_nodes
+from lomara.runtime.toml import save_toml
+
+UNRESOLVABLE_HOST = "lost..test"  # A resolver refuses the empty label without a query.
+
+
+@pytest.mark.parametrize(
+    ("initial_host", "listen_host", "expected_host"),
+    [
+        ("0.0.0.0", "10.0.0.5", "a.example.org"),
+        ("10.0.0.5", "10.0.0.5", "10.0.0.5"),
+        ("0.0.0.0", "0.0.0.0", "127.0.0.1"),
+        ("0.0.0.0", "LocalHost", "LocalHost"),
+    ],
+)
+def test_node_reaches_itself_at_a_host_of_its_certificate(
+    tmp_path: Path, initial_host: str, listen_host: str, expected_host: str
+) -> None:
+    nodes, settings = plan_nodes(1, hosts=["a.example.org"]), NodeSettings(listen_host=initial_host)
+    directory = create_cluster(tmp_path, nodes, settings=settings).get_node_directory("node0")
+    save_toml(directory / NODE_FILE_NAME, NodeSettings(name="node0", listen_host=listen_host))
+
+    assert load_node_config(directory).get_local_address(0) == f"{expected_host}:7400"
+
+
+async def set_host(etcd: EtcdCluster, name: str, host: str) -> None:
+    """Change the host of a stopped node and of its member, which stands for a change of DNS."""
+    config = etcd.get_config("node0")
+    node = replace(config.cluster.get_node(name), host=host)
+    nodes = tuple(node if other.name == name else other for other in config.cluster.nodes)
+    operation = put_key(CLUSTER_KEY, msgspec.json.encode(replace(config.cluster, nodes=nodes)))
+    members = (await etcd.read_membership("node0")).members
+    request = {
+        "ID": next(x.id for x in members if x.name == name),
+        "peerURLs": [get_peer_url(node)],
+    }
+    endpoint = get_client_url(config, config.spec)
+    async with asyncio.timeout(90), create_etcd_client(config) as client:
+        await client.write([], [operation], timeout=60)
+        while True:
+            with contextlib.suppress(EtcdError):
+                await client.call(endpoint, "cluster/member/update", request, MemberList, 10)
+                return
+            await asyncio.sleep(0.1)
+
+
+@pytest.fixture
+def etcd(tmp_path: Path) -> Iterator[EtcdCluster]:
+    """node1 has restarted while node4 is lost, and its host does not resolve."""
+    if not find_etcd().version.resolves_all_peers:
+        pytest.skip("this etcd compares equal peer URLs without resolving them")
+    with run_etcd_cluster(tmp_path, 5) as cluster:
+        cluster.kill("node1", "node4")
+        asyncio.run(set_host(cluster, "node4", UNRESOLVABLE_HOST))
+        cluster.start("node1")
+        yield cluster
+
+
+async def test_member_keeps_its_disk_until_a_lost_host_resolves(etcd: EtcdCluster) -> None:
+    await etcd.wait_for_advice("node1", f"{UNRESOLVABLE_HOST}, the host of node4")
+    members = (await etcd.read_membership("node0")).members
+    assert any(member.name == "node1" and not member.is_learner for member in members)
+    assert list(etcd.get_directory("node1").glob("data/etcd/member/wal/*.wal"))
+
+    await set_host(etcd, "node4", "127.0.0.1")
+
+    await etcd.wait_for_voters("node1")
+
+
+@pytest.mark.xfail(strict=True, reason="7.195", raises=AssertionError)
+async def test_member_rejoins_while_a_lost_host_does_not_resolve(etcd: EtcdCluster) -> None:
+    async def has_outcome() -> bool:
+        status = (await etcd.get_statuses()).get("node1")
+        return status is not None and (status.state == "voter" or "resolve" in status.advice)
+
+    await wait_until(has_outcome)
+
+    assert await etcd.are_voters("node1")
