@@ -8,3 +8,4 @@ Fixed. `92ef98a` has the same code.
 - **Cause.** It derived its own address from the route to that coordinator only.
 - **Fix.** It tries each coordinator in turn. The same gateway then started and refreshed its list.
 - **Test.** `gateway/test_source_host.py`.
+- **Duplicate.** The tester of the operator's tools, a model, showed it on real processes as 7.196.
