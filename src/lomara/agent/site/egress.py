@@ -79,8 +79,13 @@ class EgressLog:
     def __init__(self, path: Path) -> None:
         self._path = path
         self._has_failed = False  # The last write.
+        path.open("ab").close()  # An unusable path fails now, and a full disk only in `record`.
         self._handler = _RaisingFileHandler(
-            path, maxBytes=_EGRESS_FILE_BYTES, backupCount=_EGRESS_FILE_COUNT - 1, encoding="utf-8"
+            path,
+            maxBytes=_EGRESS_FILE_BYTES,
+            backupCount=_EGRESS_FILE_COUNT - 1,
+            encoding="utf-8",
+            delay=True,
         )
         self._handler.setFormatter(JsonFormatter("agent"))
         # Outside the logger hierarchy, so that LOMARA_LOG_LEVEL cannot silence it.
