@@ -3,11 +3,17 @@
 import asyncio
 from unittest import mock
 
+import pytest
+
 from api.cluster import AGGREGATORS, create_model, wait_until
 from lomara.coordinator import isolation
+from lomara.coordinator.api import transfers
+from lomara.core.commands import SetDraining
 from lomara.protocol import routes
+from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import LINK_PATH
 from lomara.security.credentials import Credentials
+from lomara.transport.connection import Connection
 
 
 async def test_pull_avoids_a_holder_with_a_stalled_disk(api_cluster):
@@ -20,6 +26,36 @@ async def test_pull_avoids_a_holder_with_a_stalled_disk(api_cluster):
         holder.is_stalled = False
 
         assert reply.body == create_model()
+
+
+@pytest.mark.parametrize("is_other_holder_slow", [False, True])
+async def test_pull_leaves_a_slow_holder_once(api_cluster, monkeypatch, is_other_holder_slow):
+    await api_cluster.submit()
+    monkeypatch.setattr(transfers, "SLOW_CHUNK_SECONDS", 0.05, raising=False)
+    receive_into, sources = Connection.receive_into, []
+
+    async def receive_slowly(connection, destination):
+        sources.append(connection)
+        if len(sources) == 1:
+            await asyncio.Event().wait()
+        await asyncio.sleep(0.2 * is_other_holder_slow)
+        await receive_into(connection, destination)
+
+    monkeypatch.setattr(Connection, "receive_into", receive_slowly)
+    async with asyncio.timeout(25):
+        reply = await api_cluster.call(routes.PULL_MODEL, task="xray", version="latest")
+
+    assert reply.body == create_model()
+
+
+async def test_submission_uses_a_drained_node_when_another_disk_is_full(api_cluster):
+    drained, full, healthy = AGGREGATORS
+    await api_cluster.drivers[api_cluster.leader].execute(SetDraining(drained, True))
+    error = LomaraError("unavailable", "No space left on device")
+    api_cluster.workers[full].blobs = mock.MagicMock(**{"__setitem__.side_effect": error})
+
+    assert (await api_cluster.submit()).code == "ok"
+    assert api_cluster.workers[drained].blobs.keys() == api_cluster.workers[healthy].blobs.keys()
 
 
 async def test_leader_resigns_only_if_a_follower_reaches_the_missing_aggregators(api_cluster):

@@ -3,11 +3,17 @@
 import asyncio
 import time
 
+import aiohttp
 import pytest
 
 from api.cluster import AGGREGATORS, COORDINATORS, wait_until
 from lomara.aggregator.clock import ResponsiveClock
-from lomara.aggregator.link import NO_QUORUM_SECONDS, LeaderLink, create_link_settings
+from lomara.aggregator.link import (
+    NO_QUORUM_SECONDS,
+    PROBE_TIMEOUT_SECONDS,
+    LeaderLink,
+    create_link_settings,
+)
 from lomara.config import load_node_config
 from lomara.coordinator import driver
 from lomara.protocol.link import WorkerInfo
@@ -74,3 +80,26 @@ async def test_followers_of_a_working_leader_report_no_failover(api_cluster):
     await wait_until(
         lambda: not any(item.is_failover_in_progress for item in api_cluster.drivers.values())
     )
+
+
+async def test_gateway_links_although_each_connection_takes_long(api_cluster, monkeypatch):
+    connect = aiohttp.TCPConnector._create_connection
+
+    async def connect_slowly(*arguments):
+        await asyncio.sleep(1.5 * PROBE_TIMEOUT_SECONDS)
+        return await connect(*arguments)
+
+    monkeypatch.setattr(aiohttp.TCPConnector, "_create_connection", connect_slowly)
+    worker = LinkedWorker(
+        load_node_config(api_cluster.directory.get_node_directory(AGGREGATORS[0]))
+    )
+    worker.get_info().site = "north"
+    tasks = [asyncio.create_task(worker.clock.run()), asyncio.create_task(worker.link.run())]
+    try:
+        await wait_until(lambda: worker.is_new_session_by_link)
+    finally:
+        for task in tasks:
+            task.cancel()
+        await asyncio.wait(tasks)
+
+    assert worker.is_new_session_by_link[0]

@@ -47,6 +47,9 @@ MAX_FAILOVER_SECONDS = 20.0
 PROBE_INTERVAL_SECONDS = 0.05
 SLOW_PROBE_INTERVAL_SECONDS = 0.2
 PROBE_TIMEOUT_SECONDS = 1.0
+# Multiplies the probe's and the handshake's timeouts. They cover three and four round trips, and a
+# site's link can have a queue of a second.
+GATEWAY_TIMEOUT_FACTOR = 5
 _TIMER_SECONDS = 0.002  # More than the resolution of the event loop's timers.
 HANDSHAKE_TIMEOUT_SECONDS = 3.0
 MAX_REFUSAL_DELAY_SECONDS = 5.0  # Between attempts, while another process has the worker's name.
@@ -228,9 +231,10 @@ class LeaderLink:
         """Probe the coordinator. If it leads, serve the link until it fails or is replaced."""
         url = f"https://{address}{LINK_PATH}"
         socket = None
+        factor = GATEWAY_TIMEOUT_FACTOR if self._listener.get_info().site else 1
         try:
             # A refused upgrade closes its connection; a plain request saves the TLS handshakes.
-            timeout_seconds = PROBE_TIMEOUT_SECONDS * self._get_probe_factor()
+            timeout_seconds = PROBE_TIMEOUT_SECONDS * max(factor, self._get_probe_factor())
             async with (
                 asyncio.timeout(timeout_seconds),
                 http.get(url, proxy=self._proxy_url, proxy_headers=self._proxy_headers) as response,
@@ -243,7 +247,7 @@ class LeaderLink:
                 if FAILOVER_HEADER in response.headers:
                     self._record_failover()
                 return
-            async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS):
+            async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS * factor):
                 socket = await http.ws_connect(
                     url,
                     proxy=self._proxy_url,

@@ -1,4 +1,4 @@
-"""Ends the term of a leader that reaches its quorum, but too few aggregators to store a blob."""
+"""Ends the term of a leader that reaches its quorum, but too few aggregators for its blobs."""
 
 import asyncio
 from collections.abc import Awaitable, Callable, Collection
@@ -28,16 +28,23 @@ async def resign_when_isolated(
         if not driver.is_leader:
             continue
         nodes = _find_storage_nodes(driver.controller)
-        copy_count = driver.controller.state.copy_count
-        if len(nodes) >= copy_count:
+        state = driver.controller.state
+        copy_count, can_store = state.copy_count, len(nodes) >= state.copy_count
+        # Workers read only from the nodes that have a session with the leader.
+        holders = {x for b in state.blobs.values() if nodes.isdisjoint(b.copies) for x in b.copies}
+        if can_store and not holders:
             timeout.reset()
-        elif any(len(nodes.union(x)) >= copy_count for x in await list_unlinked_nodes()):
+        elif any(
+            holders.intersection(x) if can_store else len(nodes.union(x)) >= copy_count
+            for x in await list_unlinked_nodes()
+        ):
             isolated_seconds = previous_seconds + CHECK_INTERVAL_SECONDS
             if isolated_seconds >= timeout.seconds:
                 isolated_seconds = 0.0
                 timeout.advance()
+                problem = "which lack a blob" if can_store else f"fewer than {copy_count=}"
                 driver.resign(
-                    f"it reaches the aggregators {sorted(nodes)}, fewer than {copy_count=}, "
+                    f"it reaches the aggregators {sorted(nodes)}, {problem}, "
                     "while others reach a follower"
                 )
 

@@ -23,10 +23,15 @@ def rank_workers(key: str, names: Iterable[str]) -> list[str]:
 
 def select_storage_workers(
     workers: list[WorkerInfo], draining_nodes: Collection[str], copy_count: int
-) -> list[WorkerInfo]:
-    """Leave out the draining nodes, unless fewer than copy_count nodes would remain."""
+) -> tuple[list[WorkerInfo], list[WorkerInfo]]:
+    """Return the workers to use first, and those to use only if too many of them fail.
+
+    The latter are on draining nodes, unless fewer than copy_count nodes would remain.
+    """
     selected = [worker for worker in workers if worker.node not in draining_nodes]
-    return selected if len({worker.node for worker in selected}) >= copy_count else workers
+    if len({worker.node for worker in selected}) < copy_count:
+        return workers, []
+    return selected, [worker for worker in workers if worker.node in draining_nodes]
 
 
 def is_reducer_sole_adder(workers: Iterable[WorkerInfo]) -> bool:

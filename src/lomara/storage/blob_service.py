@@ -54,7 +54,7 @@ class BlobService:
         blob = Blob(request.id, request.digest, request.size, request.fetch_nodes)
         with send_pending_frames(connection):
             if request.fetch_nodes:
-                data = await self._blobs.load(blob, blob.id, is_shared=True)
+                data = await self._blobs.load(blob, blob.id, is_shared=True, is_for_peer=True)
             else:
                 data = await self._blobs.load_local(blob)
         connection.send_header(Body(len(data)))

@@ -173,11 +173,18 @@ class NodeBlobs:
             digest = await asyncio.to_thread(compute_digest, data)
         blob = create_blob(cluster_time, digest, len(data))
         directory = self._get_directory()
-        workers = select_storage_workers(
+        workers, fallback_workers = select_storage_workers(
             directory.workers, directory.draining_nodes, directory.copy_count
         )
         return await self.peers.store(
-            blob, data, workers, directory.copy_count, key, self.write_copy, is_urgent=is_urgent
+            blob,
+            data,
+            workers,
+            directory.copy_count,
+            key,
+            self.write_copy,
+            is_urgent=is_urgent,
+            fallback_workers=fallback_workers,
         )
 
     async def write_copy(self, blob: Blob, data: memoryview) -> None:
@@ -190,11 +197,17 @@ class NodeBlobs:
         self.durable_bytes += blob.size
         self.memory_cache.add(blob.id, data)
 
-    async def load(self, blob: Blob, key: str, *, is_shared: bool = False) -> memoryview:
-        """Return the checked bytes. is_shared says that many workers load this blob."""
+    async def load(
+        self, blob: Blob, key: str, *, is_shared: bool = False, is_for_peer: bool = False
+    ) -> memoryview:
+        """Return the checked bytes. is_shared says that many workers load this blob.
+
+        A load with is_for_peer has no fallback relay, so that no request returns to its sender.
+        """
         data = self.memory_cache.get(blob.id)
         if data is None:
-            data = await self._loads.run(blob.id, lambda: self._load(blob, key, is_shared))
+            load = partial(self._load, blob, key, is_shared, is_for_peer)
+            data = await self._loads.run(blob.id, load)
         return data
 
     async def load_local(self, blob: Blob) -> memoryview:
@@ -320,7 +333,7 @@ class NodeBlobs:
             self._progress_time = now
             self._send_report(CopyProgress(list(self._repair_ids)))
 
-    async def _load(self, blob: Blob, key: str, is_shared: bool) -> memoryview:
+    async def _load(self, blob: Blob, key: str, is_shared: bool, is_for_peer: bool) -> memoryview:
         if self._node in blob.nodes:
             with contextlib.suppress(LomaraError, TimeoutError):
                 async with asyncio.timeout(get_response_timeout(blob)):
@@ -329,7 +342,7 @@ class NodeBlobs:
         data = await cache.read_or_claim(blob) if cache else None
         if data is None:
             try:
-                data = await self._fetch(blob, key, is_shared)
+                data = await self._fetch(blob, key, is_shared, is_for_peer=is_for_peer)
             finally:
                 if cache is not None:
                     self._tasks.start(cache.finish_fetch(blob, data))
@@ -342,6 +355,8 @@ class NodeBlobs:
         key: str,
         is_shared: bool,
         record_progress: Callable[[], None] | None = None,
+        *,
+        is_for_peer: bool = False,
     ) -> memoryview:
         directory = self._get_directory()
         workers = directory.workers
@@ -349,8 +364,11 @@ class NodeBlobs:
             if worker.node in directory.excluded_nodes:  # It is then asked last.
                 self.peers.record_failure(worker)
         data = self._buffers.allocate(blob.size)
-        if is_shared and await self._fetch_from_relay(blob, data, workers):
-            return data
+        if is_shared:
+            relay_node = find_relay_node(blob, self._node, {worker.node for worker in workers})
+            relays = [worker for worker in workers if worker.node == relay_node]
+            if await self._fetch_from_relay(blob, data, relays):
+                return data
         holders = [worker for worker in workers if worker.node in blob.nodes]
         try:
             await self.peers.fetch(blob, data, holders, key, record_progress=record_progress)
@@ -365,16 +383,18 @@ class NodeBlobs:
             if error.code == "unavailable":
                 # A worker without the model gets no upload, so no store shows that it is cut off.
                 self._failures.request_probe()
+                # The probe succeeds if only the links to the holders are broken.
+                may_relay = is_shared and holders and not is_for_peer
+                if may_relay and await self._fetch_from_relay(blob, data, others):
+                    return data
             raise error
         return data
 
     async def _fetch_from_relay(
-        self, blob: Blob, destination: memoryview, workers: list[WorkerInfo]
+        self, blob: Blob, destination: memoryview, relays: list[WorkerInfo]
     ) -> bool:
-        relay_node = find_relay_node(blob, self._node, {worker.node for worker in workers})
-        if relay_node is None:
+        if not relays:
             return False
-        relays = [worker for worker in workers if worker.node == relay_node]
         # Nodes whose directories differ can wait for each other; the timeout ends that.
         timeout_seconds = _MIN_RELAY_TIMEOUT_SECONDS + blob.size / _MIN_RELAY_BYTES_PER_SECOND
         try:

@@ -167,10 +167,12 @@ class BlobPeers:
         write_local: LocalWriter | None = None,
         *,
         is_urgent: bool = False,
+        fallback_workers: Collection[WorkerInfo] = (),
     ) -> Blob:
         """Return the blob with copy_count distinct nodes that fsynced it, or raise "unavailable".
 
         `key` is the name of the job. write_local, if given, writes this node's copy.
+        fallback_workers get copies only once too many of `workers` have failed.
         """
         stripe_count = min(MAX_STRIPE_COUNT, blob.size // STRIPE_BYTES) if is_urgent else 0
         costs = self._last_seconds_per_byte if stripe_count else {}
@@ -198,6 +200,10 @@ class BlobPeers:
                     copy = self._copy(worker, blob, data, write_local, stripe_count)
                     running[asyncio.create_task(copy)] = worker
                 if len(nodes) + len(running) < copy_count:
+                    if fallback_workers:
+                        candidates += self.order_workers(key, fallback_workers)
+                        fallback_workers = ()
+                        continue
                     raise LomaraError(
                         "unavailable",
                         f"fewer than copy_count={copy_count} nodes can store a blob: "

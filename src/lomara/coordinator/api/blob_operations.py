@@ -42,6 +42,7 @@ class StorageTargets(msgspec.Struct):
     cluster_time: float
     copy_count: int
     workers: list[WorkerInfo]
+    fallback_workers: list[WorkerInfo] = []
 
 
 def locate_blob(call: Call, blob: Blob, version: int | None = None) -> BlobLocation:
@@ -98,7 +99,7 @@ def list_storage_targets(call: Call) -> StorageTargets:
     return StorageTargets(
         state.time,
         state.copy_count,
-        select_storage_workers(workers, state.draining_nodes, state.copy_count),
+        *select_storage_workers(workers, state.draining_nodes, state.copy_count),
     )
 
 

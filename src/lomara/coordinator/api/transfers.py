@@ -45,6 +45,8 @@ from lomara.storage.disk_threads import DiskThreads
 from lomara.storage.peers import BlobPeers, ResponseTimeouts, create_blob
 
 CHUNK_BYTES = 1 << 20
+# Real seconds for one chunk, after which a download tries a holder that it has not yet tried.
+SLOW_CHUNK_SECONDS = 5.0
 # Concurrent transfers of one tenant, or of all operators, on one coordinator.
 MAX_SUBMISSION_COUNT = 16
 MAX_DOWNLOAD_COUNT = 64
@@ -147,7 +149,12 @@ class BlobTransfers:
         targets = await self._list_targets(identity, owner)
         blob = create_blob(targets.cluster_time, digest, len(content))
         return await self._peers.store(
-            blob, content, targets.workers, targets.copy_count, placement_key
+            blob,
+            content,
+            targets.workers,
+            targets.copy_count,
+            placement_key,
+            fallback_workers=targets.fallback_workers,
         )
 
     async def _list_targets(self, identity: Identity | None, owner: object) -> StorageTargets:
@@ -209,9 +216,12 @@ class BlobTransfers:
         blob, hasher, offset, errors = location.blob, create_hasher(), 0, []
         workers = self._peers.order_workers(blob.id, location.workers)
         timeouts = ResponseTimeouts(blob, self._peers.client.timeout_seconds)
+        untried_nodes = {worker.node for worker in workers}
         while workers:
             worker, start_offset, source = workers.pop(0), offset, None
             seconds = timeouts.start_attempt(worker, any(x.node != worker.node for x in workers))
+            untried_nodes.discard(worker.node)
+            chunk_timeout = None
             try:
                 address = self._peers.get_address(worker)
                 async with self._peers.client.open_blob(address, blob, (), seconds) as source:
@@ -219,7 +229,9 @@ class BlobTransfers:
                         await source.receive_stream(offset, lambda _: None)
                     while True:
                         chunk = bytearray(min(CHUNK_BYTES, blob.size - offset))
-                        await source.receive_into(memoryview(chunk))
+                        max_seconds = SLOW_CHUNK_SECONDS if untried_nodes else None
+                        async with asyncio.timeout(max_seconds) as chunk_timeout:
+                            await source.receive_into(memoryview(chunk))
                         hasher.update(chunk)
                         offset += len(chunk)
                         if offset == blob.size:
@@ -231,6 +243,8 @@ class BlobTransfers:
                     self._peers.record_failure(worker)
                 if offset > start_offset:
                     workers.append(worker)  # It may only have timed out on a slow client.
+                elif chunk_timeout and chunk_timeout.expired():
+                    workers.append(worker)  # The other holders may fail.
                 elif source is None and timeouts.should_retry:
                     workers.append(worker)
                 continue
