@@ -1,7 +1,7 @@
 """Certificates of boxes and gateways that `lomara certificate reissue` replaces."""
 
 import asyncio
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from unittest import mock
 
@@ -11,17 +11,18 @@ from support.waiting import wait_until_async
 from lomara.agent.site import identity as site_identity
 from lomara.deployment.initialize import create_cluster, plan_nodes
 from lomara.deployment.reissue import reissue_certificates
+from lomara.protocol.errors import LomaraError
 from lomara.security.certificates import BOX_LIFETIME, load_certificate
 from lomara.security.credentials import Credentials
 from lomara.security.identity import Identity
 
 
-def create_credentials(path: Path, role: str):
+def create_credentials(path: Path, role: str, lifetime: timedelta = BOX_LIFETIME):
     directory, credentials = (
         create_cluster(path / "cluster", plan_nodes()),
         Credentials(path / role),
     )
-    directory.issue_credentials(credentials, Identity(role, "name", "north"), BOX_LIFETIME)
+    directory.issue_credentials(credentials, Identity(role, "name", "north"), lifetime)
     return directory, credentials
 
 
@@ -62,4 +63,19 @@ async def test_running_agent_loads_a_reissued_certificate(tmp_path: Path, monkey
 
     assert connector.ssl_context is not None
     assert on_renewal.call_count == 1
+    assert not connector.send_request.called
+
+
+async def test_renewal_is_repeated_after_a_failed_egress_entry(tmp_path: Path, monkeypatch):
+    monkeypatch.setattr(site_identity, "_RENEWAL_CHECK_SECONDS", 0.01)
+    _, credentials = create_credentials(tmp_path, "box", lifetime=timedelta(days=1))
+    connector, egress_log = mock.Mock(), mock.Mock()
+    egress_log.record.side_effect = LomaraError("unavailable", "the disk is full")
+    task = asyncio.create_task(
+        site_identity.maintain_certificate(credentials, connector, egress_log, mock.Mock())
+    )
+
+    await wait_until_async(lambda: task.done() or egress_log.record.call_count > 1, 30)
+
+    assert task.cancel()
     assert not connector.send_request.called

@@ -114,8 +114,8 @@ async def maintain_certificate(
         load_changed_certificate()
         if (expiry := loaded.not_valid_after_utc) - datetime.now(UTC) < _RENEWAL_MARGIN:
             signing_request = create_signing_request(load_private_key(credentials.key_path))
-            egress_log.record("renewal", certificate_request=signing_request)
             try:
+                egress_log.record("renewal", certificate_request=signing_request)
                 issued = await connector.send_request(
                     routes.RENEW_CERTIFICATE, api.RenewRequest(signing_request)
                 )
