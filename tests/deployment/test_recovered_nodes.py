@@ -3,21 +3,25 @@
 import contextlib
 import shutil
 from pathlib import Path
+from unittest import mock
 
 import msgspec
 import pytest
+from msgspec import UNSET
 from msgspec.structs import replace
 from support.etcd import EtcdCluster, acquire_log, run_etcd_cluster, wait_until
 from support.restores import Deployment
 
-from lomara.config import CLUSTER_FILE_NAME, NodeSpec
+from lomara.config import CLUSTER_FILE_NAME, ClusterConfig, NodeSpec
 from lomara.consensus.endpoints import create_etcd_client
 from lomara.consensus.keys import CLUSTER_KEY
 from lomara.consensus.messages import put_key
 from lomara.core.commands import SetRevoked
 from lomara.deployment.backup import restore_backup
+from lomara.deployment.initialize import plan_nodes
 from lomara.deployment.local import LocalCluster
-from lomara.deployment.membership import connect_operator
+from lomara.deployment.membership import ClusterOperator, connect_operator
+from lomara.deployment.node_list import EARLIER_LIST_DELAY_SECONDS, NodeListSelector
 from lomara.leadership.formats import decode_snapshot
 from lomara.protocol.errors import LomaraError
 from lomara.runtime.toml import save_toml
@@ -71,6 +75,69 @@ async def test_recovery_from_a_minority_keeps_the_latest_node_list(etcd, source)
     assert membership.stored_cluster
     assert membership.cluster == latest
     assert await etcd.read("node2") == [b"confirmed"]
+
+
+async def test_recovery_from_a_minority_keeps_a_changed_worker_count(etcd):
+    await store_node_list(etcd, etcd.local.directory.load_config())
+    await etcd.commit("node2", b"confirmed")
+    etcd.kill(*etcd.names)
+    operator = ClusterOperator(etcd.local.directory, mock.AsyncMock(), mock.AsyncMock())
+    cluster = etcd.local.directory.load_config()
+    with mock.patch.object(operator, "_wait_for_audit"):  # The survivor misses this commit.
+        node = replace(cluster.nodes[0], base_port=1, worker_count=2)
+        await operator._admit_node(mock.AsyncMock(cluster=cluster), node, None)
+    etcd.start("node2")
+
+    await recover_quorum(etcd, "node2")
+
+    assert (await etcd.read_membership("node2")).cluster.nodes[0] == node
+
+
+@pytest.mark.parametrize(
+    ("is_stored", "serials", "is_applied"),
+    [
+        (True, ("ab",), True),
+        (False, UNSET, True),
+        (True, UNSET, False),  # The directory may precede a removal by the first release.
+    ],
+)
+async def test_recovery_from_a_majority_keeps_the_latest_node_list(
+    etcd, is_stored, serials, is_applied
+):
+    """The logs lack the change, as when one survivor missed it and the other's disk is old."""
+    initial = etcd.local.directory.load_config()
+    added = NodeSpec(name="added", roles=("aggregator",), base_port=1)
+    latest = replace(initial, nodes=(*initial.nodes, added), revoked_node_serials=serials)
+    if is_stored:
+        await store_node_list(etcd, initial)
+    await etcd.commit("node2", b"confirmed")
+    etcd.kill(*etcd.names)
+    save_toml(etcd.local.directory.path / CLUSTER_FILE_NAME, latest)
+    etcd.start("node1", "node2")
+
+    await recover_quorum(etcd, "node1", "node2")
+
+    await etcd.wait_for_voters("node1", "node2")
+    membership = await etcd.read_membership("node2")
+    assert membership.stored_cluster
+    # On an overloaded machine the majority can time out, and the sole voter takes the larger list.
+    assert membership.cluster == (latest if is_applied or membership.generation else initial)
+    assert await etcd.read("node2") == [b"confirmed"]
+
+
+def test_node_applies_an_earlier_list_only_after_a_delay():
+    known = ClusterConfig(
+        format_version=1, cluster_id="id", copy_count=2, nodes=tuple(plan_nodes(3, 4))
+    )
+    earlier = replace(known, nodes=known.nodes[:3])
+    later = replace(earlier, revoked_node_serials=("ab",))
+    selector = NodeListSelector()
+
+    assert selector.select_list(known, earlier, now=0) == known
+    assert selector.select_list(known, later, now=1) == later
+    assert selector.select_list(known, earlier, now=100) == known
+    assert selector.select_list(known, earlier, now=99 + EARLIER_LIST_DELAY_SECONDS) == known
+    assert selector.select_list(known, earlier, now=101 + EARLIER_LIST_DELAY_SECONDS) == earlier
 
 
 @pytest.mark.parametrize("survivor_names", [("node1",), ("node0", "node2")])

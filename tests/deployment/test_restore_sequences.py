@@ -214,7 +214,8 @@ async def test_restore_after_an_earlier_releases_recovery_keeps_later_site_rules
     assert not deployment.state.site_rules["north"].is_paused
 
 
-async def test_restore_refuses_a_directory_that_lacks_an_added_node(deployment):
+@pytest.mark.parametrize("options", [{}, {"accept_lost_revocations": True}])
+async def test_restore_refuses_a_directory_that_lacks_an_added_node(deployment, options):
     backup, path = await deployment.create_backup(), deployment.directory.path / CLUSTER_FILE_NAME
     initial_cluster = deployment.directory.load_config()
     await deployment.add_node()
@@ -222,7 +223,7 @@ async def test_restore_refuses_a_directory_that_lacks_an_added_node(deployment):
     save_toml(path, initial_cluster)
 
     with pytest.raises(LomaraError, match="lacks the added nodes node"):
-        await deployment.restore_backup(backup)
+        await deployment.restore_backup(backup, **options)
 
     save_toml(path, cluster)
     await deployment.restore_backup(backup)
@@ -238,6 +239,17 @@ async def test_user_who_was_created_after_the_backup_is_known(deployment):
         check_user_exists(deployment.state, "maya")
         with pytest.raises(LomaraError, match="the closest is 'maya'"):
             check_user_exists(deployment.state, "maia")
+
+
+async def test_unknown_user_is_attributed_to_a_recovery(deployment):
+    with pytest.raises(LomaraError, match="nothing was revoked") as error:
+        check_user_exists(deployment.state, "maya")
+    assert "recovery" not in error.value.message
+
+    await recover_from_minority(deployment)
+
+    with pytest.raises(LomaraError, match=r"recovery.*--force"):
+        check_user_exists(deployment.state, "maya")
 
 
 async def test_later_enrolments_keep_their_site(deployment):

@@ -7,6 +7,7 @@ import logging
 import os
 import struct
 import sys
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -17,7 +18,7 @@ from lomara.consensus.keys import CLUSTER_KEY, GENERATION_KEY, get_serial_key
 from lomara.consensus.messages import get_key
 from lomara.consensus.peers import SupervisorClient
 from lomara.consensus.serials import store_node_serial
-from lomara.deployment.node_list import NodeListWriter, confirm_node_list
+from lomara.deployment.node_list import NodeListSelector, NodeListWriter, confirm_node_list
 from lomara.deployment.staged_data import install_staged_data
 from lomara.protocol.errors import LomaraError
 from lomara.runtime.children import stop_children
@@ -83,7 +84,7 @@ async def _follow_cluster(
     serial = config.credentials.load_identity().serial
     keys = (CLUSTER_KEY, GENERATION_KEY, get_serial_key(config.name, serial))
     operations = list(map(get_key, keys))
-    previous = None
+    previous, selector = None, NodeListSelector()
     supervisors = SupervisorClient(
         lambda node: config.get_address(node, SUPERVISOR_PORT),
         config.credentials.create_client_context(),
@@ -95,6 +96,7 @@ async def _follow_cluster(
             try:
                 result = await client.read(operations, CLUSTER_POLL_SECONDS)
                 cluster = await confirm_node_list(client, config, result.get_value(0))
+                cluster = selector.select_list(config.cluster, cluster, time.monotonic())
                 if config.spec not in cluster.nodes:
                     break
                 if cluster != config.cluster:

@@ -11,10 +11,12 @@ from lomara.consensus.endpoints import get_client_url
 from lomara.consensus.keys import CLUSTER_KEY
 from lomara.consensus.membership import decode_cluster
 from lomara.consensus.messages import KeyValue
+from lomara.consensus.peers import select_latest_cluster
 from lomara.runtime.files import create_memory_file
 from lomara.runtime.toml import encode_toml, save_toml
 
 SAVE_RETRY_SECONDS = 1.0
+EARLIER_LIST_DELAY_SECONDS = 15.0
 
 logger = logging.getLogger(__name__)
 
@@ -31,6 +33,26 @@ async def confirm_node_list(
     endpoints = [get_client_url(config, node) for node in cluster.coordinators]
     (confirmed,) = await read_confirmed_values(client, [CLUSTER_KEY], endpoints)
     return decode_cluster(confirmed) or known
+
+
+class NodeListSelector:
+    """Delays a committed list whose version is below the known one's.
+
+    A forced recovery from an old disk starts with such a list, and then commits the latest. Only
+    a removal by the first release lowers the version permanently.
+    """
+
+    def __init__(self) -> None:
+        self._deadline: float | None = None
+
+    def select_list(
+        self, known: ClusterConfig, committed: ClusterConfig, now: float
+    ) -> ClusterConfig:
+        if select_latest_cluster(committed, known) is committed:
+            self._deadline = None
+            return committed
+        self._deadline = self._deadline or now + EARLIER_LIST_DELAY_SECONDS
+        return known if now < self._deadline else committed
 
 
 class NodeListWriter:

@@ -144,6 +144,9 @@ class RestoredAccess:
                 "--accept-lost-revocations and repeat every later revocation."
                 + (note if self._last_restore else ""),
             )
+
+    def check_node_list(self) -> None:
+        """Raise `conflict` if the restore would undo a change of the nodes."""
         for name, record in self._records.items():
             if self._is_own(record) and (change := self._describe_missing_change(record)):
                 raise LomaraError(

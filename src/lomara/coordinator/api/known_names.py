@@ -30,7 +30,9 @@ def check_user_exists(state: ClusterState, user: str) -> None:
     if len(state.audit_log) >= MAX_AUDIT_ENTRY_COUNT:
         return  # The entry that created the user may have been dropped.
     users = {OPERATOR.name, FLEET.name, *state.revoked["user"], *list_user_names(state)}
-    _check_name(user, users, f"the cluster has no record of user {user!r}; nothing was revoked")
+    cause = ", but a forced recovery may have lost it" if state.recovered_positions else ""
+    problem = f"the cluster has no record of user {user!r}{cause}; nothing was revoked"
+    _check_name(user, users, problem)
 
 
 def describe_revocation(kind: str, is_revoked: bool) -> str:
