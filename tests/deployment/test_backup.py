@@ -3,6 +3,7 @@
 import contextlib
 import shutil
 from pathlib import Path
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -92,11 +93,17 @@ def test_backup_saves_the_other_tasks_and_names_the_one_with_a_lost_blob(tmp_pat
         client.pull_model("intact")
         wait_until(lambda: client.get_status().unavailable_blob_count == 1)
 
+        def send_request(method, path, read, *arguments, send=client.session.send, **options):
+            """Only the lost blob fails without the client's timeout."""
+            return send(
+                method, path, read, *arguments, **options | {"should_retry": lost_id not in path}
+            )
+
         with (
-            cluster.create_client(retry_seconds=5) as quick_client,
+            mock.patch.object(client.session, "send", send_request),
             pytest.raises(LomaraError, match="incomplete") as error,
         ):
-            create_backup(quick_client, backup_directory)
+            create_backup(client, backup_directory)
     assert "task 'damaged' of tenant 'damaged-tenant' (version 0" in error.value.message
     assert "intact" not in error.value.message
 
@@ -104,7 +111,7 @@ def test_backup_saves_the_other_tasks_and_names_the_one_with_a_lost_blob(tmp_pat
     with pytest.raises(LomaraError, match=r"task 'damaged'.*--accept-missing-blobs"):
         restore_backup(backup_directory, cluster.directory)
     restore_backup(backup_directory, cluster.directory, accept_missing_blobs=True)
-    with cluster, cluster.create_client() as client:
+    with cluster, cluster.create_client(retry_seconds=120) as client:
         assert client.pull_model("intact").digest == digest
         wait_until(lambda: client.get_status().unavailable_blob_count == 1)
         client.cancel_task("damaged")

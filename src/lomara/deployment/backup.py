@@ -42,7 +42,9 @@ from lomara.storage.blob_store import BLOB_DIRECTORY_NAME, BlobStore
 
 SNAPSHOT_BLOB_ID = "0-0"  # Stored as a blob, which gives it a checksum and a format version.
 DOWNLOAD_THREAD_COUNT = 4
-MAX_ATTEMPT_COUNT = 5
+# With an unreadable blob each attempt lasts the client's retry_seconds, so these cover a reboot.
+MIN_FAILED_ATTEMPT_COUNT = 10
+MAX_ATTEMPT_COUNT = 15
 # The leader postpones deletions for BACKUP_HOLD_SECONDS after each request for a blob.
 HOLD_RENEWAL_SECONDS = 30.0
 
@@ -63,7 +65,7 @@ def create_backup(client: Client, output_directory: Path) -> ClusterState:
     blob_store = BlobStore(output_directory / BLOB_DIRECTORY_NAME)
     route = routes.CREATE_SNAPSHOT
     failed_ids: set[str] = set()
-    for _ in range(MAX_ATTEMPT_COUNT):
+    for attempt_count in range(1, MAX_ATTEMPT_COUNT + 1):
         snapshot = client.session.send(
             route.method, route.format_path(), lambda reply: reply.read(), is_transfer=True
         )
@@ -71,7 +73,8 @@ def create_backup(client: Client, output_directory: Path) -> ClusterState:
         errors = _download_blobs(client, state, blob_store)
         # A leader postpones deletions during a backup, but its successor does not know of it.
         # So a blob is unreadable only if a later snapshot also references it.
-        if failed_ids.issuperset(errors):
+        is_unreadable = attempt_count >= MIN_FAILED_ATTEMPT_COUNT and failed_ids.issuperset(errors)
+        if not errors or is_unreadable:
             break
         failed_ids.update(errors)
     blob = Blob(SNAPSHOT_BLOB_ID, compute_digest(snapshot), len(snapshot), [])
@@ -175,6 +178,7 @@ def restore_backup(
     access = RestoredAccess(state, cluster_directory)
     if not accept_lost_revocations:
         access.check_records()
+    access.check_node_list()
     access.update_state()
     # An interrupted restore must leave nodes that cannot start as an empty cluster.
     for node in cluster.coordinators:

@@ -129,7 +129,8 @@ class ClusterOperator:
     async def _find_coordinators(self) -> tuple[NodeList, dict[str, SupervisorStatus]]:
         """Return the latest node list and its supervisors' statuses. The directory's may be older.
 
-        A change of ports keeps the version, so of two such lists the one with more answers wins.
+        Of two lists with one version, as an earlier release's change of ports leaves them, the one
+        with more answers wins.
         """
         pending = [create_node_list(self._directory.load_config())]
         results: list[tuple[NodeList, dict[str, SupervisorStatus]]] = []
@@ -243,15 +244,8 @@ class ClusterOperator:
                     await asyncio.to_thread(
                         drain_node, client, name, drain_timeout, accept_data_loss=accept_data_loss
                     )
-        deadline = time.monotonic() + REMOVAL_RETRY_SECONDS
-        while True:
-            try:
-                await self._commit_removal(node)
-                return await self._wait_for_audit()
-            except (EtcdError, LomaraError):
-                if time.monotonic() > deadline:
-                    raise
-            await asyncio.sleep(0.3)
+        await _retry_commit(partial(self._commit_removal, node))
+        await self._wait_for_audit()
 
     async def recover_quorum(self) -> list[str]:
         """Force a quorum among the reachable coordinators, and return the others' names."""
@@ -270,7 +264,24 @@ class ClusterOperator:
                 # A supervisor's own attempt at a cold start can supersede this one.
                 if error.code != "unavailable" or attempt_count == RECOVERY_ATTEMPT_COUNT:
                     raise
+        file_lists = [status.node_list for status in statuses.values() if status.node_list]
+        await _retry_commit(partial(self._commit_lost_list, node_list, file_lists))
         return [node.name for node in nodes if node.name not in cold_start.reports]
+
+    async def _commit_lost_list(self, latest: NodeList, file_lists: list[NodeList]) -> None:
+        """Commit `latest` if the recovered log lacks it, as a majority's does with an old disk.
+
+        file_lists are the survivors' own, which apply while the log has no list.
+        """
+        membership = await self._read_membership()
+        if not membership.stored_cluster:
+            versions = [item.version for item in file_lists]
+        elif latest.cluster and latest.cluster.revoked_node_serials:
+            versions = [create_node_list(membership.cluster).version]
+        else:
+            return  # `latest` may precede a removal by the first release, which revoked nothing.
+        if latest.cluster and any(version < latest.version for version in versions):
+            await membership.commit([_put_cluster(latest.cluster)])
 
     async def _commit_removal(self, node: NodeSpec) -> None:
         membership, cluster = await self._plan_removal(node)
@@ -331,8 +342,7 @@ class ClusterOperator:
         serials = {*(cluster.revoked_node_serials or ()), *self._directory.list_node_serials(name)}
         serials.update(await read_node_serials(self._etcd, name))
         if is_listed and serials == set(cluster.revoked_node_serials or ()):
-            # The version of a node list counts these, and must rise even if none is known.
-            serials.add(format_serial(x509.random_serial_number()))
+            return _raise_version(cluster)
         return msgspec.structs.replace(cluster, revoked_node_serials=tuple(sorted(serials)))
 
     async def _admit_node(
@@ -346,6 +356,8 @@ class ClusterOperator:
         cluster = _change_nodes(membership.cluster, list(nodes.values()))
         if any(old.name == node.name and old.host != node.host for old in membership.cluster.nodes):
             cluster = await self._revoke_node(cluster, node.name)
+        elif len(nodes) == len(membership.cluster.nodes) and node not in membership.cluster.nodes:
+            cluster = _raise_version(cluster)
         action = "add_node" if len(nodes) > len(membership.cluster.nodes) else "replace_node"
         await self._commit_change(membership.commit, cluster, action, node)
         node_directory = self._directory.create_node_directory(node.name, settings)
@@ -431,6 +443,17 @@ async def connect_operator(directory: ClusterDirectory) -> AsyncIterator[Cluster
         await supervisors.close()
 
 
+async def _retry_commit(commit: Callable[[], Awaitable[None]]) -> None:
+    deadline = time.monotonic() + REMOVAL_RETRY_SECONDS
+    while True:
+        try:
+            return await commit()
+        except (EtcdError, LomaraError):
+            if time.monotonic() > deadline:
+                raise
+        await asyncio.sleep(0.3)
+
+
 def _create_node_context(directory: ClusterDirectory) -> ssl.SSLContext:
     with tempfile.TemporaryDirectory() as path:
         credentials = Credentials(Path(path))
@@ -476,6 +499,12 @@ def _change_nodes(cluster: ClusterConfig, nodes: Sequence[NodeSpec]) -> ClusterC
             "`lomara cluster add`, or replace a lost one with `lomara cluster replace`",
         )
     return changed
+
+
+def _raise_version(cluster: ClusterConfig) -> ClusterConfig:
+    """Revoke an unused serial. The version counts those, and an earlier release refuses new keys."""
+    serials = (*(cluster.revoked_node_serials or ()), format_serial(x509.random_serial_number()))
+    return msgspec.structs.replace(cluster, revoked_node_serials=tuple(sorted(serials)))
 
 
 def _put_cluster(cluster: ClusterConfig) -> Operation:
