@@ -9,4 +9,4 @@
   names the same, and needs `--accept-missing-blobs`. The format is unchanged.
 - **Tests.** `deployment/test_backup.py::test_backup_saves_the_other_tasks_and_names_the_one_with_a_lost_blob`. On real
   processes, with 8 of 12 blobs lost, the backup took 63 s and was restored.
-- **Cost.** A backup waits about one minute for a blob's nodes, instead of five.
+- **Cost.** A backup waited about one minute for a blob's nodes, instead of five, which was 7.213.

@@ -31,7 +31,7 @@ class NodeList(Struct):
 
 
 def create_node_list(cluster: ClusterConfig) -> NodeList:
-    # A removal revokes a certificate, and between two removals the node count only grows.
+    # A removal or a change of a node revokes a serial, and between two the node count only grows.
     version = (len(cluster.revoked_node_serials or ()), len(cluster.nodes))
     return NodeList(version, cluster.coordinators, cluster)
 

@@ -502,7 +502,7 @@ def _change_nodes(cluster: ClusterConfig, nodes: Sequence[NodeSpec]) -> ClusterC
 
 
 def _raise_version(cluster: ClusterConfig) -> ClusterConfig:
-    """Revoke an unused serial. The version counts those, and an earlier release refuses new keys."""
+    """Revoke an unused serial, which the version counts. An earlier release refuses a new key."""
     serials = (*(cluster.revoked_node_serials or ()), format_serial(x509.random_serial_number()))
     return msgspec.structs.replace(cluster, revoked_node_serials=tuple(sorted(serials)))
 
