@@ -23,6 +23,8 @@ WORKLOADS = {
     "grace-period-on-scarce-boxes": create_generated_workload(3039, 1000),
     "late-whole-boxes-without-room": create_generated_workload(2038, 1250, max_suspended_leases=0),
     "arrival-among-old-lags": create_generated_workload(3046, 1600, max_suspended_leases=0),
+    "max-leases-needs-whole-boxes": create_generated_workload(5043, 650),
+    "max-leases-cannot-repay": create_generated_workload(5040, 700),
     "long-leases-arriving-without-room": edit_workload(
         load_test_workload("large-task-arrives"), 800, max_suspended_leases=0
     ),

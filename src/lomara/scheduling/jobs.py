@@ -155,6 +155,11 @@ class JobState:
         return self.is_synchronous and self.is_pending and not self.job.spec.target_updates
 
     @property
+    def is_owed_max_leases(self) -> bool:
+        max_slot_count = (self.job.spec.max_leases or math.inf) * self.supply.slots_per_lease
+        return self.unit_slot_count >= policy.PROMISED_SHARE * max_slot_count
+
+    @property
     def is_delayed(self) -> bool:
         return self.end_time > self.open_time + self.job.spec.round_seconds
 

@@ -93,7 +93,8 @@ def update_lag(job: JobState, elapsed: float, now: float) -> None:
             job.contended_lag = ledger.get_max_shortfall(now, share, seconds) / unit
             job.contended_lag += policy.CONTENDED_MARGIN_SECONDS
         job.window_lag = -math.inf if job.is_synchronous else _compute_window_lag(job, now)
-    if elapsed and lag > policy.FLOOR_LAG_SECONDS and not job.is_synchronous:
+    is_steady = not job.is_synchronous and job.lag_factor == 1
+    if elapsed and is_steady and lag > policy.FLOOR_LAG_SECONDS:
         # No window contains an older shortfall, which would otherwise outrank a recent one.
         recent_lag = ledger.get_max_shortfall(now, policy.TARGET_SHARE, WINDOW_SECONDS) / unit
         lag = min(lag, max(recent_lag, policy.FLOOR_LAG_SECONDS))
@@ -186,6 +187,8 @@ def _project_lag(job: JobState) -> float:
 def update_priority(job: JobState, now: float) -> None:
     lag = project_contended_lag(job, now) if job.is_contended else _project_lag(job)
     lag *= job.lag_factor
+    if job.is_owed_max_leases and not job.is_synchronous:  # It can never repay a shortfall.
+        lag += policy.MAX_LEASES_LAG_SECONDS
     if not job.is_pending:  # Evaluations are few, so they go first. A paused job's leases go last.
         lag = WINDOW_SECONDS if job.job.demand == "evaluate" else -WINDOW_SECONDS
     job.projected_lag = lag
@@ -203,7 +206,10 @@ def update_limits(job: JobState, now: float) -> None:
     # A stalled round takes any box, since the large ones may be fewer than min_updates.
     is_stalled = now >= job.end_time and job.is_round_late(now)
     max_leases = math.inf if is_stalled else spec.max_leases or math.inf
-    job.least_slot_count = int(job.ledger.entitled_slot_count / max_leases + 0.25)
+    # A job that lags although it holds nearly all of its max_leases needs larger leases.
+    is_full = job.lease_count + 1 >= policy.TARGET_SHARE * max_leases
+    rounding = 0.75 if is_full and job.lag_seconds > policy.LAG_SCALE_SECONDS else 0.25
+    job.least_slot_count = int(job.ledger.entitled_slot_count / max_leases + rounding)
     job.overtime_seconds, job.grace_seconds = _compute_overtime(job), _compute_grace_seconds(job)
     job.paced_lease_count = _compute_even_lease_count(job, now)
     if job.paced_lease_count < math.inf:

@@ -3,7 +3,6 @@
 A lease that it suspends still meets its deadline, so the box completes one lease more.
 """
 
-import math
 from collections.abc import Sequence
 from operator import attrgetter
 
@@ -28,7 +27,7 @@ def list_last_start_jobs(jobs: Sequence[JobState], now: float) -> list[JobState]
         if job.is_periodic
         and job.can_publish
         and (job.is_contended or not job.fills_fleet)
-        and not _is_owed_max_leases(job)
+        and not job.is_owed_max_leases  # A last start would only give it the slowest boxes.
         and _needs_more_leases(job)
         and now + job.lease_seconds / policy.SAFE_MARGIN < job.finish_time
         and now + job.lease_seconds * policy.SAFE_MARGIN > job.finish_time
@@ -67,12 +66,6 @@ def add_last_start(
     if waiting and not can_wait(box, empty, result.works, waiting, policy.ESTIMATE_TOLERANCE, now):
         return packing
     return result
-
-
-def _is_owed_max_leases(job: JobState) -> bool:
-    """Such a job lacks no boxes, and a last start would only give it the slowest ones."""
-    max_slot_count = (job.job.spec.max_leases or math.inf) * job.supply.slots_per_lease
-    return job.unit_slot_count >= policy.PROMISED_SHARE * max_slot_count
 
 
 def _needs_more_leases(job: JobState) -> bool:

@@ -13,6 +13,8 @@ HORIZON_SECONDS = 40.0
 LAG_SCALE_SECONDS = 5.0
 # A job is under its floor when its projected lag exceeds this.
 FLOOR_LAG_SECONDS = 16.0
+# A buffered job that is owed all of its max_leases has this much more projected lag.
+MAX_LEASES_LAG_SECONDS = 5.0
 # The promise allows a lag of 60 s in a window. Repaying more would only take another job's share.
 MAX_LAG_SECONDS = 60.0
 # A job that has been under its floor for this long displaces any job that stays above its own.
