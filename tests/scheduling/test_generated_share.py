@@ -25,6 +25,7 @@ WORKLOADS = {
     "arrival-among-old-lags": create_generated_workload(3046, 1600, max_suspended_leases=0),
     "max-leases-needs-whole-boxes": create_generated_workload(5043, 650),
     "max-leases-cannot-repay": create_generated_workload(5040, 700),
+    "deadline-after-latest-seal": load_test_workload("delay-ends-early"),
     "long-leases-arriving-without-room": edit_workload(
         load_test_workload("large-task-arrives"), 800, max_suspended_leases=0
     ),

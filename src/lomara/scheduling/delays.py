@@ -131,10 +131,8 @@ def _extend_rounds(
         return []
     users = {lease.job for lease in leases}
     jobs = [job for job in jobs if job in users or job.is_delayed]
-    gain, rates = (
-        0.0,
-        {job: _compute_extension_share(job, now) * job.unit_slot_count for job in jobs},
-    )
+    rates = {job: _compute_extension_share(job, now) * job.unit_slot_count for job in jobs}
+    gain = 0.0
     for job in jobs:  # Other jobs may have taken the slots for which a round was extended so far.
         if not job.is_delayed:
             job.undelayed_seconds = job.started_seconds

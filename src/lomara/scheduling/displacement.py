@@ -11,7 +11,7 @@ from lomara.scheduling.fleet import BoxState
 from lomara.scheduling.lag import count_slots, count_spare_slots
 from lomara.scheduling.ledger import WINDOW_SECONDS
 from lomara.scheduling.packing import Packing, can_wait
-from lomara.scheduling.work import Work
+from lomara.scheduling.work import Work, compute_last_time
 
 get_value = attrgetter("value")
 
@@ -99,7 +99,7 @@ class Displacement(Struct):
         """Return whether the other leases can wait if they use their grace periods."""
         works, margin = packing.works, policy.ESTIMATE_TOLERANCE
         waiting = [
-            replace(work, deadline=work.held.lease.deadline)
+            replace(work, deadline=compute_last_time(work.held, self.now))
             for work in self.held
             if work.held and work not in works
         ]

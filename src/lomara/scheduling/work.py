@@ -5,6 +5,7 @@ import math
 from msgspec import Struct
 
 from lomara.core.leases import get_base_version
+from lomara.core.rounds import MAX_ROUND_FACTOR
 from lomara.scheduling import policy
 from lomara.scheduling.estimates import count_megabits, estimate_fixed_seconds
 from lomara.scheduling.fleet import BoxState, HeldLease
@@ -92,6 +93,18 @@ def compute_grant_deadline(box: BoxState, offer: Work, uplink_mbps: float, now: 
     return offer.deadline
 
 
+def compute_last_time(held: HeldLease, now: float) -> float:
+    """Return the lease's deadline, or the latest seal of its last round if that is earlier.
+
+    A deadline counts on the delays that were set at the grant, and a delay can end early.
+    """
+    job, lease = held.job, held.lease
+    if job.is_synchronous or not lease.train or now > job.end_time:
+        return lease.deadline
+    time = job.compute_finish_time(get_base_version(lease)) - job.overtime_seconds
+    return min(lease.deadline, time + (MAX_ROUND_FACTOR - 1) * job.job.spec.round_seconds)
+
+
 def create_remainder(box: BoxState, held: HeldLease, now: float) -> Work:
     """Boxes report no progress, so it follows from the estimates and the slices so far."""
     job, lease, capacity = held.job, held.lease, box.capacity
@@ -102,13 +115,14 @@ def create_remainder(box: BoxState, held: HeldLease, now: float) -> Work:
         start = max(total_seconds, held.restart_seconds)
         sent = count_megabits(held, start, run_seconds, box.uplink_limit)
         fixed_seconds, megabits = 0.0, max(abs(megabits - sent), policy.SLICE_TOLERANCE * megabits)
-    least, part, deadline = lease.uplink_mbps, 0.0, lease.deadline
+    least, part, deadline = lease.uplink_mbps, 0.0, compute_last_time(held, now)
+    last_time = deadline
     if job.grace_seconds and lease.train and now <= job.end_time:
         deadline = min(deadline, job.compute_finish_time(get_base_version(lease)))
         if lease.suspended or lease.suspended_seconds:
             largest = min(job.declared_uplink or capacity.uplink_mbps, box.uplink_limit)
             if compute_least_uplink(fixed_seconds, megabits, deadline - now) > largest:
-                deadline = lease.deadline
+                deadline = last_time
     if capacity.max_suspended_leases and lease.train and not job.declared_uplink:
         part = compute_part(box, job, total_seconds)
         needed = compute_least_uplink(fixed_seconds, megabits, deadline - now)
