@@ -225,9 +225,12 @@ class ClusterOperator:
         """Omit a node that runs with another entry than that in `nodes`: it is about to exit."""
         checks = [self._etcd.check_quorum(x, QUORUM_CHECK_SECONDS) for x in _list_endpoints(nodes)]
         voters = list(itertools.compress(nodes, await asyncio.gather(*checks)))
-        statuses = await self._supervisors.get_statuses(voters)
-        specs = {name: status.spec for name, status in statuses.items()}
-        return [node.name for node in voters if specs.get(node.name) in (None, node)]
+        statuses: dict[str, SupervisorStatus] = {}
+        for _ in range(QUORUM_CHECK_COUNT):  # A busy supervisor can miss a timeout.
+            statuses |= await self._supervisors.get_statuses(
+                node for node in voters if node.name not in statuses
+            )
+        return [x.name for x in voters if x.name in statuses and statuses[x.name].spec in (None, x)]
 
     async def remove_node(
         self, name: str, drain_timeout: float, *, accept_data_loss: bool = False
