@@ -18,9 +18,11 @@ demo: install
 	$(BIN)/lomara demo
 
 # A file's tests stay on one worker, because they may share a cluster.
+# An `exclusive` test runs alone, after the others. Exit status 5: PYTEST_ARGS selects none of them.
 test: install-dev
 	OPENBLAS_NUM_THREADS=1 OMP_NUM_THREADS=1 $(BIN)/pytest --numprocesses=auto --dist=loadfile \
-		--no-loadscope-reorder $(PYTEST_ARGS)
+		--no-loadscope-reorder -m "not exclusive" $(PYTEST_ARGS)
+	OPENBLAS_NUM_THREADS=1 OMP_NUM_THREADS=1 $(BIN)/pytest -m exclusive $(PYTEST_ARGS) || test $$? = 5
 
 # Only the tests that depend on etcd's release, each of which has its own cluster. Needs Debian's apt.
 test-newest-etcd: install-dev

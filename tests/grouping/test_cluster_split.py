@@ -22,6 +22,8 @@ EXPECTED_GROUPS = {
 }
 
 
+# At time_scale=10, the share also counts every delay that other tests' CPU and disk use would add.
+@pytest.mark.exclusive
 @pytest.mark.timeout(400)
 def test_each_model_type_splits_as_planted_when_the_leader_is_killed_at_the_split(tmp_path):
     groups = {}
@@ -29,19 +31,27 @@ def test_each_model_type_splits_as_planted_when_the_leader_is_killed_at_the_spli
     async def kill_leader_at_each_split(
         injector: FaultInjector, clock: WorkloadClock, record: Recorder
     ) -> None:
+        recovery_lock = asyncio.Lock()
+
+        async def kill_leader() -> None:
+            async with recovery_lock:
+                kill = WorkloadEvent(clock.get_time(), "kill", "leader", duration_seconds=20)
+                await injector.run_events([kill], clock, record)
+                await asyncio.to_thread(injector.cluster.wait_until_ready)
+
+        # Polling continues during a recovery, which may end after the drain has split every job.
         with injector.cluster.create_client() as client:
-            while len(groups) < len(EXPECTED_GROUPS):
-                await asyncio.sleep(0.02)
-                decided = {
-                    family.name: sorted(map(sorted, family.groups))
-                    for family in await asyncio.to_thread(client.list_families)
-                    if family.affinity and not family.measuring
-                }
-                if decided.keys() - groups.keys():
-                    groups.update(decided)
-                    kill = WorkloadEvent(clock.get_time(), "kill", "leader", duration_seconds=20)
-                    await injector.run_events([kill], clock, record)
-                    await asyncio.to_thread(injector.cluster.wait_until_ready)
+            async with asyncio.TaskGroup() as kills:
+                while len(groups) < len(EXPECTED_GROUPS):
+                    await asyncio.sleep(0.02)
+                    decided = {
+                        family.name: sorted(map(sorted, family.groups))
+                        for family in await asyncio.to_thread(client.list_families)
+                        if family.affinity and not family.measuring
+                    }
+                    if decided.keys() - groups.keys():
+                        groups.update(decided)
+                        kills.create_task(kill_leader())
 
     options = BenchOptions(directory=tmp_path, drive_faults=kill_leader_at_each_split)
     report, events = run_workload(WORKLOAD_PATH, Scale(time_scale=10), options)
