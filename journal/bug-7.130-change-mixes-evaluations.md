@@ -10,6 +10,7 @@
 - **Remainder.** Changing `max_versions` from or to 0 in the same request skipped the check, as a tester read and
   `test_change_of_max_versions_does_not_skip_the_check` showed. An extension is now exempt only if version 0 needs no
   further evaluation.
+- **No bug.** The check counts only the named task, but a task with `max_versions = 0` cannot be in a family.
 - **Test.** `tests/api/test_evaluation_changes.py`.
 - **Limit.** A task that trains is not refused for its evaluations of version N-1, or it could not be extended from
   version N with another `config`.

@@ -259,7 +259,7 @@ MERGED_GRANT = {
     ("is_accepted", "expected"),
     [(True, ("uploaded", "train.KeyError")), (False, ("failed", "KeyError"))],
 )
-async def test_failure_of_one_member_is_reported_and_replaces_the_process(
+async def test_repeated_failure_of_one_member_is_reported_and_replaces_the_process(
     worker, tmp_path, is_accepted, expected
 ):
     source = """
@@ -270,13 +270,29 @@ async def test_failure_of_one_member_is_reported_and_replaces_the_process(
     """
     worker.accepts_member_sample_counts = is_accepted
     async with run_site(worker, install_trainer(tmp_path, source)):
-        for lease in ("box:1", "box:2"):
+        assert (await run_lease(worker, "box:1", **MERGED_GRANT)).error_type == "KeyError"
+        for lease in ("box:2", "box:3"):
             release = await run_lease(worker, lease, **MERGED_GRANT)
             assert (release.outcome, release.error_type) == expected
 
     uploads = [upload for upload, _ in worker.uploads.values()]
     counts = [(upload.sample_count, upload.member_sample_counts) for upload in uploads]
     assert counts == [(1, {"y": 0})] * 2 * is_accepted
+
+
+async def test_isolated_failure_of_one_member_fails_the_lease(worker, tmp_path):
+    source = """
+        def train(model, context):
+            return TrainResult(model, context.config["count"])
+    """
+    worker.accepts_member_sample_counts = True
+    outcomes = []
+    async with run_site(worker, install_trainer(tmp_path, source)):
+        for number, config in enumerate([{}, {"count": 1}] * 2, 1):
+            grant = MERGED_GRANT | {"configs": [{"count": 1}, config]}
+            outcomes.append((await run_lease(worker, f"box:{number}", **grant)).outcome)
+
+    assert outcomes == ["failed", "uploaded"] * 2
 
 
 async def test_merged_update_has_a_marker_that_its_grant_omits(worker, tmp_path):

@@ -64,8 +64,9 @@ def _validate_jobs(state: ClusterState) -> None:
         is_spent = task.info.privacy and task.info.privacy.last_version == task.versions[-1].number
         for current in filter(None, (job.open_round, job.sealed_round)):
             assert current.boxes == {entry.lease.partition(":")[0] for entry in current.entries}
-            bases = {(entry.lease.partition(":")[0], entry.staleness) for entry in current.entries}
-            assert is_spent or len(bases) == len(current.entries), "a box trained a version twice"
+            bases = Counter((x.lease.partition(":")[0], x.staleness) for x in current.entries)
+            round_count = 2 if is_spent else 1
+            assert max(bases.values(), default=0) <= round_count, "a box trained a version twice"
             ends = [0, *(item.end_index for item in current.sums)]
             assert [item.start_index for item in current.sums] == ends[:-1]
         if job.sealed_round:

@@ -5,6 +5,7 @@ from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
+from support.waiting import wait_until_async
 
 from lomara.simulation.bench.workload import BenchOptions, run_workload
 from lomara.simulation.clock import WorkloadClock
@@ -38,6 +39,7 @@ def test_each_model_type_splits_as_planted_when_the_leader_is_killed_at_the_spli
                 kill = WorkloadEvent(clock.get_time(), "kill", "leader", duration_seconds=20)
                 await injector.run_events([kill], clock, record)
                 await asyncio.to_thread(injector.cluster.wait_until_ready)
+                await wait_until_async(injector.are_all_voters, timeout=90, interval=0.1)
 
         # Polling continues during a recovery, which may end after the drain has split every job.
         with injector.cluster.create_client() as client:

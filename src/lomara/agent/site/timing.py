@@ -18,6 +18,7 @@ class TaskHistory:
 
     train_seconds: float | None = None  # Real seconds, at a work_fraction of 1.
     is_evaluation_unfinished: bool = False  # The last lease ended inside `evaluate`.
+    has_member_failed: bool = False  # In the last merged training that returned an update.
 
 
 def compute_evaluation_timeout(remaining_seconds: float, required_seconds: float) -> float:

@@ -112,6 +112,11 @@ class TrainerWork:
             self._release_process()
         if summary is None:
             raise WorkError("invalid_result")
+        had_member_failed = self._history.has_member_failed
+        self._history.has_member_failed = result.member_error_type is not None
+        if result.member_error_type is not None and not had_member_failed:
+            # A retry may succeed, but an upload ends the box's training of this base version.
+            raise WorkError(result.member_error_type)
         result.update = self._load_update(summary)
         if (privacy := self._grant.privacy) is not None:
             result = WorkResult()

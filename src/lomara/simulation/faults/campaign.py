@@ -16,7 +16,6 @@ from pathlib import Path
 
 import psutil
 
-from lomara.deployment.membership import connect_operator
 from lomara.protocol.errors import LomaraError
 from lomara.simulation.clock import WorkloadClock
 from lomara.simulation.faults.injector import FaultInjector
@@ -177,14 +176,9 @@ class _CampaignRun:
         start_time = (await self._injector.wait_for_leader()).cluster_time
         if self._injector.gateways:
             await _wait_until(self._are_gateways_used, "boxes are not back at their gateways")
-        await _wait_until(self._are_all_voters, "an etcd member is not a voter")
+        await _wait_until(self._injector.are_all_voters, "an etcd member is not a voter")
         await _wait_until(self._are_blobs_replicated, "blobs lack copies")
         await _wait_until(partial(self._has_version_since, start_time), "no version is published")
-
-    async def _are_all_voters(self) -> bool:
-        async with connect_operator(self._cluster.directory) as operator:
-            statuses = await operator.get_member_statuses()
-        return all(status and status.state == "voter" for status in statuses.values())
 
     async def _are_gateways_used(self) -> bool:
         assert self._injector.gateways is not None

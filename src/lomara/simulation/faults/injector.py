@@ -10,6 +10,7 @@ from typing import Any
 
 from lomara.deployment.groups import ProcessGroups
 from lomara.deployment.local import LocalCluster
+from lomara.deployment.membership import connect_operator
 from lomara.protocol.api import ClusterStatus
 from lomara.protocol.errors import LomaraError
 from lomara.simulation.clock import WorkloadClock
@@ -201,6 +202,12 @@ class FaultInjector:
             raise LomaraError("invalid", "a partition needs a cluster with partitionable=True")
         self._partitions = partitions
         self._proxy.set_partitions(partitions)
+
+    async def are_all_voters(self) -> bool:
+        """A restarted coordinator answers requests before its etcd member votes again."""
+        async with connect_operator(self.cluster.directory) as operator:
+            statuses = await operator.get_member_statuses()
+        return all(status and status.state == "voter" for status in statuses.values())
 
     async def wait_for_leader(self) -> ClusterStatus:
         """Ask only nodes without a fault: the others would time out or report no quorum."""
