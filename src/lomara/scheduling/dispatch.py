@@ -85,7 +85,8 @@ class Dispatcher:
                 packing = keep_slot_idle(box, job, abs(time - now), empty, packing, now)
         works, uplink_mbps = packing.works, empty.uplink_mbps / _SLACK
         slices = divide_uplink(works, uplink_mbps)
-        if not box.capacity.max_suspended_leases and (offers or self.last_start_jobs):
+        may_start = offers or (self.last_start_jobs and box.group.lease_count)
+        if not box.capacity.max_suspended_leases and may_start:
             self._limit_fixed_slices(box, works, slices)
         return _create_decisions(box, works, held, keep_slices(works, slices, uplink_mbps), now)
 

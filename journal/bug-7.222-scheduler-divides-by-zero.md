@@ -1,0 +1,7 @@
+# 7.222 The scheduler divided by zero for a box that can run no job
+
+- **Found by:** the tester of the fixes of merged members, a model, in the random command sequences. No release has it.
+- **Symptom:** while a synchronous job had a last start due, deciding such a box without suspension raised `ZeroDivisionError`. The leader rebuilt its scheduler, which failed again.
+- **Cause:** `Dispatcher.decide` limited the slices of new leases whenever any job had a last start, and divided the uplink by the box's possible leases, which were 0.
+- **Fix:** such a box starts no lease, so the step is skipped.
+- **Test:** `tests/leadership/test_command_sequences.py`, of which three tests failed before, such as seed 19.
