@@ -40,8 +40,7 @@ STEP_COUNT = 60
 
 
 @pytest.fixture
-def deployment(tmp_path, monkeypatch):
-    monkeypatch.setattr(access_recorder, "REPLICATION_TIMEOUT_SECONDS", 30)
+def deployment(tmp_path):
     return Deployment(tmp_path / "first")
 
 

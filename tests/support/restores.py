@@ -10,6 +10,7 @@ import time
 from datetime import UTC, datetime
 from pathlib import Path
 from types import SimpleNamespace
+from unittest import mock
 
 import msgspec
 from msgspec.structs import replace
@@ -92,7 +93,9 @@ class Deployment:
         self.state.time += 1
         recorder.mark_changed()
         self.controller.apply(command)
-        await recorder.replicate_record()
+        # The recorders sync real files, which can be slow on a busy machine.
+        with mock.patch("lomara.coordinator.access_recorder.REPLICATION_TIMEOUT_SECONDS", 30):
+            await recorder.replicate_record()
         for other in self._recorders.values():
             async with other._lock:  # Waits for the minority's writes.
                 pass
