@@ -7,3 +7,4 @@
 - **Rejected:** leaving the empty update out of the member's round breaks the receipt, and a gateway's sum cannot be divided. Trusting every box that has not reported yet would let a member without any samples use up all but `min_updates` of its boxes.
 - **Cost:** a box without samples of a member may train twice in the first round, and after a change of `config`. If a member loses for good the boxes that had its samples, an empty box whose update was acknowledged cannot replace them in that round: it takes another box, or a lower `min_updates`.
 - **Tests:** `tests/core/test_members.py::test_version_lists_one_update_of_a_box_that_gains_samples_after_the_split`, which failed before, and its neighbours. With four real agents and a gateway, each box now has 1/4 of the trunk.
+- **No bug:** seed 196 of the command sequences has two updates of a box with one staleness. A restore joined a private task's two rounds, which it never publishes, and the base versions differ. The invariant allows such a task two.

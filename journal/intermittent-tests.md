@@ -16,12 +16,19 @@
   first failure, because the cancellation then comes first. At the front of the queue it did.
 - The certificate warnings in the first test's log were unrelated: see bug 7.96.
 
+## The split test on a real cluster
+
+A tester, a model, ran `test_each_model_type_splits_as_planted_when_the_leader_is_killed_at_the_split`
+22 times, and found three causes. Its assertions, workload, seed and time scale are unchanged.
+
+| Failure | Cause | Fix |
+|---|---|---|
+| Shares of 0.84 and 0.899, in 2 of 3 runs without load | The third split follows the second by 6 real seconds. The test killed the leader while the restarted node answered but did not vote yet, so the quorum was lost for 5 to 10 real seconds. | It waits until every coordinator votes, as an operator must. Seven runs alone or beside other tests then had 0.927 to 0.953. |
+| Every group had one task | Under load, a recovery outlasted the workload. The test read the last family after the drain, which splits every job. | It keeps reading the families during a recovery. |
+| Shares of 0.76 to 0.8996, with two or three clusters on three cores | At ten times real time, a delay of 0.25 s is a tenth of a lease's training. | `make test` runs it alone, after the other tests, which adds about 90 s. Load from outside the test run can still break its share. |
+
 ## Examined and left unchanged
 
-- `test_each_model_type_splits_as_planted_when_the_leader_is_killed_at_the_split` broke the share
-  promise once, with 0.88, at a load average of 40 to 60 on six cores. It runs at ten times real
-  time. In seven runs on three cores with little other load, its worst share was 0.938 to 0.963,
-  against a limit of 0.9.
 - The bytes case of `test_credits.py` gives the same values to 14 digits under three hash seeds,
   and without NumPy's AVX code. The 89 simulations in it and in `tests/scheduling` had equal event
   counts in two runs that differed in both respects.
