@@ -193,6 +193,22 @@ def test_acknowledged_box_without_samples_gets_no_second_lease_after_the_split()
     assert list_published_boxes(scenario, "y") == ["a", "b"]
 
 
+@pytest.mark.parametrize("is_split", [False, True])
+def test_overdue_synchronous_round_leases_the_box_that_only_a_member_needs(is_split):
+    keys = {"max_staleness": 0, "min_updates": 2}
+    scenario = create_family(x=keys, y=keys)
+    publish_first_version(scenario)
+    assert upload_update(scenario, scenario.grant("a", "x"))
+    assert upload_update(scenario, scenario.grant("b", "x"), y=0)
+    if is_split:
+        scenario.apply(commands.SplitJob([["x"], ["y"]]))
+    scenario.advance(119)
+
+    Controller(scenario.state).plan()
+
+    assert list(scenario.get_job("y").leases) == ["c"]
+
+
 def test_boxes_with_samples_of_different_members_train_one_version_together():
     scenario = create_family(x={"min_updates": 1}, y={"min_updates": 1})
     assert not upload_update(scenario, scenario.grant("a", "x"), y=0)

@@ -35,6 +35,7 @@ class JobState:
         self.upload_megabits = job.upload_bytes * MEGABITS_PER_BYTE
         self.has_rounds = spec.max_versions != 0  # Otherwise it only evaluates.
         self.min_updates = spec.min_updates if self.has_rounds else 0
+        self._member_minimums: dict[str, int] = {}  # By task.
         self.is_synchronous = spec.max_staleness == 0 and self.has_rounds
 
         # From the rounds.
@@ -115,6 +116,7 @@ class JobState:
             self.open_time, self.started_seconds = job.open_round.open_time, 0.0
             self.lag_seconds = min(self.lag_seconds + self.lag_error, policy.MAX_LAG_SECONDS)
             self.opening_lag, self.lag_error = max(self.lag_seconds, 0.0), 0.0
+        self._member_minimums = {x: state.tasks[x].spec.min_updates for x in job.tasks}
         self.end_time = get_end_time(job)
         self.oldest_base_version = get_open_version(state, job) - 1 - spec.max_staleness
         self.round_seconds = max(spec.round_seconds, self.end_time - self.open_time)
@@ -181,7 +183,12 @@ class JobState:
         return int(self.count_missing_updates() * policy.OVER_SELECTION) > self.lease_count
 
     def count_missing_updates(self) -> int:
-        return self.min_updates - self.job.open_round.box_count - len(self.uploaded_boxes)
+        """A box without samples of a member does not count toward that member's minimum."""
+        current, required_count = self.job.open_round, self.min_updates
+        for name, boxes in current.empty_boxes.items():
+            empty_count = len(boxes - current.outlier_boxes if current.outlier_boxes else boxes)
+            required_count = max(required_count, self._member_minimums.get(name, 0) + empty_count)
+        return required_count - current.box_count - len(self.uploaded_boxes)
 
     def count_lease_slots(self, capacity: Capacity) -> int:
         """A lease holds every slot of a box whose compute or uplink its declared slice fills."""
