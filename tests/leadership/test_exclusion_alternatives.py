@@ -27,6 +27,34 @@ def create_monitor(reports, site="", min_sum_size=1):
     return monitor
 
 
+@pytest.mark.parametrize(
+    ("states", "expected"),
+    [
+        ("ps-", "ab"),
+        ("pp-", "ab"),
+        ("pf-", "ab"),
+        ("pss", ""),
+        ("pps", ""),
+        ("ppp", ""),
+        ("ppf", "c"),
+        ("p", ""),
+        ("pss--", ""),
+        ("pps--", "abc"),
+    ],
+)
+def test_node_that_is_slow_without_work_is_no_sign_of_overload(states, expected):
+    healths = {
+        "p": WorkerHealth(slowness="slow", is_slow_without_work=True),
+        "s": WorkerHealth(slowness="slow"),
+        "f": WorkerHealth(failure="failing"),
+        "-": WorkerHealth(),
+    }
+
+    monitor = create_monitor({node: healths[x] for node, x in zip("abcde", states, strict=False)})
+
+    assert sorted(monitor.excluded_nodes) == list(expected)
+
+
 def report_overdue_sums(leader, healths, nodes):
     """Make each node the only slow one in turn, and return the directory for the last."""
     for node in nodes:

@@ -136,6 +136,7 @@ class Worker(IngestWorker[WorkerContext, SumWriter]):
             blobs.oldest_blob_time,
             tuple(self._context.overdue_sum_sizes),
             self._context.config.cluster_file.is_unsaved,
+            blobs.is_slow_without_work,
         )
 
     def get_statistics(self) -> WorkerStatistics:

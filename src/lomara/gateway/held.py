@@ -9,6 +9,7 @@ import logging
 import os
 import shutil
 import threading
+from collections import Counter
 from collections.abc import Collection
 from pathlib import Path
 from typing import Literal
@@ -128,7 +129,8 @@ class HeldUpdates:
     def load(self) -> tuple[dict[str, tuple[UpdateRecord, Path]], list[list[str]]]:
         """Return the updates by lease ID, and the members of the sums that may have been sent.
 
-        Every other file is deleted. So are all updates if a sum's members cannot be read.
+        Every other file is deleted. So are all updates if a sum's members cannot be read, and
+        those of overlapping records: a save that failed can leave one, and either may be sent.
         """
         updates, groups, used_paths = {}, [], set()
         for path in self._directory.glob(f"*{_RECORD_SUFFIX}"):
@@ -149,6 +151,13 @@ class HeldUpdates:
         except (OSError, msgspec.DecodeError) as error:
             logger.warning("dropping every held update, whose sums are unknown: %s", error)
             updates, groups, used_paths = {}, [], set()
+        counts = Counter(lease_id for group in groups for lease_id in group)
+        ambiguous_ids = {x for group in groups if max(counts[x] for x in group) > 1 for x in group}
+        for lease_id in ambiguous_ids & updates.keys():
+            logger.warning("dropping the held update of %s, whose sum is unknown", lease_id)
+            self.delete_update(lease_id)
+            del updates[lease_id]
+        groups = [group for group in groups if ambiguous_ids.isdisjoint(group)]
         for path in set(self._directory.iterdir()) - used_paths:
             path.unlink()
         return updates, groups

@@ -20,7 +20,7 @@ MAX_SUSPENSION_SECONDS = 60.0
 
 
 async def watch_workers(
-    context: GatewayContext, find_egress_error: Callable[[], str | None]
+    context: GatewayContext, find_write_error: Callable[[], str | None]
 ) -> None:
     """Leave the cluster while no sum can reach its workers, so that boxes use another path."""
     central, link = context.central, context.link
@@ -29,14 +29,14 @@ async def watch_workers(
         await asyncio.sleep(CHECK_SECONDS)
         if not central.is_reachable:
             await central.probe_workers()
-        now, egress_error = context.clock.get_time(), find_egress_error()
-        if not egress_error and (central.is_reachable or not context.directory.workers):
+        now, write_error = context.clock.get_time(), find_write_error()
+        if not write_error and (central.is_reachable or not context.directory.workers):
             success_time, link.is_suspended = now, False
         elif link.is_suspended:
-            link.is_suspended = bool(egress_error) or now < suspension_time + MAX_SUSPENSION_SECONDS
+            link.is_suspended = bool(write_error) or now < suspension_time + MAX_SUSPENSION_SECONDS
         elif link.has_quorum and now >= success_time + UNREACHABLE_SECONDS:
-            if egress_error:
-                logger.error("offline until the egress log can be written: %s", egress_error)
+            if write_error:
+                logger.error("offline until its disk can be written: %s", write_error)
             else:
                 problem = central.last_problem
                 logger.error("offline until a worker of the cluster answers: %s", problem)

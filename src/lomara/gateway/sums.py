@@ -35,6 +35,7 @@ from lomara.transport.messages import (
 logger = logging.getLogger(__name__)
 
 _DISK_THREAD_COUNT = 4
+_PROBE_SUM_ID = "probe"
 _SLOW_SUM_SECONDS = 10.0  # Real seconds. A slower sum is logged.
 _HEADER_FRACTION = 0.75  # Pooled values can take more digits than a member's own.
 
@@ -108,6 +109,7 @@ class GatewaySumWriter(SumWriter):
         self._min_sum_size = policy.min_sum_size
         self._judge = UpdateJudge(self._gateway_rule, context.cluster_clock)
         self._held = held
+        self.members_error: str | None = None  # Of the last attempt to save a sum's members.
         self._threads = DiskThreads("held", _DISK_THREAD_COUNT)
         self._has_deadlines = asyncio.Event()
         self._held_lease_ids: set[str] = set()
@@ -247,7 +249,7 @@ class GatewaySumWriter(SumWriter):
         sum_id, is_private = compute_sum_id(lease_ids), self._min_sum_size > 1
         is_new_group = is_private and lease_ids[0] not in self.groups.fixed
         if is_new_group:
-            await self._threads.run(self._held.save_members, sum_id, lease_ids)
+            await self._save_members(sum_id, lease_ids)
             self.groups.fix_members(lease_ids)
         report = link.ReserveMembers(sum_id, lease_ids, is_private, may_defer=is_new_group)
         reply: _ReservationReply = asyncio.get_running_loop().create_future()
@@ -262,6 +264,21 @@ class GatewaySumWriter(SumWriter):
             if order.is_deferred:
                 raise SumDeferredError
             raise UnusableUpdatesError(excluded, f"the leader excluded {len(excluded)} updates")
+
+    async def _save_members(self, sum_id: str, lease_ids: list[str]) -> None:
+        try:
+            await self._threads.run(self._held.save_members, sum_id, lease_ids)
+        except OSError as error:
+            self.members_error = f"cannot save the members of a sum: {error}"
+            raise
+        self.members_error = None
+
+    async def probe_disk(self) -> None:
+        """After members_error, save an empty record: no further sum may show the recovery."""
+        if self.members_error:
+            with contextlib.suppress(OSError):
+                await self._save_members(_PROBE_SUM_ID, [])
+                await self._threads.run(self._held.delete_members, _PROBE_SUM_ID)
 
     async def _release_group(self, lease_id: str, *, is_acknowledged: bool) -> None:
         """A sum whose bytes may have left cannot be sent without one of its members."""

@@ -103,7 +103,7 @@ class GatewayWorker(IngestWorker[GatewayContext, GatewaySumWriter]):
         stack.callback(self._save_evaluations)
         await self._restore_updates()
         context.tasks.start(self._sync_held_updates())
-        context.tasks.start(watch_workers(context, self._egress_log.find_write_error))
+        context.tasks.start(watch_workers(context, self._find_write_error))
         if self._index == 0:  # The workers share the saved profile.
             context.tasks.start(watch_coordinators(context, self._credentials))
 
@@ -147,9 +147,17 @@ class GatewayWorker(IngestWorker[GatewayContext, GatewaySumWriter]):
             except OSError as error:
                 logger.warning("cannot delete unused models: %s", error)
 
+    def _find_write_error(self) -> str | None:
+        """With min_sum_size, the boxes can only use another gateway, so it must have one."""
+        context = self._context
+        has_alternative = any(x.node != context.node for x in context.directory.gateways)
+        members_error = self._sums.members_error if has_alternative else None
+        return self._egress_log.find_write_error() or members_error
+
     async def _sync_held_updates(self) -> None:
         while True:
             await asyncio.sleep(_SYNC_INTERVAL_SECONDS)
+            await self._sums.probe_disk()
             try:
                 await self._sync_thread.run(self._held.sync_updates)
             except OSError as error:

@@ -89,8 +89,13 @@ class HealthMonitor:
         failing = {node: health.failure for node, health in reports if health.failure}
         slow_or_failing = {node: health.slowness for node, health in reports} | failing
         nodes = {worker.node for worker in pool}.difference(self._state.draining_nodes)
-        # More slow nodes are a sign of overload, which excluding them would worsen.
-        if len(slow_or_failing) <= min(max(1, self._state.copy_count - 1), len(nodes) // 2):
+        # More slow nodes are a sign of overload, which excluding them would worsen. A node that
+        # is slow without work is no such sign, provided that a healthy one can take the uploads.
+        probed = set()
+        if any(x.spool_bytes and x.node in nodes and x.node not in slow_or_failing for x in pool):
+            probed = {node for node, health in reports if health.is_slow_without_work}
+        max_count = min(max(1, self._state.copy_count - 1), len(nodes - probed) // 2)
+        if len(slow_or_failing.keys() - probed) <= max_count:
             return slow_or_failing
         site = pool[0].site
         may_bypass = site and self._state.gateway_sites.get(site, 1) == 1
