@@ -9,4 +9,5 @@ Fixed. No release has it, because none fsyncs held updates. They are not acknowl
   so a second fsync proves nothing: the retry copies each file and renames the copy, after 1, 2, 4 and more seconds. If the
   pages are gone by then, the copy fails its digest and the box sends the update again.
 - **Test.** `gateway/test_power_loss.py`.
+- **Real processes.** A gateway's `fsync` failed for 3 s. It rewrote both held updates, restored them after a kill, and each counted once.
 - **Cost.** Such an update takes twice its disk space until its receipt.

@@ -6,4 +6,4 @@
 - **Fix:** After 10 s of failed writes a worker leaves the cluster, as it does when it reaches no worker. Each second it tries to write a `resumed` entry, and returns once that succeeds.
 - **Tests:** `tests/gateway/test_egress_failure.py`, which failed first, and `test_gateway_is_offline_while_it_cannot_write_its_egress_log` in `tests/gateway/test_partial_failures.py`.
 - **Real processes:** the same run published 7 versions in those 40 s, and the gateway returned afterwards.
-- **Remaining:** With `min_sum_size`, a full disk already stops a sum at the record of its members. That gateway stays online until space is free, also if the site has another.
+- With `min_sum_size`, a full disk already stops a sum at the record of its members: see 7.218.

@@ -1,6 +1,6 @@
 # 7.92: a task whose updates were on a node with a slow link waited for it
 
-Fixed for one slow node. In `92ef98a` it is hidden by 7.70.
+Fixed, except for the copies of two slow senders. In `92ef98a` it is hidden by 7.70.
 
 - **Found by** the tester of the health changes, a model.
 - **Symptom.** After the fix of 7.70, in two of three runs of its case, a task with 6 s rounds and four boxes
@@ -13,8 +13,13 @@ Fixed for one slow node. In `92ef98a` it is hidden by 7.70.
 - **Second fix.** The node got work again whenever its slow state expired. With 20 MB models and one node sending copies at 125 kB/s, 6 s
   rounds had two gaps of about 45 s in 110 s. The state now ends only once a probe of up to 8 MB has the rate that the overdue blob needed. The same
   run then had one gap, of 55 s, and the node returned 8 s after its link did. Each is one run.
+- **Third fix.** The probe kept two slow nodes slow together, so neither was excluded. Its tester, a model, slowed the second once it had
+  the task's work: 240 s had 2 versions, as before the probe, when the work alternated between the two. A node whose probe was too slow although it stored nothing
+  else is now no sign of overload while a healthy node remains. The same run had 29 versions. With all three links slow and 6 MB models, 330 s had 2 versions, against 1 before.
+- **Failed attempt.** Only excluded workers probed, and the others' state expired. With every link slow, two nodes then kept exchanging the work, and 300 s had no version.
+- **Cost.** Probes back off to 320 s, so a node can stay excluded for that long after its link recovers. After a long slowdown of every link, two of three nodes were.
 - **Tests.** `storage/test_slow_senders.py` and `leadership/test_exclusion_alternatives.py`. The first fails with either fix reverted. Both passed
   although the leader never told the workers of a faster node, so the second now reads the leader's orders.
-- **Limits.** The first sum is overdue only after 30 s plus 1 s for each 2 MB. While more than f nodes stay slow, none is excluded.
+- **Limits.** The first sum is overdue only after 30 s plus 1 s for each 2 MB. More than f slow nodes that all have work keep it.
 - **Open.** Two slow senders fill both budgets for incoming copies:
   `test_copy_overtakes_those_of_two_slow_senders` is a strict xfail.

@@ -16,7 +16,9 @@ rows shared those cores with each other and with tests. The last column counts t
 | 3 | Partition | 0.922 | 0.934 | 4% | 6 |
 
 In the second row the lost leases were 0.4% of the device time, so they do not explain it. Credits withheld leases instead, and `lomara verify` reported the share as broken.
-With spare CPU, the partition's run was the best of the four. The third row is low without a fault: 760 leases were revoked in its first 200 s, which we did not investigate.
+With spare CPU, the partition's run was the best of the four. The third row is low without a fault: 760 leases were revoked in its first 200 s.
+That is the rule for a new job's excess leases in `scheduling-arrivals.md`. A tester, a model, repeated it: the 14 submissions took about 4 s of cluster time, and 753 leases were revoked, nearly
+all granted to three early tasks before the last arrived. With those times the simulator revokes 748, and 730 in `92ef98a`. With simultaneous submissions it revokes none.
 
 Nothing was changed but the sizing advice in `docs/performance.md`. There is no xfail, because no loss beyond an overload was found. The matrix of
 `benchmarks/peak-matrix.sh faults`, which needs 32 cores, was not repeated.

@@ -71,17 +71,13 @@ async def test_copies_of_many_slow_senders_all_finish_within_twice_the_limit():
     assert max(counts) == 2
 
 
-@pytest.mark.parametrize("remains_excluded", [True, False])
-async def test_worker_is_slow_from_an_overdue_store_until_a_probe_is_fast_or_it_gets_work(
-    nodes, monkeypatch, remains_excluded
-):
+async def test_worker_is_slow_from_an_overdue_store_until_a_probe_is_fast(nodes, monkeypatch):
     monkeypatch.setattr(node_blobs, "PROBE_INTERVAL_SECONDS", 0.01)
     monkeypatch.setattr(node_blobs, "get_transfer_timeout", lambda size: 0.0)
     monkeypatch.setattr(health, "MIN_SLOW_SECONDS", 0.0)
     await nodes["node1"].start_fault("slow")
     await nodes["node2"].start_fault("slow")
     blobs = nodes["node0"].create_worker()
-    nodes["node0"].directory.excluded_nodes = ("node0",)
 
     store = asyncio.create_task(blobs.store(DATA, 0.0, "job"))
     await wait_until_async(lambda: blobs.get_health().slowness, timeout=10)
@@ -89,19 +85,17 @@ async def test_worker_is_slow_from_an_overdue_store_until_a_probe_is_fast_or_it_
     await asyncio.wait([store])
 
     assert blobs.get_health().slowness
-    assert not blobs.get_health().is_slow_without_work
     timeouts = mock.Mock(return_value=0.01)
     monkeypatch.setattr(node_blobs, "get_transfer_timeout", timeouts)
     probes = asyncio.create_task(blobs.run_probes(lambda: 0.0))
-    await wait_until_async(lambda: timeouts.call_count > 2, timeout=30)
-    assert blobs.get_health().slowness
-    assert blobs.get_health().is_slow_without_work
+    with blobs.hold_horizon(0.0):  # As during a store, which would explain a slow probe.
+        await wait_until_async(lambda: timeouts.call_count > 2, timeout=30)
+        assert blobs.get_health().slowness
+        assert not blobs.get_health().is_slow_without_work
+    await wait_until_async(lambda: blobs.get_health().is_slow_without_work, timeout=30)
 
-    if remains_excluded:
-        nodes["node1"].fault = nodes["node2"].fault = ""
-        timeouts.return_value = 60.0
-    else:  # Its links stay slow, which its real work would show.
-        nodes["node0"].directory.excluded_nodes = ()
+    nodes["node1"].fault = nodes["node2"].fault = ""
+    timeouts.return_value = 60.0
     await wait_until_async(lambda: not blobs.get_health().slowness, timeout=30)
     assert not blobs.get_health().is_slow_without_work
     probes.cancel()

@@ -9,4 +9,4 @@ class WorkerHealth(Record):
     oldest_blob_time: float | None = None  # Cluster time, of the blobs that it has yet to report.
     overdue_sum_sizes: tuple[int, ...] = ()  # In bytes, since it became slow.
     has_unsaved_node_list: bool = False
-    is_slow_without_work: bool = False  # Its last probe as an excluded worker was too slow.
+    is_slow_without_work: bool = False  # A probe that competed with no store was too slow.

@@ -72,6 +72,7 @@ class NodeBlobs:
         self._failures = FailureDetector()
         self._slowness = SlownessDetector()
         self._overdue_bytes = 0  # Of the largest overdue blob since a probe was fast enough.
+        self._is_slow_without_work = False
         self._unreported_times: list[float] = []  # Cluster times.
         self._store = BlobStore(config.data_directory / BLOB_DIRECTORY_NAME)
         self._shared_cache = None
@@ -104,6 +105,7 @@ class NodeBlobs:
             _STALLED_DISK_PROBLEM if self._threads.is_stalled else self._failures.message,
             "it stores blobs slowly; check its disk and its network" if is_slow else "",
             min(self._unreported_times, default=None),
+            is_slow_without_work=self._is_slow_without_work,
         )
 
     @contextlib.contextmanager
@@ -132,15 +134,17 @@ class NodeBlobs:
         """Remain slow unless a probe has the rate that the overdue blob needed."""
         size = min(self._overdue_bytes, MAX_PROBE_BYTES)
         max_seconds = get_transfer_timeout(self._overdue_bytes) * size / self._overdue_bytes
+        was_idle = not self._unreported_times
         try:
             async with asyncio.timeout(max_seconds):
                 await self._store_copies(memoryview(bytes(size)), cluster_time, self._node)
         except TimeoutError:
+            self._is_slow_without_work |= was_idle and not self._unreported_times
             self._slowness.record_slow_operation()
             return
         except LomaraError:  # It shows no speed, and real stores report such a failure quickly.
             pass
-        self._overdue_bytes = 0
+        self._overdue_bytes, self._is_slow_without_work = 0, False
 
     def _record_store_failure(self, error: LomaraError) -> None:
         directory = self._get_directory()
