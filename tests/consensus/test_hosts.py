@@ -8,9 +8,9 @@ from pathlib import Path
 import msgspec
 import pytest
 from msgspec.structs import replace
-from support.etcd import EtcdCluster, run_etcd_cluster, wait_until
+from support.etcd import EtcdCluster, run_etcd_cluster
 
-from lomara.config import NODE_FILE_NAME, NodeSettings, load_node_config
+from lomara.config import CLUSTER_FILE_NAME, NODE_FILE_NAME, NodeSettings, load_node_config
 from lomara.consensus.binary import find_etcd
 from lomara.consensus.client import EtcdError
 from lomara.consensus.endpoints import create_etcd_client, get_client_url, get_peer_url
@@ -46,7 +46,10 @@ async def set_host(etcd: EtcdCluster, name: str, host: str) -> None:
     config = etcd.get_config("node0")
     node = replace(config.cluster.get_node(name), host=host)
     nodes = tuple(node if other.name == name else other for other in config.cluster.nodes)
-    operation = put_key(CLUSTER_KEY, msgspec.json.encode(replace(config.cluster, nodes=nodes)))
+    cluster = replace(config.cluster, nodes=nodes)
+    for other in nodes:
+        save_toml(etcd.get_directory(other.name) / CLUSTER_FILE_NAME, cluster)
+    operation = put_key(CLUSTER_KEY, msgspec.json.encode(cluster))
     members = (await etcd.read_membership("node0")).members
     request = {
         "ID": next(x.id for x in members if x.name == name),
@@ -64,33 +67,24 @@ async def set_host(etcd: EtcdCluster, name: str, host: str) -> None:
 
 @pytest.fixture
 def etcd(tmp_path: Path) -> Iterator[EtcdCluster]:
-    """node1 has restarted while node4 is lost, and its host does not resolve."""
+    """node4 is lost, and its host does not resolve."""
     if not find_etcd().version.resolves_all_peers:
         pytest.skip("this etcd compares equal peer URLs without resolving them")
     with run_etcd_cluster(tmp_path, 5) as cluster:
-        cluster.kill("node1", "node4")
+        cluster.kill("node4")
         asyncio.run(set_host(cluster, "node4", UNRESOLVABLE_HOST))
-        cluster.start("node1")
         yield cluster
 
 
-async def test_member_keeps_its_disk_until_a_lost_host_resolves(etcd: EtcdCluster) -> None:
-    await etcd.wait_for_advice("node1", f"{UNRESOLVABLE_HOST}, the host of node4")
-    members = (await etcd.read_membership("node0")).members
-    assert any(member.name == "node1" and not member.is_learner for member in members)
-    assert list(etcd.get_directory("node1").glob("data/etcd/member/wal/*.wal"))
+async def test_member_rejoins_while_a_lost_host_does_not_resolve(etcd: EtcdCluster) -> None:
+    await etcd.commit("node0", b"before")
+    etcd.kill("node1")
 
-    await set_host(etcd, "node4", "127.0.0.1")
+    etcd.start("node1")
 
     await etcd.wait_for_voters("node1")
-
-
-@pytest.mark.xfail(strict=True, reason="7.195", raises=AssertionError)
-async def test_member_rejoins_while_a_lost_host_does_not_resolve(etcd: EtcdCluster) -> None:
-    async def has_outcome() -> bool:
-        status = (await etcd.get_statuses()).get("node1")
-        return status is not None and (status.state == "voter" or "resolve" in status.advice)
-
-    await wait_until(has_outcome)
-
-    assert await etcd.are_voters("node1")
+    await etcd.commit("node1", b"after")
+    etcd.kill("node0", "node1", "node2", "node3")
+    etcd.start("node0", "node1", "node2", "node3")  # A cold start needs the report of node1.
+    await etcd.wait_for_voters("node0", "node1", "node2", "node3")
+    assert await etcd.read("node1") == [b"before", b"after"]

@@ -6,11 +6,14 @@ from datetime import timedelta
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 from support.certificates import set_lifetime
 from support.commands import run_lomara
 
+from lomara.config import CLUSTER_FILE_NAME
 from lomara.deployment.initialize import create_cluster, plan_nodes
 from lomara.deployment.local import LocalCluster
+from lomara.runtime.toml import save_toml
 from lomara.security.certificates import load_certificate
 from lomara.security.credentials import Credentials
 from lomara.security.identity import Identity
@@ -79,3 +82,17 @@ def test_refused_certificate_changes_nothing(
     arguments = (own_path, tmp_path / path, "--directory", cluster.path)
     assert expected_message in run_lomara("certificate", "reissue", *arguments).stderr
     assert load_certificate(own_path) == certificate
+
+
+def test_revoked_copy_of_one_nodes_certificate_does_not_block_the_others(tmp_path: Path) -> None:
+    cluster = create_cluster(tmp_path, plan_nodes(3))
+    credentials = Credentials(cluster.get_node_directory("node2"))
+    serial = credentials.load_identity().serial
+    config = replace(cluster.load_config(), revoked_node_serials=(serial,))
+    save_toml(tmp_path / CLUSTER_FILE_NAME, config)
+
+    result = run_lomara("certificate", "reissue", "--directory", tmp_path, "--json")
+
+    assert [item["name"] for item in json.loads(result.stdout)] == ["operator", "node0", "node1"]
+    assert "node2" in result.stderr
+    assert credentials.load_identity().serial == serial

@@ -133,7 +133,7 @@ def _list_signed_fields(update: Update) -> tuple[object, ...]:
 class TicketSigner:
     """HMAC-SHA-256 under the secret that all nodes share.
 
-    A ticket for a site with gateways ends with a second signature, under a key of that site.
+    A ticket that a gateway can serve ends with a second signature, under a key of that site.
     """
 
     def __init__(self, secret: bytes) -> None:

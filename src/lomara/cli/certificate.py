@@ -6,7 +6,7 @@ from typing import Annotated
 import typer
 
 from lomara.cli.options import DEFAULT_CLUSTER_DIRECTORY, ClusterDirectoryOption, JsonOption
-from lomara.cli.output import print_json, print_table
+from lomara.cli.output import print_json, print_table, print_warning
 
 app = typer.Typer(no_args_is_help=True, help="List and reissue certificates, without a cluster.")
 
@@ -58,6 +58,11 @@ def reissue_certificates(
     from lomara.deployment.initialize import ClusterDirectory
 
     cluster = ClusterDirectory(directory)
+    for path in [] if paths else reissue.list_revoked_paths(cluster):
+        print_warning(
+            f"{path} is not reissued, because its node has had a new key since. Pass the "
+            "identity.crt from that node's machine as an argument."
+        )
     paths = reissue.reissue_certificates(cluster, paths or [])
     asyncio.run(reissue.report_node_serials(cluster, paths))
     _print_certificates(paths, as_json)

@@ -13,14 +13,6 @@ def describe_start_failure(name: str, failure: str) -> str:
     return f"{START_FAILURE_PREFIX}{name}, which does not vote: {failure}"
 
 
-def describe_unresolved_host(name: str, host: str) -> str:
-    return (
-        f"etcd before 3.4.22 cannot join while {host}, the host of {name}, does not resolve. Add "
-        f"a DNS record or an /etc/hosts line for it, run `lomara cluster remove {name}`, or start "
-        f"a successor from `lomara cluster replace {name} --host HOST`"
-    )
-
-
 def describe_missing_nodes(missing: Sequence[str], statuses: Mapping[str, SupervisorStatus]) -> str:
     names = ", ".join(missing)
     if all(status.may_bootstrap and status.has_seed for status in statuses.values()):

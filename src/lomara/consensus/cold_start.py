@@ -142,6 +142,7 @@ class ColdStart:
         for name in group.resumed_names + group.reset_names:
             configuration = group.configuration if name in group.reset_names else ()
             request = Start(self._attempt_id, history=history, reset_configuration=configuration)
+            request.etcd_cluster_id = self.reports[group.resumed_names[0]].etcd_cluster_id
             if not await self._supervisors.start([self._reachable_nodes[name]], request, timeout):
                 return False
         return True

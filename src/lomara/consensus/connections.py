@@ -91,6 +91,8 @@ class ConnectionPool:
                 ) as response,
             ):
                 return response.status, await response.read()
+        except UnicodeError as error:  # From the resolver, for a malformed host in the node list.
+            raise OSError(f"cannot resolve the host of {url}: {error}") from error
         finally:
             request.end_handshake()
 

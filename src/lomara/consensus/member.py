@@ -4,12 +4,14 @@ import asyncio
 import contextlib
 import fcntl
 import itertools
+import logging
 import os
 import shutil
 import socket
 import subprocess
 from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from pathlib import Path
+from urllib.parse import urlsplit
 
 import aiohttp
 import msgspec
@@ -26,12 +28,15 @@ from lomara.consensus.connections import ConnectionPool
 from lomara.consensus.endpoints import get_advertised_client_url, get_client_url, get_peer_url
 from lomara.consensus.history import ETCD_DIRECTORY_NAME, History, read_history, write_history
 from lomara.consensus.log import SEED_FILE_NAME
+from lomara.consensus.messages import MemberList
 from lomara.consensus.output import EtcdOutput
 from lomara.consensus.revocations import RevocationList
-from lomara.consensus.wal import LogSummary, list_segments, read_log_summary
+from lomara.consensus.wal import LogSummary, create_empty_log, list_segments, read_log_summary
 from lomara.protocol.addresses import format_address
 from lomara.runtime.children import ChildProcess, start_child, stop_children
 from lomara.runtime.files import sync_directory, write_file_atomically
+
+logger = logging.getLogger(__name__)
 
 QUOTA_BYTES = 8 * 2**30
 # Offsets for a forced recovery, which no coordinator may see half done.
@@ -40,6 +45,7 @@ PRIVATE_PEER_PORT = 5
 # Marks the result of a forced recovery until its member has voted.
 _UNFINISHED_RECOVERY_FILE_NAME = "unfinished-recovery"
 PEER_REQUEST_SECONDS = 1.0
+RESOLUTION_TIMEOUT_SECONDS = 1.0
 # After each message, the Go runtime's monitor thread polls every 20 microseconds, which takes a
 # quarter of a member's CPU time. The slack stretches those sleeps. It is 5% of a Raft heartbeat.
 TIMER_SLACK_SECONDS = 0.002
@@ -63,6 +69,16 @@ _TUNING = {
     "logger": "zap",
     "log-level": "error",
 }
+
+
+async def _is_resolvable(url: str) -> bool:
+    try:
+        async with asyncio.timeout(RESOLUTION_TIMEOUT_SECONDS):
+            await asyncio.get_running_loop().getaddrinfo(urlsplit(url).hostname, None)
+    except (OSError, UnicodeError) as error:
+        logger.warning("the host of the etcd member at %s does not resolve: %r", url, error)
+        return False
+    return True
 
 
 class LocalMember:
@@ -192,21 +208,42 @@ class LocalMember:
         peer_urls = {node.name: get_peer_url(node) for node in nodes}
         self._start(peer_urls, initial_cluster_state="new" if self.may_bootstrap else "existing")
 
-    def start_as_learner(self, peer_urls: Mapping[str, str]) -> None:
-        self._start(peer_urls, initial_cluster_state="existing")
+    async def start_as_learner(self, listing: MemberList) -> None:
+        peer_urls = {member.id: member.peer_urls[0] for member in listing.members}
+        await self._join_cluster(peer_urls, listing.header.cluster_id)
 
-    async def start_empty(self, configuration: Configuration, timeout: float) -> None:
+    async def start_empty(
+        self, configuration: Configuration, cluster_id: int, timeout: float
+    ) -> None:
         """Take over this node's member ID, once a peer has replayed its log to `configuration`."""
-        expected_ids = {member.id for member in configuration}
+        peer_urls = {member.id: member.peer_url for member in configuration}
         own_url = get_peer_url(self._node_config.spec)
-        peer_urls = {f"id-{m.id}": m.peer_url for m in configuration if m.peer_url != own_url}
+        other_urls = [url for url in peer_urls.values() if url != own_url]
 
         def is_expected(content: bytes) -> bool:
-            return {member["id"] for member in msgspec.json.decode(content) or ()} == expected_ids
+            return {member["id"] for member in msgspec.json.decode(content) or ()} == set(peer_urls)
 
-        if await self._poll_peers(list(peer_urls.values()), "members", is_expected, timeout):
-            peer_urls[self._node_config.name] = own_url
-            self._start(peer_urls, initial_cluster_state="existing")
+        if await self._poll_peers(other_urls, "members", is_expected, timeout):
+            await self._join_cluster(peer_urls, cluster_id)
+
+    async def _join_cluster(self, peer_urls: Mapping[int, str], cluster_id: int) -> None:
+        """Start on an empty disk. peer_urls is by member ID, and a cluster_id of 0 is unknown.
+
+        etcd finds its IDs by resolving every peer URL, also a lost member's. Given a log that has
+        the IDs, it skips that, and answers the leader at the URL in the leader's requests.
+        """
+        own_url = get_peer_url(self._node_config.spec)
+        own_id = next((key for key, url in peer_urls.items() if url == own_url), None)
+        if (
+            own_id
+            and cluster_id
+            and self.binary.version.resolves_all_peers
+            and not all(await asyncio.gather(*map(_is_resolvable, peer_urls.values())))
+        ):
+            await asyncio.to_thread(create_empty_log, self.directory, own_id, cluster_id)
+        urls_by_name = {f"id-{key}": url for key, url in peer_urls.items() if key != own_id}
+        urls_by_name[self._node_config.name] = own_url
+        self._start(urls_by_name, initial_cluster_state="existing")
 
     @contextlib.asynccontextmanager
     async def run_privately(self, directory: Path, **overrides: str) -> AsyncIterator[str]:

@@ -100,16 +100,21 @@ class Membership:
         if self.stored_cluster and is_complete and (member_ids := self._list_unlisted_ids()):
             await self._retire_members(MembershipLock(f"id-{member_ids[0]}", member_ids[:1]))
 
-    async def add_learner(self, node: NodeSpec) -> dict[str, str]:
-        """Return the peer URLs by member name, with which the learner must start."""
-        peer_url = get_peer_url(node)
-        result = await self._call_member_method("add", {"peerURLs": [peer_url], "isLearner": True})
-        others = [item for item in result.members if peer_url not in item.peer_urls]
-        return {f"id-{item.id}": item.peer_urls[0] for item in others} | {node.name: peer_url}
+    async def add_learner(self, node: NodeSpec) -> MemberList:
+        """Return the members, with which the learner must start."""
+        request = {"peerURLs": [get_peer_url(node)], "isLearner": True}
+        return await self._call_member_method("add", request)
 
     def find_learner(self, node: NodeSpec) -> EtcdMember | None:
         # A member has a name once it has started and applied the log.
         return next((m for m in self.members if m.is_learner and m.name == node.name), None)
+
+    def find_added_coordinator(self) -> str | None:
+        """Return the only coordinator without a member, unless it has begun to join or rejoin."""
+        nodes = self.cluster.coordinators
+        names = [n.name for n in nodes if not any(_is_member_of(m, n) for m in self.members)]
+        is_added = len(names) == 1 and len(self.members) == len(nodes) - 1
+        return names[0] if is_added and self.get_lock_holder() != names[0] else None
 
     async def promote(self, learner: EtcdMember) -> None:
         """Raises EtcdError until the learner has caught up."""

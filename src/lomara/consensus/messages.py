@@ -54,6 +54,7 @@ class EtcdMember(Struct):
 
 class MemberList(Struct):
     members: list[EtcdMember] = []
+    header: ResponseHeader = field(default_factory=ResponseHeader)
 
     @property
     def voter_count(self) -> int:

@@ -74,6 +74,7 @@ class DiskReport(Struct, frozen=True):
     configurations: tuple[Configuration, ...] = ()  # As in LogSummary.
     recovery_number: int = 0
     write_time: float = 0.0  # As in LogSummary.
+    etcd_cluster_id: int = 0
 
     def belongs_to(self, history: History) -> bool:
         return self.generation == history.generation and self.history_id in (history.id, None)
@@ -88,6 +89,7 @@ class Start(Struct):
     # Discard the disk, and start as the node's member among these, which a running peer lists.
     reset_configuration: Configuration = ()
     cluster: ClusterConfig | None = None  # With as_sole_voter: the latest list that is known.
+    etcd_cluster_id: int = 0  # With reset_configuration. An earlier release omits it.
 
 
 class Release(Struct):

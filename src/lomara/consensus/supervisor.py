@@ -8,7 +8,6 @@ a cold start. See journal/consensus-store.md.
 import asyncio
 import contextlib
 import logging
-import socket
 import sys
 import time
 from pathlib import Path
@@ -23,12 +22,11 @@ from lomara.consensus.advice import (
     describe_failed_cold_start,
     describe_missing_nodes,
     describe_start_failure,
-    describe_unresolved_host,
 )
 from lomara.consensus.binary import EtcdBinary, find_node_etcd
 from lomara.consensus.client import EtcdError
 from lomara.consensus.cold_start import ColdStart
-from lomara.consensus.endpoints import create_etcd_client, get_client_url, get_peer_url
+from lomara.consensus.endpoints import create_etcd_client, get_client_url
 from lomara.consensus.groups import get_minimum_report_count, list_diverged_nodes
 from lomara.consensus.history import History
 from lomara.consensus.maintenance import reclaim_space
@@ -285,7 +283,6 @@ class Supervisor:
         if node not in membership.cluster.coordinators:
             raise LomaraError("conflict", f"{node.name} was removed or replaced; stop this node")
         await self._check_cluster_version(membership.endpoint)
-        await self._check_peer_hosts(membership)
         history = await self._read_history(membership)
         self._attempt_id = None
         self._is_voter = False
@@ -301,7 +298,7 @@ class Supervisor:
         self._next_rejoin_time = time.monotonic() + self._rejoin_delay.advance()
         await asyncio.to_thread(self._member.delete_data)
         self._member.write_history(history)
-        self._member.start_as_learner(await membership.add_learner(node))
+        await self._member.start_as_learner(await membership.add_learner(node))
         self._lag_start_time = None
         logger.info("rejoining as a learner")
 
@@ -329,24 +326,6 @@ class Supervisor:
                     "Install the latest release of that series or of the next, and restart",
                 ),
             )
-
-    async def _check_peer_hosts(self, membership: Membership) -> None:
-        """Keep the disk, which a cold start may need, if etcd could not resolve a member's host.
-
-        A replaced node's former host is not checked, because only a successor's join removes it.
-        """
-        if not self._member.binary.version.resolves_all_peers:
-            return
-        peer_urls = {url for x in membership.members if not x.is_learner for url in x.peer_urls}
-        for node in membership.cluster.coordinators:
-            if get_peer_url(node) in peer_urls:
-                host = node.peer_host or node.host
-                try:
-                    await asyncio.to_thread(socket.getaddrinfo, host, None)
-                except (socket.gaierror, UnicodeError) as error:
-                    raise LomaraError(
-                        "conflict", describe_unresolved_host(node.name, host)
-                    ) from error
 
     async def _is_holder_stalled(self, membership: Membership) -> bool:
         holder = membership.get_lock_holder()
@@ -505,6 +484,7 @@ class Supervisor:
                 log.configurations,
                 member.history.recovery_number,
                 log.write_time,
+                log.cluster_id,
             )
             return create_json_response(report)
 
@@ -536,7 +516,9 @@ class Supervisor:
             await asyncio.to_thread(member.delete_data)
             member.write_history(message.history)
             timeout = (self._attempt_deadline - time.monotonic()) / 2
-            return await member.start_empty(message.reset_configuration, timeout)
+            return await member.start_empty(
+                message.reset_configuration, message.etcd_cluster_id, timeout
+            )
         elif message.history:
             member.history = message.history
         member.start_from_disk()

@@ -1,4 +1,4 @@
-"""Reads the position and the member list of a stopped etcd from its write-ahead log (WAL)."""
+"""The write-ahead log (WAL) of a stopped etcd, with its position and its member list."""
 
 import contextlib
 import os
@@ -13,9 +13,11 @@ import google_crc32c
 
 from lomara.consensus.configuration import Configuration, replay_changes
 from lomara.consensus.protobuf import encode_message, parse_message
+from lomara.runtime.files import write_directory_atomically
 
 _CONFIGURATION_CHANGE_ENTRY = 1
 _READ_BUFFER_BYTES = 2**20
+_SEGMENT_BYTES = 64 * 10**6  # What etcd preallocates.
 
 
 class LogRank(NamedTuple):
@@ -38,6 +40,7 @@ class LogSummary(NamedTuple):
     # The members at the commit index, and after each later change. Empty if they are unknown.
     configurations: tuple[Configuration, ...]
     write_time: float  # The Unix time of the last write.
+    cluster_id: int = 0  # etcd's own. 0 on an empty disk.
 
 
 class RecordType(IntEnum):
@@ -60,6 +63,7 @@ class _Segment:
     """What one WAL file records, or several consecutive ones."""
 
     member_id: int = 0
+    cluster_id: int = 0
     first_index: int = 0  # The lowest index of an entry, or 0 without entries.
     last_entry: tuple[int, int] = (0, 0)  # Its term and index.
     hard_state: dict[int, int] = field(default_factory=dict)
@@ -119,7 +123,7 @@ def read_log_summary(etcd_directory: Path) -> LogSummary:
     else:
         configurations = _list_configurations(etcd_directory, log)
     write_time = paths[-1].stat().st_mtime if paths else 0.0
-    return LogSummary(log.rank, log.member_id, configurations, write_time)
+    return LogSummary(log.rank, log.member_id, configurations, write_time, log.cluster_id)
 
 
 def commit_all_entries(etcd_directory: Path) -> None:
@@ -137,13 +141,33 @@ def append_record(etcd_directory: Path, record_type: RecordType, data: bytes) ->
     path = list_segments(etcd_directory)[-1]
     last_record = max(_read_records(path), key=lambda record: record.end_offset)
     checksum = google_crc32c.extend(last_record.checksum, data)
+    with path.open("r+b") as file:
+        file.seek(last_record.end_offset)
+        file.write(_encode_record(record_type, checksum, data))
+        file.truncate()
+
+
+def create_empty_log(etcd_directory: Path, member_id: int, cluster_id: int) -> None:
+    """Write the log that a joining etcd creates (wal.Create) once it has found its IDs."""
+    content, checksum = b"", 0
+    for record_type, data in (
+        (RecordType.CHECKSUM, b""),
+        (RecordType.METADATA, encode_message({1: member_id, 2: cluster_id})),
+        (RecordType.SNAPSHOT, encode_message({1: 0, 2: 0})),
+    ):
+        checksum = google_crc32c.extend(checksum, data)
+        content += _encode_record(record_type, checksum, data)
+    (etcd_directory / "member").mkdir(mode=0o700, parents=True, exist_ok=True)
+    path = etcd_directory / "member" / "wal" / f"{0:016x}-{0:016x}.wal"
+    write_directory_atomically(path.parent, {path.name: content})
+    os.truncate(path, _SEGMENT_BYTES)  # etcd allocates the rest when it opens the file.
+
+
+def _encode_record(record_type: RecordType, checksum: int, data: bytes) -> bytes:
     record = encode_message({1: record_type, 2: checksum, 3: data})
     padding = -len(record) % 8
     frame = len(record) | ((0x80 | padding) << 56 if padding else 0)
-    with path.open("r+b") as file:
-        file.seek(last_record.end_offset)
-        file.write(struct.pack("<Q", frame) + record + bytes(padding))
-        file.truncate()
+    return struct.pack("<Q", frame) + record + bytes(padding)
 
 
 def _list_configurations(etcd_directory: Path, log: _Segment) -> tuple[Configuration, ...]:
@@ -183,7 +207,7 @@ def _read_segment(path: Path) -> _Segment:
         elif record.type == RecordType.SNAPSHOT:
             segment.snapshot_terms[fields.get(1, 0)] = fields.get(2, 0)
         elif record.type == RecordType.METADATA:
-            segment.member_id = fields.get(1, 0)
+            segment.member_id, segment.cluster_id = fields.get(1, 0), fields.get(2, 0)
     return segment
 
 

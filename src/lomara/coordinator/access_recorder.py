@@ -10,6 +10,9 @@ import msgspec
 from msgspec.structs import replace
 
 from lomara.config import NodeConfig
+from lomara.consensus.client import EtcdError
+from lomara.consensus.endpoints import create_etcd_client, get_client_url
+from lomara.consensus.membership import read_membership
 from lomara.coordinator.driver import Driver
 from lomara.core.access_record import (
     ACCESS_RECORD_FILE_NAME,
@@ -56,13 +59,25 @@ class AccessUpdate(msgspec.Struct):
     record: AccessRecord
 
 
+async def find_added_coordinator(node: NodeConfig) -> str | None:
+    """Return the coordinator that `cluster add` has listed, if it has never started."""
+    urls = [get_client_url(node, other) for other in node.cluster.coordinators]
+    with contextlib.suppress(EtcdError, LomaraError, OSError):
+        async with create_etcd_client(node) as client:
+            if url := await client.find_quorum(urls, REPLICATION_TIMEOUT_SECONDS):
+                return (await read_membership(client, url, node.cluster)).find_added_coordinator()
+    return None
+
+
 class AccessRecorder:
     def __init__(
         self,
         driver: Driver,
         node: NodeConfig,
         post_to_coordinator: Callable[[str, str, bytes, float], Awaitable[bytes]],
+        find_added_coordinator: Callable[[], Awaitable[str | None]] | None = None,
     ) -> None:
+        self._find_added_coordinator = find_added_coordinator
         self._driver = driver
         self._node = node
         self._post_to_coordinator = post_to_coordinator
@@ -161,10 +176,21 @@ class AccessRecorder:
                         return
                     await asyncio.sleep(INTERVAL_SECONDS)
 
+            excluded_names: set[str] = set()
+
+            async def exclude_added_coordinator(find: Callable[[], Awaitable[str | None]]) -> None:
+                """A majority of the others is half of all, which overlaps each majority of all."""
+                while not excluded_names:
+                    await asyncio.sleep(INTERVAL_SECONDS)
+                    if name := await find():
+                        excluded_names.add(name)
+
             tasks = {self.background_tasks.start(save_on(name)) for name in names}
+            if len(names) % 2 == 0 and (find := self._find_added_coordinator):
+                tasks.add(self.background_tasks.start(exclude_added_coordinator(find)))
             try:
                 async with asyncio.timeout(SAVE_TIMEOUT_SECONDS):
-                    while 2 * len(errors) >= len(names):
+                    while 2 * len(errors.keys() - excluded_names) >= len(names):
                         _, tasks = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
                 self._replicated = (update.order.epoch, change_count)
             finally:

@@ -6,6 +6,7 @@ from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 from datetime import timedelta
 from pathlib import Path
+from typing import Any
 
 import msgspec
 from cryptography.hazmat.primitives.asymmetric import ec
@@ -26,7 +27,7 @@ from lomara.config import (
     get_port_count,
     load_cluster_config,
 )
-from lomara.protocol.addresses import LOOPBACK_HOST, is_loopback
+from lomara.protocol.addresses import LOOPBACK_HOST, check_host, is_loopback
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.validation import convert_table
 from lomara.runtime.files import write_file_atomically
@@ -248,8 +249,18 @@ def plan_nodes(
             "host": host,
             "base_port": base_port + all_hosts[:index].count(host) * get_port_count(worker_count),
         }
-        nodes.append(convert_table(table, NodeSpec, f"node{index}"))
+        nodes.append(create_node_spec(table))
     return nodes
+
+
+def create_node_spec(table: dict[str, Any]) -> NodeSpec:
+    """Check an operator's input. NodeSpec itself accepts every host that a release has stored."""
+    node = convert_table(table, NodeSpec, table["name"])
+    try:
+        check_host(node.host)
+    except ValueError as error:
+        raise LomaraError("invalid", f"{node.name}: {error}") from error
+    return node
 
 
 def create_cluster(

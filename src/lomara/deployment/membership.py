@@ -44,7 +44,7 @@ from lomara.consensus.peers import NodeList, SupervisorClient, SupervisorStatus,
 from lomara.consensus.scrub import find_intact_endpoint
 from lomara.consensus.serials import read_node_serials, store_node_serial
 from lomara.core.state import AuditEntry
-from lomara.deployment.initialize import ClusterDirectory
+from lomara.deployment.initialize import ClusterDirectory, create_node_spec
 from lomara.deployment.ports import PortAllocator
 from lomara.protocol.addresses import is_loopback
 from lomara.protocol.errors import LomaraError
@@ -476,7 +476,7 @@ def _change_node(
         table |= {"host": host, "peer_host": None}
     if base_port is not None:
         table |= {"base_port": base_port, "peer_base_port": None}
-    return convert_table(table, NodeSpec, node.name)
+    return create_node_spec(table)
 
 
 def _have_common_port(first: NodeSpec, second: NodeSpec) -> bool:

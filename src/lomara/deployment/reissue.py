@@ -30,16 +30,27 @@ def list_certificate_paths(directory: ClusterDirectory) -> list[Path]:
     return [path for owner in owners if (path := Credentials(owner).certificate_path).exists()]
 
 
+def list_revoked_paths(directory: ClusterDirectory) -> list[Path]:
+    """Return the outdated certificates of nodes that another copy of the directory has replaced."""
+    serials = directory.load_config().revoked_node_serials or ()
+    return [
+        path
+        for path in list_certificate_paths(directory)
+        if get_certificate_identity(load_certificate(path)).serial in serials
+    ]
+
+
 def reissue_certificates(directory: ClusterDirectory, paths: list[Path]) -> list[Path]:
     """Replace each certificate, or none if one is refused, and return their paths.
 
     A path names a certificate file or its directory. Without paths, those of the cluster directory
-    are replaced, and a lost operator profile is created.
+    are replaced, except for revoked ones, and a lost operator profile is created.
     """
     if not paths:
         if not Credentials(directory.operator_directory).key_path.exists():
             directory.create_profile(directory.operator_directory, OPERATOR)
-        paths = list_certificate_paths(directory)
+        revoked_paths = list_revoked_paths(directory)
+        paths = [path for path in list_certificate_paths(directory) if path not in revoked_paths]
     paths = [Credentials(path).certificate_path if path.is_dir() else path for path in paths]
     chains = [_sign_again(directory, path) for path in paths]
     for path, chain_pem in zip(paths, chains, strict=True):

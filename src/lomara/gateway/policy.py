@@ -9,7 +9,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 
 from lomara.config import Host, Port
-from lomara.protocol.addresses import parse_address
+from lomara.protocol.addresses import check_host, parse_address
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.gateways import MAX_GATEWAY_WORKER_COUNT, MAX_HOLD_SECONDS
 from lomara.protocol.values import PositiveInt
@@ -44,6 +44,8 @@ class GatewayPolicy(Struct, kw_only=True, forbid_unknown_fields=True):
                 f"Expected a `host` that boxes can connect to, got {self.host!r}; "
                 "to bind every interface, set `listen_host`"
             )
+        if self.host:
+            check_host(self.host)
         if self.ports[-1] > 65535:
             raise ValueError(f"Expected ports up to 65535, but the workers need {self.ports[-1]}")
 

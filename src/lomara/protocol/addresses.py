@@ -29,3 +29,16 @@ def is_loopback(host: str) -> bool:
         return ipaddress.ip_address(host).is_loopback
     except ValueError:
         return host == "localhost"
+
+
+def check_host(host: str) -> None:
+    """Raise ValueError for a host at which connecting fails with another error than OSError."""
+    try:
+        if ":" in host:
+            ipaddress.IPv6Address(host)
+        else:
+            host.encode("idna")
+    except ValueError as error:
+        raise ValueError(
+            f"Expected a DNS name with labels of 1 to 63 characters or an IP address, got {host!r}"
+        ) from error

@@ -13,7 +13,11 @@ import msgspec
 from msgspec.structs import replace
 
 from lomara.config import COORDINATOR_PORT, NodeConfig
-from lomara.coordinator.access_recorder import RECORDED_OPERATIONS, AccessRecorder
+from lomara.coordinator.access_recorder import (
+    RECORDED_OPERATIONS,
+    AccessRecorder,
+    find_added_coordinator,
+)
 from lomara.coordinator.api.access import check_revocation, get_role
 from lomara.coordinator.api.calls import Action, Call, Envelope, Query, TimeBounds
 from lomara.coordinator.api.repetitions import (
@@ -62,7 +66,9 @@ class LeaderForwarder:
     ) -> None:
         self._driver = driver
         self._node = node
-        self.access_recorder = AccessRecorder(driver, node, self.post_to_coordinator)
+        self.access_recorder = AccessRecorder(
+            driver, node, self.post_to_coordinator, lambda: find_added_coordinator(node)
+        )
         self._queries = {query.__name__: query for query in queries}
         self._actions = {action.__name__: action for action in actions}
         self._session = aiohttp.ClientSession(
