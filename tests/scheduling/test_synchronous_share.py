@@ -53,3 +53,10 @@ def test_suspension_fits_three_leases_into_two_slots():
     assert create_report(events, include_bound=False).worst_share >= 0.95
     outcomes = Counter(event.outcome for event in events if isinstance(event, LeaseEnd))
     assert outcomes["expired"] == 0
+
+
+def test_box_without_room_that_offers_no_task_is_decided_during_last_starts():
+    task = create_task("a", dataset="rare", max_staleness=0, train_seconds=40)
+    boxes = replace(create_boxes(40), max_suspended_leases=0)
+    events = Simulator(create_workload([boxes], [task], 200, dropout_probability=0.5)).run()
+    assert any(isinstance(event, LeaseEnd) and event.outcome == "uploaded" for event in events)
