@@ -1,4 +1,4 @@
-# 5.7 Six of 400 workloads inside the brief's ranges missed the share (open in part)
+# 5.7 Six of 400 workloads inside the brief's ranges missed the share
 
 - **Found by:** the share tester, a model.
 - **How it showed:** seeds 1, 138, 176, 337, 375 and 393 gave 0.67 to 0.898, simulated.
@@ -7,5 +7,5 @@
 - **Test:** `tests/scheduling/test_share.py`: `test_workload_keeps_every_promise`, whose `leases-fill-time-limit` is seed 176.
 - **Cost:** 0.5% fewer updates and 1% fewer versions over the 400.
 
-After the fixes of [K1](bug-K1-generated-workloads.md) we reran 105 of them. **Seed 91 fell from 0.918 to 0.890,** and the others pass. Its late task is owed all of its boxes all the time.
-We have not found which fix costs it that. `tests/scheduling/test_generated_share.py` has it as a strict expected failure.
+The grace periods of [K27](bug-K27-revoked-leases.md) then cost seed 91 its share, 0.890; [K1](bug-K1-generated-workloads.md) has the cause and the fix. Seed 36 showed [7.221](bug-7.221-deadline-after-last-seal.md).
+With both fixes all 400 pass again, the least with 0.910.

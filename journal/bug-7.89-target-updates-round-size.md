@@ -10,4 +10,4 @@
 No schedule gives the test's task both. Its five leases must all end before a seal, and their boxes' speeds are unknown at the grant. With rounds of five updates
 its share is therefore at most the mean lease over the expected longest of five, which is 0.74 at that `speed_sigma`. Rounds of about 30 updates give 0.95.
 
-Next: stop leasing as soon as the round has earned its share. With `round_seconds = 600` the rounds now have up to 135 updates, far more than the share needs.
+Granting no more leases once a delayed round has earned 96% of its share changed nothing: on 28 workloads, rounds still averaged 7.3 times `target_updates`. With 94% they averaged 7.8 times. It is not in the scheduler.

@@ -14,12 +14,27 @@
 | A suspended lease expired when its link slowed, and counted for nothing. | [Grace periods](bug-K27-revoked-leases.md). |
 | After a weight rose, no victim had the 96% that a revocation required. | That limit falls to 92.5% as the starving job's lag grows. |
 
-Any change moves a marginal workload by about 0.02 in either direction. Seeds 2033 and 2055, which had regressed since `92ef98a`, pass again, but **seed 3039 fell from 0.927 to 0.897.**
-Its worst task needs nearly all of its boxes, yet ends with a price of 0.
+Those fixes cost plain seed 91, generated 3039, and 2038 and 3046 without room their shares. Switching each fix off in turn, and reading further misses, gave these causes. Each has a case in `test_generated_share.py`.
+
+| Seeds | Cause | Fix | Share |
+| --- | --- | --- | --- |
+| 91, 3039 | A grace period doubled the round of a job that needs most of its boxes in each, so it had none left. | The longer round may need at most 75% of them. | 0.890 to 0.910; 0.897 to 0.932 |
+| 2038 | The prices faded with the lag alone, so a job that had just arrived or lost its slots was still kept off boxes. | They also fade with the projected lag. | 0.900 to 0.910 |
+| 3046 | On a fleet that cannot reach every target, all lags grew without end. Shortfalls older than any window outranked a new job's. | A buffered job's lag expires with its windows. | 0.897 to 0.913 |
+| 5040 | A job at `max_leases` cannot repay a lag, but had no more priority for that. | 5 s more projected lag. | 0.899 to 0.907 |
+| 5043 | Such a job was owed 1.7 slots a lease, and filled its limit with leases of one. | While it lags at its limit, it rounds its least lease up. | 0.849 to 0.940 |
+
+On seeds 6000 to 6099, which no tuning used, @@G@@
+Any change moves a marginal workload by about 0.02 in either direction. `raised-weight` fell from 0.88 to about 0.81 with the [last starts](bug-K2-synchronous-share.md) of synchronous jobs.
+
+## Boxes that are faster than declared
+
+No schedule keeps the share of a task that is owed all of its boxes all the time, if enough of them finish within `round_seconds`. A box gives one lease a version, so
+the share is at most the mean of `min(1, lease / round_seconds)` over the boxes. That is 0.884 for `boxes-faster-than-declared` in `test_known_misses.py`, which gets 0.851.
 
 ## Designs that failed
 
-We compared them on 27 workloads that missed, 18 of them [without room](bug-K4-boxes-without-room.md).
+We compared the first five on 27 workloads that missed, 18 of them [without room](bug-K4-boxes-without-room.md).
 
 | Design | Result |
 | --- | --- |
@@ -28,5 +43,5 @@ We compared them on 27 workloads that missed, 18 of them [without room](bug-K4-b
 | A higher target for jobs with few leases | 8 of 26 passed, against 13. |
 | Revoking from any job that lags 16 s less | 11 of 26 passed, against 13, with 28% more revocations. |
 | Extending a synchronous round after its entitlement rises | Seed 34 without room rose from 0.88 to 0.93, and seed 40 without room fell from 0.83 to 0.79. |
-
-Next: exempt a job that is owed its whole supply from the prices.
+| Fading prices only by the projected lag above the jobs' median | Seed 3046 without room stayed at 0.894. |
+| Letting a synchronous job's lag expire too | No mean changed by more than 0.001. |

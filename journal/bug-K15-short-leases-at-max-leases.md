@@ -6,4 +6,7 @@
 - **Fix:** none is possible in the scheduler. With leases of `L` seconds and `g` seconds from the end of one to the start of the next, no schedule exceeds `L / (L + g)`. That is under 0.90 whenever `L < 9 g`. In the test, leases of 0.61 s start on ticks of 0.25 s, so the bound is 0.61 / 0.75 = 0.81, which the scheduler reaches.
 - **Test:** `tests/scheduling/test_known_misses.py`, a strict expected failure: `short-leases-at-max-leases`.
 
+Leases of 0.61, 1.11, 2.31 and 4.11 s give 0.812, 0.887, 0.924 and 0.967, each equal to that bound. More priority for a job at `max_leases` changed none of them.
+Two other misses at `max_leases` are [fixed](bug-K1-generated-workloads.md), and that of [synchronous tasks](bug-K2-synchronous-share.md) is open.
+
 Next: a grant that a box queues behind its running lease would remove the gap. It needs a change of the box protocol, and of the rule that a box holds one lease of a task.

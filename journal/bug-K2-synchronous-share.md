@@ -1,28 +1,29 @@
 # K2 Synchronous tasks that fill a fleet miss the share (open)
 
 - **Found by:** the developers of an earlier round, models, in their own measurements.
-- **How it showed:** `all-synchronous` gave 0.69 to 0.75. It now gives 0.66 to 0.76 on the same seeds.
-- **Cause:** no lease can start in the last part of a round, so a job's slots fall to none before each seal. Mean shares are often 0.95 or more; the worst window loses by uneven rounds.
-- **Fix:** only in part, by [delayed rounds](bug-5.4-equal-synchronous-tasks.md). The correction of a synchronous job's lag at its seal also no longer removes what the cap had already removed.
-- **Test:** `tests/scheduling/test_known_misses.py`, a strict expected failure: the four `synchronous-*` cases.
+- **How it showed:** `all-synchronous` gave 0.69 to 0.75. It now gives @@AS@@ on the same seeds.
+- **Cause:** no lease can start in the last part of a round, so a job's slots fall to none before each seal. Mean shares are often 0.95 or more; the worst window loses by uneven rounds. Jobs in phase leave the same slots idle, and all their lags then sit at the cap, which no longer ranks them.
+- **Fix:** only in part, by [delayed rounds](bug-5.4-equal-synchronous-tasks.md) and three further rules. Jobs that fill the fleet are ranked by their windows and real slots. Extensions that separate their seals are rewarded. A lease starts at its last chance on a box, and suspends one with more slack, so three leases can share two slots in a round.
+- **Test:** `tests/scheduling/test_synchronous_share.py`, whose three share workloads gave 0.53, 0.87 and 0.82 before. The four `synchronous-*` cases of `tests/scheduling/test_known_misses.py` are strict expected failures.
+- **Cost:** longer rounds and more suspensions on such fleets. Updates rose by up to 3%. The three rules ran only in simulation.
 
 ## What still misses
 
-All figures are simulated worst shares.
+All figures are simulated worst shares, before and after the three rules. No tuning used these seeds. The means limit each share to 0.93.
 
-| Workloads | At `92ef98a` | Now |
+| Workloads | Pass | Mean |
 | --- | --- | --- |
-| 40 with 1 to 4 equal tasks on 100 boxes, with random lease and round times; not used in tuning | 18 pass | 24 pass |
-| The workload of 5.4 with a `speed_sigma` up to 0.03, dropouts, or submissions up to 3 s apart | 0.40 to 0.57 | 0.75 to 0.95; under half pass |
-| The same with a `speed_sigma` of 0.1 or 0.2 | 0.44 to 0.59 | 0.70 to 0.78 |
-| 20 "mixed" ones: the workloads of 5.7 with every task synchronous, updates up to 50 MB and rounds that fit | 3 pass; mean 0.805 | 3 pass; mean 0.805 |
-| Three tasks that need every box, with leases over half a round | 0.67 to 0.72 | 0.68 to 0.72 |
-| One task with leases of 155 s, rounds of 240 s and dropouts | 0.85 | 0.85 |
-| One task at `max_leases`, with leases of 55 s and rounds of 100 s | 0.63 | 0.87 |
+| 60 with 1 to 6 equal tasks on 60 boxes | 34, then 35 | 0.867, then 0.889 |
+| 60 "mixed" ones with 2 to 7 unequal tasks, most of them synchronous, and dropouts | 26, then 33 | 0.873, then 0.898 |
+| 10 variations of 5.4 | 4, then 4 | 0.817, then 0.856 |
+| 20 with one or two tasks, mostly with rounds that do not divide 600 s | 16, then 16 | 0.904, then 0.905 |
+| 40 at `max_leases` | 20, then 19 | 0.880, then 0.884 |
+
+**Three of those 190 passed before and now miss:** 0.932 to 0.885, 0.911 to 0.899 and 0.910 to 0.899. The three that earlier fixes had cost most rose from 0.53, 0.888 and 0.882 to over 0.90.
 
 ## Designs that failed
 
-Means limit each share to 0.70 to 0.94.
+The first seven predate the three rules, and their means limit each share to 0.70 to 0.94.
 
 | Design | Result |
 | --- | --- |
@@ -33,25 +34,16 @@ Means limit each share to 0.70 to 0.94.
 | Extending unequal jobs together | Mixed: single workloads fell to 0.53 |
 | Extending a round whatever other jobs need | `all-synchronous` fell to 0.60 to 0.73. `_blocks_round` now prevents that. |
 | Phases 50 s apart with rounds of 200 s, set by hand | 5.4 with any `speed_sigma` up to 0.2: 0.82 to 0.88. In the run that we read, the first windows lost while the phases moved apart. |
-
-## Designs that help but do not suffice
-
-The scheduler has neither. [The patch](bug-K2-seal-separation.patch) applies to `a14b566`; it has no tests, and the generated sweeps were not run with it. The entitlement assumes that a box's time is divisible. Jobs in phase leave the same slots idle before their seals, and all their lags then sit at the cap, which no longer ranks them. Some of each set below served for tuning.
-
-| Design | Workloads | Pass | Mean worst share |
-| --- | --- | --- | --- |
-| Rank jobs that fill the fleet by their uncapped window shortfall and real slots, and reward extensions that separate their seals | 70 with 1 to 6 equal tasks | 36, then 42 | 0.889, then 0.922 |
-| The same | 10 variations of 5.4 | 4, then 4 | 0.805, then 0.859 |
-| At `max_leases`, if lease times vary, extend the round to whole leases and give the last ones to boxes that end them near the seal | 60 | 30, then 35 | 0.909, then 0.913 |
-
-No workload of these sets that passed then failed. Without its condition on lease times the last design passes 38, but one falls from 0.906 to 0.886.
-Starting half of the leases at the opening and the others as late as possible raised 15 mixed workloads from 4 to 8 passes, but lowered the mean worst share of 28 mostly full fleets from 0.823 to 0.803.
+| No revocations for jobs that fill the fleet | 18 equal-task workloads fell from a mean of 0.831 to 0.813. |
+| Pacing every synchronous job at its entitlement until its last starts | One task with rounds of 240 s rose from 0.84 to 0.88. Of 28 similar workloads no more passed, and updates fell by 5%. |
+| Margins of 1.05 in place of 1.15 for suspending a synchronous lease | 40 equal-task workloads: 21 pass in place of 23. |
+| At `max_leases`, extending the round to whole leases, and giving the last ones to boxes that end them near the seal | 35 of 60 pass in place of 30. The scheduler passes 33 without it. |
+| At `max_leases`, also doubling every round | 38 of 60, with a mean of 0.902, but half as many versions even where the share was kept. |
 
 ## What to try next
 
 A fluid linear program over start times, with rounds fixed and no dropouts, reached 0.94 to 1.12 on the mixed workloads and 0.98 on `all-synchronous`. It pools the slots of
 similar boxes and fixes each lease's time, so it is an estimate and no proof either way. It gave 0.67 to 0.86 for three tasks that need every box, which therefore need different phases.
 
-1. Move the phases of jobs apart over several rounds, and hold them with a period that divides 600 s.
+1. Separate the phases in the first round. They now take two or three, and many worst windows start at 0 s.
 2. Plan all synchronous jobs' starts jointly, per class of boxes, and let `count_slots` follow that plan.
-3. For a task that needs every box, start half of the leases at the opening and end the others at the seal. The program gives 0.96 for the single task above.

@@ -3,7 +3,7 @@
 - **Found by:** the developers of an earlier round, models, in their own measurements.
 - **How it showed:** 11 of 588 leases of `hard-slow-hospitals` were revoked.
 - **Cause:** a 200 MB lease that starts late in its round has no slack, so the 2 MB task could not suspend it.
-- **Fix:** a long buffered lease gets a grace period of up to a round. Its slices aim at the earlier time, and only a starving job may suspend it past that. Three seeds of that workload now lose no lease.
+- **Fix:** a long buffered lease gets a grace period of up to a round, or [less](bug-K1-generated-workloads.md) if its job needs most of its boxes. Its slices aim at the earlier time, and only a starving job may suspend it past that. Three seeds of that workload now lose no lease.
 - **Test:** `tests/scheduling/test_lost_leases.py::test_slow_hospitals_without_dropouts_lose_no_lease`, which failed first.
 - **Cost:** a slow or hung box can delay such a task's version by up to a round. See also [K1](bug-K1-generated-workloads.md).
 

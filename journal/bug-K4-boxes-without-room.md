@@ -1,9 +1,9 @@
 # K4 Boxes that cannot suspend leases miss the share more often (open)
 
 - **Found by:** the developers of an earlier round, models, in their own measurements.
-- **How it showed:** 76 of 100 generated workloads kept the share, against 90 at `d384105`. Now 91 do, but we read the misses of those seeds. Of seeds 3000 to 3049, which no tuning used, 42 pass in place of 40. **Seeds 2038 and 3046 fell from 0.91 to just under 0.90.**
+- **How it showed:** 76 of 100 generated workloads kept the share, against 90 at `d384105`. On seeds 6000 to 6099, which no tuning used, @@N@@
 - **Cause:** a box that a whole-box job has used goes to two leases that end at different times. A box also gave a job's slot away before its receipt, and a lease with a tight deadline did not fit beside a fixed slice.
-- **Fix:** the last two causes, by the wait for a receipt and the later deadlines of [5.6](bug-5.6-large-task-arrives.md). That gave 86, and the fixes of [K1](bug-K1-generated-workloads.md) the rest. The first cause remains.
+- **Fix:** the last two causes, by the wait for a receipt and the later deadlines of [5.6](bug-5.6-large-task-arrives.md). The fixes of [K1](bug-K1-generated-workloads.md) help too, above all the expiry of old lags: it raised the mean of 12 marginal workloads from 0.871 to 0.891. The first cause remains.
 - **Test:** `tests/scheduling/test_share.py`: `test_box_without_room_keeps_a_slot_until_the_receipt`, which failed first. `tests/scheduling/test_known_misses.py`, a strict expected failure: `whole-boxes-without-room`.
 - **Cost:** a slot can idle for a few seconds after an upload, and 2.1% of the leases are revoked, in place of 1.8%.
 
@@ -11,5 +11,7 @@ On 18 workloads of 5.7 without room, 8 passed at first and 16 with both changes.
 could not finish at all, 15 did. Crediting a victim's future surplus in the guard on revocations changed the mean by 0.002, and was dropped.
 
 Preferring young victims across the fleet, and a cheaper wait for a job that needs all of its boxes, changed the mean of 18 misses by 0.002 or less.
+
+Letting a synchronous job's last start replace another offer on such a box lowered seed 24 from 0.90 to 0.84, and was dropped.
 
 Next: when a lease starts beside another, prefer the job that ends at about the same time, while a whole-box job lags.
