@@ -10,7 +10,7 @@
 ## The two misses that remained
 
 **The task's own.** An early seal revoked its suspended leases whenever an earlier surplus filled the present window, and the next windows then missed. The seal now also waits if a window that ends within 300 s would lack 16 s.
-Of 100 seeded workloads, which served for tuning, the task missed in 7 and now does in 1, with 0.80. That costs 3% of its versions. `test_early_seal_waits_although_an_earlier_surplus_fills_the_window` has two that gave 0.86.
+Of 100 seeded workloads, which served for tuning, the task missed in 7 and now does in 1, with 0.80. On 100 further ones it also missed in 7, and now in 1. That costs 3% of its versions. `test_early_seal_waits_although_an_earlier_surplus_fills_the_window` has two that gave 0.86.
 
 **The neighbour's.** It is owed all of its boxes all the time, and its leases take about one round, so [fast boxes idle](bug-K1-generated-workloads.md#boxes-that-are-faster-than-declared). Alone on the 10 boxes it gets 0.866, under a bound of 0.877.
 Beside the task it is owed a little less, and gets 0.871 under a bound of 0.913. About a third of the 100 workloads miss like this, and 5 have a bound under 0.90. Neither the rule above nor [ending delayed rounds sooner](bug-7.89-target-updates-round-size.md) changed the 10 boxes' result enough.

@@ -24,8 +24,8 @@ Those fixes cost plain seed 91, generated 3039, and 2038 and 3046 without room t
 | 5040 | A job at `max_leases` cannot repay a lag, but had no more priority for that. | 5 s more projected lag. | 0.899 to 0.907 |
 | 5043 | Such a job was owed 1.7 slots a lease, and filled its limit with leases of one. | While it lags at its limit, it rounds its least lease up. | 0.849 to 0.940 |
 
-On seeds 6000 to 6099, which no tuning used, @@G@@
-Any change moves a marginal workload by about 0.02 in either direction. `raised-weight` fell from 0.88 to about 0.81 with the [last starts](bug-K2-synchronous-share.md) of synchronous jobs.
+On seeds 6000 to 6099, which no tuning used, 98 pass in place of 97, and none that passed misses. The other two have 0.68 and 0.88. Of 100 extreme workloads, 35 pass.
+Any change moves a marginal workload by about 0.02 in either direction. `raised-weight` fell from 0.88 to 0.85, mostly with the [last starts](bug-K2-synchronous-share.md) of synchronous jobs.
 
 ## Boxes that are faster than declared
 

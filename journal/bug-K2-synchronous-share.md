@@ -1,11 +1,11 @@
 # K2 Synchronous tasks that fill a fleet miss the share (open)
 
 - **Found by:** the developers of an earlier round, models, in their own measurements.
-- **How it showed:** `all-synchronous` gave 0.69 to 0.75. It now gives @@AS@@ on the same seeds.
+- **How it showed:** `all-synchronous` gave 0.69 to 0.75. It now gives 0.695, 0.730 and 0.479 on seeds 100 to 102.
 - **Cause:** no lease can start in the last part of a round, so a job's slots fall to none before each seal. Mean shares are often 0.95 or more; the worst window loses by uneven rounds. Jobs in phase leave the same slots idle, and all their lags then sit at the cap, which no longer ranks them.
 - **Fix:** only in part, by [delayed rounds](bug-5.4-equal-synchronous-tasks.md) and three further rules. Jobs that fill the fleet are ranked by their windows and real slots. Extensions that separate their seals are rewarded. A lease starts at its last chance on a box, and suspends one with more slack, so three leases can share two slots in a round.
 - **Test:** `tests/scheduling/test_synchronous_share.py`, whose three share workloads gave 0.53, 0.87 and 0.82 before. The four `synchronous-*` cases of `tests/scheduling/test_known_misses.py` are strict expected failures.
-- **Cost:** longer rounds and more suspensions on such fleets. Updates rose by up to 3%. The three rules ran only in simulation.
+- **Cost:** longer rounds and more suspensions on such fleets. Updates rose by up to 3%. One real run of three tasks with leases of 68 s and rounds of 120 s, on overloaded cores at three times the speed, gave 0.877 where the simulator gives 0.985. It broke no other promise.
 
 ## What still misses
 
@@ -20,6 +20,10 @@ All figures are simulated worst shares, before and after the three rules. No tun
 | 40 at `max_leases` | 20, then 19 | 0.880, then 0.884 |
 
 **Three of those 190 passed before and now miss:** 0.932 to 0.885, 0.911 to 0.899 and 0.910 to 0.899. The three that earlier fixes had cost most rose from 0.53, 0.888 and 0.882 to over 0.90.
+
+**`all-synchronous` fell from 0.700 to 0.479 on seed 102**, while seeds 100 and 101 rose from 0.661 and 0.668. Its worst task has leases of nearly a round, so it can start them only in slots that other long leases free at
+their seals. Once it is out of phase with those, it stays behind. Without the reward for separating seals, the three seeds give 0.73, 0.74 and 0.76, but 10 variations of 5.4 fall from a mean of 0.856 to 0.831, and two of 31
+equal-task workloads from over 0.90 to 0.85 and 0.81. Withholding the reward only while a job's mean lease takes over 75% of its round left seed 102 at 0.51.
 
 ## Designs that failed
 
@@ -46,4 +50,5 @@ A fluid linear program over start times, with rounds fixed and no dropouts, reac
 similar boxes and fixes each lease's time, so it is an estimate and no proof either way. It gave 0.67 to 0.86 for three tasks that need every box, which therefore need different phases.
 
 1. Separate the phases in the first round. They now take two or three, and many worst windows start at 0 s.
-2. Plan all synchronous jobs' starts jointly, per class of boxes, and let `count_slots` follow that plan.
+2. Keep jobs whose leases nearly fill their rounds in phase with each other. Judge that by the eligible boxes, since the mean lease counts only those that a job got.
+3. Plan all synchronous jobs' starts jointly, per class of boxes, and let `count_slots` follow that plan.
