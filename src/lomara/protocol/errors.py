@@ -27,3 +27,7 @@ class LomaraError(Exception):
         super().__init__(message)
         self.code: ErrorCode = code
         self.message = message
+
+    def __reduce__(self) -> tuple[object, ...]:
+        # The default calls the constructor with `args`, which are not its parameters.
+        return Exception.__new__, (type(self), *self.args), vars(self)
