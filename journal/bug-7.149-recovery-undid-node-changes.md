@@ -6,8 +6,7 @@
 - **Cause.** The recovery copied the node list from the survivor's log, although the cluster directory had a later one.
 - **Fix.** The command sends the latest list that it finds. The survivor writes the latest of that, its own
   `cluster.toml` and its log's into the new log, before any node can read it.
-- **Limit.** A removal by d384105 lowered the version, so a copy of the directory from before it lists that node again.
-  7.214 and 7.215 fix the other gaps.
+- **Later fixes.** 7.214, 7.215 and 7.239 close its gaps.
 - **Tests.** `deployment/test_recovered_nodes.py::test_recovery_from_a_minority_keeps_the_latest_node_list`. The case
   also passes on real processes.
 - **Cost.** A supervisor accepts requests of 1 MiB instead of 4 kB.

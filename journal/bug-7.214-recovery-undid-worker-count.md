@@ -7,5 +7,5 @@
   refuses during an upgrade.
 - **Tests.** `deployment/test_recovered_nodes.py::test_recovery_from_a_minority_keeps_a_changed_worker_count`, and the
   case on real processes.
-- **Cost.** One serial for each such change. A d384105 node cannot read the list afterwards, as after a removal. A
+- **Cost.** One serial for each such change. A d384105 node cannot read the list afterwards (7.235). A
   restore refuses a directory that lacks the change.

@@ -8,7 +8,7 @@
   lower version than its own, so it does not exit meanwhile.
 - **Limit.** If the log has a list and the later one has no revoked serial, the log's stays: the directory might
   instead predate a removal by d384105, which lowered the version. The `add` must then be repeated. That loss is one that
-  a rolled-back disk permits.
+  a rolled-back disk permits. Since 7.239 it concerns only an earlier release's additions.
 - **Tests.** `deployment/test_recovered_nodes.py`: `test_recovery_from_a_majority_keeps_the_latest_node_list` and
   `test_node_applies_an_earlier_list_only_after_a_delay`. Also the case on real processes.
 - **Cost.** One more read of the membership for each recovery.

@@ -12,9 +12,10 @@ from msgspec.structs import replace
 from support.etcd import EtcdCluster, acquire_log, run_etcd_cluster, wait_until
 from support.restores import Deployment
 
-from lomara.config import CLUSTER_FILE_NAME, ClusterConfig, NodeSpec
+from lomara.config import BOOTSTRAP_FILE_NAME, CLUSTER_FILE_NAME, ClusterConfig, NodeSpec
 from lomara.consensus.endpoints import create_etcd_client
 from lomara.consensus.keys import CLUSTER_KEY
+from lomara.consensus.log import SEED_FILE_NAME
 from lomara.consensus.messages import put_key
 from lomara.core.commands import SetRevoked
 from lomara.deployment.backup import restore_backup
@@ -75,6 +76,22 @@ async def test_recovery_from_a_minority_keeps_the_latest_node_list(etcd, source)
     assert membership.stored_cluster
     assert membership.cluster == latest
     assert await etcd.read("node2") == [b"confirmed"]
+
+
+async def test_recovery_from_a_minority_keeps_a_removal_by_the_first_release(etcd):
+    """Such a removal revoked no serial, so the earlier list has the higher version."""
+    current = etcd.local.directory.load_config()
+    removed = NodeSpec(name="removed", roles=("aggregator",), base_port=1)
+    await store_node_list(etcd, current)
+    await etcd.commit("node2", b"confirmed")
+    etcd.kill(*etcd.names)
+    earlier = replace(current, nodes=(*current.nodes, removed))
+    save_toml(etcd.local.directory.path / CLUSTER_FILE_NAME, earlier)
+    etcd.start("node2")
+
+    await recover_quorum(etcd, "node2")
+
+    assert (await etcd.read_membership("node2")).cluster == current
 
 
 async def test_recovery_from_a_minority_keeps_a_changed_worker_count(etcd):
@@ -163,6 +180,27 @@ async def test_recovery_starts_a_restored_cluster_without_its_lost_coordinators(
         await acquire_log(log)  # Waits for any election.
         snapshot, _ = await log.load()
     assert decode_snapshot(snapshot)[0].revoked["user"] == ["maya"]
+
+
+@pytest.mark.parametrize("cause", ["discarded_seed", "lost_data", "earlier_release"])
+async def test_recovery_refuses_a_seed_that_may_be_outdated(etcd, tmp_path, cause):
+    backup_directory = await Deployment(tmp_path / "original").create_backup()
+    etcd.kill(*etcd.names)
+    for name in etcd.names:
+        shutil.rmtree(etcd.get_directory(name) / "data")
+    restore_backup(backup_directory, etcd.local.directory)
+    if cause == "discarded_seed":
+        for name in (BOOTSTRAP_FILE_NAME, SEED_FILE_NAME):
+            (etcd.get_directory("node0") / "data" / name).unlink()
+    elif cause == "lost_data":
+        shutil.rmtree(etcd.get_directory("node0") / "data")
+    else:  # Its restore wrote no history.
+        for name in etcd.names:
+            shutil.rmtree(etcd.get_directory(name) / "data" / "etcd")
+    etcd.start("node0", "node1")
+
+    with pytest.raises(LomaraError, match=r"no log on.*lomara restore"):
+        await recover_quorum(etcd, "node0", "node1")
 
 
 async def test_recovery_does_not_form_an_empty_cluster(tmp_path: Path):

@@ -89,12 +89,21 @@ class ColdStart:
         history = select_history(self.reports.values())
         ranks = self._get_ranks(history)
         statuses = await self._supervisors.get_statuses(self._reachable_nodes[x] for x in ranks)
-        seeded_names = {x for x, item in statuses.items() if item.has_seed and item.may_bootstrap}
+        # An earlier release's restore wrote no history, so its seed may have been used.
+        seeded_names = {x for x, item in statuses.items() if history.id and item.has_seed}
+        if any(x.rank == LogRank() and not x.may_bootstrap for x in self.reports.values()):
+            seeded_names.clear()  # That node may have lost the log that began with the seed.
         name = max(sorted(ranks), key=lambda name: (ranks[name], name in seeded_names))
         if ranks[name] == LogRank() and name not in seeded_names:
             await self._release_nodes()
             raise LomaraError(
                 "not_found", f"no log on {sorted(self.reports)}; run `lomara restore`"
+            )
+        if ranks[name] == LogRank():
+            logger.warning(
+                "no log on %s, so the cluster starts from their restore. If it has run since, all "
+                "that followed is lost: repeat the later revocations and site rules",
+                sorted(self.reports),
             )
         new_history = History(allocate_number(history.last_number), history.generation + 1)
         request = Start(self._attempt_id, as_sole_voter=True, history=new_history)

@@ -48,7 +48,8 @@ class SupervisorStatus(Struct):
     advice: str = ""  # What only an operator can resolve, with the command.
     failure: str = ""  # Why etcd last exited with an error, until it runs again.
     has_log: bool = True
-    may_bootstrap: bool = False  # The member has never been part of a quorum.
+    # The member has never been part of a quorum. None: its release has no revoked_node_serials.
+    may_bootstrap: bool | None = None
     disk_error: str = ""  # Why the last cold start could not read the disk.
     history: History = History()  # Of a member that runs.
     node_list: NodeList | None = None

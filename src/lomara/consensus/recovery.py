@@ -57,7 +57,9 @@ async def rebuild_as_sole_voter(
     values.pop(MEMBERSHIP_LOCK_KEY, None)
     with contextlib.suppress(KeyError, msgspec.DecodeError, UnicodeError):
         stored_cluster = msgspec.json.decode(values[CLUSTER_KEY], type=ClusterConfig)
-        cluster = select_latest_cluster(stored_cluster, cluster)
+        # A list without serials may precede a removal by the first release, which revoked none.
+        is_ordered = bool(cluster.revoked_node_serials)
+        cluster = select_latest_cluster(stored_cluster, cluster if is_ordered else None)
     values[CLUSTER_KEY] = msgspec.json.encode(cluster)
 
     operations = [put_key(key, value) for key, value in values.items()]

@@ -240,6 +240,7 @@ class ClusterOperator:
         # The directory's entry may be outdated, but an interrupted removal leaves no other.
         node = next((item for item in cluster.nodes if item.name == name), node)
         await self._plan_removal(node)
+        await self._check_releases(cluster)
         if node.is_aggregator:
             with self._open_client(cluster) as client:
                 # After an interrupted removal the cluster no longer knows the node.
@@ -359,8 +360,10 @@ class ClusterOperator:
         cluster = _change_nodes(membership.cluster, list(nodes.values()))
         if any(old.name == node.name and old.host != node.host for old in membership.cluster.nodes):
             cluster = await self._revoke_node(cluster, node.name)
-        elif len(nodes) == len(membership.cluster.nodes) and node not in membership.cluster.nodes:
+        elif await self._needs_serial(membership, node):
             cluster = _raise_version(cluster)
+        if cluster.revoked_node_serials:
+            await self._check_releases(membership.cluster)
         action = "add_node" if len(nodes) > len(membership.cluster.nodes) else "replace_node"
         await self._commit_change(membership.commit, cluster, action, node)
         node_directory = self._directory.create_node_directory(node.name, settings)
@@ -369,6 +372,32 @@ class ClusterOperator:
         await self.store_serials([Credentials(node_directory).load_identity()])
         await self._wait_for_audit()
         return node_directory
+
+    async def _needs_serial(self, membership: Membership, node: NodeSpec) -> bool:
+        """Whether a recovery would otherwise prefer the list from before the admission of node."""
+        cluster = membership.cluster
+        if any(old.name == node.name for old in cluster.nodes):
+            return node not in cluster.nodes
+        # An addition raises the version, but only a list with a serial replaces a stored one.
+        if not membership.stored_cluster or cluster.revoked_node_serials:
+            return False
+        return not await self._list_outdated_coordinators(cluster)
+
+    async def _list_outdated_coordinators(self, cluster: ClusterConfig) -> list[str]:
+        """Return those whose release exits when it reads a list with revoked_node_serials."""
+        statuses = await self._supervisors.get_statuses(cluster.coordinators)
+        return [name for name in sorted(statuses) if statuses[name].may_bootstrap is None]
+
+    async def _check_releases(self, cluster: ClusterConfig) -> None:
+        """Raise `conflict` if the first serial in `cluster` would stop a coordinator."""
+        if cluster.revoked_node_serials:
+            return
+        if names := await self._list_outdated_coordinators(cluster):
+            raise LomaraError(
+                "conflict",
+                f"the release on {', '.join(names)} cannot read this change of the node list, and "
+                "would exit. Upgrade every node first, or use that release's `lomara` command",
+            )
 
     async def store_serials(self, identities: Sequence[Identity]) -> None:
         """Let a removal from another copy of the directory revoke these nodes' certificates.

@@ -160,7 +160,7 @@ class RestoredAccess:
         """Return "" unless the record was saved with a later node list than the directory's."""
         serials = set(self._cluster.revoked_node_serials or ())
         if not serials.issuperset(record.revoked_node_serials):
-            return "the removal or replacement of a node"
+            return "the removal, replacement or addition of a node"
         added_names = set(record.node_names).difference(node.name for node in self._cluster.nodes)
         if added_names and serials == set(record.revoked_node_serials):
             return f"the added nodes {', '.join(sorted(added_names))}"

@@ -4,7 +4,11 @@ They run on the operator's machine, where the node's data_directory may not exis
 data/ may be copied next to an outdated cluster.toml.
 """
 
+import contextlib
+import logging
 from pathlib import Path
+
+import msgspec
 
 from lomara.config import (
     BOOTSTRAP_FILE_NAME,
@@ -13,9 +17,10 @@ from lomara.config import (
     NodeConfig,
     load_cluster_config,
 )
-from lomara.consensus.history import ETCD_DIRECTORY_NAME
-from lomara.consensus.log import SEED_FILE_NAME
+from lomara.consensus.history import ETCD_DIRECTORY_NAME, read_history
+from lomara.consensus.log import RECOVERY_EPOCH_INCREMENT, SEED_FILE_NAME
 from lomara.consensus.peers import create_node_list
+from lomara.core.access_record import ACCESS_RECORD_FILE_NAME, AccessRecord
 from lomara.protocol.errors import LomaraError
 from lomara.runtime.files import sync_directory, write_file_atomically
 from lomara.runtime.toml import save_toml
@@ -23,6 +28,8 @@ from lomara.storage.blob_store import BLOB_DIRECTORY_NAME
 
 _DATA_NAMES = (BLOB_DIRECTORY_NAME, ETCD_DIRECTORY_NAME, SEED_FILE_NAME)
 _UNFINISHED_MOVE_FILE_NAME = "unfinished-move"
+
+logger = logging.getLogger(__name__)
 
 
 def install_staged_data(config: NodeConfig) -> None:
@@ -32,6 +39,15 @@ def install_staged_data(config: NodeConfig) -> None:
     is_restored = cluster_path.exists()
     if is_restored:
         _install_node_list(config, source)
+        if _is_seed_used(config, source):
+            logger.warning(
+                "the cluster has already run from the restore in %s, so it cannot start from it "
+                "again. To return to that backup, repeat `lomara restore`",
+                source,
+            )
+            for name in (BOOTSTRAP_FILE_NAME, SEED_FILE_NAME):
+                (source / name).unlink(missing_ok=True)
+            sync_directory(source)
     elif not (source / BOOTSTRAP_FILE_NAME).exists():
         return
     target.mkdir(parents=True, exist_ok=True)
@@ -62,6 +78,19 @@ def _install_node_list(config: NodeConfig, source: Path) -> None:
         )
     if create_node_list(cluster).version >= create_node_list(config.cluster).version:
         save_toml(config.directory / CLUSTER_FILE_NAME, cluster)
+
+
+def _is_seed_used(config: NodeConfig, source: Path) -> bool:
+    """Whether the node has saved access rules since the restore. The seed would undo those."""
+    with contextlib.suppress(OSError, ValueError, msgspec.DecodeError):
+        content = (config.directory / ACCESS_RECORD_FILE_NAME).read_bytes()
+        record = msgspec.json.decode(content, type=AccessRecord)
+        history_id = read_history(source / ETCD_DIRECTORY_NAME).id  # 0 after a move.
+        return (
+            record.cluster_id == config.cluster.cluster_id
+            and 0 < history_id <= record.position.epoch // RECOVERY_EPOCH_INCREMENT
+        )
+    return False
 
 
 def _list_data_files(directory: Path) -> list[Path]:
