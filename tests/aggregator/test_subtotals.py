@@ -269,6 +269,18 @@ async def test_a_failed_source_puts_no_other_worker_in_doubt(cluster):
     assert sorted(asked) == ["a", "b", "b", "c", "d"]
 
 
+async def test_a_reducer_that_others_cannot_reach_adds_the_next_rounds_ranges(cluster, monkeypatch):
+    monkeypatch.setattr("lomara.storage.health.MIN_SLOW_SECONDS", 3600.0)
+    cluster.reducer = RoundReducer(cluster.contexts["m"], cluster.stores["m"])
+    cluster.range_failure_counts["m"] = 10**6
+    await cluster.check_total(cluster.add_sums(["ma", "ab", "bc"]))
+    cluster.requests.clear()
+
+    await cluster.check_total(replace(cluster.add_sums(["ma", "cd"]), round_id=2))
+
+    assert {node for node, _ in cluster.requests} == {"a", "b", "c"}
+
+
 async def test_other_reducers_replace_one_that_cannot_reach_a_source(cluster):
     def get_address(worker):
         return f"127.0.0.1:{closed_port}" if worker.name == "b" else worker.peer_address

@@ -131,8 +131,9 @@ class MemoryWorker:
             self.blobs[request.id] = data
             connection.send_header(messages.Stored())
         elif request.id in self.blobs:
-            connection.send_header(messages.Body(request.size))
-            await connection.send_body(memoryview(self.blobs[request.id])[: self.max_sent_bytes])
+            connection.send_header(messages.Body(request.size - request.offset))
+            body = memoryview(self.blobs[request.id])[request.offset :]
+            await connection.send_body(body[: self.max_sent_bytes])
             if self.max_sent_bytes is not None:
                 await connection.drain()
                 raise ConnectionResetError

@@ -1,4 +1,4 @@
-"""A leader that is cut off from some aggregators, while the others suffice to store blobs."""
+"""A leader that is cut off from some aggregators, or from the gateways of a site."""
 
 import asyncio
 import contextlib
@@ -6,13 +6,37 @@ from types import SimpleNamespace
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
+from api.cluster import wait_until
+from lomara.coordinator import driver as driver_module
 from lomara.coordinator import isolation
 from lomara.core.blobs import add_blob
-from lomara.core.state import ClusterState
+from lomara.core.state import ClusterState, Worker
+from lomara.leadership.controller import Controller
+from lomara.protocol.health import WorkerHealth
+from lomara.protocol.link import LINK_PATH, WorkerInfo
 from lomara.protocol.values import Blob
+from lomara.security.identity import Identity
 
 CHECK_COUNT = 40
+
+
+def create_driver(*nodes, site=""):
+    """Return a leader that has a session with one worker of each of `nodes`."""
+    controller = Controller(ClusterState(copy_count=2, time_scale=1.0))
+    for node in nodes:
+        info = WorkerInfo(node, node, "", "", "", 0, site=site)
+        controller.state.workers[node] = Worker(info, "session")
+    return mock.Mock(is_leader=True, controller=controller)
+
+
+async def run_checks(monkeypatch, watcher, check_count=CHECK_COUNT):
+    sleep = mock.AsyncMock(side_effect=[*[None] * check_count, asyncio.CancelledError])
+    monkeypatch.setattr(isolation, "asyncio", SimpleNamespace(sleep=sleep))
+    monkeypatch.setattr(isolation, "_find_storage_nodes", lambda _: {"a", "b"})
+    with contextlib.suppress(asyncio.CancelledError):
+        await watcher
 
 
 @pytest.mark.parametrize(
@@ -29,15 +53,81 @@ CHECK_COUNT = 40
 async def test_leader_resigns_if_only_a_follower_reaches_a_blob(
     monkeypatch, holders, unlinked_nodes, expected_count
 ):
-    state = ClusterState(copy_count=2, time_scale=1.0)
-    add_blob(state, Blob("1-a", "", 1, list(holders)))
-    driver = mock.Mock(is_leader=True, controller=SimpleNamespace(state=state))
-    sleep = mock.AsyncMock(side_effect=[*[None] * CHECK_COUNT, asyncio.CancelledError])
-    monkeypatch.setattr(isolation, "asyncio", SimpleNamespace(sleep=sleep))
-    monkeypatch.setattr(isolation, "_find_storage_nodes", lambda _: {"a", "b"})
+    driver = create_driver("a", "b")
+    add_blob(driver.controller.state, Blob("1-a", "", 1, list(holders)))
     list_unlinked_nodes = mock.AsyncMock(return_value=[(), tuple(unlinked_nodes)])
 
-    with contextlib.suppress(asyncio.CancelledError):
-        await isolation.resign_when_isolated(driver, list_unlinked_nodes)
+    await run_checks(monkeypatch, isolation.resign_when_isolated(driver, list_unlinked_nodes))
 
     assert driver.resign.call_count == expected_count
+
+
+@pytest.mark.parametrize(
+    ("failing_nodes", "unlinked_nodes", "expected_count"),
+    [("a", "c", 3), ("ab", "c", 3), ("", "c", 0), ("ab", "", 0), ("ab", "b", 0)],
+)
+async def test_leader_resigns_if_stores_fail_and_another_node_reaches_a_follower(
+    monkeypatch, failing_nodes, unlinked_nodes, expected_count
+):
+    driver = create_driver("a", "b")
+    for node in failing_nodes:
+        account, health = driver.controller.credits.accounts[node], WorkerHealth("disk is full")
+        account.update_credits(replace(account.credits, health=health))
+    list_unlinked_nodes = mock.AsyncMock(return_value=[(), tuple(unlinked_nodes)])
+
+    await run_checks(monkeypatch, isolation.resign_when_isolated(driver, list_unlinked_nodes))
+
+    assert driver.resign.call_count == expected_count
+
+
+@pytest.mark.parametrize(
+    ("linked_site", "requesting_sites", "unlinked_sites", "expected_count"),
+    [
+        ("south", [], {"north"}, 2),  # After 15 and 45 checks.
+        ("south", [], set(), 0),  # The gateway is down.
+        ("north", [], {"north"}, 0),  # Another gateway serves the site.
+        ("south", ["north"], {"north"}, 0),  # The gateway also reaches the leader.
+        ("south", [], {"unknown"}, 0),
+    ],
+)
+async def test_leader_resigns_if_a_site_reaches_only_a_follower(
+    monkeypatch, linked_site, requesting_sites, unlinked_sites, expected_count
+):
+    driver = create_driver("gateway", site=linked_site)
+    driver.controller.state.gateway_sites = {"north": 2, "south": 2}
+    driver.list_requesting_sites.return_value = requesting_sites
+    list_sites = mock.AsyncMock(return_value=unlinked_sites)
+
+    await run_checks(monkeypatch, isolation.resign_when_cut_from_site(driver, list_sites), 100)
+
+    assert driver.resign.call_count == expected_count
+
+
+async def test_site_that_links_between_its_requests_causes_few_elections(monkeypatch):
+    driver = create_driver()
+    driver.controller.state.gateway_sites = {"north": 2}
+    driver.list_requesting_sites.return_value = []
+    answers = ([{"north"}] * 20 + [set()] * 20) * 200
+    watcher = isolation.resign_when_cut_from_site(driver, mock.AsyncMock(side_effect=answers))
+
+    await run_checks(monkeypatch, watcher, len(answers))
+
+    assert driver.resign.call_count == 1
+
+
+async def test_follower_tells_the_leader_of_an_unrevoked_gateways_request(api_cluster, monkeypatch):
+    monkeypatch.setattr(driver_module, "LINK_REQUEST_SECONDS", 3600.0)
+    monkeypatch.setattr(isolation, "CHECK_INTERVAL_SECONDS", isolation.MIN_SITE_ISOLATION_SECONDS)
+    monkeypatch.setattr(isolation, "asyncio", SimpleNamespace(sleep=lambda _: asyncio.sleep(0.05)))
+    reasons = []
+    for driver in api_cluster.drivers.values():
+        driver.controller.state.gateway_sites.update(north=2, south=2)
+        driver.controller.state.revoked["site"].append("south")
+        driver.resign = reasons.append
+    follower = api_cluster.follower
+
+    for site in ("south", "north"):
+        await api_cluster.send("GET", LINK_PATH, Identity("gateway", site, site), follower)
+
+    assert api_cluster.drivers[follower].list_requesting_sites() == ["north"]
+    await wait_until(lambda: any("sites ['north']" in reason for reason in reasons))

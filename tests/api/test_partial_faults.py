@@ -48,6 +48,17 @@ async def test_pull_leaves_a_slow_holder_once(api_cluster, monkeypatch, is_other
     assert reply.body == create_model()
 
 
+async def test_pull_that_changes_holders_receives_no_chunk_twice(api_cluster):
+    model = create_model(transfers.CHUNK_BYTES // 2)  # Two chunks and a part of a third.
+    await api_cluster.submit(model=model)
+    for worker in api_cluster.workers.values():
+        worker.max_sent_bytes = transfers.CHUNK_BYTES * 3 // 2
+
+    reply = await api_cluster.call(routes.PULL_MODEL, task="xray", version="latest")
+
+    assert reply.body == model
+
+
 async def test_submission_uses_a_drained_node_when_another_disk_is_full(api_cluster):
     drained, full, healthy = AGGREGATORS
     await api_cluster.drivers[api_cluster.leader].execute(SetDraining(drained, True))

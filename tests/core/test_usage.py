@@ -6,6 +6,7 @@ import pytest
 from core.test_state_machine import FAMILY, Scenario
 from msgspec.structs import astuple
 
+from lomara.coordinator.hours import list_clock_commands
 from lomara.core import commands
 from lomara.core.leases import count_running_leases
 from lomara.core.metrics import compute_means
@@ -84,6 +85,20 @@ def test_suspended_time_is_excluded(scenario, outcome, is_resumed, expected):
     scenario.report(link.BoxSent(Release(lease, outcome)))
 
     assert get_usage(scenario.state) == {("2026-12", "site"): expected}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.175")
+def test_lease_that_trains_through_a_loss_of_the_quorum_is_counted_in_full(scenario):
+    scenario.submit()
+    lease = scenario.grant("a")
+    scenario.advance(10)
+    # A restarted coordinator leads 30 s later, and continues from the last batch's cluster time.
+    for command in list_clock_commands(scenario.state, scenario.state.wall_time + 30):
+        scenario.apply(command)
+    scenario.advance(5)
+    scenario.report(link.BoxSent(Release(lease, "uploaded", train_seconds=45.0)))
+
+    assert get_usage(scenario.state) == {("2026-12", "site"): (45, 0, 100, 100)}
 
 
 @pytest.mark.parametrize(("is_cancelled", "expected"), [(False, (0, 10)), (True, (10, 0))])

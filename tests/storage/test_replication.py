@@ -10,6 +10,7 @@ from functools import partial
 from pathlib import Path
 from unittest import mock
 
+import msgspec
 import pytest
 
 from lomara.aggregator.context import CACHE_MEMORY_SHARE, SUM_MEMORY_SHARE, UPLOAD_MEMORY_SHARE
@@ -123,6 +124,27 @@ async def test_store_avoids_a_faulty_peer(nodes, fault: str, faulty_name: str) -
 
     assert set(blob.nodes) == nodes.keys() - {faulty_name}
     assert all(nodes[name].store.read(blob.id) == DATA for name in blob.nodes)
+
+
+@pytest.mark.parametrize("is_earlier_release", [False, True])
+async def test_holder_sends_a_blob_from_an_offset(nodes, is_earlier_release: bool) -> None:
+    blob, holder = await nodes["node0"].blobs.store(DATA, 0.0, "job"), nodes["node0"]
+    handle_request, offsets = holder.service.handle_request, []
+
+    async def record_request(connection: Connection, request: GetBlob) -> None:
+        offsets.append(request.offset)
+        if is_earlier_release and b"offset" in msgspec.json.encode(request):
+            raise LomaraError("invalid", "Object contains unknown field `offset`")
+        await handle_request(connection, request)
+
+    holder.service.handle_request = record_request
+    client, suffix = nodes["node1"].blobs.peers.client, memoryview(bytearray(len(DATA) - 500_000))
+    address = holder.directory.workers[0].peer_address
+    async with client.open_blob(address, blob, offset=500_000) as source:
+        await source.receive_into(suffix)
+
+    assert suffix == DATA[500_000:]
+    assert offsets == ([500_000, 0] if is_earlier_release else [500_000])
 
 
 async def test_store_avoids_its_own_failed_disk(nodes) -> None:

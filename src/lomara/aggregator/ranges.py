@@ -37,7 +37,7 @@ class RangeCollector:
     """Consumers take the ranges from one queue, each for one reducer, so a fast one takes more.
 
     prepare_subtotals(known_keys) asks every other worker for its subtotal, replaces those that do
-    not answer, and returns the new keys.
+    not answer, and returns the new keys. With is_local, this worker adds every range.
     """
 
     def __init__(
@@ -47,7 +47,10 @@ class RangeCollector:
         layout: Layout,
         keys: SubtotalKeys,
         prepare_subtotals: Callable[[SubtotalKeys], Awaitable[SubtotalKeys]],
+        *,
+        is_local: bool = False,
     ) -> None:
+        self._is_local = is_local
         self._subtotals = subtotals
         self._inputs = inputs
         self._layout = layout
@@ -82,7 +85,7 @@ class RangeCollector:
         """The reducer has the total to receive and the model to send, so others add if they can."""
         reducer = self._subtotals.worker_name
         others = [name for name in self._keys if name != reducer]
-        return others if len(others) > 1 else [reducer]
+        return others if len(others) > 1 and not self._is_local else [reducer]
 
     async def _consume_ranges(
         self, reducer: str, queue: asyncio.Queue[_Range], total: memoryview

@@ -22,6 +22,7 @@ from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import RoundInputs, WorkerInfo
 from lomara.protocol.placement import assign_sums
 from lomara.protocol.tensors import parse_layout
+from lomara.storage.health import SlownessDetector
 from lomara.storage.peers import get_read_timeout
 from lomara.transport.messages import AddSums
 
@@ -38,6 +39,8 @@ class RoundReducer:
         self._subtotals = subtotals
         self._name = subtotals.worker_name
         self._job_keys: dict[str, tuple[float, SubtotalKeys]] = {}  # With an expiry time, by job.
+        # Of the ranges that other workers add. Each of their failures can take a timeout.
+        self._range_slowness = SlownessDetector()
 
     async def preaggregate_sums(self, inputs: RoundInputs) -> None:
         """Extend the subtotals that lack a sum. A failure only leaves more for compute_total."""
@@ -59,9 +62,13 @@ class RoundReducer:
             model = await context.blobs.load(inputs.model, inputs.job, is_shared=True)
             layout = get_sum_layout(await context.compute_threads.run(parse_layout, model))
             total = context.buffers.allocate(layout.size)
-            collector = RangeCollector(self._subtotals, inputs, layout, keys, prepare_subtotals)
+            is_local = self._range_slowness.is_slow
+            collector = RangeCollector(
+                self._subtotals, inputs, layout, keys, prepare_subtotals, is_local=is_local
+            )
             if await collector.collect_total(total):
                 return total
+            self._range_slowness.record_slow_operation()
         # Fetching every sum needs no connection between the other workers.
         return (await self._subtotals.add_sums(inputs, is_preaggregation=False)).data
 

@@ -67,6 +67,7 @@ class Driver:
         self._failover_end_time = -math.inf
         self._resignation_time = -math.inf
         self._link_request_times: dict[str, float] = {}  # Of the refused ones, by node.
+        self._gateway_request_times: dict[str, float] = {}  # Of all, by site.
         self.controller = self._create_controller()
         self.leader: str | None = None  # None while there is no quorum.
         # Whether the state is committed, and has reached the log's head since it was loaded.
@@ -101,8 +102,14 @@ class Driver:
 
     def list_unlinked_nodes(self) -> list[str]:
         """Return the nodes whose workers reach this follower, but no leader."""
-        min_time = time.monotonic() - LINK_REQUEST_SECONDS
-        return [node for node, x in self._link_request_times.items() if x >= min_time]
+        return _list_recent_keys(self._link_request_times)
+
+    def record_gateway_request(self, site: str) -> None:
+        self._gateway_request_times[site] = time.monotonic()
+
+    def list_requesting_sites(self) -> list[str]:
+        """Return the sites with a gateway that is asking this coordinator for a link."""
+        return _list_recent_keys(self._gateway_request_times)
 
     def resign(self, reason: str) -> None:
         if self._term is not None:
@@ -259,3 +266,8 @@ class Driver:
             if snapshot:
                 self._takeover.snapshot_cpu_seconds = time.thread_time() - start_cpu_seconds
                 self._snapshots.start_saving(self._index, snapshot)
+
+
+def _list_recent_keys(request_times: dict[str, float]) -> list[str]:
+    min_time = time.monotonic() - LINK_REQUEST_SECONDS
+    return [key for key, request_time in request_times.items() if request_time >= min_time]

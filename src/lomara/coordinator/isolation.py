@@ -1,4 +1,4 @@
-"""Ends the term of a leader that reaches its quorum, but too few aggregators for its blobs."""
+"""Ends the term of a leader that reaches its quorum, but not the workers that it needs."""
 
 import asyncio
 from collections.abc import Awaitable, Callable, Collection
@@ -12,6 +12,9 @@ CHECK_INTERVAL_SECONDS = 1.0
 # It doubles with each resignation, in case no coordinator does better.
 MIN_ISOLATION_SECONDS = 5.0
 MAX_ISOLATION_SECONDS = 80.0
+# For a site's gateways. An election interrupts every site, so one site cannot cause them often.
+MIN_SITE_ISOLATION_SECONDS = 15.0
+MAX_SITE_ISOLATION_SECONDS = 3600.0
 
 
 async def resign_when_isolated(
@@ -29,24 +32,73 @@ async def resign_when_isolated(
             continue
         nodes = _find_storage_nodes(driver.controller)
         state = driver.controller.state
-        copy_count, can_store = state.copy_count, len(nodes) >= state.copy_count
+        copy_count = state.copy_count
+        can_store = len(nodes - _find_failing_nodes(driver.controller)) >= copy_count
         # Workers read only from the nodes that have a session with the leader.
         holders = {x for b in state.blobs.values() if nodes.isdisjoint(b.copies) for x in b.copies}
         if can_store and not holders:
             timeout.reset()
         elif any(
-            holders.intersection(x) if can_store else len(nodes.union(x)) >= copy_count
+            holders.intersection(x)
+            if can_store
+            else not nodes.issuperset(x) and len(nodes.union(x)) >= copy_count
             for x in await list_unlinked_nodes()
         ):
             isolated_seconds = previous_seconds + CHECK_INTERVAL_SECONDS
             if isolated_seconds >= timeout.seconds:
                 isolated_seconds = 0.0
                 timeout.advance()
-                problem = "which lack a blob" if can_store else f"fewer than {copy_count=}"
+                problem = "which lack a blob" if can_store else f"too few to store {copy_count=}"
                 driver.resign(
                     f"it reaches the aggregators {sorted(nodes)}, {problem}, "
                     "while others reach a follower"
                 )
+
+
+async def resign_when_cut_from_site(
+    driver: Driver, list_unlinked_sites: Callable[[], Awaitable[set[str]]]
+) -> None:
+    """list_unlinked_sites returns the sites with a gateway that asks a follower for a leader.
+
+    A link does not reset the timeout, or two sites that need different leaders would alternate.
+    """
+    timeout = Backoff(MIN_SITE_ISOLATION_SECONDS, MAX_SITE_ISOLATION_SECONDS)
+    isolated_seconds: dict[str, float] = {}  # By site.
+    quiet_seconds = 0.0  # Since a site was last cut off from this coordinator as the leader.
+    while True:
+        await asyncio.sleep(CHECK_INTERVAL_SECONDS)
+        if sites := _find_absent_sites(driver):
+            sites &= await list_unlinked_sites()
+        isolated_seconds = {x: isolated_seconds.get(x, 0.0) + CHECK_INTERVAL_SECONDS for x in sites}
+        max_seconds = max(isolated_seconds.values(), default=0.0)
+        quiet_seconds += CHECK_INTERVAL_SECONDS
+        if max_seconds >= MIN_SITE_ISOLATION_SECONDS:
+            quiet_seconds = 0.0
+        if quiet_seconds > MAX_SITE_ISOLATION_SECONDS:
+            timeout.reset()
+        if max_seconds >= timeout.seconds:
+            isolated_seconds.clear()
+            timeout.advance()
+            driver.resign(f"the gateways of the sites {sorted(sites)} reach only a follower")
+
+
+def _find_absent_sites(driver: Driver) -> set[str]:
+    """Return the sites whose gateways neither have a session with this leader nor ask for one."""
+    if not driver.is_leader:
+        return set()
+    state = driver.controller.state
+    linked_sites = {worker.info.site for worker in state.workers.values()}
+    return set(state.gateway_sites).difference(linked_sites, driver.list_requesting_sites())
+
+
+def _find_failing_nodes(controller: Controller) -> set[str]:
+    """Return the nodes that report failed stores, as with a full disk. They can still be read."""
+    accounts = controller.credits.accounts
+    return {
+        worker.node
+        for worker in controller.state.list_node_workers()
+        if (health := accounts[worker.name].credits.health) and health.failure
+    }
 
 
 def _find_storage_nodes(controller: Controller) -> set[str]:

@@ -47,6 +47,8 @@ async def handle_link(
         config.cluster.check_certificate(identity)
     except LomaraError as error:
         raise web.HTTPUnauthorized(text=error.message) from error
+    if identity.role == "gateway" and not identity.is_revoked(driver.controller.state.revoked):
+        driver.record_gateway_request(identity.scope)
     if not driver.is_leader:
         if identity.role == "node":
             driver.record_link_request(identity.name)

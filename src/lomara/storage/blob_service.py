@@ -57,6 +57,7 @@ class BlobService:
                 data = await self._blobs.load(blob, blob.id, is_shared=True, is_for_peer=True)
             else:
                 data = await self._blobs.load_local(blob)
+        data = data[request.offset :]
         connection.send_header(Body(len(data)))
         await connection.send_body(data)
 

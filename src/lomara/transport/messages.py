@@ -116,13 +116,14 @@ class PutStripe(Request, tag="put_stripe"):
     end: NonNegativeInt
 
 
-class GetBlob(Request, tag="get_blob"):
+class GetBlob(Request, tag="get_blob", omit_defaults=True):
     """Nodes only: read a blob. A worker whose node lacks it first fetches it from fetch_nodes."""
 
     id: BlobId
     digest: Digest
     size: NonNegativeInt
     fetch_nodes: list[str] = []
+    offset: NonNegativeInt = 0  # Of the first byte to send.
 
 
 class AddSums(Request, tag="add_sums"):

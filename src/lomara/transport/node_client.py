@@ -115,16 +115,25 @@ class NodeTransferClient:
         blob: Blob,
         fetch_nodes: Sequence[str] = (),
         response_seconds: float | None = None,
+        offset: int = 0,
     ) -> AsyncIterator[Connection]:
-        """Yield a connection from which the block reads all blob.size bytes.
+        """Yield a connection from which the block reads the blob's bytes from `offset` to the end.
 
         response_seconds bounds the wait for the first of them.
         """
-        request = GetBlob(blob.id, blob.digest, blob.size, list(fetch_nodes))
+        request = GetBlob(blob.id, blob.digest, blob.size, list(fetch_nodes), offset)
         async with asyncio.timeout(response_seconds):
-            connection, reply = await self._pool.send_request(address, request)
+            try:
+                connection, reply = await self._pool.send_request(address, request)
+            except LomaraError as error:
+                if error.code != "invalid" or not offset:
+                    raise
+                request.offset = 0  # An earlier release refuses it, in a rolling upgrade.
+                connection, reply = await self._pool.send_request(address, request)
         with self._pool.use(connection):
-            size = expect_reply(reply, Body).size
+            size = request.offset + expect_reply(reply, Body).size
             if size != blob.size:
                 raise LomaraError("corrupt", f"blob {blob.id} has {size} bytes, not {blob.size}")
+            if offset > request.offset:
+                await connection.receive_stream(offset, lambda _: None)
             yield connection

@@ -53,6 +53,7 @@ class Probe(msgspec.Struct):
     unlinked_nodes: tuple[str, ...] = ()  # Whose workers reach this follower, but no leader.
     format_version: int = 2  # The latest that it reads. Releases up to that one omit the field.
     has_unsaved_node_list: bool = False
+    unlinked_sites: tuple[str, ...] = ()  # Whose gateways ask this follower for a leader.
 
 
 class LocalHandlers:
@@ -247,10 +248,14 @@ class LocalHandlers:
             probe.role = "leader"
         else:
             probe.role, probe.unlinked_nodes = "follower", tuple(self._driver.list_unlinked_nodes())
+            probe.unlinked_sites = tuple(self._driver.list_requesting_sites())
         return probe
 
     async def list_unlinked_nodes(self) -> list[Collection[str]]:
         return [probe.unlinked_nodes for probe in await self._collect_probes()]
+
+    async def list_unlinked_sites(self) -> set[str]:
+        return {site for probe in await self._collect_probes() for site in probe.unlinked_sites}
 
     async def list_format_versions(self) -> list[int]:
         return [probe.format_version for probe in await self._collect_probes()]

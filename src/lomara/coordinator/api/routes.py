@@ -38,7 +38,7 @@ from lomara.coordinator.dashboard.assets import (
     create_asset_response,
 )
 from lomara.coordinator.driver import Driver
-from lomara.coordinator.isolation import resign_when_isolated
+from lomara.coordinator.isolation import resign_when_cut_from_site, resign_when_isolated
 from lomara.coordinator.responses import create_error_response
 from lomara.protocol import api, routes
 from lomara.protocol.errors import LomaraError
@@ -163,7 +163,11 @@ class _ApiServer:
         watching = asyncio.create_task(
             resign_when_isolated(self._driver, self._local.list_unlinked_nodes)
         )
+        watching_sites = asyncio.create_task(
+            resign_when_cut_from_site(self._driver, self._local.list_unlinked_sites)
+        )
         yield
+        watching_sites.cancel()
         watching.cancel()
         saving.cancel()
         recording.cancel()

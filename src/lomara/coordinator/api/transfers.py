@@ -224,9 +224,8 @@ class BlobTransfers:
             chunk_timeout = None
             try:
                 address = self._peers.get_address(worker)
-                async with self._peers.client.open_blob(address, blob, (), seconds) as source:
-                    if offset:
-                        await source.receive_stream(offset, lambda _: None)
+                open_blob = self._peers.client.open_blob
+                async with open_blob(address, blob, (), seconds, offset) as source:
                     while True:
                         chunk = bytearray(min(CHUNK_BYTES, blob.size - offset))
                         max_seconds = SLOW_CHUNK_SECONDS if untried_nodes else None
