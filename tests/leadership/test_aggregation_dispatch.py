@@ -139,6 +139,13 @@ def test_order_times_out(leader):
     assert len(leader.collect_reducers(ORDER_TIMEOUT_SECONDS + 1)) == 1
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.234")
+def test_round_of_1_kb_leaves_a_reducer_that_needs_over_20_s_while_others_are_idle(leader):
+    leader.start_aggregation()
+
+    assert leader.collect_reducers(20) != []
+
+
 def test_hello_is_compatible_with_a_release_that_lists_no_aggregations():
     class EarlierHello(msgspec.Struct, array_like=True):
         info: link.WorkerInfo
