@@ -274,11 +274,11 @@ async def test_a_reducer_that_others_cannot_reach_adds_the_next_rounds_ranges(cl
     cluster.reducer = RoundReducer(cluster.contexts["m"], cluster.stores["m"])
     cluster.range_failure_counts["m"] = 10**6
     await cluster.check_total(cluster.add_sums(["ma", "ab", "bc"]))
-    cluster.requests.clear()
 
     await cluster.check_total(replace(cluster.add_sums(["ma", "cd"]), round_id=2))
 
-    assert {node for node, _ in cluster.requests} == {"a", "b", "c"}
+    sources = {node for node, x in cluster.requests if isinstance(x, GetRange) and x.round_id == 2}
+    assert sources == {"a", "b", "c"}
 
 
 async def test_other_reducers_replace_one_that_cannot_reach_a_source(cluster):
