@@ -9,3 +9,5 @@
 - **Test.** `test_store_uses_a_drained_node_when_another_disk_fails` and
   `test_submission_uses_a_drained_node_when_another_disk_is_full`. With four real agents and rounds of 3 s, the task
   published 17 versions in 50 s with a full disk and 15 with a stalled one, against none before.
+- **Follow-up.** With four real aggregators and two full disks, the drained node took copies and `lomara status` counted them as
+  missing. `drain` and `remove` failed until the disks were repaired. After the removal and another node's death, no blob was unavailable.

@@ -9,3 +9,6 @@
   The same doubling timeout applies. The check scans the blob records once a second.
 - **Test.** `tests/api/test_isolation.py`. With six real agents and rounds of 14 s, the task published five versions in
   70 s.
+- **Cost.** If no coordinator reaches a holder of every blob, they take turns. With each of the three cut off from two of four
+  aggregators, the leader changed at least seven times in 150 s. A task whose blobs the first leader reached published 86
+  versions, against 146 before. Before, neither holder of the other task's model reached the leader.

@@ -8,3 +8,4 @@
 - **Fix.** A gateway's probe gets 5 s, and its handshake 15 s. Nodes keep their timeouts. Every coordinator is probed
   at once, so a silent one delays no other; but a probe that a partition has swallowed is repeated up to 4 s later.
 - **Test.** `test_gateway_links_although_each_connection_takes_long`. A real gateway linked at 0.4 s and at 1.2 s.
+- **Follow-up.** A real gateway linked again 0.70 to 0.77 s after its leader was paused or killed, against 0.65 to 0.86 s before.
