@@ -17,7 +17,9 @@ SPEC = create_spec(scalars=("auc", "error"), best_metric="auc", best_mode="max")
 @pytest.mark.parametrize(
     ("changes", "is_maximal", "has_warning"),
     [
-        ({"best_metric": "loss"}, False, False),
+        ({"best_metric": "loss"}, False, True),
+        ({"best_metric": "loss", "best_mode": None}, False, False),
+        ({"best_metric": "accuracy"}, True, False),
         ({"best_metric": "loss", "best_mode": "max"}, True, False),
         ({"best_metric": "error", "best_mode": "min"}, False, False),
         ({"best_metric": "error"}, True, True),

@@ -14,6 +14,7 @@ import pytest
 from lomara.client import Client, LomaraError, TaskSpec, session
 from lomara.deployment.initialize import ClusterDirectory, create_cluster, plan_nodes
 from lomara.protocol import api, routes
+from lomara.protocol.tasks import OptimizerSpec
 from lomara.protocol.tensors import compute_digest, serialize_tensors
 from lomara.security.credentials import Credentials
 
@@ -210,3 +211,26 @@ def test_invalid_member_stops_a_submission_before_any_request(
         coordinators.start(NO_QUORUM).submit_tasks([(create_spec(name="a"), MODEL), (spec, model)])
 
     assert coordinators.requests == []
+
+
+@pytest.mark.parametrize(
+    ("pattern", "merge_size", "is_refused"),
+    [("typo", 1, True), ("bias", 1, False), ("typo", 3, False)],
+)
+def test_buffer_pattern_must_match_a_tensor_of_a_whole_family(
+    coordinators: Coordinators, monkeypatch, pattern: str, merge_size: int, is_refused: bool
+) -> None:
+    keys = {"merge_family": "family", "merge_size": merge_size}
+    keys["optimizer"] = OptimizerSpec(buffer_tensors=(pattern,))
+    submissions = [
+        (create_spec(name="a", **keys), MODEL),
+        (create_spec(name="b", **keys), {"bias": np.zeros(1, np.float32)}),
+    ]
+    client = coordinators.start(NO_QUORUM)
+    monkeypatch.setattr(client, "submit_task", lambda spec, model: spec.name)
+
+    if is_refused:
+        with pytest.raises(LomaraError, match="pattern 'typo' matches no tensor"):
+            client.submit_tasks(submissions)
+    else:
+        assert client.submit_tasks(submissions) == ["a", "b"]

@@ -11,6 +11,7 @@ from core.test_state_machine import FAMILY, WORKER, Scenario
 
 from lomara.core import commands
 from lomara.core.evaluation_pools import INCOMPLETE_SECONDS, LOST_SECONDS
+from lomara.core.evaluations import is_final
 from lomara.core.leases import find_lease
 from lomara.gateway.evaluations import HeldEvaluations
 from lomara.gateway.privacy import compute_sum_id
@@ -45,7 +46,7 @@ class Site(Scenario):
         assert decode_snapshot(encode_snapshot(self.state, b""))[0] == self.state
         self.held.set_due_evaluations(create_round_deadlines(self.state).due_evaluations)
 
-    def evaluate(self, lease_id, loss, sample_count=10, tasks=None):
+    def evaluate(self, lease_id, loss, sample_count=10, tasks=None, outcome=None):
         lease = find_lease(self.state, lease_id)
         ticket = SimpleNamespace(
             lease=lease_id,
@@ -62,7 +63,7 @@ class Site(Scenario):
         )
         scalars = {task: create_scalars(loss)["task"] for task in tasks or lease.tasks}
         self.held.add_evaluation(ticket, Evaluation(lease_id, sample_count, scalars))
-        send_release(self, lease_id, "uploaded" if lease.train else "evaluated")
+        send_release(self, lease_id, outcome or ("uploaded" if lease.train else "evaluated"))
         self.deliver_orders()
 
     def hold_updates(self, boxes):
@@ -229,6 +230,47 @@ def test_training_task_reports_the_lost_results_and_counts_the_others(lost_boxes
     version = site.task.versions[0]
     assert (version.evaluation_count, version.pending_count) == (expected_count, 0)
     assert site.task.error_counts == {"evaluate.no_evaluation": 3 - expected_count}
+
+
+@pytest.mark.parametrize(("does_return", "expected"), [(True, (1, 3)), (False, (0.5, 2))])
+def test_pool_waits_briefly_for_a_box_that_is_reconnecting(does_return, expected):
+    site = Site(2, "abc")
+    site.submit(evaluation_box_count=3)
+    site.report(link.BoxLeft("c", 1, 0.0))
+    for loss, box in enumerate("ab"):
+        site.evaluate(site.grant(box), loss)
+    site.deliver_orders(10)
+    if does_return:
+        site.join("c")
+        site.evaluate(site.grant("c"), 2)
+    site.deliver_orders(20)
+
+    assert get_result(site.task.versions[0]) == expected
+
+
+@pytest.mark.parametrize("has_evaluated", [True, False])
+def test_superseded_pool_counts_the_evaluation_of_a_failed_lease(has_evaluated):
+    """The gateway has restarted, so the release does not say whether it holds the result."""
+    site = Site(2, "abc")
+    site.state.boxes["c"].site = "other"
+    site.submit(evaluation_box_count=3)
+    first, second, other = map(site.grant, "abc")
+    site.evaluate(first, 1)
+    send_release(site, other, "uploaded")
+    site.store_sum(other)
+    site.advance(60)
+    site.publish()
+    if has_evaluated:
+        site.evaluate(second, 3, outcome="failed")
+    else:
+        send_release(site, second, "failed")
+    site.deliver_orders()
+    version = site.task.versions[0]
+    assert is_final(site.task, version) == has_evaluated
+    site.deliver_orders(LOST_SECONDS)
+
+    assert (version.evaluation_count, version.pending_count) == (2 * has_evaluated, 0)
+    assert not site.state.evaluation_pools
 
 
 def test_leases_that_a_change_revokes_do_not_hold_back_their_pool():

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.tasks import TaskSpec
+from lomara.protocol.tasks import OptimizerSpec, TaskSpec
 from lomara.protocol.tensors import describe_model, serialize_tensors
 from lomara.protocol.tensors.normalization import find_unnamed_statistics
 
@@ -129,6 +129,17 @@ def test_declared_variance_is_checked_in_a_merge_family():
     keys = {"merge_family": "family", "head_tensors": ("0",)}
     with pytest.raises(LomaraError, match="variance_tensors pattern '2' matches no tensor"):
         describe_arrays([SIGNED, POSITIVE], variance_tensors=("2",), **keys)
+
+
+def test_member_is_warned_of_a_buffer_pattern_that_matches_none_of_its_tensors():
+    model = serialize_tensors({"head": SIGNED, "trunk": KERNEL})
+    keys = dict.fromkeys(("name", "tenant", "dataset", "trainer", "merge_family"), "a")
+    keys |= {"head_tensors": ("head",), "optimizer": OptimizerSpec(buffer_tensors=("he*", "typo"))}
+    spec = TaskSpec(train_seconds=1, round_seconds=10, min_updates=1, **keys)
+
+    (warning,) = describe_model(model, spec).warnings
+
+    assert "pattern 'typo' matches no tensor" in warning
 
 
 @pytest.mark.xfail(strict=True, reason="a new Keras BatchNorm has exactly the same tensors")

@@ -124,13 +124,18 @@ class Client:
     ) -> list[api.SubmitResponse]:
         """Submit (spec, model) pairs. The members of a merge family start training together."""
         from lomara.client.models import encode_model
+        from lomara.protocol.tensors.description import check_family_patterns
 
         specs = [load_spec(spec) for spec, _ in submissions]
         # A malformed model is refused before any member of its family waits for it.
         models = [encode_model(model) for _, model in submissions]
         family_sizes = Counter(spec.merge_family for spec in specs)
+        pairs = list(zip(specs, models, strict=True))
+        for family, size in family_sizes.items():
+            if family and size > 1:
+                check_family_patterns([x for x in pairs if x[0].merge_family == family])
         responses = []
-        for spec, model in zip(specs, models, strict=True):
+        for spec, model in pairs:
             family_size = family_sizes[spec.merge_family]
             if spec.merge_family and spec.merge_size < family_size:
                 spec = msgspec.structs.replace(spec, merge_size=family_size)

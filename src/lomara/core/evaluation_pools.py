@@ -6,7 +6,6 @@ marks a pool as due, and the gateway that holds its evaluations reports them wit
 
 from collections import Counter
 from collections.abc import Iterator
-from itertools import islice
 
 from lomara.core.context import Context
 from lomara.core.demand import needs_evaluation, refresh_demand
@@ -32,6 +31,8 @@ REVIEW_INTERVAL_SECONDS = 0.5
 # After the first, a due pool is taken to be incomplete, and after the second to be lost.
 INCOMPLETE_SECONDS = 8.0
 LOST_SECONDS = 30.0
+# A pool waits this long for a box that has gone offline, as all do when their gateway restarts.
+RECONNECT_SECONDS = 30.0
 
 
 def _list_boxes(pool: EvaluationPool, status: PoolStatus) -> list[str]:
@@ -93,12 +94,16 @@ def _update_versions(context: Context, pool: EvaluationPool) -> None:
     leased_boxes = set(_list_boxes(pool, "leased"))
     missing_count = state.gateway_sites[pool.site] - count
     is_viable = len(leased_boxes) >= missing_count
+    has_enough_boxes = len(pool.boxes) >= state.gateway_sites[pool.site]
     for task, version in _find_versions(state, pool):
         version.undersized_pool_boxes.difference_update(pool.boxes)
         if len(leased_boxes - state.jobs[task.job].failed_evaluators) < missing_count:
             version.undersized_pool_boxes |= leased_boxes & version.evaluating_boxes
         if count and is_viable:
             version.pooled_counts[pool.id] = count
+        elif not is_viable and has_enough_boxes and version is not task.versions[-1]:
+            # The failed leases may have sent their evaluations first, so the version is not final.
+            version.pooled_counts[pool.id] = len(pool.boxes) - len(leased_boxes)
         else:
             version.pooled_counts.pop(pool.id, None)
             forget_evaluated_boxes(task, version)
@@ -120,12 +125,16 @@ def review_pools(context: Context) -> None:
 
 def _review_pool(context: Context, pool: EvaluationPool) -> None:
     state = context.state
-    jobs = _list_current_jobs(state, pool)
-    if len(_list_boxes(pool, "reported")) < state.gateway_sites[pool.site]:
-        pool.due_time = None
-        _update_versions(context, pool)  # min_sum_size may have risen.
-        if not (jobs and pool.boxes):
+    jobs, min_size = _list_current_jobs(state, pool), state.gateway_sites[pool.site]
+    if len(_list_boxes(pool, "reported")) < min_size:
+        if jobs and pool.boxes:
+            pool.due_time = None
+        elif len(pool.boxes) < min_size or _is_overdue(state, pool, LOST_SECONDS):
+            pool.boxes.clear()
             del state.evaluation_pools[pool.id]
+        elif pool.due_time is None:  # Its gateway may hold the evaluations of the failed leases.
+            pool.due_time = state.time
+        _update_versions(context, pool)  # min_sum_size may have risen.
     elif pool.due_time is None:
         if not any(_is_remainder_expected(state, pool, job) for job in jobs):
             pool.due_time = state.time
@@ -149,19 +158,30 @@ def _is_remainder_expected(state: ClusterState, pool: EvaluationPool, job: Job) 
     min_size, is_required = state.gateway_sites[pool.site], job.spec.max_versions == 0
     latest = state.tasks[job.tasks[0]].versions[-1]
     missing_count = job.spec.evaluation_box_count - latest.evaluation_count - latest.pending_count
-    candidate_sites = (
-        box.site
+    min_offline_time = max(0.0, state.get_time_after(-RECONNECT_SECONDS))
+    candidates = (
+        box
         for box in state.boxes.values()
-        if (is_required or (box.site == pool.site and box.worker is not None))
+        if (
+            is_required
+            or (box.site == pool.site and (box.worker or box.offline_time >= min_offline_time))
+        )
         and box.name not in job.evaluators
         and box.name not in job.excluded_boxes
         and is_job_offered(box.capacity, job.spec, job.tenants, job.tasks)
     )
     if state.time >= pool.report_time + MAX_HOLD_SECONDS:
+        candidate_sites = (box.site for box in candidates)
         return is_required and _is_remainder_needed(state, pool, candidate_sites, missing_count)
     if is_required and missing_count < min_size:
         return True
-    return 0 < len(list(islice(filter(pool.site.__eq__, candidate_sites), min_size))) < min_size
+    has_candidate, certain_count = False, 0
+    for box in (x for x in candidates if x.site == pool.site):
+        has_candidate = True
+        certain_count += is_required or box.worker is not None
+        if certain_count == min_size:
+            return False
+    return has_candidate
 
 
 def _is_remainder_needed(

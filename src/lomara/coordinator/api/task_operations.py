@@ -169,8 +169,9 @@ def update_task(call: Call) -> Change:
         convert_table(unknown, OptimizerSpec, f"task {name!r}: key `optimizer`")
     metric = request.changes.get("best_metric")
     is_metric_changed = metric not in (None, _find_best_metric(call, task, request.from_version))
-    if is_metric_changed and metric in STANDARD_SCALARS:
-        request.changes.setdefault("best_mode", None)  # Not the previous metric's mode.
+    is_mode_omitted = is_metric_changed and "best_mode" not in request.changes
+    if is_mode_omitted and metric in STANDARD_SCALARS:
+        request.changes["best_mode"] = None  # Not the previous metric's mode.
     plan = plan_change(call.state, task, request.changes, request.from_version)
     others = [call.get_task(member).spec.name for member in plan.patches if member != name]
     check_change_limits(call.state, task, plan)
@@ -179,7 +180,14 @@ def update_task(call: Call) -> Change:
     warnings += describe_misplaced_keys(
         key for key in plan.spec.config if key not in task.spec.config
     )
-    if is_metric_changed and "best_mode" not in request.changes:
+    if is_mode_omitted and metric in STANDARD_SCALARS:
+        # Release 92ef98a also omits a task file's best_mode if that does not change.
+        if task.spec.best_mode and task.spec.is_best_maximal != plan.spec.is_best_maximal:
+            warnings.append(
+                f"best_metric={metric!r} drops the previous metric's "
+                f"best_mode={task.spec.best_mode!r}; to keep it, repeat the change with best_mode"
+            )
+    elif is_mode_omitted:
         warnings.append(
             f"best_metric={plan.spec.best_metric!r} keeps the previous metric's "
             f"best_mode={plan.spec.best_mode!r}; if that is wrong, change best_mode too"

@@ -1,6 +1,7 @@
 """The checks and facts of an initial model at submission."""
 
 import math
+from collections.abc import Collection, Sequence
 
 import msgspec
 
@@ -52,16 +53,22 @@ def describe_model(model: Buffer, spec: TaskSpec) -> ModelInfo:
     parameter_count = sum(entry.element_count for entry in layout.tensors.values())
     if parameter_count == 0:
         raise LomaraError("invalid", "the model has no parameters")
-    if spec.merge_family is None:  # A family shares its patterns, which may name another's head.
-        _check_patterns("optimizer.buffer_tensors", spec.optimizer.buffer_tensors, layout)
+    buffer_tensors = spec.optimizer.buffer_tensors
+    warnings: list[str] = []
+    if spec.merge_family is None:
+        _check_patterns("optimizer.buffer_tensors", buffer_tensors, layout)
+    else:  # A family shares its patterns, which may name the head of a later member.
+        warnings += (
+            f"optimizer.buffer_tensors pattern {pattern!r} matches no tensor of task "
+            f"{spec.name!r}; it has no effect unless another member's head has one"
+            for pattern in _list_unmatched_patterns(buffer_tensors, layout.tensors)
+        )
     _check_patterns("variance_tensors", spec.variance_tensors or (), layout)
     info = ModelInfo(
         update_bytes=get_update_layout(layout, spec.encoding).size,
         parameter_count=parameter_count,
         norm=compute_model_norm(model),
     )
-    buffer_tensors = spec.optimizer.buffer_tensors
-    warnings: list[str] = []
     try:
         statistics = find_unnamed_statistics(model, buffer_tensors, spec.variance_tensors, warnings)
     except AmbiguousModelError as error:
@@ -78,6 +85,20 @@ def describe_model(model: Buffer, spec: TaskSpec) -> ModelInfo:
         entries = [layout.tensors[name] for name in sorted(trunk)]
         info.trunk_digest = compute_digest(*(memoryview(model)[x.start : x.end] for x in entries))
     return info
+
+
+def check_family_patterns(members: Sequence[tuple[TaskSpec, Buffer]]) -> None:
+    """If `members` are a whole merge family, each of its buffer_tensors must match a tensor."""
+    if any(spec.merge_size > len(members) for spec, _ in members):
+        return
+    names = {name for _, model in members for name in parse_layout(model).tensors}
+    spec = members[0][0]
+    if patterns := _list_unmatched_patterns(spec.optimizer.buffer_tensors, names):
+        raise LomaraError(
+            "invalid",
+            f"optimizer.buffer_tensors pattern {patterns[0]!r} matches no tensor; "
+            f"the models of merge_family {spec.merge_family!r} have {format_names(names)}",
+        )
 
 
 def compute_model_norm(model: Buffer) -> float:
@@ -103,14 +124,17 @@ def _check_limit(subject: str, value: int, limit: int, unit: str) -> None:
         raise LomaraError("too_large", f"{subject} has {value} {unit}; the limit is {limit}")
 
 
+def _list_unmatched_patterns(patterns: tuple[str, ...], names: Collection[str]) -> list[str]:
+    return [x for x in patterns if not any(matches_any(name, (x,)) for name in names)]
+
+
 def _check_patterns(key: str, patterns: tuple[str, ...], layout: Layout) -> None:
-    for pattern in patterns:
-        if not any(matches_any(name, (pattern,)) for name in layout.tensors):
-            raise LomaraError(
-                "invalid",
-                f"{key} pattern {pattern!r} matches no tensor; "
-                f"the model has {format_names(layout.tensors)}",
-            )
+    if unmatched := _list_unmatched_patterns(patterns, layout.tensors):
+        raise LomaraError(
+            "invalid",
+            f"{key} pattern {unmatched[0]!r} matches no tensor; "
+            f"the model has {format_names(layout.tensors)}",
+        )
 
 
 def _get_trunk_types(layout: Layout, spec: TaskSpec) -> dict[str, TensorType]:
