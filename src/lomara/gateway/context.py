@@ -26,6 +26,9 @@ from lomara.storage.memory_cache import MemoryCache
 UPLOAD_MEMORY_SHARE = 0.2
 CACHE_MEMORY_SHARE = 0.3
 SUM_MEMORY_SHARE = 0.3
+# Real seconds past forwarding_time that an evaluation waits for a worker which is still missing.
+_SLOW_RESTART_SECONDS = 20.0
+_RESTART_POLL_SECONDS = 0.25
 
 
 class GatewayContext(IngestContext):
@@ -69,7 +72,7 @@ class GatewayContext(IngestContext):
         self._evaluating_tickets: dict[str, Ticket] = {}  # By lease ID.
         self._evaluated_tickets: dict[str, Ticket] = {}  # Likewise, until the lease's Release.
         # Until this time.monotonic(), the worker that collects the evaluations may be starting.
-        self.forwarding_time = 0.0
+        self.forwarding_time = -_SLOW_RESTART_SECONDS
         self.is_update_held: Callable[[str], bool] = lambda lease_id: False
         self._ticket_key = settings.ticket_key
 
@@ -93,6 +96,10 @@ class GatewayContext(IngestContext):
     async def _collect_evaluation(self, ticket: Ticket, evaluation: Evaluation) -> None:
         if (seconds := self.forwarding_time - time.monotonic()) > 0:
             await asyncio.sleep(seconds)
+        while time.monotonic() < self.forwarding_time + _SLOW_RESTART_SECONDS and (
+            sum(x.node == self.node for x in self.directory.gateways) < self.policy.worker_count
+        ):
+            await asyncio.sleep(_RESTART_POLL_SECONDS)
         if not await self.forwarder.forward_evaluation(self.directory.gateways, ticket, evaluation):
             self.evaluations.add_evaluation(ticket, evaluation)
 
