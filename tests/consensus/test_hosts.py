@@ -11,11 +11,13 @@ from msgspec.structs import replace
 from support.etcd import EtcdCluster, run_etcd_cluster
 
 from lomara.config import CLUSTER_FILE_NAME, NODE_FILE_NAME, NodeSettings, load_node_config
-from lomara.consensus.binary import find_etcd
+from lomara.consensus.binary import EtcdBinary
 from lomara.consensus.client import EtcdError
 from lomara.consensus.endpoints import create_etcd_client, get_client_url, get_peer_url
 from lomara.consensus.keys import CLUSTER_KEY
-from lomara.consensus.messages import MemberList, put_key
+from lomara.consensus.member import LocalMember
+from lomara.consensus.messages import EtcdMember, MemberList, ResponseHeader, put_key
+from lomara.consensus.versions import EtcdVersion
 from lomara.deployment.initialize import create_cluster, plan_nodes
 from lomara.runtime.toml import save_toml
 
@@ -39,6 +41,24 @@ def test_node_reaches_itself_at_a_host_of_its_certificate(
     save_toml(directory / NODE_FILE_NAME, NodeSettings(name="node0", listen_host=listen_host))
 
     assert load_node_config(directory).get_local_address(0) == f"{expected_host}:7400"
+
+
+@pytest.mark.parametrize("version", [EtcdVersion(3, 4, 16), EtcdVersion(3, 5, 30)], ids=str)
+async def test_learner_gets_its_ids_from_a_log_if_a_host_does_not_resolve(
+    tmp_path: Path, version: EtcdVersion
+) -> None:
+    config = load_node_config(create_cluster(tmp_path, plan_nodes(1)).get_node_directory("node0"))
+    member = LocalMember(config, EtcdBinary(Path("true"), version))
+    members = [
+        EtcdMember(1, peer_urls=[f"https://{UNRESOLVABLE_HOST}:7401"]),
+        EtcdMember(2, peer_urls=[get_peer_url(config.spec)], is_learner=True),
+    ]
+
+    await member.start_as_learner(MemberList(members, ResponseHeader(cluster_id=2**64 - 1)))
+    await member.stop(timeout=60)
+
+    log = member.read_disk()
+    assert (log.member_id, log.cluster_id, log.rank.last_index) == (2, 2**64 - 1, 0)
 
 
 async def set_host(etcd: EtcdCluster, name: str, host: str) -> None:
@@ -68,8 +88,6 @@ async def set_host(etcd: EtcdCluster, name: str, host: str) -> None:
 @pytest.fixture
 def etcd(tmp_path: Path) -> Iterator[EtcdCluster]:
     """node4 is lost, and its host does not resolve."""
-    if not find_etcd().version.resolves_all_peers:
-        pytest.skip("this etcd compares equal peer URLs without resolving them")
     with run_etcd_cluster(tmp_path, 5) as cluster:
         cluster.kill("node4")
         asyncio.run(set_host(cluster, "node4", UNRESOLVABLE_HOST))

@@ -229,15 +229,15 @@ class LocalMember:
     async def _join_cluster(self, peer_urls: Mapping[int, str], cluster_id: int) -> None:
         """Start on an empty disk. peer_urls is by member ID, and a cluster_id of 0 is unknown.
 
-        etcd finds its IDs by resolving every peer URL, also a lost member's. Given a log that has
-        the IDs, it skips that, and answers the leader at the URL in the leader's requests.
+        etcd finds its IDs by resolving the peer URLs, also a lost member's. It fails on that name,
+        or from 3.4.22 on retries it for 30 s. Given a log that has the IDs, it skips that, and
+        answers the leader at the URL in the leader's requests.
         """
         own_url = get_peer_url(self._node_config.spec)
         own_id = next((key for key, url in peer_urls.items() if url == own_url), None)
         if (
             own_id
             and cluster_id
-            and self.binary.version.resolves_all_peers
             and not all(await asyncio.gather(*map(_is_resolvable, peer_urls.values())))
         ):
             await asyncio.to_thread(create_empty_log, self.directory, own_id, cluster_id)

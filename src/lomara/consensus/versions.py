@@ -41,11 +41,6 @@ class EtcdVersion(NamedTuple):
         """Whether the only voter of a cluster syncs a write before it answers."""
         return (3, 4, 21) <= self < (3, 5, 0) or self >= (3, 5, 5)
 
-    @property
-    def resolves_all_peers(self) -> bool:
-        """Whether a member joins only if every member's host resolves (etcd issue 7798)."""
-        return self < (3, 4, 22)
-
     def can_join(self, cluster_version: Self) -> bool:
         """etcd upgrades by one minor version at a time, and never joins a newer cluster."""
         # A cluster reports 3.0.0 until its leader has reached every member once.
