@@ -74,3 +74,14 @@ def test_transfers_of_a_job_spread_evenly_over_as_many_workers_as_their_size_pay
     assert len(counts) == expected_count
     assert max(counts.values()) < 1.3 * len(orders) / expected_count
     assert all(len(order) == len(workers) for order in orders)
+
+
+@pytest.mark.parametrize("size", [10**5, 10**8])
+def test_transfers_try_an_excluded_node_last(size):
+    workers = [link.WorkerInfo(f"node{i}/0", f"node{i}", "", "", "", 0) for i in range(3)]
+    directory, generator = link.Directory(workers, ["node0"], 2, [], [], []), random.Random(0)
+    directory.excluded_nodes = ("node1",)
+
+    for index in range(30):
+        order = choose_workers(directory, f"job{index}", size, generator)
+        assert [worker.node for worker in order] == ["node2", "node0", "node1"]

@@ -102,6 +102,21 @@ async def test_worker_is_slow_from_an_overdue_store_until_a_probe_is_fast(nodes,
     await blobs.close()
 
 
+@pytest.mark.parametrize("overdue_bytes", [1, 10**6, 20 * 10**6, 10**9, 10**10])
+async def test_probe_needs_the_overdue_rate_for_long_enough_to_hide_latency(nodes, overdue_bytes):
+    blobs = nodes["node0"].blobs
+    blobs._overdue_bytes, blobs._store_copies = overdue_bytes, mock.AsyncMock()
+
+    with mock.patch.object(asyncio, "timeout", wraps=asyncio.timeout) as timeout:
+        await blobs._probe_speed(0.0)
+
+    size, (seconds,) = len(blobs._store_copies.call_args.args[0]), timeout.call_args.args
+    rate = overdue_bytes / peers.get_transfer_timeout(overdue_bytes)
+    assert size / seconds == pytest.approx(rate)
+    assert seconds > 14.99
+    assert size <= 15 * rate + 1  # It occupies a slow link only briefly.
+
+
 async def test_reader_asks_an_excluded_holder_last(nodes):
     nodes["node0"].directory.excluded_nodes = ("node1",)
     for _ in range(20):  # Otherwise the order of the holders is random.

@@ -50,7 +50,8 @@ def choose_workers(
     ranked = [workers[name] for name in rank_workers(job, workers)]
     width = min(len(ranked), math.ceil(size / HANDSHAKE_BYTES))
     ranked[:width] = generator.sample(ranked[:width], width)
-    return sorted(ranked, key=lambda worker: worker.node in directory.draining_nodes)
+    excluded_nodes, draining_nodes = directory.excluded_nodes, directory.draining_nodes
+    return sorted(ranked, key=lambda x: (x.node in excluded_nodes, x.node in draining_nodes))
 
 
 class CentralClient:

@@ -121,10 +121,13 @@ class HeldUpdates:
 
     def save_members(self, sum_id: str, lease_ids: Collection[str]) -> None:
         record = msgspec.json.encode(_MembersRecord(1, sorted(lease_ids)))
-        write_file_atomically(self._get_path(sum_id, _MEMBERS_SUFFIX), record)
+        with self._deletion_lock:  # Wait for a deletion of this path that has timed out.
+            path = self._get_path(sum_id, _MEMBERS_SUFFIX)
+        write_file_atomically(path, record)
 
     def delete_members(self, sum_id: str) -> None:
-        self._get_path(sum_id, _MEMBERS_SUFFIX).unlink(missing_ok=True)
+        with self._deletion_lock:
+            self._get_path(sum_id, _MEMBERS_SUFFIX).unlink(missing_ok=True)
 
     def load(self) -> tuple[dict[str, tuple[UpdateRecord, Path]], list[list[str]]]:
         """Return the updates by lease ID, and the members of the sums that may have been sent.

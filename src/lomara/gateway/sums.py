@@ -258,7 +258,8 @@ class GatewaySumWriter(SumWriter):
         order = await asyncio.shield(reply)
         if (excluded := order.excluded) or order.is_deferred:
             if is_new_group:  # Nothing of it was sent, so the others can form another sum.
-                await self._threads.run(self._held.delete_members, sum_id)
+                with contextlib.suppress(OSError):  # The next attempt must save its record anyway.
+                    await self._threads.run(self._held.delete_members, sum_id)
                 for lease_id in lease_ids:
                     del self.groups.fixed[lease_id]
             if order.is_deferred:
@@ -280,6 +281,12 @@ class GatewaySumWriter(SumWriter):
                 await self._save_members(_PROBE_SUM_ID, [])
                 await self._threads.run(self._held.delete_members, _PROBE_SUM_ID)
 
+    def _delete_group(self, lease_ids: frozenset[str]) -> None:
+        """Keep the record if a member's file remains: a restart would put it into another sum."""
+        for lease_id in lease_ids:
+            self._held.delete_update(lease_id)
+        self._held.delete_members(compute_sum_id(lease_ids))
+
     async def _release_group(self, lease_id: str, *, is_acknowledged: bool) -> None:
         """A sum whose bytes may have left cannot be sent without one of its members."""
         members = self.groups.fixed.pop(lease_id, None)
@@ -287,7 +294,7 @@ class GatewaySumWriter(SumWriter):
             return
         remaining = self.groups.fixed.keys() & members
         if not remaining:
-            await self._threads.run(self._held.delete_members, compute_sum_id(members))
+            await self._threads.run(self._delete_group, members)
         for other_id in remaining if not is_acknowledged else ():
             if self.withdraw_update(other_id):
                 message = "its sum lost a member, and min_sum_size forbids sending another"

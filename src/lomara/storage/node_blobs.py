@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 import time
 from collections.abc import Callable, Collection, Iterator
 from functools import partial
@@ -43,7 +44,7 @@ MAX_CONCURRENT_REPAIR_COUNT = 4
 SCRUB_INTERVAL_SECONDS = 15.0
 DIRECTORY_CHECK_SECONDS = 0.5
 PROBE_INTERVAL_SECONDS = 1.0
-MAX_PROBE_BYTES = 8 * 10**6
+PROBE_SECONDS = 15.0  # Of a speed probe. Latency would dominate a shorter one.
 _MIN_SCRUB_PAUSE_SECONDS = 0.02
 _ABANDONED_FILE_SECONDS = 3600.0
 _MIN_RELAY_TIMEOUT_SECONDS = 2.0
@@ -132,11 +133,11 @@ class NodeBlobs:
 
     async def _probe_speed(self, cluster_time: float) -> None:
         """Remain slow unless a probe has the rate that the overdue blob needed."""
-        size = min(self._overdue_bytes, MAX_PROBE_BYTES)
-        max_seconds = get_transfer_timeout(self._overdue_bytes) * size / self._overdue_bytes
+        bytes_per_second = self._overdue_bytes / get_transfer_timeout(self._overdue_bytes)
+        size = min(self._overdue_bytes, math.ceil(PROBE_SECONDS * bytes_per_second))
         was_idle = not self._unreported_times
         try:
-            async with asyncio.timeout(max_seconds):
+            async with asyncio.timeout(size / bytes_per_second):
                 await self._store_copies(memoryview(bytes(size)), cluster_time, self._node)
         except TimeoutError:
             self._is_slow_without_work |= was_idle and not self._unreported_times
