@@ -78,3 +78,38 @@ def test_reference_cycle_is_freed_unless_the_pause_would_be_long(
     command = [sys.executable, "-c", CYCLE_SERVER, str(live_object_count)]
 
     assert subprocess.check_output(command, text=True) == f"{expected}\n"
+
+
+STALLED_RESOLVER_SERVER = """
+import asyncio, socket, threading
+from lomara.runtime.process import run_process
+
+stalled_hosts, started_lookups = [], threading.Semaphore(0)
+
+def getaddrinfo(host, port, **options):
+    if host != "localhost":
+        stalled_hosts.append(host)
+        started_lookups.release()
+        threading.Event().wait()
+    return ["resolved"]
+
+socket.getaddrinfo = getaddrinfo
+
+async def main():
+    loop = asyncio.get_running_loop()
+    # A real resolver refuses the empty label without a query.
+    hosts = [f"lost{index % 50}..test" for index in range(200)]
+    lookups = [asyncio.create_task(loop.getaddrinfo(host, 7400)) for host in hosts]
+    assert await loop.getaddrinfo("localhost", 7400) == ["resolved"]
+    for _ in range(50):
+        await asyncio.to_thread(started_lookups.acquire)
+    assert await loop.getaddrinfo("localhost", 7400) == ["resolved"]
+    assert sorted(stalled_hosts) == sorted(set(hosts))
+    assert not any(lookup.done() for lookup in lookups)
+
+run_process("node0/1", main)
+"""
+
+
+def test_stalled_lookups_delay_neither_another_host_nor_the_exit():
+    subprocess.run([sys.executable, "-c", STALLED_RESOLVER_SERVER], check=True, timeout=120)

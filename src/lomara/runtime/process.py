@@ -12,6 +12,7 @@ from typing import Any
 import uvloop
 
 from lomara.protocol.errors import LomaraError
+from lomara.runtime.event_loop import EventLoop
 from lomara.runtime.logs import configure_logging
 from lomara.runtime.memory import reclaim_memory_periodically, tune_collector
 
@@ -40,7 +41,7 @@ def run_process(name: str, main: Callable[[], Coroutine[Any, Any, object]]) -> N
     configure_logging(name)
     tune_process()
     try:
-        uvloop.run(_run_until_signal(main))
+        uvloop.run(_run_until_signal(main), loop_factory=EventLoop)
     except LomaraError as error:
         logger.error(error.message, extra={"code": error.code})
         raise SystemExit(1) from error
