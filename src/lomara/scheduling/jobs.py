@@ -60,6 +60,7 @@ class JobState:
         self.finish_time = now  # When a lease granted now must have ended.
         self.max_delay_seconds = 0.0  # Its last round can wait this much longer.
         self.started_seconds = 0.0  # The device time of the leases granted since open_time.
+        self._partner_count = 0  # See _count_sum_partners.
 
         # Estimates.
         self.train_seconds = spec.train_seconds  # On the median box.
@@ -123,6 +124,8 @@ class JobState:
         if now > self.open_time + spec.round_seconds:  # A gateway may hold one for min_sum_size.
             boxes, uploads = job.open_round.boxes, self.uploaded_boxes.items()
             self.uploaded_boxes = {x: time for x, time in uploads if time > now and x not in boxes}
+        is_overdue = self.is_synchronous and now > self.end_time
+        self._partner_count = _count_sum_partners(state, job) if is_overdue else 0
         self.version_time = self.open_time if job.sealed_round else self.end_time
         due_time = max(now, self.end_time)
         later_round_count = spec.max_staleness - (job.sealed_round is not None)
@@ -184,13 +187,27 @@ class JobState:
 
     def count_missing_updates(self) -> int:
         """A box without samples of a member does not count toward that member's minimum."""
-        current, required_count = self.job.open_round, self.min_updates
+        current = self.job.open_round
+        required_count = max(self.min_updates, current.min_box_count)
         for name, boxes in current.empty_boxes.items():
             empty_count = len(boxes - current.outlier_boxes if current.outlier_boxes else boxes)
-            required_count = max(required_count, self._member_minimums.get(name, 0) + empty_count)
+            minimum = max(self._member_minimums.get(name, 0), current.min_box_count)
+            required_count = max(required_count, minimum + empty_count)
+        if required_count > current.box_count:
+            required_count += self._partner_count
         return required_count - current.box_count - len(self.uploaded_boxes)
 
     def count_lease_slots(self, capacity: Capacity) -> int:
         """A lease holds every slot of a box whose compute or uplink its declared slice fills."""
         is_full = self.compute_units >= capacity.compute_units
         return capacity.slot_count if is_full or self.declared_uplink >= capacity.uplink_mbps else 1
+
+
+def _count_sum_partners(state: ClusterState, job: Job) -> int:
+    """Return the further updates to allow for the sites with fewer leases than min_sum_size.
+
+    Their gateways hold those updates, and drop them unless the rest of a sum arrives in time.
+    """
+    sizes = {site: size for site, size in state.gateway_sites.items() if size > 1}
+    counts = Counter(state.boxes[name].site for name in job.leases) if sizes else Counter()
+    return sum(size - 1 for site, size in sizes.items() if 0 < counts[site] < size)
