@@ -4,8 +4,8 @@
 - **How it showed:** `all-synchronous` gave 0.69 to 0.75. It now gives 0.695, 0.730 and 0.479 on seeds 100 to 102.
 - **Cause:** no lease can start in the last part of a round, so a job's slots fall to none before each seal. Mean shares are often 0.95 or more; the worst window loses by uneven rounds. Jobs in phase leave the same slots idle, and all their lags then sit at the cap, which no longer ranks them.
 - **Fix:** only in part, by [delayed rounds](bug-5.4-equal-synchronous-tasks.md) and three further rules. Jobs that fill the fleet are ranked by their windows and real slots. Extensions that separate their seals are rewarded. A lease starts at its last chance on a box, and suspends one with more slack, so three leases can share two slots in a round.
-- **Test:** `tests/scheduling/test_synchronous_share.py`, whose three share workloads gave 0.53, 0.87 and 0.82 before. The four `synchronous-*` cases of `tests/scheduling/test_known_misses.py` are strict expected failures.
-- **Cost:** longer rounds and more suspensions on such fleets. Updates rose by up to 3%. One real run of three tasks with leases of 68 s and rounds of 120 s, on overloaded cores at three times the speed, gave 0.877 where the simulator gives 0.985. It broke no other promise.
+- **Test:** `tests/scheduling/test_synchronous_share.py`, whose three share workloads gave 0.53, 0.87 and 0.82 before. The `synchronous-*` cases and the consortium of `tests/scheduling/test_known_misses.py` are strict expected failures.
+- **Cost:** longer rounds and more suspensions on such fleets. Updates rose by up to 3%. One real run of three tasks with leases of 68 s and rounds of 120 s, on overloaded cores at three times the speed, gave 0.877 where the simulator gives 0.985. On idle cores it gave **0.896**, so the load is not the cause. That run revoked 80 of 743 leases and extended four rounds, and the simulator does neither. Neither run broke another promise. No run at normal speed was completed.
 
 ## What still misses
 
@@ -24,6 +24,16 @@ All figures are simulated worst shares, before and after the three rules. No tun
 **`all-synchronous` fell from 0.700 to 0.479 on seed 102**, while seeds 100 and 101 rose from 0.661 and 0.668. Its worst task has leases of nearly a round, so it can start them only in slots that other long leases free at
 their seals. Once it is out of phase with those, it stays behind. Without the reward for separating seals, the three seeds give 0.73, 0.74 and 0.76, but 10 variations of 5.4 fall from a mean of 0.856 to 0.831, and two of 31
 equal-task workloads from over 0.90 to 0.85 and 0.81. Withholding the reward only while a job's mean lease takes over 75% of its round left seed 102 at 0.51.
+
+The follow-up tester, a model, compared fresh seeds with `92ef98a`. Of 40 equal-task, 40 mixed and 40 `max_leases` workloads, 24, 18 and 1 passed there, and 32, 28 and 27 pass now. None that passed misses.
+The three workloads above were not kept, so they have no test, and their shares at `92ef98a` are unknown. **On seeds 102 to 108 of `all-synchronous`, the mean fell from 0.739 at `92ef98a` to 0.686.**
+On seed 102, the worst task extends its first round to 433 s, while the other tasks with rounds of 300 s seal on time. These conditions for the reward were tried, and none is in the scheduler:
+
+| No reward while any contended job | `all-synchronous` | 40 mixed and 40 equal-task workloads |
+| --- | --- | --- |
+| Has another `round_seconds` | Mean 0.743, and 0.76 on seed 102, but seed 106 fell from 0.63 to 0.58 | One mixed workload fell from 0.911 to 0.889 |
+| Needs over 75% of its boxes | 0.77 on seed 102 | Three fewer pass |
+| Has leases over 80% of its round | Mean 0.681, and 0.51 on seed 102 | The same passes and means |
 
 ## Designs that failed
 

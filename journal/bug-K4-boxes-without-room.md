@@ -1,7 +1,7 @@
 # K4 Boxes that cannot suspend leases miss the share more often (open)
 
 - **Found by:** the developers of an earlier round, models, in their own measurements.
-- **How it showed:** 76 of 100 generated workloads kept the share, against 90 at `d384105`. On seeds 6000 to 6099, which no tuning used, 83 pass both before and after the latest fixes, and the mean, with each share limited to 0.93, rose from 0.904 to 0.910. **Seeds 6031 and 6033 fell from 0.91 to just under 0.90**, while two others rose above it.
+- **How it showed:** 76 of 100 generated workloads kept the share, against 90 at `d384105`. On seeds 6000 to 6099, which no tuning used, 83 pass both before and after the latest fixes, and the mean, with each share limited to 0.93, rose from 0.904 to 0.910. **Seeds 6031 and 6033 fell from 0.91 to just under 0.90**, while two others rose above it. At `92ef98a`, 6031 kept the share with 0.905, and 6033 had 0.78. Both are strict expected failures.
 - **Cause:** a box that a whole-box job has used goes to two leases that end at different times. A box also gave a job's slot away before its receipt, and a lease with a tight deadline did not fit beside a fixed slice.
 - **Fix:** the last two causes, by the wait for a receipt and the later deadlines of [5.6](bug-5.6-large-task-arrives.md). The fixes of [K1](bug-K1-generated-workloads.md) help too, above all the expiry of old lags: it raised the mean of 12 marginal workloads from 0.871 to 0.891. The first cause remains.
 - **Test:** `tests/scheduling/test_share.py`: `test_box_without_room_keeps_a_slot_until_the_receipt`, which failed first. `tests/scheduling/test_known_misses.py`, a strict expected failure: `whole-boxes-without-room`.

@@ -13,7 +13,7 @@ from support.scheduling import (
 )
 
 from lomara.simulation.virtual.simulator import Simulator
-from lomara.simulation.workload import Scale, load_workload
+from lomara.simulation.workload import Dataset, Scale, load_workload
 from lomara.verification.report import create_report
 
 
@@ -31,6 +31,9 @@ def create_synchronous_workload(task_count, speed_sigma, dropout_probability=0.0
 WORKLOADS = {
     "synchronous-on-unequal-boxes": create_synchronous_workload(
         4, 0.3, update_mb=20, train_seconds=80, round_seconds=180
+    ),
+    "synchronous-on-less-unequal-boxes": create_synchronous_workload(
+        4, 0.2, update_mb=20, train_seconds=80, round_seconds=180
     ),
     "synchronous-needing-every-box": create_synchronous_workload(
         3, 0.0, train_seconds=80, round_seconds=120
@@ -53,6 +56,9 @@ WORKLOADS = {
         [create_boxes(100)], [create_task("a")], 900, speed_sigma=0.5
     ),
     "whole-boxes-without-room": create_generated_workload(4027, 1800, max_suspended_leases=0),
+    "seed-24-without-room": create_generated_workload(24, 900, max_suspended_leases=0),
+    "seed-6031-without-room": create_generated_workload(6031, 1800, max_suspended_leases=0),
+    "seed-6033-without-room": create_generated_workload(6033, 1800, max_suspended_leases=0),
     "unequal-slices": create_generated_workload(40, 1800),
     "raised-weight": create_generated_workload(74, 1250),
 }
@@ -62,3 +68,17 @@ WORKLOADS = {
 @pytest.mark.parametrize("name", WORKLOADS)
 def test_workload_keeps_the_share(name):
     assert create_report(Simulator(WORKLOADS[name]).run(), include_bound=False).worst_share >= 0.9
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K2")
+def test_synchronous_consortium_keeps_its_earlier_share():
+    """The start of `all-synchronous` with seed 102, whose worst share was 0.747 at 92ef98a."""
+    workload = load_workload("consortium", Scale(0.04))
+    workload = replace(
+        workload,
+        seed=102,
+        duration_seconds=1300,
+        datasets=(*workload.datasets, Dataset("rare", site_fraction=0.3, box_fraction=0.4)),
+        tasks=tuple(replace(task, max_staleness=0) for task in workload.tasks),
+    )
+    assert create_report(Simulator(workload).run(), include_bound=False).worst_share >= 0.7
