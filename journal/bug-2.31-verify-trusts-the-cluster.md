@@ -17,7 +17,7 @@ It also filtered a partitioned node's actions by arrival, and renewed the allowa
 - The share in windows of 1,200 s, 2,400 s and so on, each with one allowance. One window over the whole pending period
   was rejected: unless its length is a multiple of 600 s, it can miss although every 600 s window is kept.
 
-**Still trusted.** That an update marked as an outlier is one, because a history has no norms.
+**Outliers** are checked since [7.197](bug-7.197-verifier-believes-published-outliers.md) and [7.249](bug-7.249-outlier-excuses-other-sums.md).
 
 **Tests.** `tests/verification/test_derived_values.py`, whose 16 violations all pass unreported without the fix. The tester's
 script now reports all 15.

@@ -1,7 +1,6 @@
 """Invariants of the replicated state, each recomputed from first principles."""
 
 from collections import Counter
-from itertools import zip_longest
 
 from lomara.core.demand import compute_demand
 from lomara.core.state import ClusterState
@@ -23,7 +22,7 @@ def _validate_boxes(state: ClusterState) -> None:
         assert sum(x.compute_units for x in active) <= capacity.compute_units * (1 + 1e-8)
         assert sum(x.uplink_mbps for x in active) <= capacity.uplink_mbps * (1 + 1e-8)
         assert len(held) - len(active) <= capacity.max_suspended_leases
-        tasks = [task for lease in held for task in zip_longest(lease.tasks, lease.task_ids)]
+        tasks = [task for lease in held for task in lease.task_keys]
         assert len(tasks) == len(set(tasks)), f"{box.name} holds two leases of one task"
         assert box.worker is None or box.name in state.workers[box.worker].boxes
         for lease in box.leases.values():

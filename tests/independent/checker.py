@@ -12,6 +12,7 @@ from independent.arithmetic import check_noise, check_tensors
 from independent.bulk_client import compute_digest
 from independent.record import Lease, Record
 
+ANSWER_HISTORY_LENGTH = 64
 SHARE_WINDOW_SECONDS = 600.0
 MIN_SHARE = 0.9
 
@@ -44,6 +45,7 @@ def _list_published(record: Record) -> list[tuple[str, str, int]]:
 def check_answers(record: Record) -> Iterator[str]:
     """An acknowledged lease gets no rejection, however old it is."""
     yield from record.protocol_errors
+    yield from _check_forgotten_answers(record)
     for lease_id, lease in record.leases.items():
         end_time = lease.restore.time if lease.restore else math.inf
         answers = {answer for time, answer in lease.answers if time < end_time}
@@ -53,6 +55,18 @@ def check_answers(record: Record) -> Iterator[str]:
             yield f"{lease_id} has a receipt without a valid update"
         if "invalid" in answers and lease.is_valid:
             yield f"the valid update of {lease_id} was rejected as invalid"
+
+
+def _check_forgotten_answers(record: Record) -> Iterator[str]:
+    """An answer is known until 64 later leases of its box have ended without a receipt."""
+    for leases in _group_leases(record, lambda lease: (lease.box, lease.grant["history_id"])):
+        sequences = {int(lease.grant["lease"].rpartition(":")[2]): lease for lease in leases}
+        last_sequence, receipt_count = max(sequences), 0
+        for sequence, lease in sorted(sequences.items(), reverse=True):
+            failure_count = last_sequence - sequence - receipt_count
+            if lease.is_forgotten and not lease.restore and failure_count < ANSWER_HISTORY_LENGTH:
+                yield f"{lease.grant['lease']} was forgotten after {failure_count} later failures"
+            receipt_count += any(answer == "receipt" for _, answer in lease.answers)
 
 
 def check_exactly_once(record: Record) -> Iterator[str]:

@@ -43,6 +43,11 @@ def reject_acknowledged_update_after_failures(record: Record) -> None:
     record.leases[later.grant["lease"]] = later
 
 
+def forget_recent_receipt(record: Record) -> None:
+    acknowledged = [lease for lease in record.leases.values() if lease.receipt_time]
+    max(acknowledged, key=lambda lease: lease.start_time).is_forgotten = True
+
+
 def reject_published_update(record: Record) -> None:
     get_published_lease(record).answers = [(record.end_time, "not_found")]
 
@@ -97,6 +102,7 @@ def test_promises_hold_through_faults(record: Record) -> None:
         (count_update_twice, checker.check_exactly_once),
         (reject_acknowledged_update, checker.check_answers),
         (reject_acknowledged_update_after_failures, checker.check_answers),
+        (forget_recent_receipt, checker.check_answers),
         (reject_published_update, checker.check_exactly_once),
         (replace_update, checker.check_tensors),
         (postpone_update, checker.check_inclusion_deadline),

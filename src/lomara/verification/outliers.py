@@ -1,6 +1,7 @@
 """The cluster's claim that updates are outliers, checked against what the boxes sent."""
 
 import math
+from collections import Counter
 from collections.abc import Iterable
 from itertools import chain
 from statistics import median_low
@@ -18,7 +19,7 @@ _MAX_WEIGHT_FRACTION = 0.01
 def list_counted_leases(run: Run, pending: Pending) -> list[LeaseRecord]:
     """Return the pending leases that count toward min_updates.
 
-    An outlier's partners in a sum can share its verdict, so one possible outlier excuses them all.
+    A possible outlier excuses the leases that can be in its sum, because they share its verdict.
     """
     claimed = set(pending.outliers)
     outliers = _find_leases(run, claimed)
@@ -29,9 +30,16 @@ def list_counted_leases(run: Run, pending: Pending) -> list[LeaseRecord]:
     recent = versions[-(run.tasks[pending.task].max_staleness + 2) :]
     published = (set(version.leases).difference(version.outliers) for version in recent)
     references = counted + _find_leases(run, chain.from_iterable(published))
-    if any(_may_be_outlier(lease, references, outliers) for lease in outliers):
-        return counted
-    return counted + outliers
+    # pending.outliers omits the outlier of a box that has another update that counts.
+    lease_counts = Counter(lease.start.box for lease in counted)
+    candidates = outliers + [lease for lease in counted if lease_counts[lease.start.box] > 1]
+    sum_keys = {
+        _get_sum_key(run, x) for x in candidates if _may_be_outlier(x, references, outliers)
+    }
+    refuted = [lease for lease in outliers if _get_sum_key(run, lease) not in sum_keys]
+    if sum_keys and len({lease.start.box for lease in refuted + references}) == 1:
+        return counted  # Every other box has an outlier, so only the model could refute the claim.
+    return counted + refuted
 
 
 def find_outlier_mismatch(
@@ -45,11 +53,15 @@ def find_outlier_mismatch(
         return None
     outliers = _find_leases(run, weight_fractions)
     counted = _find_leases(run, (x for x in version.leases if x not in weight_fractions))
-    justified_fractions = {
-        weight_fractions[x.start.lease] for x in outliers if _may_be_outlier(x, counted, outliers)
+    justified_sums = {
+        (_get_sum_key(run, x), weight_fractions[x.start.lease])
+        for x in outliers
+        if _may_be_outlier(x, counted, outliers)
     }
     for lease_id, fraction in weight_fractions.items():
-        if not any(math.isclose(fraction, x, rel_tol=1e-6) for x in justified_fractions):
+        sum_key = _get_sum_key(run, run.leases[lease_id])
+        fractions = (x for key, x in justified_sums if key == sum_key)
+        if not any(math.isclose(fraction, x, rel_tol=1e-6) for x in fractions):
             return f"lease {lease_id} is no outlier by its sketch and sample count"
         if fraction > _MAX_WEIGHT_FRACTION:
             return (
@@ -61,6 +73,12 @@ def find_outlier_mismatch(
 
 def _find_leases(run: Run, lease_ids: Iterable[str]) -> list[LeaseRecord]:
     return list(filter(None, map(run.leases.get, lease_ids)))
+
+
+def _get_sum_key(run: Run, lease: LeaseRecord) -> tuple[object, ...]:
+    """Only a gateway's sum is indivisible. Its updates have one site and one base model."""
+    site = run.declarations[lease.session.declaration_index].site if lease.session else None
+    return site, lease.start.tasks, lease.start.base_versions
 
 
 def _estimate_norm(lease: LeaseRecord) -> float:

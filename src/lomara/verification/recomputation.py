@@ -5,7 +5,9 @@ FedAvg step is the weighted mean of its updates' sketches.
 """
 
 import math
+from collections import defaultdict
 from collections.abc import Iterator
+from itertools import zip_longest
 
 import numpy as np
 
@@ -17,12 +19,18 @@ from lomara.verification.run import Run
 # Bounds on float32 rounding: of the stored models, and of a long sum relative to its terms.
 _ABSOLUTE_TOLERANCE = 4e-6
 _RELATIVE_TOLERANCE = 3e-5
+# Replaces _ABSOLUTE_TOLERANCE for large values. It is relative to the norms of whole sketches,
+# because one projection can be near zero while the values that are rounded are large.
+_NORM_TOLERANCE = 1e-6
 _WEIGHT_TOLERANCE = 1e-6  # Relative.
 
 
 def check_models(run: Run) -> Iterator[str]:
+    total_changes: defaultdict[str, list[float]] = defaultdict(list)  # Sketches, by task.
     for version in run.versions:
-        mismatch = version.mismatch or _compare_sketches(run, version)
+        total_change = total_changes[version.task]
+        mismatch = version.mismatch or _compare_sketches(run, version, math.hypot(*total_change))
+        total_change[:] = map(sum, zip_longest(total_change, version.sketch or (), fillvalue=0.0))
         if mismatch := mismatch or _compare_weights(run, version):
             yield f"the model of {version.task} version {version.version} is wrong: {mismatch}"
 
@@ -51,7 +59,8 @@ def _compare_weights(run: Run, version: VersionPublished) -> str | None:
     return find_outlier_mismatch(run, version, outlier_fractions)
 
 
-def _compare_sketches(run: Run, version: VersionPublished) -> str | None:
+def _compare_sketches(run: Run, version: VersionPublished, model_norm: float) -> str | None:
+    """model_norm is that of the sketch of the previous model minus version 0."""
     if version.sketch is None or not version.weights:
         return None
     if len(version.weights) != len(version.leases):
@@ -67,7 +76,9 @@ def _compare_sketches(run: Run, version: VersionPublished) -> str | None:
         sketches.append(sketch)
     weights = np.array(version.weights) / (version.total_weight or sum(version.weights))
     expected = weights @ np.array(sketches)
-    tolerance = _ABSOLUTE_TOLERANCE + _RELATIVE_TOLERANCE * (weights @ np.abs(sketches))
+    norm = model_norm + weights @ np.linalg.norm(sketches, axis=1)
+    tolerance = max(_ABSOLUTE_TOLERANCE, _NORM_TOLERANCE * norm)
+    tolerance += _RELATIVE_TOLERANCE * (weights @ np.abs(sketches))
     if (np.abs(version.sketch - expected) <= tolerance).all():
         return None
     return f"its sketch changed by {version.sketch}; its updates give {expected.tolist()}"
