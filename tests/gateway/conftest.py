@@ -19,8 +19,9 @@ def client(cluster: LocalCluster) -> Iterator[Client]:
 def start_gateway(cluster, client, tmp_path) -> Iterator[Callable[..., Gateway]]:
     with contextlib.ExitStack() as stack:
 
-        def start(site: str, **policy: Any) -> Gateway:
-            gateway = Gateway(cluster, client, tmp_path / f"{site}-gateway", site, **policy)
+        def start(site: str, name: str = "", **policy: Any) -> Gateway:
+            directory = tmp_path / (name or f"{site}-gateway")
+            gateway = Gateway(cluster, client, directory, site, **policy)
             stack.callback(gateway.kill)
             gateway.start()
             return gateway

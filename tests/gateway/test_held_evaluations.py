@@ -5,8 +5,10 @@ import asyncio
 import pytest
 from gateway.test_held_updates import start_leases, wait_in_thread
 from support.gateways import submit_task
+from support.waiting import wait_until
 
-from lomara.protocol.box import Evaluation, Release
+from lomara.protocol.box import Evaluation, Grant, Release
+from lomara.protocol.placement import rank_workers
 
 
 async def send_result(client, box, loss, outcome):
@@ -52,3 +54,49 @@ async def test_restart_keeps_held_evaluations_and_those_of_running_leases(
 
     await check_mean(client, "kept", 3, 3)
     assert not list(gateway.directory.glob("state/held/*/*"))
+
+
+async def test_stop_keeps_the_evaluations_in_transit(client, start_gateway, create_box):
+    gateway = start_gateway("transit", min_sum_size=3)
+    submit_task(client, "transit", max_versions=0, evaluation_box_count=3)
+    *boxes, running = await start_leases(create_box, "transit", 3)
+
+    # The event loop is blocked, so the boxes send without having seen the stop.
+    gateway.process.terminate()
+    wait_until(
+        lambda: "draining" in gateway.read_log() or gateway.process.poll() is not None,
+        interval=0.01,
+    )
+    for box, loss in zip(boxes, (1, 4), strict=True):
+        box.send(Evaluation(box.grant.lease, 10, {"transit": {"loss": loss}}))
+        box.send(Release(box.grant.lease, "evaluated"))
+    await asyncio.to_thread(gateway.process.wait)
+    await wait_in_thread(lambda: not gateway.get_status().worker_count)
+    await asyncio.to_thread(gateway.start)
+    await running.connect(running=(running.grant.lease,))
+    await send_result(client, running, 10, "evaluated")
+
+    await check_mean(client, "transit", 5, 3)
+
+
+async def test_evaluation_joins_its_pool_when_the_collecting_gateway_returns(
+    client, start_gateway, create_box
+):
+    gateways = [start_gateway("pair", name, min_sum_size=3) for name in ("pair-a", "pair-b")]
+    by_worker = {f"pair/{gateway.name}/0": gateway for gateway in gateways}
+    collector, other = map(by_worker.get, rank_workers("pair", by_worker))
+    submit_task(client, "pair", max_versions=0, evaluation_box_count=3)
+    first, second, third = [await create_box("pair", index) for index in range(3)]
+    for box, gateway in ((first, collector), (second, other), (third, other)):
+        await box.connect(f"pair@{gateway.get_control_address()}")
+        box.grant = await box.receive(Grant)
+    await send_result(client, first, 1, "evaluated")
+
+    collector.process.terminate()
+    await asyncio.to_thread(collector.process.wait)
+    await wait_in_thread(lambda: not collector.get_status().worker_count)
+    await send_result(client, second, 4, "evaluated")
+    await asyncio.to_thread(collector.start)
+    await send_result(client, third, 10, "evaluated")
+
+    await check_mean(client, "pair", 5, 3)

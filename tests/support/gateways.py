@@ -59,6 +59,10 @@ class Gateway:
     def get_status(self) -> Any:
         return next((item for item in self._client.list_gateways() if item.name == self.name), None)
 
+    def get_control_address(self) -> str:
+        """Return host:port of the first worker."""
+        return f"127.0.0.1:{self._policy['base_port']}"
+
     def count_workers(self) -> int:
         assert self.process.poll() in (None, -signal.SIGKILL), self.read_log()
         status = self.get_status()

@@ -59,6 +59,7 @@ MESSAGE_BURST_COUNT = 2048
 MESSAGES_PER_SECOND = 1000
 
 HELLO_TIMEOUT_SECONDS = 10.0
+_STOPPING_MESSAGE = "the worker is stopping"
 
 _encode = msgspec.json.Encoder().encode
 _decoder: msgspec.json.Decoder[BoxMessage] = msgspec.json.Decoder(BoxMessage)
@@ -147,6 +148,7 @@ class ControlService:
         self._by_box: dict[str, _Connection] = {}  # The last that the leader welcomed.
         self._expiring: list[_Connection] = []  # Those that can time out before the next scan.
         self._next_scan_time = 0.0
+        self._is_stopping = False
         self._bulk_addresses: dict[str, str] = {}  # By worker name.
         self._control_addresses: list[str] = []
         self._gateways: dict[str, SiteGateways] = {}  # By site.
@@ -154,6 +156,10 @@ class ControlService:
     @property
     def box_count(self) -> int:
         return len(self._by_box)
+
+    @property
+    def has_connections(self) -> bool:
+        return bool(self._connections)
 
     def accept_box(self, stream: SocketStream, request: Request, peer: Peer) -> None:
         """Take over `stream`, or raise LomaraError."""
@@ -272,6 +278,12 @@ class ControlService:
             for connection in connections:
                 connection.close(error)
 
+    def drain_connections(self) -> None:
+        """Admit no further box, and ask each to close. What it has sent until then is handled."""
+        self._is_stopping = True
+        for connection in list(self._connections.values()):
+            connection.socket.request_close(TRY_AGAIN_LATER, f"unavailable: {_STOPPING_MESSAGE}")
+
     def abort_connections(self) -> None:
         for connection in list(self._connections.values()):
             connection.socket.abort()
@@ -304,6 +316,8 @@ class ControlService:
 
     def _check_admission(self) -> None:
         self._check_serving()
+        if self._is_stopping:
+            raise LomaraError("unavailable", _STOPPING_MESSAGE)
         if len(self._connections) >= self._max_box_count:
             raise LomaraError("overloaded", f"the worker has {self._max_box_count} boxes")
         if len(self._joining) >= MAX_JOINING_COUNT or self._context.link.is_congested:

@@ -89,6 +89,9 @@ class IngestWorker(ABC, Generic[_Context, _Sums]):
     async def maintain(self) -> None:
         """Called every _MAINTENANCE_SECONDS."""
 
+    async def drain(self) -> None:
+        """Called at a stop, while the worker still listens and is linked."""
+
     async def handle_server_request(
         self, connection: Connection, peer: Peer, request: ServerRequest
     ) -> None:
@@ -109,7 +112,11 @@ class IngestWorker(ABC, Generic[_Context, _Sums]):
                 group.create_task(context.link.run())
                 group.create_task(self._run_sweeps())
                 group.create_task(self._run_maintenance())
-                group.create_task(self._run_certificate_checks())
+                try:
+                    await self._run_certificate_checks()
+                except asyncio.CancelledError:
+                    await self.drain()
+                    raise
 
     def on_link_opened(self, is_new_session: bool) -> None:
         self._control.reset_connections(is_new_session)

@@ -155,6 +155,10 @@ class LeaderLink:
     def is_congested(self) -> bool:
         return self._backlog_count > MAX_BACKLOG_COUNT
 
+    @property
+    def has_uncommitted_reports(self) -> bool:
+        return self._backlog_count > 0
+
     def check_quorum(self) -> None:
         if not self.has_quorum:
             raise LomaraError("no_quorum", f"node {self._settings.node} cannot reach a leader")

@@ -36,7 +36,7 @@ from lomara.transport.connection import Connection
 from lomara.transport.messages import (
     BlobRequest,
     PrefetchModel,
-    PutEvaluation,
+    PutEvaluations,
     PutSum,
     ServerRequest,
     Stored,
@@ -109,8 +109,8 @@ class Worker(IngestWorker[WorkerContext, SumWriter]):
         if isinstance(request, PutSum):
             await self._gateway_sums.handle_request(connection, peer, request)
             return
-        if isinstance(request, PutEvaluation):
-            raise LomaraError("forbidden", "only a gateway accepts put_evaluation")
+        if isinstance(request, PutEvaluations):
+            raise LomaraError("forbidden", "only a gateway accepts put_evaluations")
         self._context.access.check_role(peer, "node")
         connection.stream.weight = NODE_STREAM_WEIGHT
         if isinstance(request, BlobRequest):

@@ -1,7 +1,5 @@
 """What the parts of a gateway's worker share, and the reports that may leave the site."""
 
-import asyncio
-import time
 from collections.abc import Callable
 
 from msgspec.structs import replace
@@ -11,7 +9,8 @@ from lomara.aggregator.context import IngestContext
 from lomara.aggregator.link import LinkListener, LinkSettings
 from lomara.aggregator.tickets import Ticket, decode_site_ticket
 from lomara.gateway.central import CentralClient
-from lomara.gateway.evaluations import EvaluationForwarder, HeldEvaluations
+from lomara.gateway.evaluations import HeldEvaluations
+from lomara.gateway.forwarding import EvaluationForwarder
 from lomara.gateway.models import ModelCache
 from lomara.gateway.policy import GatewayDirectory, GatewayPolicy
 from lomara.protocol import link
@@ -26,9 +25,6 @@ from lomara.storage.memory_cache import MemoryCache
 UPLOAD_MEMORY_SHARE = 0.2
 CACHE_MEMORY_SHARE = 0.3
 SUM_MEMORY_SHARE = 0.3
-# Real seconds past forwarding_time that an evaluation waits for a worker which is still missing.
-_SLOW_RESTART_SECONDS = 20.0
-_RESTART_POLL_SECONDS = 0.25
 
 
 class GatewayContext(IngestContext):
@@ -68,11 +64,11 @@ class GatewayContext(IngestContext):
         self.evaluations = HeldEvaluations(policy.min_sum_size, self.link.send_report)
         peer_context = credentials.create_client_context()
         peer_context.load_verify_locations(cadata=settings.client_authority)
-        self.forwarder = EvaluationForwarder(self.worker_name, policy.min_sum_size, peer_context)
+        self.forwarder = EvaluationForwarder(
+            self.worker_name, self.site, self.evaluations, peer_context
+        )
         self._evaluating_tickets: dict[str, Ticket] = {}  # By lease ID.
         self._evaluated_tickets: dict[str, Ticket] = {}  # Likewise, until the lease's Release.
-        # Until this time.monotonic(), the worker that collects the evaluations may be starting.
-        self.forwarding_time = -_SLOW_RESTART_SECONDS
         self.is_update_held: Callable[[str], bool] = lambda lease_id: False
         self._ticket_key = settings.ticket_key
 
@@ -93,16 +89,6 @@ class GatewayContext(IngestContext):
             for lease_id in [x.lease for x in tickets.values() if x.deadline < min_deadline]:
                 del tickets[lease_id]
 
-    async def _collect_evaluation(self, ticket: Ticket, evaluation: Evaluation) -> None:
-        if (seconds := self.forwarding_time - time.monotonic()) > 0:
-            await asyncio.sleep(seconds)
-        while time.monotonic() < self.forwarding_time + _SLOW_RESTART_SECONDS and (
-            sum(x.node == self.node for x in self.directory.gateways) < self.policy.worker_count
-        ):
-            await asyncio.sleep(_RESTART_POLL_SECONDS)
-        if not await self.forwarder.forward_evaluation(self.directory.gateways, ticket, evaluation):
-            self.evaluations.add_evaluation(ticket, evaluation)
-
     async def load_model(self, ticket: Ticket) -> memoryview:
         return await self.models.load_model(ticket)
 
@@ -115,7 +101,7 @@ class GatewayContext(IngestContext):
             if isinstance(message, Evaluation) and self.policy.min_sum_size > 1:
                 if ticket := self._evaluating_tickets.pop(message.lease, None):
                     self._evaluated_tickets[ticket.lease] = ticket
-                    self.tasks.start(self._collect_evaluation(ticket, message))
+                    self.evaluations.add_evaluation(ticket, message)
                 return
             if isinstance(message, Release) and message.lease in self._evaluated_tickets:
                 del self._evaluated_tickets[message.lease]

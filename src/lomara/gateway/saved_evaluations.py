@@ -33,10 +33,10 @@ def save_pools(directory: Path, pools: list[SavedPool]) -> None:
     write_file_atomically(directory / f"{secrets.token_hex(8)}{_SUFFIX}", content)
 
 
-def take_pools(directory: Path) -> list[SavedPool] | None:
-    """Read and delete the saved pools. Return None if the last stop was not orderly."""
+def take_pools(directory: Path) -> list[SavedPool]:
+    """Read and delete the saved pools."""
     if not (paths := list(directory.glob(f"*{_SUFFIX}"))):
-        return None
+        return []
     contents = [path.read_bytes() for path in paths]
     for path in paths:
         path.unlink()

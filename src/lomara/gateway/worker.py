@@ -33,14 +33,16 @@ from lomara.security.profile import load_profile
 from lomara.storage.disk_threads import DiskThreads
 from lomara.storage.spool import Spool
 from lomara.transport.connection import Connection
-from lomara.transport.messages import PutEvaluation, ServerRequest, Stored
+from lomara.transport.messages import PutEvaluations, ServerRequest, Stored
 
 logger = logging.getLogger(__name__)
 
 _SETTINGS_RETRY_SECONDS = 1.0
 _SYNC_INTERVAL_SECONDS = 1.0
-# Real seconds within which workers that restart together know of each other.
-_RESTART_SECONDS = 3.0
+# Real seconds.
+DRAIN_TIMEOUT_SECONDS = 2.0
+_DRAIN_POLL_SECONDS = 0.02
+_PROBE_VALIDITY_SECONDS = 1.0  # Evaluations follow the answer to another worker's probe.
 
 
 class GatewayWorker(IngestWorker[GatewayContext, GatewaySumWriter]):
@@ -55,6 +57,7 @@ class GatewayWorker(IngestWorker[GatewayContext, GatewaySumWriter]):
         context = GatewayContext(policy, directory, settings, self, index)
         self._credentials = directory.credentials
         self._index = index
+        self._probe_expiry_time = 0.0  # Monotonic.
         self._held_directory = directory.get_held_directory(index)
         self._held = HeldUpdates(self._held_directory)
         self._sync_thread = DiskThreads("sync", 1)
@@ -103,22 +106,43 @@ class GatewayWorker(IngestWorker[GatewayContext, GatewaySumWriter]):
         stack.callback(self._save_evaluations)
         await self._restore_updates()
         context.tasks.start(self._sync_held_updates())
+        context.tasks.start(context.forwarder.run(lambda: context.directory.gateways))
         context.tasks.start(watch_workers(context, self._find_write_error))
         if self._index == 0:  # The workers share the saved profile.
             context.tasks.start(watch_coordinators(context, self._credentials))
 
+    async def drain(self) -> None:
+        """Receive the evaluations in transit, which nobody sends again, and commit the reports."""
+        context = self._context
+        context.forwarder.is_stopping = True
+        context.evaluations.set_due_evaluations(())  # The next process reports them.
+        self._control.drain_connections()
+        logger.info("draining")
+        deadline = time.monotonic() + DRAIN_TIMEOUT_SECONDS
+        while (now := time.monotonic()) < deadline and (
+            self._control.has_connections
+            or context.forwarder.is_sending
+            or now < self._probe_expiry_time
+            or (context.link.has_quorum and context.link.has_uncommitted_reports)
+        ):
+            await asyncio.sleep(_DRAIN_POLL_SECONDS)
+
     async def handle_server_request(
         self, connection: Connection, peer: Peer, request: ServerRequest
     ) -> None:
-        if not isinstance(request, PutEvaluation):
+        if not isinstance(request, PutEvaluations):
             return await super().handle_server_request(connection, peer, request)
         context = self._context
         context.access.check_role(peer, "gateway")
         if peer.identity is None or peer.identity.scope != context.site:
             raise LomaraError("forbidden", f"expected a gateway of {context.site}")
-        ticket = context.decode_ticket(request.ticket)
-        if request.evaluation is not None:
-            context.evaluations.add_evaluation(ticket, request.evaluation)
+        if request.evaluations:
+            ticket = context.decode_ticket(request.ticket)
+            context.evaluations.add_to_pool(ticket, request.task, request.evaluations)
+        elif context.forwarder.is_stopping:
+            raise LomaraError("unavailable", f"worker {context.worker_name} is stopping")
+        else:
+            self._probe_expiry_time = time.monotonic() + _PROBE_VALIDITY_SECONDS
         return connection.send_header(Stored())
 
     def on_order(self, order: link.Order) -> None:
@@ -127,7 +151,8 @@ class GatewayWorker(IngestWorker[GatewayContext, GatewaySumWriter]):
                 self._sums.record_reservation(order)
             case link.RoundDeadlines():
                 self._sums.set_deadlines(order)
-                self._context.evaluations.set_due_evaluations(order.due_evaluations)
+                if not self._context.forwarder.is_stopping:
+                    self._context.evaluations.set_due_evaluations(order.due_evaluations)
             case link.Directory():
                 self._sums.set_directory(order)
                 super().on_order(order)
@@ -167,8 +192,8 @@ class GatewayWorker(IngestWorker[GatewayContext, GatewaySumWriter]):
 
     def _save_evaluations(self) -> None:
         try:
-            if self._context.policy.min_sum_size > 1:
-                save_pools(self._held_directory, self._context.evaluations.list_pools())
+            if pools := self._context.evaluations.list_pools():
+                save_pools(self._held_directory, pools)
         except OSError as error:
             logger.warning("cannot save the held evaluations, which are lost: %s", error)
 
@@ -176,14 +201,10 @@ class GatewayWorker(IngestWorker[GatewayContext, GatewaySumWriter]):
         """Before _restore_updates, which deletes every other file."""
         context = self._context
         try:
-            pools = take_pools(self._held_directory)
-            for pool in pools or ():
+            for pool in take_pools(self._held_directory):
                 context.evaluations.restore_pool(pool, context.decode_ticket(pool.ticket))
         except (LomaraError, OSError, msgspec.DecodeError) as error:
             logger.warning("dropping held evaluations: %s", error)
-            return
-        if pools is not None and context.policy.worker_count > 1:
-            context.forwarding_time = time.monotonic() + _RESTART_SECONDS
 
     async def _restore_updates(self) -> None:
         """Before the link opens, so that no Resolve of a held update abandons it."""

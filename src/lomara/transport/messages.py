@@ -89,11 +89,15 @@ class PutSum(Request, tag="put_sum"):
     members: Annotated[list[SumMember], Meta(min_length=1, max_length=MAX_SUM_SIZE)]
 
 
-class PutEvaluation(Request, tag="put_evaluation"):
-    """Between a site's gateways: hold this evaluation for pooling. None only tests the server."""
+class PutEvaluations(Request, tag="put_evaluations"):
+    """Between a site's gateways: hold these for the ticket's pool of `task`.
+
+    An empty list only asks whether the server accepts evaluations.
+    """
 
     ticket: str
-    evaluation: Evaluation | None
+    task: str
+    evaluations: list[Evaluation]
 
 
 class PutBlob(Request, tag="put_blob"):
@@ -201,7 +205,7 @@ class Failure(Reply, tag="error"):
 
 BlobRequest = PutBlob | PutStripedBlob | PutStripe | GetBlob
 LeaseRequest = Download | Upload | Query
-ServerRequest = PutSum | PutEvaluation | BlobRequest | AddSums | GetRange | PrefetchModel
+ServerRequest = PutSum | PutEvaluations | BlobRequest | AddSums | GetRange | PrefetchModel
 AnyRequest = LeaseRequest | ServerRequest
 AnyReply = (
     Pending
