@@ -79,18 +79,19 @@ def test_app_that_reads_by_position_gets_its_own_order(tmp_path, entry, source):
 
 
 @pytest.mark.parametrize("source", ["sorted", "save_file"])
-def test_app_that_reads_unequal_shapes_by_position_trains_on_a_file(tmp_path, source):
-    network = torch_apps.create_deep_network()
-    _, deltas = run_lease(tmp_path, "deep_app", encode_network(network, source, tmp_path))
+@pytest.mark.parametrize("name", ["deep", "unsorted", "unsorted_normalized"])
+def test_app_that_reads_unequal_shapes_by_position_trains_on_a_file(tmp_path, name, source):
+    network = getattr(torch_apps, f"create_{name}_network")()
+    _, deltas = run_lease(tmp_path, f"{name}_app", encode_network(network, source, tmp_path))
 
-    for name, parameter in network.named_parameters():
-        np.testing.assert_allclose(deltas[name], parameter.detach(), atol=1e-6)
+    for key, parameter in network.named_parameters():
+        np.testing.assert_allclose(deltas[key], parameter.detach(), atol=1e-6)
 
 
 def test_order_that_neither_names_nor_a_reply_reveal_gives_advice(tmp_path):
     model = encode_network(torch_apps.create_unsorted_network(), "save_file", tmp_path)
     with pytest.raises(RuntimeError, match="does not record the order"):
-        run_lease(tmp_path, "unsorted_app", model)
+        run_lease(tmp_path, "checking_app", model)
 
 
 def test_app_that_echoes_the_keys_confirms_no_guessed_order(tmp_path):

@@ -40,6 +40,12 @@ def create_unsorted_network():
     return torch.nn.ModuleDict([("stem", torch.nn.Linear(2, 3)), ("head", torch.nn.Linear(3, 1))])
 
 
+def create_unsorted_normalized_network():
+    """Two layers have equal shapes, one is nested, and one has buffers and a scalar."""
+    layers = [torch.nn.Linear(3, 3), create_normalized_network(), torch.nn.Linear(3, 3)]
+    return torch.nn.ModuleDict(zip(("stem", "body", "head"), layers, strict=True))
+
+
 def load_arrays(network, arrays):
     names = network.state_dict()
     network.load_state_dict({k: torch.tensor(v) for k, v in zip(names, arrays, strict=True)})
@@ -91,9 +97,25 @@ def train_and_echo_keys(message: Message, context: Context) -> Message:
     return Message(RecordDict({"arrays": arrays, "metrics": metrics}), reply_to=message)
 
 
+checking_app = ClientApp()
+
+
+@checking_app.train()
+def train_after_checking_shapes(message: Message, context: Context) -> Message:
+    """Its error names no tensor."""
+    tensors = create_unsorted_network().state_dict()
+    arrays = message.content["arrays"].to_numpy_ndarrays()
+    if [array.shape for array in arrays] != [tensor.shape for tensor in tensors.values()]:
+        raise RuntimeError("unexpected shapes")
+    metrics = MetricRecord({"num-examples": 5})
+    content = RecordDict({"arrays": ArrayRecord(tensors), "metrics": metrics})
+    return Message(content, reply_to=message)
+
+
 zipping_app = create_app(SquareNetwork)
 deep_app = create_app(create_deep_network)
 unsorted_app = create_app(create_unsorted_network)
+unsorted_normalized_app = create_app(create_unsorted_normalized_network)
 clipping_app = create_app(SquareNetwork, [fixedclipping_mod])
 private_app = create_app(SquareNetwork, [LocalDpMod(1e3, 1e-6, 1.0, 1e-5)])
 private_tied_app = create_app(TiedNetwork, [LocalDpMod(1e3, 1e-6, 1.0, 1e-5)])

@@ -53,6 +53,7 @@ _SAMPLE_COUNT_KEY = "num-examples"
 _MAX_NODE_ID = 2**32 - 1  # The largest seed of numpy.random.seed.
 # The order of a layer's tensors in a PyTorch state_dict.
 _LAYER_ORDER = ("weight", "bias", "running_mean", "running_var", "num_batches_tracked")
+_SIZE_MISMATCH = re.compile(r"size mismatch for (.+?): copying a param")  # An error of PyTorch.
 _UNKNOWN_ORDER_MESSAGE = (
     "the model does not record the order of its tensors, because it was read from a file or "
     "has sorted names; pass the network's state_dict to Client.submit_task, or submit "
@@ -171,8 +172,16 @@ class _RecordTrainer:
                 first_error = error
             else:
                 return _save_order(reply_names, model, context)
-        reply_names = []
-        if (guess := _guess_order(model)) != list(model):
+        guess, reply_names = _guess_order(model), []
+        if _SIZE_MISMATCH.search(str(first_error)):
+            # If no array fits, load_state_dict names every tensor, in the network's order.
+            empty = {name: np.empty((0, 0), model[name].dtype) for name in model}
+            try:
+                list_reply_names(empty, list(empty))
+            except Exception as error:
+                if sorted(names := _SIZE_MISMATCH.findall(str(error))) == sorted(model):
+                    guess = names
+        if guess != list(model):
             # The keys are indices, so that an app that only repeats them confirms nothing.
             unnamed = {str(index): model[name] for index, name in enumerate(guess)}
             with contextlib.suppress(Exception):
