@@ -57,3 +57,16 @@ async def test_restated_metric_keeps_its_mode(api_cluster, from_version, expecte
     task = api_cluster.state.tasks["xray"]
     specs = accumulate(task.pending_changes, apply_change, initial=task.spec)
     assert [spec.best_mode for spec in specs][1:] == expected_modes
+
+
+@pytest.mark.parametrize(("scheduled_mode", "has_warning"), [("max", True), ("min", False)])
+async def test_warning_is_about_the_mode_that_the_change_replaces(
+    api_cluster, scheduled_mode, has_warning
+):
+    await api_cluster.submit(replace(SPEC, best_mode="min" if has_warning else "max"))
+    scheduled = {"best_metric": "error", "best_mode": scheduled_mode}
+    for number, changes in [(3, scheduled), (5, {"best_metric": "loss"})]:
+        request = {"changes": changes, "from_version": number}
+        reply = await api_cluster.call(routes.UPDATE_TASK, request, task="xray")
+
+    assert any("best_mode" in text for text in reply.json["warnings"]) == has_warning

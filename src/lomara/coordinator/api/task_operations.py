@@ -23,6 +23,7 @@ from lomara.core.state import Job, ManifestEntry, Task
 from lomara.leadership.obstacles import check_feasibility
 from lomara.protocol import api
 from lomara.protocol.errors import LomaraError
+from lomara.protocol.patches import apply_change
 from lomara.protocol.spec_encoding import convert_to_table
 from lomara.protocol.tasks import STANDARD_SCALARS, OptimizerSpec, TaskSpec
 from lomara.protocol.validation import convert_table
@@ -148,14 +149,14 @@ def list_pending_leases(call: Call) -> api.PendingLeases:
     return api.PendingLeases(task.spec.name, task.versions[-1].number, leases, outliers)
 
 
-def _find_best_metric(call: Call, task: Task, from_version: int | None) -> str | None:
-    """Return the best_metric that a change from that version on would replace."""
-    metric = task.spec.best_metric
+def _find_previous_spec(call: Call, task: Task, from_version: int | None) -> TaskSpec:
+    """Return the spec that a change from that version on would replace."""
+    spec = task.spec
     number = from_version or get_open_version(call.state, call.state.jobs[task.job])
     for change in task.pending_changes:
         if change.from_version <= number:
-            metric = change.changes.get("best_metric", metric)
-    return metric
+            spec = apply_change(spec, change)
+    return spec
 
 
 def update_task(call: Call) -> Change:
@@ -168,7 +169,8 @@ def update_task(call: Call) -> Change:
         unknown = dict.fromkeys(optimizer.keys() - OptimizerSpec.__struct_fields__, 0)
         convert_table(unknown, OptimizerSpec, f"task {name!r}: key `optimizer`")
     metric = request.changes.get("best_metric")
-    is_metric_changed = metric not in (None, _find_best_metric(call, task, request.from_version))
+    previous = _find_previous_spec(call, task, request.from_version)
+    is_metric_changed = metric not in (None, previous.best_metric)
     is_mode_omitted = is_metric_changed and "best_mode" not in request.changes
     if is_mode_omitted and metric in STANDARD_SCALARS:
         request.changes["best_mode"] = None  # Not the previous metric's mode.
@@ -182,10 +184,10 @@ def update_task(call: Call) -> Change:
     )
     if is_mode_omitted and metric in STANDARD_SCALARS:
         # Release 92ef98a also omits a task file's best_mode if that does not change.
-        if task.spec.best_mode and task.spec.is_best_maximal != plan.spec.is_best_maximal:
+        if previous.best_mode and previous.is_best_maximal != plan.spec.is_best_maximal:
             warnings.append(
                 f"best_metric={metric!r} drops the previous metric's "
-                f"best_mode={task.spec.best_mode!r}; to keep it, repeat the change with best_mode"
+                f"best_mode={previous.best_mode!r}; to keep it, repeat the change with best_mode"
             )
     elif is_mode_omitted:
         warnings.append(
