@@ -5,4 +5,4 @@
 - **Cause:** Only the worker that took an evaluation says so with the release (7.146). Without that, the leader took the pool for too small, and deleted it with the next version.
 - **Fix:** A superseded pool that has enough boxes with its failed ones is due for 30 s. The gateway still sends nothing of fewer than `min_sum_size`. The version is not final meanwhile.
 - **Test:** `tests/core/test_min_sum_size.py::test_superseded_pool_counts_the_evaluation_of_a_failed_lease`, which failed first.
-- **Remaining:** An evaluation in transit at the stop is lost, and reported as `evaluate.no_evaluation` (7.147). If a restart loses a grant and the next version comes first, that box does not evaluate, and its partners can be too few.
+- **Remaining:** If a restart loses a grant and the next version comes first, that box does not evaluate, and its partners can be too few.
