@@ -1,15 +1,18 @@
 """Suspension on real clusters: of a real agent's trainer, and of a fleet across a failover."""
 
+import asyncio
+
 import numpy as np
 import psutil
 from agent.test_cluster import client, create_token, wait_until  # noqa: F401
 from support.agents import run_agent
 from support.policies import write_policy
 from support.sites import has_exited
+from support.waiting import wait_until_async
 
 from lomara.client import TaskSpec
 from lomara.simulation.bench.workload import BenchOptions, run_workload
-from lomara.simulation.workload import Scale
+from lomara.simulation.workload import Scale, WorkloadEvent
 from lomara.verification.history import Ack, FaultStart, LeaseEnd, LeaseResume, LeaseSuspend
 
 ARRIVAL_SECONDS = 60
@@ -19,7 +22,6 @@ seed = 5
 duration_seconds = 300
 datasets = [{ name = "notes" }]
 tenants = [{ name = "first" }, { name = "second" }, { name = "arriving" }]
-events = [{ at_seconds = 90, action = "kill", target = "leader", duration_seconds = 40 }]
 
 [fleet]
 speed_sigma = 0.2
@@ -54,11 +56,33 @@ round_seconds = {round_seconds}
 )
 
 
+async def kill_leader_during_suspension(injector, clock, record):
+    """The first suspension is later if the fleet has idle slots when the third task arrives.
+
+    That depends on the real time between the first two submissions. A lease of `second` trains
+    for 200 s, so until then a box stops running it only to suspend it.
+    """
+    leased_boxes = set()
+    with injector.cluster.create_client() as cluster_client:
+        site = cluster_client.get_site("site-0")
+
+        async def has_suspended_leases():
+            boxes = await asyncio.to_thread(site.list_boxes)
+            running_boxes = {box.name for box in boxes if "second" in box.running_tasks}
+            leased_boxes.update(running_boxes)
+            return clock.get_time() >= 90 and len(leased_boxes - running_boxes) >= 2
+
+        await wait_until_async(has_suspended_leases, timeout=60, interval=0.05)
+    kill = WorkloadEvent(clock.get_time(), "kill", "leader", duration_seconds=40)
+    await injector.run_events([kill], clock, record)
+
+
 def test_leases_suspended_before_a_failover_are_resumed_and_published(tmp_path):
     path = tmp_path / "workload.toml"
     path.write_text(WORKLOAD)
+    options = BenchOptions(directory=tmp_path, drive_faults=kill_leader_during_suspension)
 
-    report, events = run_workload(path, Scale(time_scale=20), BenchOptions(directory=tmp_path))
+    report, events = run_workload(path, Scale(time_scale=20), options)
 
     def list_leases(event_type, start_time=0.0, end_time=np.inf):
         matches = (event for event in events if isinstance(event, event_type))
