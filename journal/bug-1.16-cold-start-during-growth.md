@@ -27,3 +27,6 @@
   for any log. Blocking the absent member needs its certificate's serial, which no supervisor knows. Making the highest
   log the sole voter begins a new history with one copy, and revokes the leases. Once the operator has made sure that the
   absent node is off, `lomara cluster recover` resumes the highest logs: `test_recovery_during_growth_resumes_the_highest_logs`.
+- **A fourth way is untried.** The old disk's member could first receive a copy of the highest log, with its own ID written into
+  the WAL. It would then refuse the absent member its vote. That needs a transfer of etcd's files between supervisors, and a model
+  of the copied term and vote. A mistake there loses writes, whereas the wait loses none.

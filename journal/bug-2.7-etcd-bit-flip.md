@@ -46,6 +46,24 @@ the fix, and failed. On real processes the node stayed up, and its member was re
 **Cost.** Each supervisor sends two transactions to each member every 10 s. A rejoin first reads the log from every live
 member, and each comparison waits 1 s for a silent one.
 
-**Still open.** If only two members run and they differ in something without a checksum, such as an earlier release's
-batch, neither is preferred. A third that rejoins copies etcd's leader, and those two then outvote the other.
-`test_corrupt_one_of_two_members_is_identified_without_a_checksum` shows it.
+## Two members and a batch without a checksum
+
+**How it showed.** Neither copy of an earlier release's batch was preferred. A third node that rejoined copied etcd's leader, and
+those two then outvoted the intact member. A cold start resumes two of three, so one flip sufficed.
+
+**Fix.** etcd's WAL has checksums, and holds each recent put. Between copies of equal rank, the one whose differing chunks are in
+the local WAL wins. A rejoining node decides that before it discards its disk. A running member that finds itself corrupt passes
+etcd's leadership on.
+
+**Tests.** In `test_scrub.py`, with real supervisors and etcd: the second case of
+`test_rejoined_node_does_not_keep_the_corruption_of_a_leader`, and
+`test_one_of_two_members_finds_its_corrupt_batch_and_stops_leading`. Both failed without the fix.
+
+**Cost.** One read of the WAL for each comparison, while two such copies differ.
+
+**Still open.** The rejoining node's WAL may lack the batch, because the node was down or lost its disk. It then copies a corrupt
+leader that has not compared its log since the flip. `test_corrupt_one_of_two_members_is_identified_without_a_checksum` shows it.
+The same holds for a record that is overwritten, such as an earlier release's head: there an old WAL could support the wrong value.
+
+**Rejected by reasoning.** Refusing the rejoin while two copies differ. If no coordinator can replay that batch, no snapshot
+supersedes it, so the cluster would stay down also when the leader's copy is the intact one.

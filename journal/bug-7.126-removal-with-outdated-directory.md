@@ -11,3 +11,7 @@
 - **Tests.** `tests/deployment/test_outdated_directory.py`: `test_removal_revokes_a_certificate_that_the_copy_lacks`, and
   `test_removal_revokes_a_reissued_certificate_that_no_node_has_used`, whose offline case is expected to fail.
 - **Cost.** One etcd key for each certificate, which the node's poll of the node list also reads.
+- **Further attempts, rejected by reasoning.** The outdated copy and the cluster have no data that depends on a random serial which
+  was drawn offline, so no list of serials can have it. Serials derived from the key and a counter could be revoked in advance, but
+  two copies would issue the same one, the count has no bound, and an earlier release's stay unknown. Refusing unlisted names
+  protects Lomara's ports but not etcd's, which have the whole state. That leaves a new node CA at each removal.

@@ -10,3 +10,4 @@
   real run.
 - **Cost.** One etcd read every 20 s. Such a leader stalls for one encoding every 140 s, or 220 s with five
   coordinators.
+- **Follow-up.** With a leader that never writes one, both cases without a follower fail on their assertion.

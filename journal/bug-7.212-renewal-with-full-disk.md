@@ -8,3 +8,4 @@
 - **Tests.** `deployment/test_reissued_certificates.py::test_renewal_is_repeated_after_a_failed_egress_entry`, and a
   run with a real agent.
 - **Cost.** None.
+- **Follow-up.** A real agent whose egress log was over its file size limit kept running, and renewed once the limit was lifted.

@@ -7,3 +7,4 @@
 - **Fix.** It takes ten attempts, as long as before 7.153.
 - **Tests.** `deployment/test_unavailable_blobs.py`, and the case on real processes.
 - **Cost.** While a blob is lost, each backup takes five minutes more, and leaves ten audit entries.
+- **Follow-up.** On real processes, a backup was complete after 80 s without any blob directory, during which the leader was killed.

@@ -9,3 +9,4 @@
   case on real processes.
 - **Cost.** One serial for each such change. A d384105 node cannot read the list afterwards (7.235). A
   restore refuses a directory that lacks the change.
+- **Follow-up.** On real processes, after an upgrade from each release, a survivor that had missed an addition and the change got both.

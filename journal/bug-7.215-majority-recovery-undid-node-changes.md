@@ -12,3 +12,4 @@
 - **Tests.** `deployment/test_recovered_nodes.py`: `test_recovery_from_a_majority_keeps_the_latest_node_list` and
   `test_node_applies_an_earlier_list_only_after_a_delay`. Also the case on real processes.
 - **Cost.** One more read of the membership for each recovery.
+- **Follow-up.** On real processes, a majority with an old disk kept a removal and an addition, and the added node did not exit.

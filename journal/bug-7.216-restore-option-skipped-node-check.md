@@ -9,3 +9,4 @@
   removal on real processes.
 - **Cost.** Whoever has lost both the current directory and an added node's machine must delete the `access.json` files,
   or restore into a new cluster.
+- **Follow-up.** On real processes, a restore with that option refused a directory from before a removal and an addition.

@@ -7,3 +7,4 @@
   the clients of etcd and of the supervisors treat the host as unreachable.
 - **Tests.** `tests/deployment/test_node_change_checks.py`: the two `test_malformed_host_*`.
 - **Cost.** None.
+- **Follow-up.** On real processes, three malformed hosts were refused. `127.1`, `127.0.0.01` and a long `::1` were added and removed, and no node exited.

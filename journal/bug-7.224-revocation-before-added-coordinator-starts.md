@@ -8,3 +8,4 @@
   was rejected: after a removal, it need not overlap a majority of the previous list.
 - **Tests.** `tests/deployment/test_node_change_checks.py`: `test_revocation_succeeds_before_a_lost_coordinators_successor_starts`.
 - **Cost.** In that state, each such request waits 0.5 s and then for a read of etcd's members.
+- **Follow-up.** On real processes with the leader killed, the revocation succeeded. A restore refused two of four records, and kept it with three.

@@ -7,3 +7,4 @@
 - **Fix.** The default paths omit revoked certificates, each with a warning. One that is named is still refused.
 - **Tests.** `tests/security/test_reissue.py`: `test_revoked_copy_of_one_nodes_certificate_does_not_block_the_others`.
 - **Cost.** None.
+- **Follow-up.** On real processes, the others were reissued and restarted in turn. The named revoked certificate was refused, and the current one was not.

@@ -11,3 +11,4 @@
   The documented order upgrades such aggregators first.
 - **Tests.** `deployment/test_node_list_versions.py`, and the case on real processes.
 - **Cost.** One round of status requests for each change, until the list has a serial.
+- **Follow-up.** On real processes, d384105 nodes survived two additions, and the removal was refused. With 92ef98a nodes all three worked.

@@ -15,3 +15,7 @@
 - **Tests.** `deployment/test_used_seed.py`, `test_recovered_nodes.py::test_recovery_refuses_a_seed_that_may_be_outdated`, and
   the case on real processes.
 - **Cost.** If a reachable coordinator did not get its `data/`, it must get it, or be stopped, before a recovery from the seed.
+- **Follow-up.** On real processes, with and without `data_directory`: the same backup twice, an older one, a used `data/` on one node
+  and on all, kills during the first start, a late node, and a directory without its history number. No restore was blocked, and
+  the cluster directory kept its seed. One regression: beside a `data_directory` with data, the node deleted the used seed and then advised
+  emptying that directory "to use the backup". It now says to delete the copy: `test_used_seed_is_no_reason_to_empty_the_data_directory`.

@@ -11,3 +11,4 @@
 - **Tests.** `deployment/test_recovered_nodes.py::test_recovery_from_a_minority_keeps_a_removal_by_the_first_release`,
   `test_node_list_versions.py`, and the case on real processes.
 - **Cost.** One serial.
+- **Follow-up.** On real processes, after each release's removal and an upgrade, recoveries from a minority kept it and a later addition.

@@ -8,7 +8,17 @@
 - **Fix.** An aggregator without a current inventory may hold every unavailable blob. That needs no memory of the
   dropped copies, so it survives a failover.
 - **Tests.** `tests/deployment/test_lost_copies.py`, which had required that drain to succeed. It now requires the
-  refusal, and success once the node lists an empty disk.
-- **Cost.** While any blob is unavailable, removing any aggregator that is down needs `--accept-data-loss`. A node
-  that starts on an empty mount point cannot be told from one with a new disk. That is open:
-  `tests/deployment/test_empty_mount_point.py` is a strict xfail.
+  refusal.
+- **Cost.** While any blob is unavailable, removing any aggregator that is down needs `--accept-data-loss`.
+
+## A node that starts on an empty mount point
+
+- **Cause.** It lists an empty disk, as a node with a new one does, so its copies were dropped and forgotten.
+- **Fix.** From format 3 on, each blob records the nodes whose copy was dropped. They may hold it while it is unavailable.
+  A restore clears the record. A marker in the node directory was rejected: it misses an old image of the disk.
+- **Tests.** `deployment/test_empty_mount_point.py`, and
+  `leadership/test_inventories.py::test_blob_without_any_file_may_be_only_on_its_former_holders_disks`. Both failed first. The
+  second replaces one that required the opposite, as `test_lost_copies.py` did. On real processes, the removal was refused after a
+  restart of all coordinators, and succeeded without a loss once the disk was back.
+- **Cost.** While a blob is lost, its former holders cannot be drained, and their removal needs `--accept-data-loss`, even with
+  a new disk. Other nodes are unaffected. A copy that was dropped before the upgrade is not recorded.

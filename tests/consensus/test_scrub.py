@@ -27,11 +27,13 @@ from lomara.protocol.errors import LomaraError
 
 BATCH = encode_batch([EnrolBox("first", "north")])
 FORMAT_2_BATCH = b"\2" + msgspec.msgpack.encode([EnrolBox("second", "south")])
+LATER_BATCH = b"\2" + msgspec.msgpack.encode([EnrolBox("third", "western")])
 SNAPSHOT = bytes(range(100))
 # Stored bytes, whose last one is changed.
 TARGETS = {
     "batch": BATCH,
     "format_2_batch": FORMAT_2_BATCH[: FORMAT_2_BATCH.index(b"outh")],
+    "later_format_2_batch": LATER_BATCH[: LATER_BATCH.index(b"tern")],
     "snapshot": zlib.compress(SNAPSHOT, 1)[:50],
     "node_list": b'"copy_count":2',
     "node_list_key": CLUSTER_KEY,
@@ -177,8 +179,8 @@ async def test_intact_member_leads_before_a_rejoin(etcd, target):
     await wait_until(lambda: retry_request(is_intact_member_leader))
 
 
-async def test_rejoined_node_does_not_keep_the_corruption_of_a_leader(etcd, tmp_path):
-    target = "batch"
+@pytest.mark.parametrize("target", ["batch", "later_format_2_batch"])
+async def test_rejoined_node_does_not_keep_the_corruption_of_a_leader(etcd, tmp_path, target):
     # After a Raft snapshot and a restart, a leader sends its database instead of its log.
     wrapper = write_etcd_wrapper(tmp_path / "etcd", 'exec "$etcd" "$@" --snapshot-count=1')
     for name in etcd.names:
@@ -187,6 +189,8 @@ async def test_rejoined_node_does_not_keep_the_corruption_of_a_leader(etcd, tmp_
         etcd.kill(*etcd.names)
         etcd.start(*etcd.names)
         await etcd.wait_for_voters(*etcd.names)
+    await retry_request(lambda: etcd.commit("node2", LATER_BATCH))  # Now every WAL has it.
+    assert not await is_corrupt(etcd, "node2", target)
     etcd.kill("node2")
     await transfer_leadership_to_first_member(etcd)
     await corrupt_first_member(etcd, target)
@@ -224,7 +228,24 @@ async def test_batch_without_a_checksum_needs_a_second_copy(etcd):
         assert (await retry_request(read_tail)).batches == [FORMAT_2_BATCH]
 
 
-@pytest.mark.xfail(strict=True, reason="2.7: two copies without a checksum have no majority")
+async def test_one_of_two_members_finds_its_corrupt_batch_and_stops_leading(etcd):
+    config = etcd.get_config("node0")
+    etcd.kill("node2")
+    await transfer_leadership_to_first_member(etcd)
+    await corrupt_first_member(etcd, "format_2_batch")
+
+    async def is_intact_member_leader():
+        async with create_etcd_client(config) as client:
+            repair = MemberRepair(client, config)
+            await repair.scrub_member()
+            assert not await repair.remove_corrupt_member()  # The quorum needs it.
+        status = await call_member(etcd, "node1", "maintenance/status", {}, dict)
+        return status.get("leader") == status["header"]["member_id"]
+
+    await wait_until(lambda: retry_request(is_intact_member_leader))
+
+
+@pytest.mark.xfail(strict=True, reason="2.7: a node without the batch in its WAL has no third copy")
 async def test_corrupt_one_of_two_members_is_identified_without_a_checksum(etcd):
     config, urls = etcd.get_config("node0"), [get_url(etcd, name) for name in etcd.names]
     etcd.kill("node2")

@@ -1,5 +1,7 @@
 """A node that starts while its disk is not mounted."""
 
+import shutil
+
 import numpy as np
 import pytest
 from support.waiting import wait_until
@@ -10,7 +12,6 @@ from lomara.deployment.membership import drain_node
 from lomara.protocol.errors import LomaraError
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="7.60: it is like a new disk")
 def test_drain_is_refused_while_an_unmounted_disk_has_the_last_copy(tmp_path):
     keys = {"dataset": "data", "trainer": "trainer", "train_seconds": 1, "round_seconds": 60}
     spec = TaskSpec(name="task", tenant="tenant", min_updates=1, **keys)
@@ -25,7 +26,7 @@ def test_drain_is_refused_while_an_unmounted_disk_has_the_last_copy(tmp_path):
         def has_listed_empty_disk():
             status = client.get_status()
             node = next(node for node in status.nodes if node.name == holder)
-            return status.unavailable_blob_count and not (node.problem or node.last_copy_count)
+            return status.unavailable_blob_count and not (node.problem or node.blob_count)
 
         cluster.kill_nodes([holder])
         (cluster.get_node_directory(holder) / "data").rename(tmp_path / "unmounted")
@@ -34,3 +35,11 @@ def test_drain_is_refused_while_an_unmounted_disk_has_the_last_copy(tmp_path):
 
         with pytest.raises(LomaraError, match="last copy"):
             drain_node(client, holder, timeout=30)
+
+        cluster.kill_nodes([holder])
+        shutil.rmtree(cluster.get_node_directory(holder) / "data")
+        (tmp_path / "unmounted").rename(cluster.get_node_directory(holder) / "data")
+        cluster.start_node(holder)
+        wait_until(lambda: not client.get_status().unavailable_blob_count)
+        drain_node(client, holder, timeout=30)
+        assert not client.get_status().under_replicated_blob_count

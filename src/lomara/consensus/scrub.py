@@ -1,7 +1,8 @@
 """Compares the etcd members' databases, which finds corruption that no coordinator has read.
 
 Only records that do not change meanwhile are compared, so intact members never differ. Where
-members do, the copy with the fewest defects is preferred, and then the most frequent one.
+members do, the copy with the fewest defects is preferred, and then the most frequent one. Between
+equal ranks, the local WAL decides on a batch: unlike the database, it has checksums.
 """
 
 import asyncio
@@ -9,6 +10,7 @@ import contextlib
 import itertools
 import zlib
 from collections.abc import Awaitable, Callable, Iterable, Sequence
+from pathlib import Path
 from typing import NamedTuple, TypeVar
 
 import xxhash
@@ -30,12 +32,14 @@ from lomara.consensus.log import CHUNK_HEADER, decode_head
 from lomara.consensus.membership import decode_cluster, decode_generation, decode_lock
 from lomara.consensus.messages import KeyValue, TransactionResult, get_key, get_range
 from lomara.consensus.snapshots import SnapshotRecord, decode_record
+from lomara.consensus.wal import find_logged_puts
 from lomara.core.state import AuditEntry
 from lomara.leadership.checksums import extract_payload
 from lomara.protocol.errors import LomaraError
 
 PAGE_TIMEOUT_SECONDS = 5.0
 KEYS_PER_PAGE = 16  # This many snapshot chunks fit in one response.
+MAX_DISPUTED_CHUNK_COUNT = 16  # Of one member, that are searched for in the WAL.
 _KEYS = (HEAD_KEY, SNAPSHOT_KEY, CLUSTER_KEY, MEMBERSHIP_LOCK_KEY, GENERATION_KEY)
 
 Result = TypeVar("Result")
@@ -52,6 +56,7 @@ class ScrubResult(NamedTuple):
 class _Copy(NamedTuple):
     content: object
     defect_count: int
+    chunks: frozenset[tuple[bytes, bytes]] = frozenset()  # The keys and values of a log's batches.
 
 
 async def compare_members(
@@ -60,10 +65,12 @@ async def compare_members(
     cluster: ClusterConfig,
     *,
     include_log: bool = False,
+    etcd_directory: Path | None = None,
 ) -> ScrubResult:
     """Compare the voters of endpoints[0]'s etcd cluster. `cluster` is the local cluster.toml.
 
-    With include_log, also transfer the snapshot and the batches after it.
+    With include_log, also transfer the snapshot and the batches after it. etcd_directory is the
+    local member's, which need not run.
     """
     first, second = await _read_keys_twice(client, list(dict.fromkeys(endpoints)))
     keys = [
@@ -86,7 +93,10 @@ async def compare_members(
     )
     if include_log and len(second) > 1 and not result.corrupt_endpoints:
         with contextlib.suppress(LogCorrupt):  # No member has a better head or snapshot record.
-            return await _compare_logs(client, second)
+            copies = await _read_logs(client, second)
+            result = _rank_copies(copies)
+            if etcd_directory:
+                result = await _prefer_logged_copies(result, copies, etcd_directory)
     return result
 
 
@@ -102,6 +112,23 @@ def _rank_copies(copies: dict[str, _Copy]) -> ScrubResult:
     ranks = {url: (-x.defect_count, list(copies.values()).count(x)) for url, x in copies.items()}
     intact_endpoints = [url for url, rank in ranks.items() if rank == max(ranks.values())]
     return ScrubResult(intact_endpoints, [url for url in ranks if url not in intact_endpoints])
+
+
+async def _prefer_logged_copies(
+    result: ScrubResult, copies: dict[str, _Copy], etcd_directory: Path
+) -> ScrubResult:
+    """Decide between intact_endpoints whose batches differ, as those without a checksum can."""
+    chunks = {url: copies[url].chunks for url in result.intact_endpoints}
+    disputed = {
+        url: sorted(own - own.intersection(*chunks.values()))[:MAX_DISPUTED_CHUNK_COUNT]
+        for url, own in chunks.items()
+    }
+    if not (puts := set(itertools.chain(*disputed.values()))):
+        return result
+    logged_puts = await asyncio.to_thread(find_logged_puts, etcd_directory, puts)
+    counts = {url: len(own & logged_puts) for url, own in chunks.items()}
+    intact_endpoints = [url for url, count in counts.items() if count == max(counts.values())]
+    return ScrubResult(intact_endpoints, [url for url in copies if url not in intact_endpoints])
 
 
 async def _read_members(
@@ -163,7 +190,7 @@ def _is_valid(key: bytes, stored: KeyValue | None, cluster: ClusterConfig) -> bo
     return True
 
 
-async def _compare_logs(client: EtcdClient, members: dict[str, _Values]) -> ScrubResult:
+async def _read_logs(client: EtcdClient, members: dict[str, _Values]) -> dict[str, _Copy]:
     head = decode_head(next(iter(members.values()))[HEAD_KEY])
 
     async def read_range(url: str, start_key: bytes, end_key: bytes) -> list[KeyValue]:
@@ -188,7 +215,7 @@ async def _compare_logs(client: EtcdClient, members: dict[str, _Values]) -> Scru
         batches = await read_range(url, *map(get_batch_key, (record.index + 1, head.index + 1)))
         return await asyncio.to_thread(_check_log, record, snapshot, batches, head.index)
 
-    return _rank_copies(await _read_members(members, read_log))
+    return await _read_members(members, read_log)
 
 
 def _check_log(
@@ -206,7 +233,7 @@ def _check_log(
         zlib.decompress(b"".join(chunk.value for chunk in snapshot))
     except zlib.error:  # Also on every member of a log without a snapshot.
         defect_count += 1
-    return _Copy(hasher.digest(), defect_count)
+    return _Copy(hasher.digest(), defect_count, frozenset((x.key, x.value) for x in batches))
 
 
 def _is_batch_valid(chunks: list[KeyValue]) -> bool:

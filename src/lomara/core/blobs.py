@@ -73,8 +73,10 @@ def discard_blobs(context: Context, blobs: Iterable[Blob]) -> None:
 
 def reconcile_copies(state: ClusterState, node: str, lost: list[str], found: list[str]) -> None:
     for blob_id in lost:
-        if stored := state.blobs.get(blob_id):
-            stored.copies.pop(node, None)
+        if (stored := state.blobs.get(blob_id)) and node in stored.copies:
+            del stored.copies[node]
+            if state.format_version >= 3 and node not in stored.former_holders:
+                stored.former_holders += (node,)
     for blob_id in found:
         if stored := state.blobs.get(blob_id):
             stored.copies[node] = state.time

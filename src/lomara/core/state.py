@@ -363,6 +363,8 @@ class StoredBlob(Record):
     size: int
     copies: dict[str, float]  # The commit time of each copy, by node.
     reference_count: int
+    # The nodes whose copy was dropped. An unmounted disk, which looks like a new one, may have it.
+    former_holders: tuple[str, ...] = ()
 
 
 class Worker(Struct):

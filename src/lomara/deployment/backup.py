@@ -189,7 +189,7 @@ def restore_backup(
         for node in cluster.aggregators
     ]
     for blob_index, blob in enumerate(state.blobs.values()):
-        blob.copies = {}
+        blob.copies, blob.former_holders = {}, ()
         if blob.id in missing_ids:
             continue
         data = source.read(blob.id, blob.digest)

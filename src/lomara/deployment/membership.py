@@ -103,8 +103,8 @@ def drain_node(
             raise LomaraError(
                 "conflict",
                 f"{name} may hold the last copy of {last_copy_count} blobs that no live node can "
-                "read, and keeps draining. Start it or repair its disk. If they are lost, run "
-                f"`lomara cluster remove {name} --accept-data-loss`",
+                "read, and keeps draining. Start it, or mount or repair its disk. If they are "
+                f"lost, run `lomara cluster remove {name} --accept-data-loss`",
             )
         time.sleep(0.2)
 

@@ -37,9 +37,10 @@ def install_staged_data(config: NodeConfig) -> None:
     source, target = config.directory / DATA_DIRECTORY_NAME, config.data_directory
     cluster_path = source / CLUSTER_FILE_NAME
     is_restored = cluster_path.exists()
+    is_used = is_restored and _is_seed_used(config, source)
     if is_restored:
         _install_node_list(config, source)
-        if _is_seed_used(config, source):
+        if is_used:
             logger.warning(
                 "the cluster has already run from the restore in %s, so it cannot start from it "
                 "again. To return to that backup, repeat `lomara restore`",
@@ -56,6 +57,12 @@ def install_staged_data(config: NodeConfig) -> None:
         if marker_path.exists() or not _list_data_files(target):
             write_file_atomically(marker_path, b"")
             _move_data(source, target)
+        elif is_used:
+            raise LomaraError(
+                "conflict",
+                f"{source} holds a restore that the cluster has already used. Delete it to start "
+                f"from data_directory {target}",
+            )
         elif is_restored:
             raise LomaraError(
                 "conflict",

@@ -36,7 +36,7 @@ MAX_COPY_COUNT = 128
 class Redundancy:
     under_replicated_count: int
     unavailable_count: int  # Of those blobs, the ones that no live node can read.
-    # By node, the unavailable blobs of which it has a recorded copy or an unverified file.
+    # By node, the unavailable blobs of which it has or had a copy, or has an unverified file.
     last_copy_counts: Counter[str] = field(default_factory=Counter)
     confirmed_nodes: set[str] = field(default_factory=set)  # Those with a current inventory.
 
@@ -124,7 +124,7 @@ class Repairer:
                 redundancy.under_replicated_count += 1
                 if usable_nodes.isdisjoint(blob.copies):
                     redundancy.unavailable_count += 1
-                    holders = {*blob.copies, *unverified.get(blob.id, ())}
+                    holders = {*blob.copies, *blob.former_holders, *unverified.get(blob.id, ())}
                     redundancy.last_copy_counts.update(holders)
         return redundancy
 
