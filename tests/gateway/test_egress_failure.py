@@ -1,5 +1,6 @@
-"""A real gateway that cannot write its egress log."""
+"""A real gateway that cannot write its egress log, or any file."""
 
+import asyncio
 import json
 
 from gateway.test_held_updates import start_leases, wait_in_thread
@@ -22,3 +23,13 @@ async def test_gateway_is_offline_until_it_can_log_its_sum(client, start_gateway
     await wait_in_thread(lambda: client.list_pending_leases("unlogged").leases)
     entries = [json.loads(line) for line in path.read_text().splitlines()]
     assert [box.grant.lease] in [x["leases"] for x in entries if x["message"] == "sum"]
+
+
+async def test_gateway_restarts_on_a_full_disk(start_gateway):
+    gateway = start_gateway("full")
+    gateway.kill()
+    await wait_in_thread(lambda: not gateway.count_workers())
+
+    await asyncio.to_thread(gateway.start, is_disk_full=True)
+
+    assert gateway.count_workers() == 1

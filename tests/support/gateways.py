@@ -40,11 +40,13 @@ class Gateway:
         self._policy = {"base_port": cluster.ports.allocate_range(8), "state_directory": "state"}
         self._policy |= policy
 
-    def start(self, **changes: Any) -> None:
+    def start(self, *, is_disk_full: bool = False, **changes: Any) -> None:
         self._policy |= changes
         path = self.directory / "gateway.toml"
         path.write_text(tomli_w.dumps(self._policy))
         command = [sys.executable, "-m", "lomara", "gateway", str(path), "--name", self.name]
+        if is_disk_full:
+            command = ["sh", "-c", 'ulimit -f 0 && exec "$@"', "sh", *command]
         with (self.directory / "gateway.log").open("ab") as log:
             self.process = start_child(
                 [*command, "--token", self._token], stderr=log, start_new_session=True

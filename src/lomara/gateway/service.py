@@ -15,9 +15,9 @@ from lomara.gateway.policy import GatewayDirectory, GatewayPolicy, find_source_h
 from lomara.gateway.worker import DRAIN_TIMEOUT_SECONDS, fetch_settings
 from lomara.protocol.errors import LomaraError
 from lomara.runtime.children import stop_children
-from lomara.runtime.files import create_state_directory, lock_directory
+from lomara.runtime.files import create_state_directory, lock_directory, write_file_if_changed
 from lomara.runtime.services import Service
-from lomara.runtime.toml import save_toml
+from lomara.runtime.toml import encode_toml
 from lomara.transport.listener import find_listen_error
 
 logger = logging.getLogger(__name__)
@@ -44,7 +44,7 @@ async def run_gateway(policy: GatewayPolicy, token: str | None, name: str) -> No
         if listen_error := find_listen_error(policy.listen_host or host, policy.ports):
             raise LomaraError("conflict", f"{listen_error}; see `base_port` and `listen_host`")
         await fetch_settings(policy, directory)  # A refusal ends the gateway with its cause.
-        save_toml(directory.effective_policy_path, policy)
+        write_file_if_changed(directory.effective_policy_path, encode_toml(policy))
         _reassign_held_updates(directory, policy.worker_count)
         workers = [
             Service("lomara.gateway.worker", directory.path, index)

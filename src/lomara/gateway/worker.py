@@ -26,7 +26,7 @@ from lomara.protocol.errors import LomaraError
 from lomara.protocol.gateway_api import GatewaySettings
 from lomara.protocol.gateways import MAX_HOLD_SECONDS, format_gateway_address
 from lomara.protocol.tensors.layout import parse_header
-from lomara.runtime.files import write_file_atomically
+from lomara.runtime.files import write_file_if_changed
 from lomara.runtime.process import run_process
 from lomara.runtime.toml import load_toml
 from lomara.security.profile import load_profile
@@ -244,7 +244,7 @@ async def fetch_settings(policy: GatewayPolicy, directory: GatewayDirectory) -> 
                     raise
                 logger.warning("waiting for the cluster: %s", error.message)
                 await asyncio.sleep(_SETTINGS_RETRY_SECONDS)
-    write_file_atomically(credentials.client_authority_path, settings.client_authority.encode())
+    write_file_if_changed(credentials.client_authority_path, settings.client_authority.encode())
     return settings
 
 

@@ -35,6 +35,12 @@ def write_file_atomically(path: Path, content: bytes | memoryview, mode: int = 0
     sync_directory(path.parent)
 
 
+def write_file_if_changed(path: Path, content: bytes) -> None:
+    """Like write_file_atomically, but an unchanged file needs no free space."""
+    if not path.exists() or path.read_bytes() != content:
+        write_file_atomically(path, content)
+
+
 def write_directory_atomically(directory: Path, files: Mapping[str, bytes]) -> None:
     """Create `directory`, or replace an empty one, with all of `files` or none of them."""
     directory.parent.mkdir(parents=True, exist_ok=True)
