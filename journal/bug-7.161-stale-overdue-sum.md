@@ -10,3 +10,4 @@ Fixed. No release has it.
   are unaffected, and forgets them once any healthy node stores a sum of that size. An expiry time was rejected: if every
   link is slow and a sum takes longer than that, its updates would move forever.
 - **Test.** `leadership/test_exclusion_alternatives.py`.
+- **Follow-up tester, a model:** On real nodes, each sent its copies at 130 kB/s in turn, and then the first again. Six 6 s rounds took 75, 68, 37 and 69 s. The third node apparently had no overdue sum, so the exact trigger was not reached.

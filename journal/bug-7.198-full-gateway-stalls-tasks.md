@@ -7,3 +7,4 @@
 - **Tests:** `tests/gateway/test_egress_failure.py`, which failed first, and `test_gateway_is_offline_while_it_cannot_write_its_egress_log` in `tests/gateway/test_partial_failures.py`.
 - **Real processes:** the same run published 7 versions in those 40 s, and the gateway returned afterwards.
 - With `min_sum_size`, a full disk already stops a sum at the record of its members: see 7.218.
+- **Follow-up tester, a model:** A real gateway of two workers left the cluster on a full tmpfs, and the task kept publishing through the nodes. It could not restart there: see 7.260.

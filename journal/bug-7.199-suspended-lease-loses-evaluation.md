@@ -6,3 +6,4 @@
 - **Fix:** The leader repeats that grant too. It carries the lease's slice of 0, so the lease stays suspended.
 - **Test:** `tests/leadership/test_slices.py::test_gateway_that_pools_evaluations_receives_the_ticket_of_a_suspended_lease`, which failed first.
 - **Real processes:** the same run now has 2 evaluations.
+- **Follow-up tester, a model:** Two real workers restarted while two of three leases were suspended. The version had 3 evaluations and the exact mean.

@@ -6,3 +6,4 @@
 - **Fix:** That newline is written with the first entry, whose failure only keeps the box offline. A gateway's workers share the code.
 - **Test:** `tests/agent/test_egress_log.py`, which failed first.
 - **Real processes:** the restarted agent stayed offline, and trained again once space was free. Each acknowledged update had an entry.
+- **Follow-up tester, a model:** A real agent that restarted on a full tmpfs stayed offline, and trained again once space was free. A gateway still exited: see 7.260.

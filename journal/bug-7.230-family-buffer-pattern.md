@@ -6,3 +6,4 @@
 - **Fix:** `submit_tasks` and `lomara task submit` refuse a whole family if a pattern matches none of its models. A real cluster gave that refusal.
 - **Tests:** `tests/client/test_failover.py::test_buffer_pattern_must_match_a_tensor_of_a_whole_family` and `tests/protocol/test_normalization.py::test_member_is_warned_of_a_buffer_pattern_that_matches_none_of_its_tensors`, which failed first.
 - **Limit:** A member that is submitted alone gets only a warning, because a later member's head may match.
+- **Follow-up tester, a model:** A real cluster refused the typo and submitted no member. It accepted a pattern of only the second head, and a family submitted in two parts.

@@ -6,3 +6,4 @@
 - **Not fixable on the server:** it cannot tell the two apart, and a refusal would break the common one. The current SDK states the mode.
 - **Mitigation:** The answer warns whenever a dropped mode reverses the ranking. The same command, repeated, then sets the file's mode.
 - **Test:** The first case of `tests/api/test_best_mode.py::test_mode_is_not_inherited_silently` now expects the warning, and failed first.
+- **Follow-up tester, a model:** The SDK of 92ef98a got the warning from a real cluster, and its repeat set the mode. A scheduled mode got none: see 7.257.

@@ -6,3 +6,4 @@
 - **Fix:** It also waits for a box that went offline within the last 30 s.
 - **Cost:** A site's evaluations can count up to 30 s later after one of its boxes leaves for good.
 - **Test:** `tests/core/test_min_sum_size.py::test_pool_waits_briefly_for_a_box_that_is_reconnecting`, which failed first.
+- **Follow-up tester, a model:** A task of a site whose third box had left for good got both versions' means within 30 s. See also 7.242.

@@ -6,3 +6,4 @@
 - **Fix:** A superseded pool that has enough boxes with its failed ones is due for 30 s. The gateway still sends nothing of fewer than `min_sum_size`. The version is not final meanwhile.
 - **Test:** `tests/core/test_min_sum_size.py::test_superseded_pool_counts_the_evaluation_of_a_failed_lease`, which failed first.
 - **Remaining:** If a restart loses a grant and the next version comes first, that box does not evaluate, and its partners can be too few.
+- **Follow-up tester, a model:** See the runs in 7.242. The evaluations in transit became 7.252.

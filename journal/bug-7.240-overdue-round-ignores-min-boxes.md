@@ -6,3 +6,4 @@
 - **Cause:** as in 7.233. `JobState.count_missing_updates` omitted the round's `min_box_count`, which the seal requires.
 - **Fix:** it applies to the job's minimum and to each member's.
 - **Tests:** the first two in `tests/scheduling/test_overdue_rounds.py`, which failed before. The real run now finishes.
+- **Follow-up tester, a model:** With real agents, lowering `min_updates` below one box's `min_boxes` published nothing, until a third box connected after the round's end.

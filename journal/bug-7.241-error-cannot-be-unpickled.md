@@ -5,3 +5,4 @@
 - **Cause.** An exception is unpickled by calling its class with `args`, which held the message but not the code.
 - **Fix.** `LomaraError.__reduce__` restores `args` and the attributes without the constructor, so it also serves the subclasses.
 - **Test.** `protocol/test_errors.py`, which failed first. A real pool that opens a missing profile now returns the error.
+- **Follow-up tester, a model:** A real cluster's `not_found` came through a process pool and `copy.deepcopy` with its code and message.

@@ -8,3 +8,4 @@
 - **Rejected:** further leases for every site with `min_sum_size`, since most would be revoked at the seal.
 - **Cost:** the further leases may go to other sites, and the seal revokes those that still run.
 - **Test:** `tests/scheduling/test_overdue_rounds.py::test_round_gets_enough_simultaneous_leases_for_a_sum`, which failed before. The real run now publishes as soon as the three have trained.
+- **Follow-up tester, a model:** Four overdue tasks, with `target_updates`, buffering or `min_updates = 4`, all finished on real sites with `min_sum_size` 3 and 2, of which one first lacked a box.

@@ -6,5 +6,5 @@
 - **Fix:** The worker first closes each WebSocket with a handshake, and handles what precedes the box's close frame. It also waits for evaluations between workers, and until its reports are committed. Agents need no change.
 - **Rejected:** A box that sends its evaluation again could put it into two means, whose difference reveals a box.
 - **Cost:** A stop takes up to 2 s longer, and the gateway kills its workers after 5 s instead of 3 s.
-- **Test:** `tests/gateway/test_held_evaluations.py::test_stop_keeps_the_evaluations_in_transit`, which failed first. The real run now has 3 evaluations.
+- **Test:** `tests/gateway/test_held_evaluations.py::test_stop_keeps_the_evaluations_in_transit`, which failed first. `tests/gateway/test_draining.py` has each wait. The real run now has 3 evaluations, also with agents of 92ef98a, and without `min_sum_size`, where it had none too.
 - **Limit:** As after a crash, an evaluation is lost if its connection breaks, or stays silent for those 2 s.

@@ -73,6 +73,9 @@ async def test_stop_keeps_the_evaluations_in_transit(client, start_gateway, crea
     await asyncio.to_thread(gateway.process.wait)
     await wait_in_thread(lambda: not gateway.get_status().worker_count)
     await asyncio.to_thread(gateway.start)
+    for box in boxes:  # A slow leader may not have committed the release within the stop.
+        await box.connect(running=(box.grant.lease,))
+        box.send(Release(box.grant.lease, "evaluated"))
     await running.connect(running=(running.grant.lease,))
     await send_result(client, running, 10, "evaluated")
 

@@ -1,0 +1,31 @@
+"""What a gateway's worker waits for when it stops."""
+
+from types import SimpleNamespace
+from unittest import mock
+
+import pytest
+
+from lomara.gateway import worker as worker_module
+from lomara.gateway.worker import DRAIN_TIMEOUT_SECONDS, GatewayWorker
+
+
+@pytest.mark.parametrize("busy_seconds", [0, 1, 100])
+@pytest.mark.parametrize("cause", ["box", "forwarding", "probe", "report"])
+async def test_drain_ends_once_nothing_is_in_transit(monkeypatch, cause, busy_seconds):
+    now, worker = 0.0, mock.Mock(_probe_expiry_time=busy_seconds * (cause == "probe"))
+
+    async def sleep(seconds):
+        nonlocal now
+        now += seconds
+        busy_cause = cause if now < busy_seconds else None
+        worker._control.has_connections = busy_cause == "box"
+        worker._context.forwarder.is_sending = busy_cause == "forwarding"
+        worker._context.link.has_uncommitted_reports = busy_cause == "report"
+
+    await sleep(0)
+    monkeypatch.setattr(worker_module, "asyncio", SimpleNamespace(sleep=sleep))
+    monkeypatch.setattr(worker_module, "time", SimpleNamespace(monotonic=lambda: now))
+
+    await GatewayWorker.drain(worker)
+
+    assert now == pytest.approx(min(busy_seconds, DRAIN_TIMEOUT_SECONDS), abs=0.05)
