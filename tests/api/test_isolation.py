@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 from types import SimpleNamespace
 from unittest import mock
 
@@ -31,8 +32,14 @@ def create_driver(*nodes, site=""):
     return mock.Mock(is_leader=True, controller=controller)
 
 
-async def run_checks(monkeypatch, watcher, check_count=CHECK_COUNT):
-    sleep = mock.AsyncMock(side_effect=[*[None] * check_count, asyncio.CancelledError])
+async def run_checks(monkeypatch, watcher, check_count=CHECK_COUNT, start_check=lambda: None):
+    check_indexes = itertools.count()
+
+    async def sleep(_):
+        if next(check_indexes) == check_count:
+            raise asyncio.CancelledError
+        start_check()
+
     monkeypatch.setattr(isolation, "asyncio", SimpleNamespace(sleep=sleep))
     monkeypatch.setattr(isolation, "_find_storage_nodes", lambda _: {"a", "b"})
     with contextlib.suppress(asyncio.CancelledError):
@@ -113,6 +120,27 @@ async def test_site_that_links_between_its_requests_causes_few_elections(monkeyp
     await run_checks(monkeypatch, watcher, len(answers))
 
     assert driver.resign.call_count == 1
+
+
+@pytest.mark.parametrize(("is_leader", "expected_count"), [(False, 2), (True, 3)])
+async def test_site_timeout_resets_only_after_an_hour_as_the_leader(
+    monkeypatch, is_leader, expected_count
+):
+    """A follower cannot tell that the site is cut off from the other leaders in turn."""
+    driver = create_driver()
+    driver.controller.state.gateway_sites = {"north": 2}
+    driver.list_requesting_sites.return_value = []
+    hour_count = int(isolation.MAX_SITE_ISOLATION_SECONDS) + 1
+    checks = [(True, {"north"})] * 45 + [(is_leader, set())] * hour_count + [(True, {"north"})] * 20
+    remaining_checks, list_sites = iter(checks), mock.AsyncMock()
+
+    def start_check():
+        driver.is_leader, list_sites.return_value = next(remaining_checks)
+
+    watcher = isolation.resign_when_cut_from_site(driver, list_sites)
+    await run_checks(monkeypatch, watcher, len(checks), start_check)
+
+    assert driver.resign.call_count == expected_count
 
 
 async def test_follower_tells_the_leader_of_an_unrevoked_gateways_request(api_cluster, monkeypatch):

@@ -1,4 +1,6 @@
 import json
+import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -113,3 +115,42 @@ run_process("node0/1", main)
 
 def test_stalled_lookups_delay_neither_another_host_nor_the_exit():
     subprocess.run([sys.executable, "-c", STALLED_RESOLVER_SERVER], check=True, timeout=120)
+
+
+SILENT_DNS_SERVER = """
+import asyncio, socket, threading
+from lomara.runtime.process import run_process
+
+async def main():
+    loop = asyncio.get_running_loop()
+    dns_socket.setblocking(False)
+    labels = [f"lost{index % 50:02}" for index in range(200)]
+    lookups = [asyncio.create_task(loop.getaddrinfo(f"{x}.test.", 7400)) for x in labels]
+    unqueried_labels = set(labels)
+    async with asyncio.timeout(60):
+        while unqueried_labels:
+            query = await loop.sock_recv(dns_socket, 512)
+            unqueried_labels.discard(query[13:19].decode())
+        assert await loop.getaddrinfo("localhost", 7400)
+    assert not any(lookup.done() for lookup in lookups)
+    assert threading.active_count() == 1 + 50
+
+dns_socket = socket.socket(type=socket.SOCK_DGRAM)
+dns_socket.bind(("127.0.0.1", 53))
+run_process("node0/1", main)
+"""
+
+
+@pytest.mark.skipif(not shutil.which("bwrap"), reason="needs bubblewrap")
+def test_unanswered_dns_queries_delay_neither_another_lookup_nor_the_exit(tmp_path):
+    """The C library's resolver queries a socket in a private network namespace, for 150 s."""
+    command = ["bwrap", "--dev-bind", "/", "/", "--unshare-net", "--unshare-user", "--uid", "0"]
+    command += ["--cap-add", "CAP_NET_BIND_SERVICE", "--die-with-parent"]
+    for name, text in {
+        "resolv.conf": "nameserver 127.0.0.1\noptions timeout:30 attempts:5\n",
+        "nsswitch.conf": "hosts: files dns\n",
+    }.items():
+        (tmp_path / name).write_text(text)
+        command += ["--ro-bind", tmp_path / name, os.path.realpath(f"/etc/{name}")]
+
+    subprocess.run([*command, sys.executable, "-c", SILENT_DNS_SERVER], check=True, timeout=120)

@@ -64,14 +64,17 @@ async def resign_when_cut_from_site(
     """
     timeout = Backoff(MIN_SITE_ISOLATION_SECONDS, MAX_SITE_ISOLATION_SECONDS)
     isolated_seconds: dict[str, float] = {}  # By site.
-    quiet_seconds = 0.0  # Since a site was last cut off from this coordinator as the leader.
+    # As the leader, since a site was last cut off. A follower's time does not count: the site may
+    # be causing the other coordinators' resignations.
+    quiet_seconds = 0.0
     while True:
         await asyncio.sleep(CHECK_INTERVAL_SECONDS)
         if sites := _find_absent_sites(driver):
             sites &= await list_unlinked_sites()
         isolated_seconds = {x: isolated_seconds.get(x, 0.0) + CHECK_INTERVAL_SECONDS for x in sites}
         max_seconds = max(isolated_seconds.values(), default=0.0)
-        quiet_seconds += CHECK_INTERVAL_SECONDS
+        if driver.is_leader:
+            quiet_seconds += CHECK_INTERVAL_SECONDS
         if max_seconds >= MIN_SITE_ISOLATION_SECONDS:
             quiet_seconds = 0.0
         if quiet_seconds > MAX_SITE_ISOLATION_SECONDS:
