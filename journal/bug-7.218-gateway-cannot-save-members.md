@@ -11,3 +11,5 @@ Fixed.
   leases there. It saves an empty record each second, and returns once that succeeds. A site's last gateway stays, because its boxes have no other path.
 - **Real processes.** Versions resumed during two of three such stalls, and during one with failing writes. The third stall ended after 31 s, before they did.
 - **Test.** `gateway/test_members_failure.py`, which failed first.
+- **Follow-up.** A new tester, a model, took the directory of held updates from the busy one of two real gateways. Rounds of 3 s resumed after 21 s, without an
+  election, and the gateway returned with its directory. After five further kills, no lease was in two of the 51 sums.

@@ -8,3 +8,4 @@ Fixed.
 - **Effect.** The gateway could offer a sum that differs in one box from one that had left. An honest leader refuses it, but the gateway's rules must hold whatever the cluster asks.
 - **Fix.** A restart drops the updates of records that overlap. None of them has a receipt.
 - **Test.** `gateway/test_members_failure.py`, which failed first.
+- **Follow-up.** A new tester, a model, ran the case under 7.218. It did not force overlapping records.

@@ -8,3 +8,4 @@
 - **Fix.** `get_blob` has an `offset`. A holder of an earlier release refuses it, and is then read from the start.
 - **Test.** `test_pull_that_changes_holders_receives_no_chunk_twice` and `test_holder_sends_a_blob_from_an_offset`.
   The real pull ended in 30 s. One of 3 MB, with both holders slow throughout, took 26 s.
+- **Follow-up.** A new tester, a model, read a real blob at four offsets from nodes of this code and of both releases. The bytes were right.

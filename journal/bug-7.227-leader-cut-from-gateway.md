@@ -10,3 +10,5 @@
   without a cut-off site resets it. If no coordinator is reachable from every site, the sites take turns at that pace.
 - **Rejected.** A follower could relay the link, but the leader would have to trust it for the gateway's identity.
 - **Test.** `tests/api/test_isolation.py`. With three real agents, the task resumed within 30 s, after one election.
+- **Follow-up.** A new tester, a model, used real processes. A paused or fully cut-off gateway caused no election, and one that reached one follower caused one.
+  One that was cut off from each new leader caused four in 150 s, and another site's 1 s rounds had no gap over 4 s. It found 7.269.

@@ -8,3 +8,4 @@
   follower, so full disks alone cause no election.
 - **Test.** `test_leader_resigns_if_stores_fail_and_another_node_reaches_a_follower`. On real processes, the task resumed
   within 20 s.
+- **Follow-up.** A new tester, a model, only read it, for elections without a broken link. It found none.

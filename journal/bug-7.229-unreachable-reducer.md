@@ -9,3 +9,4 @@
   and twice as long after each recurrence, up to 320 s. The round that tries the others again is still slow.
 - **Test.** `test_a_reducer_that_others_cannot_reach_adds_the_next_rounds_ranges`. The real task published 53 versions in
   70 s, two of them after 9 s.
+- **Follow-up.** A new tester, a model, only read it, and found nothing.

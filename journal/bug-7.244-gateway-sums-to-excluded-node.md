@@ -8,3 +8,4 @@ Fixed.
 - **Cause.** A gateway ordered the workers by their rank for the job, and ignored the exclusions.
 - **Fix.** It tries excluded nodes last, for sums and for models. The same run had 7 versions, and every lease counted. Each is one run.
 - **Test.** `test_transfers_try_an_excluded_node_last` in `gateway/test_overload.py`, which failed first.
+- **Follow-up.** A new tester, a model, only read it. A gateway's directory has the exclusions, and it still tries every node.

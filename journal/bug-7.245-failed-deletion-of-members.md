@@ -8,3 +8,4 @@ Fixed.
 - **Effect.** As in 7.219, a restarted gateway could offer a sum that overlaps one that had left. An honest leader refuses it.
 - **Fix.** The next attempt always saves its record, after any deletion that still runs. A record is deleted only after its members' files.
 - **Test.** `gateway/test_members_deletion.py`. Both cases failed first.
+- **Follow-up.** A new tester, a model, ran the case under 7.218: no lease was in two different sums.

@@ -10,3 +10,4 @@ Fixed. No release has it: it came with the second fix of 7.92.
   A probe also occupies a slow link for 15 s, where that of a 6 MB blob took 33 s.
 - **Rejected.** A fixed allowance of 3 s would let a 10 Mbit/s link pass for 1 GB blobs, which would then be overdue again.
 - **Test.** `test_probe_needs_the_overdue_rate_for_long_enough_to_hide_latency` in `storage/test_slow_senders.py`, which failed first.
+- **Follow-up.** A new tester, a model, only read it, and found nothing.

@@ -9,3 +9,4 @@
   The rejoin test now also runs in `make test-newest-etcd`, and takes 4 s there instead of 173 s. With the empty log forced for
   every join, the supervisor, outage and membership lock tests passed on 3.4.16 and 3.5.30.
 - **Cost.** One lookup for each member at each rejoin, now on every release.
+- **Follow-up.** A new tester, a model, read it and reran `test_hosts.py` on etcd 3.5.30. No 3.6 was available.

@@ -10,3 +10,5 @@
 - **Tests.** `tests/runtime/test_process.py`: `test_stalled_lookups_delay_neither_another_host_nor_the_exit`. Its stand-in for the
   resolver cannot stall libuv, so without the fix it fails only because the stand-in is not called.
 - **Cost.** One thread start for each lookup of a name. IP addresses need none.
+- **Follow-up.** A new tester, a model, added `test_unanswered_dns_queries_delay_neither_another_lookup_nor_the_exit`, which uses the real resolver and
+  times out without the fix. With four stalled hosts, a process had five threads after 13,000 other lookups. It forked, started children, and left its loop 12 ms after SIGTERM.

@@ -139,11 +139,57 @@ def test_order_times_out(leader):
     assert len(leader.collect_reducers(ORDER_TIMEOUT_SECONDS + 1)) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.234")
-def test_round_of_1_kb_leaves_a_reducer_that_needs_over_20_s_while_others_are_idle(leader):
+def test_round_leaves_a_reducer_with_a_long_round_trip_until_it_recovers(leader):
     leader.start_aggregation()
 
-    assert leader.collect_reducers(20) != []
+    leader.round_trip_seconds = dict.fromkeys("abc", 0.1) | {leader.preferred: 3.0}
+
+    assert leader.collect_reducers(6) in ([leader.second], [leader.third])
+    assert "round trip" in leader.controller.health.describe_problem(leader.preferred)
+    leader.round_trip_seconds[leader.preferred] = 0.1
+    assert leader.collect_reducers(10) == []
+    assert not leader.controller.health.excluded_nodes
+
+
+@pytest.mark.parametrize(
+    ("reducer_seconds", "other_seconds", "queue_seconds"),
+    [(3.0, 1.0, 0.0), (3.0, 3.0, 0.0), (3.0, 0.1, 0.5), (1.0, 0.1, 0.0)],
+    ids=["busy leader", "overloaded leader", "busy worker", "moderate latency"],
+)
+def test_round_stays_unless_only_the_reducers_network_delays_it(
+    leader, reducer_seconds, other_seconds, queue_seconds
+):
+    leader.start_aggregation()
+
+    leader.credits = link.Credits(1.0, 1.0, 2, queue_seconds)
+    leader.round_trip_seconds = dict.fromkeys("abc", other_seconds)
+    leader.round_trip_seconds[leader.preferred] = reducer_seconds
+
+    assert leader.collect_reducers(50) == []
+
+
+def test_first_late_frame_after_a_stall_of_the_leader_excludes_no_node(leader):
+    leader.start_aggregation()
+    leader.controller.advance(leader.controller.state.time + 10)
+
+    leader.round_trip_seconds = {leader.preferred: 10.0}
+    leader.report(leader.preferred)
+    leader.controller.plan()
+
+    assert not leader.controller.health.excluded_nodes
+
+
+def test_round_that_lengthens_each_reducers_round_trip_gets_twice_the_time_on_the_next(leader):
+    leader.start_aggregation()
+    reducer, move_times = leader.preferred, []
+
+    for seconds in range(70):
+        leader.round_trip_seconds = dict.fromkeys("abc", 0.1) | {reducer: 3.0}
+        if reducers := leader.collect_reducers(1):
+            (reducer,) = reducers
+            move_times.append(seconds)
+
+    assert move_times == pytest.approx([5, 15, 35], abs=2)
 
 
 def test_hello_is_compatible_with_a_release_that_lists_no_aggregations():

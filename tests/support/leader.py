@@ -17,6 +17,7 @@ class Leader:
     def __init__(self):
         self.controller = Controller(ClusterState(copy_count=2))
         self.credits = None  # What every worker advertises.
+        self.round_trip_seconds = {}  # By node. The others' frames have no order_time.
         self._sequences = itertools.count(1)
         self.sessions = {}  # Of the workers that send heartbeats, by node.
         for node in "abc":
@@ -40,6 +41,8 @@ class Leader:
 
     def report(self, node, *reports):
         frame = link.ReportFrame(next(self._sequences), list(reports), self.credits)
+        if node in self.round_trip_seconds:
+            frame.order_time = self.controller.state.time - self.round_trip_seconds[node]
         self.controller.receive(f"{node}/0", self.sessions[node], frame)
 
     def join_box(self, name):

@@ -359,7 +359,12 @@ class LeaderLink:
         timer.cancel()
 
     def _encode_frame(self, reports: list[Report]) -> bytes:
-        return _encode(ReportFrame(self._sequence, reports, self._listener.get_credits()))
+        # A large backlog can wait in the leader, which would lengthen the round trip.
+        order_time = (
+            self._frame_cluster_time if self._backlog_count < MAX_REPORTS_PER_FRAME else None
+        )
+        credits = self._listener.get_credits()
+        return _encode(ReportFrame(self._sequence, reports, credits, order_time))
 
     def _create_frame(self) -> bytes:
         reports = self._queued[:MAX_REPORTS_PER_FRAME]

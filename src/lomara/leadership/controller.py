@@ -249,6 +249,7 @@ class Controller:
         if frame.credits is not None:
             self.credits.accounts[worker_name].update_credits(frame.credits)
             self.health.record_health(worker.info, frame.credits.health)
+        self.health.round_trips.record_frame(worker.info.node, frame)
         self.sessions.record_frame(worker_name, frame.credits.queue_seconds if frame.credits else 0)
         if frame.sequence <= worker.last_sequence:
             return

@@ -3,12 +3,14 @@
 from collections import defaultdict
 
 from lomara.core.state import ClusterState, Worker
+from lomara.leadership.round_trips import RoundTripMonitor
 from lomara.protocol.health import WorkerHealth
 from lomara.protocol.link import Report, SumStored, WorkerInfo
 
 # Real seconds. A blob holds the horizon from this age, and for as long after it was last named,
 # because a worker's reports can wait behind its heartbeats.
 HORIZON_HOLD_SECONDS = 60.0
+_DELAY_PROBLEM = "its round trip to the leader is long; check its network"
 
 
 class HealthMonitor:
@@ -18,6 +20,7 @@ class HealthMonitor:
         # By the size of a sum, until a healthy node stores one of that size.
         self._overdue_nodes: defaultdict[int, set[str]] = defaultdict(set)
         self._hold_end_times: dict[float, float] = {}  # By blob creation time.
+        self.round_trips = RoundTripMonitor(state)
         self.excluded_nodes: dict[str, str] = {}  # With the reason.
         self.unsaved_list_nodes: set[str] = set()  # Their cluster.toml is outdated.
 
@@ -56,13 +59,15 @@ class HealthMonitor:
     def select_workers(self, workers: dict[str, Worker]) -> dict[str, Worker]:
         """Update excluded_nodes, and return the other nodes' workers."""
         self.excluded_nodes = {}
-        if self._unhealthy_workers.keys().isdisjoint(workers):
+        aggregators = {x.info.node for x in workers.values() if not x.info.site}
+        delayed_nodes = self.round_trips.find_delayed_nodes(aggregators)
+        if not delayed_nodes and self._unhealthy_workers.keys().isdisjoint(workers):
             return workers
         pools: defaultdict[str, list[WorkerInfo]] = defaultdict(list)
         for worker in workers.values():
             pools[worker.info.site].append(worker.info)
         for pool in pools.values():
-            self.excluded_nodes |= self._choose_excluded_nodes(pool)
+            self.excluded_nodes |= self._choose_excluded_nodes(pool, delayed_nodes)
         return {name: x for name, x in workers.items() if x.info.node not in self.excluded_nodes}
 
     def list_excluded_aggregators(self) -> tuple[str, ...]:
@@ -82,12 +87,15 @@ class HealthMonitor:
         reason = self.excluded_nodes.get(node)
         return f"it gets no work: {reason}" if reason else ""
 
-    def _choose_excluded_nodes(self, pool: list[WorkerInfo]) -> dict[str, str]:
+    def _choose_excluded_nodes(
+        self, pool: list[WorkerInfo], delayed_nodes: list[str]
+    ) -> dict[str, str]:
         """A node's workers share its disk and its links. Some node must remain to take the work."""
         unhealthy = self._unhealthy_workers
         reports = [(x.node, unhealthy[x.name]) for x in pool if x.name in unhealthy]
         failing = {node: health.failure for node, health in reports if health.failure}
-        slow_or_failing = {node: health.slowness for node, health in reports} | failing
+        slow_or_failing = {x.node: _DELAY_PROBLEM for x in pool if x.node in delayed_nodes}
+        slow_or_failing |= {node: health.slowness for node, health in reports} | failing
         nodes = {worker.node for worker in pool}.difference(self._state.draining_nodes)
         # More slow nodes are a sign of overload, which excluding them would worsen. A node that
         # is slow without work is no such sign, provided that a healthy one can take the uploads.

@@ -586,6 +586,7 @@ class ReportFrame(Record):
     sequence: int  # From 1 in each session.
     reports: list[Report]
     credits: Credits | None = None  # Not logged: a new leader hears them in the first frame.
+    order_time: float | None = None  # The `time` of the last OrderFrame, for the round trip.
 
 
 class OrderFrame(Record):

@@ -1,0 +1,10 @@
+# 7.269: a site's election timeout reset while other coordinators led
+
+Fixed. No release has it: it came with the fix of 7.227.
+
+- **Found by** the tester of that fix, a model, from reading. It takes hours, so it was not run on real processes.
+- **Symptom.** A site that no leader can serve would cause a burst of elections again every few hours, not one election an hour.
+- **Cause.** An hour as a follower counted as an hour without a cut-off site. Long timeouts of the other coordinators thus reset this one's to 15 s.
+- **Fix.** Only time as the leader counts.
+- **Test.** `test_site_timeout_resets_only_after_an_hour_as_the_leader`, which failed first.
+- **Cost.** A coordinator keeps a doubled timeout until it has led for an hour.
