@@ -12,3 +12,5 @@
 - **Cost.** If no coordinator reaches a holder of every blob, they take turns. With each of the three cut off from two of four
   aggregators, the leader changed at least seven times in 150 s. A task whose blobs the first leader reached published 86
   versions, against 146 before. Before, neither holder of the other task's model reached the leader.
+- **Follow-up.** A new tester, a model, cut each coordinator off from two of four aggregators. With overlapping pairs, one election sufficed. With disjoint
+  pairs, there were ten in 330 s, the last after 83 s, and six tasks of 3 s rounds each published 66 to 94 versions. That rotation lasts as long as the fault.

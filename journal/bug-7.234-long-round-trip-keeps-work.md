@@ -11,7 +11,7 @@
   unless it has a queue or a backlog, or most nodes' round trips are long too. Each exclusion doubles the 5 s, so work that
   fills each node's link cannot move for ever.
 - **Rejected.** A shorter timeout for aggregations would move the rounds of an overloaded cluster back and forth.
-- **Real processes.** One run each. With the reducer delayed, the exclusion came after 5 s instead of 43 s, and the longest gap was 4 s
+- **Real processes.** One run each, and the last three before stalls were discounted. With the reducer delayed, the exclusion came after 7 s instead of 43 s, and the longest gap was 5 s
   instead of 27 s. No node was excluded with 210 boxes on a saturated machine, although one worker ran for only 0.1 s of each 1.3 s.
   With every aggregator's uplink saturated and a queue of 1.3 s, the rule excluded none. With 2 s it excluded one for 9 s. Both cases
   published at most one version with or without the fix, so they show little.
