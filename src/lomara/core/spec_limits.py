@@ -1,4 +1,4 @@
-"""The limits within which a spec can be stored in the log, and sent to a box in a grant."""
+"""The limits within which a spec can be stored in the log, sent in a grant, and aggregated."""
 
 import reprlib
 from collections.abc import Iterable, Sequence
@@ -13,6 +13,7 @@ from lomara.protocol.api import TaskChange
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.patches import apply_change
 from lomara.protocol.tasks import ModelInfo, TaskSpec
+from lomara.protocol.tensors.layout import MAX_HEADER_BYTES
 from lomara.protocol.tensors.normalization import needs_known_statistics
 
 # An agent reads a message of up to 4 MiB. A grant's other fields take less than 0.6 MB.
@@ -27,6 +28,8 @@ def check_submission_limits(state: ClusterState, spec: TaskSpec, info: ModelInfo
         job = find_joinable_job(state, spec)
         other_bytes = measure_job_settings(state, job) if job else 0
         check_settings_size(spec.name, other_bytes + _measure_settings(spec, info, []))
+        if job:
+            check_merged_header(state, job, spec, info)
 
 
 def check_change_limits(state: ClusterState, task: Task, plan: ChangePlan) -> None:
@@ -48,6 +51,37 @@ def check_change_limits(state: ClusterState, task: Task, plan: ChangePlan) -> No
             )
     if byte_count > measure_job_settings(state, job):
         check_settings_size(task.spec.name, byte_count)
+    if plan.spec.optimizer.name == "fedadam" and not _uses_fedadam(task) and len(job.tasks) > 1:
+        infos = [state.tasks[name].info for name in job.tasks]
+        _check_header_size(task.spec.name, infos, has_two_moments=True)
+
+
+def check_merged_header(state: ClusterState, job: Job, spec: TaskSpec, info: ModelInfo) -> None:
+    """Refuse a further member of `job` if workers could not read the model or optimizer state."""
+    tasks = [state.tasks[name] for name in job.tasks]
+    infos = [info, *(task.info for task in tasks)]
+    _check_header_size(spec.name, infos, has_two_moments=_uses_fedadam(tasks[0]))
+
+
+def _uses_fedadam(task: Task) -> bool:
+    specs = accumulate(task.pending_changes, apply_change, initial=task.spec)
+    return any(spec.optimizer.name == "fedadam" for spec in specs)
+
+
+def _check_header_size(
+    task_name: str, infos: Sequence[ModelInfo], *, has_two_moments: bool
+) -> None:
+    byte_count = max(x.trunk_header_bytes for x in infos) + sum(x.head_header_bytes for x in infos)
+    if has_two_moments:
+        byte_count *= 2
+    if byte_count > MAX_HEADER_BYTES:
+        subject = "fedadam state" if has_two_moments else "model"
+        raise LomaraError(
+            "too_large",
+            f"task {task_name!r}: the header of the merged {subject} of {len(infos)} tasks takes "
+            f"up to {byte_count} bytes; the limit is {MAX_HEADER_BYTES}. Merge fewer tasks, or "
+            "use fewer head tensors",
+        )
 
 
 def check_settings_size(task_name: str, byte_count: int) -> None:

@@ -1,10 +1,12 @@
 """Why a fleet cannot run a task, with the required and the available amounts."""
 
 from collections import Counter
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
 
+from lomara.core.jobs import combine_specs
 from lomara.core.sites import get_site_rules
 from lomara.protocol.box import Capacity
 from lomara.protocol.eligibility import find_unmet_condition, get_bundle_key, has_code, is_withdrawn
@@ -27,14 +29,32 @@ def check_feasibility(
 ) -> list[str]:
     """Return why no known box, online or not, can run the task or reach its minimum."""
     job = Requirements(spec, (spec.tenant,), (spec.name,), download_bytes, upload_bytes)
+    obstacle = _find_lasting_obstacle(scheduler, job)
+    return [obstacle.description] if obstacle else []
+
+
+def find_merged_obstacle(
+    scheduler: Scheduler, specs: Sequence[TaskSpec], download_bytes: int, upload_bytes: int
+) -> Obstacle | None:
+    """Like check_feasibility, for the job that merges specs[0] with the other specs."""
+    if len(specs) == 1:
+        return None
+    tenants, names = tuple(dict.fromkeys(x.tenant for x in specs)), tuple(x.name for x in specs)
+    job = Requirements(combine_specs(specs), tenants, names, download_bytes, upload_bytes)
+    if (obstacle := _find_lasting_obstacle(scheduler, job)) is None:
+        return None
+    subject = f"merged with {', '.join(names[1:])}, it has the strictest keys of them all"
+    return Obstacle(obstacle.setting, f"{subject}: {obstacle.description}")
+
+
+def _find_lasting_obstacle(scheduler: Scheduler, job: Requirements) -> Obstacle | None:
     fleet = scheduler.fleet
     recent = fleet.take_snapshot(include_offline=True, tolerance=SNAPSHOT_TOLERANCE)
     if _find_unmet_requirement(job, recent) is None:
-        return []
+        return None
     # A single new box can remove an obstacle, so only a current snapshot may report one.
     current = fleet.take_snapshot(include_offline=True)
-    obstacle = find_obstacle(scheduler, job, current, includes_offline=True)
-    return [obstacle.description] if obstacle else []
+    return find_obstacle(scheduler, job, current, includes_offline=True)
 
 
 def find_obstacle(

@@ -161,6 +161,9 @@ class ModelInfo(Record):
     trunk_digest: str = ""  # Of the trunk's values. Empty from an earlier release.
     has_unknown_statistics: bool = False  # Further tensors may be statistics.
     warnings: tuple[str, ...] = ()  # For the response to the submission.
+    # Upper bounds on its parts of a merged job's headers. 0 from an earlier release.
+    trunk_header_bytes: int = 0
+    head_header_bytes: int = 0
 
 
 class Member(Struct, frozen=True):

@@ -9,10 +9,11 @@ from lomara.coordinator.api.task_operations import describe_misplaced_keys, hide
 from lomara.coordinator.api.version_operations import select_version
 from lomara.core.blobs import get_blob
 from lomara.core.commands import SubmitTask
+from lomara.core.families import find_joinable_job
 from lomara.core.lost_versions import LOST_DIGEST
 from lomara.core.retention import get_retained_version
 from lomara.core.spec_limits import check_submission_limits
-from lomara.leadership.obstacles import check_feasibility
+from lomara.leadership.obstacles import Obstacle, check_feasibility, find_merged_obstacle
 from lomara.leadership.outlook import forecast_outlook
 from lomara.protocol import api
 from lomara.protocol.errors import LomaraError
@@ -103,6 +104,17 @@ def list_storage_targets(call: Call) -> StorageTargets:
     )
 
 
+def _find_family_obstacle(call: Call, command: SubmitTask) -> Obstacle | None:
+    """Return why no box can run the merged job that a new task is about to join."""
+    state, spec, info = call.state, command.spec, command.info
+    if spec.name in state.tasks or (job := find_joinable_job(state, spec)) is None:
+        return None
+    specs = [spec, *(state.tasks[name].spec for name in job.tasks)]
+    upload_bytes = job.upload_bytes + info.update_bytes - info.trunk_update_bytes
+    download_bytes = round(upload_bytes * command.model.size / info.update_bytes)
+    return find_merged_obstacle(call.controller.scheduler, specs, download_bytes, upload_bytes)
+
+
 def submit_task(call: Call) -> Change:
     command = call.decode_body(SubmitTask)
     command.task_id = create_task_id(time.time())
@@ -111,12 +123,16 @@ def submit_task(call: Call) -> Change:
     check_submission_limits(call.state, spec, command.info)
     scheduler = call.controller.scheduler
     warnings = check_feasibility(scheduler, spec, model.size, command.info.update_bytes)
+    if obstacle := None if warnings else _find_family_obstacle(call, command):
+        warnings.append(obstacle.description)
     warnings += describe_misplaced_keys(spec.config)
     warnings += command.info.warnings
     budget = command.info.privacy
     if budget and budget.last_version < (spec.max_versions or 0):
         warnings.append(f"the privacy budget ends the task at version {budget.last_version}")
     outlook = forecast_outlook(scheduler, spec, model.size, command.info.update_bytes)
+    if outlook and obstacle:
+        outlook = api.Outlook(0.0, 0.0, 0.0, obstacle.setting, [])
     return Change(
         [command],
         spec.name,

@@ -18,9 +18,14 @@ from lomara.core.families import find_affinity, find_rejoinable_job
 from lomara.core.members import count_member_boxes
 from lomara.core.retention import find_best_version
 from lomara.core.rounds import count_open_updates
-from lomara.core.spec_limits import check_change_limits, check_settings_size, measure_job_settings
+from lomara.core.spec_limits import (
+    check_change_limits,
+    check_merged_header,
+    check_settings_size,
+    measure_job_settings,
+)
 from lomara.core.state import Job, ManifestEntry, Task
-from lomara.leadership.obstacles import check_feasibility
+from lomara.leadership.obstacles import check_feasibility, find_merged_obstacle
 from lomara.protocol import api
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.patches import apply_change
@@ -179,6 +184,11 @@ def update_task(call: Call) -> Change:
     check_change_limits(call.state, task, plan)
     scheduler = call.controller.scheduler
     warnings = check_feasibility(scheduler, plan.spec, job.download_bytes, job.upload_bytes)
+    partners = (call.state.tasks[member] for member in job.tasks if member != name)
+    specs = [plan.spec, *(_find_previous_spec(call, x, plan.from_version) for x in partners)]
+    obstacle = find_merged_obstacle(scheduler, specs, job.download_bytes, job.upload_bytes)
+    if obstacle and not warnings:
+        warnings.append(obstacle.description)
     warnings += describe_misplaced_keys(
         key for key in plan.spec.config if key not in task.spec.config
     )
@@ -244,7 +254,9 @@ def pause_task(call: Call) -> Change:
 
 def resume_task(call: Call) -> Change:
     task, state = call.get_task(), call.state
-    jobs = filter(None, (state.jobs[task.job], find_rejoinable_job(state, task)))
+    if incumbent := find_rejoinable_job(state, task):
+        check_merged_header(state, incumbent, task.spec, task.info)
+    jobs = filter(None, (state.jobs[task.job], incumbent))
     check_settings_size(task.spec.name, sum(measure_job_settings(state, job) for job in jobs))
     return _change_task(call, "resume")
 

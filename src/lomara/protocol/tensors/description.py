@@ -20,6 +20,7 @@ from lomara.protocol.tensors.layout import (
     view_components,
 )
 from lomara.protocol.tensors.members import matches_any
+from lomara.protocol.tensors.naming import read_naming
 from lomara.protocol.tensors.normalization import (
     AmbiguousModelError,
     find_unnamed_statistics,
@@ -37,6 +38,8 @@ MAX_MODEL_BYTES = 2 << 30
 # These leave room for the longer names and headers of merged models and optimizer state.
 MAX_MODEL_HEADER_BYTES = 4 << 20
 MAX_MODEL_NAME_LENGTH = 512
+# Of a header entry besides its name and shape: keys, dtype, 12-digit offsets and a moment's prefix.
+_MAX_ENTRY_BYTES = 84
 
 
 def describe_model(model: Buffer, spec: TaskSpec) -> ModelInfo:
@@ -84,7 +87,18 @@ def describe_model(model: Buffer, spec: TaskSpec) -> ModelInfo:
         info.trunk_signature = compute_digest(msgspec.json.encode(sorted(trunk.items())))
         entries = [layout.tensors[name] for name in sorted(trunk)]
         info.trunk_digest = compute_digest(*(memoryview(model)[x.start : x.end] for x in entries))
+        info.trunk_header_bytes = _measure_entries(layout, trunk, "")
+        info.trunk_header_bytes += len(msgspec.json.encode(layout.metadata))
+        info.head_header_bytes = _measure_entries(layout, layout.tensors.keys() - trunk, spec.name)
+        naming = msgspec.json.encode(read_naming(layout).metadata).decode()
+        info.head_header_bytes += len(msgspec.json.encode(naming))
     return info
+
+
+def _measure_entries(layout: Layout, names: Collection[str], task: str) -> int:
+    """Return the most bytes that the tensors take in a merged model's or one moment's header."""
+    entries = [(f"{task}/{name}", layout.tensors[name].shape) for name in names]
+    return len(msgspec.json.encode(entries)) + _MAX_ENTRY_BYTES * len(entries)
 
 
 def check_family_patterns(members: Sequence[tuple[TaskSpec, Buffer]]) -> None:
