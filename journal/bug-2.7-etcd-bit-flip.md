@@ -61,6 +61,10 @@ etcd's leadership on.
 
 **Cost.** One read of the WAL for each comparison, while two such copies differ.
 
+**Follow-up.** With real etcd members, a refused append at the same key did not mislead the decision. A WAL that was torn, unreadable,
+missing, from another history or flipped like the database decided nothing. No single flip or truncation of a small synthetic WAL
+(2,304 cases) supported a wrong value. Searching a 64 MB segment took 1 s of CPU time.
+
 **Still open.** The rejoining node's WAL may lack the batch, because the node was down or lost its disk. It then copies a corrupt
 leader that has not compared its log since the flip. `test_corrupt_one_of_two_members_is_identified_without_a_checksum` shows it.
 The same holds for a record that is overwritten, such as an earlier release's head: there an old WAL could support the wrong value.

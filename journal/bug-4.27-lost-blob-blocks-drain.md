@@ -9,7 +9,7 @@ This file covers the drain. The task's deletion and status are a separate fix.
   node those of which its disk may hold a copy. A drain waits only for the others. If the node may hold a last copy,
   the drain is refused after 30 s, and `cluster remove --accept-data-loss` overrides that.
 - **Tests.** `deployment/test_lost_copies.py` and
-  `leadership/test_inventories.py::test_blob_without_any_file_may_be_only_on_its_former_holders_disks`.
+  `leadership/test_inventories.py::test_blob_without_any_file_is_no_nodes_last_copy`.
 - **Cost.** Two fields in the status, and one option.
 - **Without the fix.** The first test's drain times out if it waits for unreadable blobs, and the second test fails if
   they are not counted.

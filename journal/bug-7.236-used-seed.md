@@ -19,3 +19,4 @@
   and on all, kills during the first start, a late node, and a directory without its history number. No restore was blocked, and
   the cluster directory kept its seed. One regression: beside a `data_directory` with data, the node deleted the used seed and then advised
   emptying that directory "to use the backup". It now says to delete the copy: `test_used_seed_is_no_reason_to_empty_the_data_directory`.
+  A second tester saw that advice on real processes at two successive starts, and following it lost no task.

@@ -20,5 +20,7 @@
   `leadership/test_inventories.py::test_blob_without_any_file_may_be_only_on_its_former_holders_disks`. Both failed first. The
   second replaces one that required the opposite, as `test_lost_copies.py` did. On real processes, the removal was refused after a
   restart of all coordinators, and succeeded without a loss once the disk was back.
-- **Cost.** While a blob is lost, its former holders cannot be drained, and their removal needs `--accept-data-loss`, even with
+- **Cost.** While a blob is lost, the removal of its former holders needs `--accept-data-loss`, even with
   a new disk. Other nodes are unaffected. A copy that was dropped before the upgrade is not recorded.
+- **Follow-up.** The fix also refused the drain of a former holder, which undid 4.27: see 7.270. On real processes, the record
+  survived restarts of all coordinators after an upgrade from 92ef98a. It adds a name per blob and former holder to a snapshot, once.

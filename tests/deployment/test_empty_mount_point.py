@@ -1,5 +1,6 @@
 """A node that starts while its disk is not mounted."""
 
+import asyncio
 import shutil
 
 import numpy as np
@@ -7,12 +8,19 @@ import pytest
 from support.waiting import wait_until
 
 from lomara.client import TaskSpec
+from lomara.deployment.initialize import ClusterDirectory
 from lomara.deployment.local import LocalCluster
-from lomara.deployment.membership import drain_node
+from lomara.deployment.membership import connect_operator, drain_node
 from lomara.protocol.errors import LomaraError
 
 
-def test_drain_is_refused_while_an_unmounted_disk_has_the_last_copy(tmp_path):
+async def remove_node(directory, name, **options):
+    async with connect_operator(ClusterDirectory(directory)) as operator:
+        await operator.remove_node(name, 30, **options)
+
+
+@pytest.mark.parametrize("is_disk_lost", [False, True])
+def test_removal_is_refused_while_an_unmounted_disk_has_the_last_copy(tmp_path, is_disk_lost):
     keys = {"dataset": "data", "trainer": "trainer", "train_seconds": 1, "round_seconds": 60}
     spec = TaskSpec(name="task", tenant="tenant", min_updates=1, **keys)
     with (
@@ -33,8 +41,13 @@ def test_drain_is_refused_while_an_unmounted_disk_has_the_last_copy(tmp_path):
         cluster.start_node(holder)
         wait_until(has_listed_empty_disk)
 
-        with pytest.raises(LomaraError, match="last copy"):
-            drain_node(client, holder, timeout=30)
+        assert drain_node(client, holder, timeout=30) == 1  # It can be stopped for maintenance.
+        with pytest.raises(LomaraError, match="last copy of 1 blobs"):
+            asyncio.run(remove_node(tmp_path, holder))
+        if is_disk_lost:
+            asyncio.run(remove_node(tmp_path, holder, accept_data_loss=True))
+            wait_until(lambda: all(node.name != holder for node in client.get_status().nodes))
+            return
 
         cluster.kill_nodes([holder])
         shutil.rmtree(cluster.get_node_directory(holder) / "data")
@@ -43,3 +56,4 @@ def test_drain_is_refused_while_an_unmounted_disk_has_the_last_copy(tmp_path):
         wait_until(lambda: not client.get_status().unavailable_blob_count)
         drain_node(client, holder, timeout=30)
         assert not client.get_status().under_replicated_blob_count
+        asyncio.run(remove_node(tmp_path, holder))

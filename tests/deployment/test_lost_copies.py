@@ -47,12 +47,11 @@ def test_drain_is_refused_for_a_last_copy_but_not_for_a_lost_blob(tmp_path: Path
         wait_until(lambda: get_holder_status().problem == "down")
         assert get_holder_status().last_copy_count == 1
         cluster.start_node(holder)
-        wait_until(lambda: not get_holder_status().problem)
-        drain_node(client, holder, timeout=30, accept_data_loss=True)
+        drain_node(client, holder, timeout=30)
         client.admin.drain_node(holder, draining=False)
-        # A node that never held the lost blob needs no such option.
+        # A node that never held the lost blob can also be removed without accept_data_loss.
         other = next(x for x in client.get_status().nodes if x.worker_count and x.name != holder)
-        drain_node(client, other.name, timeout=30)
+        drain_node(client, other.name, timeout=30, is_removal=True)
         client.admin.drain_node(other.name, draining=False)
 
         with pytest.MonkeyPatch.context() as patch, pytest.raises(LomaraError, match="was undone"):

@@ -128,6 +128,15 @@ def test_listed_file_counts_again_only_after_its_node_has_checked_it(leader, has
     assert leader.count_under_replicated() == 0
 
 
+def test_blob_without_any_file_is_no_nodes_last_copy(leader):
+    leader.files |= {"a": [], "b": []}
+
+    assert leader.collect_copy_targets(INVENTORY_INTERVAL_SECONDS + 1) == []
+
+    redundancy = leader.controller.measure_redundancy()
+    assert (redundancy.unavailable_count, redundancy.last_copy_counts) == (1, {})
+
+
 @pytest.mark.parametrize("has_failover", [False, True])
 def test_blob_without_any_file_may_be_only_on_its_former_holders_disks(leader, has_failover):
     leader.files |= {"a": [], "b": []}
@@ -141,7 +150,7 @@ def test_blob_without_any_file_may_be_only_on_its_former_holders_disks(leader, h
 
     redundancy = leader.controller.measure_redundancy()
     assert redundancy.unavailable_count == 1
-    assert [redundancy.get_last_copy_count(node) for node in "abc"] == [1, 1, 0]
+    assert [redundancy.get_former_copy_count(node) for node in "abc"] == [1, 1, 0]
 
 
 def test_former_holder_of_a_readable_blob_has_no_last_copy(leader):
@@ -149,7 +158,8 @@ def test_former_holder_of_a_readable_blob_has_no_last_copy(leader):
 
     assert leader.collect_copy_targets(INVENTORY_INTERVAL_SECONDS + 1)
 
-    assert leader.controller.measure_redundancy().get_last_copy_count("a") == 0
+    redundancy = leader.controller.measure_redundancy()
+    assert redundancy.get_last_copy_count("a") == redundancy.get_former_copy_count("a") == 0
 
 
 def test_copy_moves_to_another_node_only_when_it_stops_advancing(leader):

@@ -12,7 +12,7 @@ from lomara.cli.options import (
     JsonOption,
     ProfileOption,
 )
-from lomara.cli.output import print_json
+from lomara.cli.output import print_json, print_warning
 from lomara.protocol.errors import LomaraError
 
 if TYPE_CHECKING:
@@ -125,8 +125,11 @@ def drain_node(
             if all(node.name != name for node in client.get_status().nodes):
                 raise LomaraError("not_found", f"the cluster has no node named {name!r}")
             client.admin.drain_node(name, draining=False)
-        else:
-            membership.drain_node(client, name, timeout)
+        elif former_copy_count := membership.drain_node(client, name, timeout):
+            print_warning(
+                f"{name} once had {former_copy_count} blobs that no live node can read. Keep any "
+                "earlier or unmounted disk of it, which may hold their last copy"
+            )
     print(f"{name} is in use again." if undo else f"{name} is drained.")
 
 

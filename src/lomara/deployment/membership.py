@@ -74,11 +74,17 @@ CERTIFICATE_LIFETIME = timedelta(days=1)
 
 
 def drain_node(
-    client: Client, name: str, timeout: float, *, accept_data_loss: bool = False
-) -> None:
-    """Return once every blob that a live node can read has its copies on other nodes.
+    client: Client,
+    name: str,
+    timeout: float,
+    *,
+    is_removal: bool = False,
+    accept_data_loss: bool = False,
+) -> int:
+    """Return the node's former_copy_count once every readable blob has its copies on other nodes.
 
     Without accept_data_loss, the node must also not hold the last copy of any other blob.
+    Its former copies count only if is_removal: a drained node can still return with another disk.
     """
     client.admin.drain_node(name)
     start_time, timeout = time.monotonic(), max(timeout, MIN_DRAIN_TIMEOUT_SECONDS)
@@ -86,8 +92,12 @@ def drain_node(
         status = client.get_status()
         elapsed_seconds = time.monotonic() - start_time
         pending_count = status.under_replicated_blob_count - status.unavailable_blob_count
-        last_copy_count = sum(node.last_copy_count for node in status.nodes if node.name == name)
-        if status.leader and any(node.name == name and not node.draining for node in status.nodes):
+        nodes = [node for node in status.nodes if node.name == name]
+        last_copy_count = sum(node.last_copy_count for node in nodes)
+        former_copy_count = sum(node.former_copy_count for node in nodes)
+        if is_removal:
+            last_copy_count += former_copy_count
+        if status.leader and any(not node.draining for node in nodes):
             raise LomaraError("conflict", f"the drain of {name} was undone before it ended")
         if pending_count or status.leader is None:
             if elapsed_seconds > timeout:
@@ -98,7 +108,7 @@ def drain_node(
                     f"{name} keeps draining. {' '.join(problems + status.advice)}",
                 )
         elif accept_data_loss or not last_copy_count:
-            return
+            return former_copy_count
         elif elapsed_seconds > min(timeout, LAST_COPY_TIMEOUT_SECONDS):
             raise LomaraError(
                 "conflict",
@@ -246,7 +256,12 @@ class ClusterOperator:
                 # After an interrupted removal the cluster no longer knows the node.
                 if any(item.name == name for item in client.get_status().nodes):
                     await asyncio.to_thread(
-                        drain_node, client, name, drain_timeout, accept_data_loss=accept_data_loss
+                        drain_node,
+                        client,
+                        name,
+                        drain_timeout,
+                        is_removal=True,
+                        accept_data_loss=accept_data_loss,
                     )
         await _retry_commit(partial(self._commit_removal, node))
         await self._wait_for_audit()

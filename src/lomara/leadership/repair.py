@@ -36,8 +36,10 @@ MAX_COPY_COUNT = 128
 class Redundancy:
     under_replicated_count: int
     unavailable_count: int  # Of those blobs, the ones that no live node can read.
-    # By node, the unavailable blobs of which it has or had a copy, or has an unverified file.
+    # By node, the unavailable blobs of which it has a recorded copy or an unverified file.
     last_copy_counts: Counter[str] = field(default_factory=Counter)
+    # By node, the other unavailable blobs of which it once had a copy.
+    former_copy_counts: Counter[str] = field(default_factory=Counter)
     confirmed_nodes: set[str] = field(default_factory=set)  # Those with a current inventory.
 
     def get_last_copy_count(self, node: str) -> int:
@@ -45,6 +47,10 @@ class Redundancy:
         if node in self.confirmed_nodes:
             return self.last_copy_counts[node]
         return self.unavailable_count
+
+    def get_former_copy_count(self, node: str) -> int:
+        """Count no blob that get_last_copy_count includes."""
+        return self.former_copy_counts[node] if node in self.confirmed_nodes else 0
 
 
 @dataclass
@@ -124,8 +130,9 @@ class Repairer:
                 redundancy.under_replicated_count += 1
                 if usable_nodes.isdisjoint(blob.copies):
                     redundancy.unavailable_count += 1
-                    holders = {*blob.copies, *blob.former_holders, *unverified.get(blob.id, ())}
+                    holders = {*blob.copies, *unverified.get(blob.id, ())}
                     redundancy.last_copy_counts.update(holders)
+                    redundancy.former_copy_counts.update(set(blob.former_holders) - holders)
         return redundancy
 
     def plan(self, workers: dict[str, Worker]) -> None:

@@ -116,6 +116,7 @@ class NodeStatus(Struct):
     certificate_expiry_wall_time: float | None = None  # Null while the node is unreachable.
     problem: str = ""  # What is down. Empty if all of the node's processes and its disk answer.
     last_copy_count: int = 0  # The unavailable blobs of which its disk may hold a copy.
+    former_copy_count: int = 0  # The other unavailable blobs of which it once had a copy.
 
 
 class Caller(Struct):

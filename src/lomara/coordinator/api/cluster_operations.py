@@ -73,6 +73,7 @@ def summarize_cluster(
                 last_copy_count=(
                     redundancy.get_last_copy_count(spec.name) if spec.is_aggregator else 0
                 ),
+                former_copy_count=redundancy.get_former_copy_count(spec.name),
                 certificate_expiry_wall_time=expiry_times.get(spec.name),
                 problem=_describe_missing_workers(spec, worker_counts[spec.name])
                 or controller.inventories.describe_problem(spec.name)
