@@ -14,6 +14,7 @@ from lomara.core import (
     history,
     jobs,
     leases,
+    lost_inputs,
     privacy,
     publication,
     requests,
@@ -73,6 +74,8 @@ def apply_command(context: Context, command: commands.Command) -> None:
             boxes.remove_boxes(context, box_names)
         case commands.ReconcileCopies(node, lost, found):
             blobs.reconcile_copies(state, node, lost, found)
+            if lost:
+                lost_inputs.discard_lost_inputs(context)
         case commands.SubmitTask():
             tasks.submit_task(context, command)
         case commands.ChangeTask():

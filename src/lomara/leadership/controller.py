@@ -15,6 +15,7 @@ from lomara.core.commands import (
     ExpireLeases,
     GrantLease,
     PreemptLease,
+    ReconcileCopies,
     RemoveBoxes,
     RestoreBackup,
     SetSiteRules,
@@ -84,7 +85,7 @@ _FREQUENT_COMMAND_TYPES = frozenset({AdvanceTime, ApplyReports, ChangeSlices, Gr
 # These have several steps and no precondition, so an error in one is not a refusal.
 _UNCONDITIONAL_COMMAND_TYPES = frozenset(
     {AdvanceTime, ApplyReports, StartSession, EndSession, RemoveBoxes, RestoreBackup}
-    | {ExpireLeases, PreemptLease, SetSiteRules, StopCancelledLeases}
+    | {ExpireLeases, PreemptLease, ReconcileCopies, SetSiteRules, StopCancelledLeases}
 )
 
 logger = logging.getLogger(__name__)
