@@ -404,3 +404,19 @@ async def test_restore_after_shrinking_keeps_a_revocation_that_three_of_five_sav
     failing_names.clear()
     await deployment.restore_backup(backup_directory)
     assert "maya" in deployment.state.revoked["user"]
+
+
+async def test_restore_keeps_the_rules_of_a_later_history_with_lower_epochs(deployment):
+    """7.268: an earlier release gave each restore of one backup the same epochs."""
+    deployment.state.epoch = 1_000_005
+    backup = await deployment.create_backup()
+    deployment.state.epoch = 1_000_002
+    deployment.controller.apply(SetWallTime(deployment.state.wall_time + 100))
+    await deployment.synchronize_nodes()
+    await deployment.execute(SetRevoked("user", "maya", True))
+    await deployment.change_site("north", is_paused=True)
+
+    for _ in range(2):
+        await deployment.restore_backup(backup)
+        assert deployment.state.revoked["user"] == ["maya"]
+        assert deployment.state.site_rules["north"].is_paused

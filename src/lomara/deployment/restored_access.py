@@ -81,7 +81,19 @@ class RestoredAccess:
                 records.append(last.record)
         records.sort(key=lambda record: record.position)
         latest = {_get_history_key(record): record for record in records}
-        return sorted(latest.values(), key=lambda record: (self._is_own(record), record.position))
+        sources = sorted(latest.values(), key=lambda x: (self._is_own(x), x.position))
+        if self._backup in sources and (diverged := self._find_diverged_record(records)):
+            sources.insert(sources.index(self._backup) + 1, diverged)
+        return sources
+
+    def _find_diverged_record(self, records: list[AccessRecord]) -> AccessRecord | None:
+        """Return the last of the sorted records that the backup outranks, if it was saved later.
+
+        An earlier release gave each restore of one backup the same epochs, and so the same key.
+        """
+        key, backup = _get_history_key(self._backup), self._backup
+        others = [x for x in records if x is not backup and _get_history_key(x) == key]
+        return others[-1] if others and others[-1].wall_time > backup.wall_time else None
 
     def _is_recovered(self, record: AccessRecord, others: list[AccessRecord]) -> bool:
         """Whether a forced recovery continued from a later state of the record's history."""
