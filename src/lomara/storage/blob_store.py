@@ -4,6 +4,7 @@ A file is named by its blob ID and holds the blob's bytes, then a trailer with t
 the size and the digest. See journal/blob-store.md.
 """
 
+import contextlib
 import errno
 import logging
 import os
@@ -49,9 +50,9 @@ class BlobStore:
         self.directory = directory
         self._durable = durable
         directory.mkdir(parents=True, exist_ok=True)
-        if durable:
-            sync_directory(directory.parent)
-            sync_directory(directory.parent.parent)
+        for ancestor in (directory.parent, directory.parent.parent) if durable else ():
+            with contextlib.suppress(PermissionError):  # Only a readable directory can be synced.
+                sync_directory(ancestor)
 
     def get_path(self, blob_id: str) -> Path:
         if not _BLOB_ID.fullmatch(blob_id):
