@@ -22,9 +22,7 @@ from cryptography import x509
 
 from lomara.client import Client
 from lomara.config import (
-    BOOTSTRAP_FILE_NAME,
     CLUSTER_FILE_NAME,
-    DATA_DIRECTORY_NAME,
     DEFAULT_BASE_PORT,
     NODE_FILE_NAME,
     SUPERVISOR_PORT,
@@ -46,6 +44,7 @@ from lomara.consensus.serials import read_node_serials, store_node_serial
 from lomara.core.state import AuditEntry
 from lomara.deployment.initialize import ClusterDirectory, create_node_spec
 from lomara.deployment.ports import PortAllocator
+from lomara.deployment.staged_data import cancel_bootstrap
 from lomara.protocol.addresses import is_loopback
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.validation import convert_table
@@ -382,8 +381,7 @@ class ClusterOperator:
         action = "add_node" if len(nodes) > len(membership.cluster.nodes) else "replace_node"
         await self._commit_change(membership.commit, cluster, action, node)
         node_directory = self._directory.create_node_directory(node.name, settings)
-        for name in (BOOTSTRAP_FILE_NAME, CLUSTER_FILE_NAME):  # From `init` or a restore.
-            (node_directory / DATA_DIRECTORY_NAME / name).unlink(missing_ok=True)
+        cancel_bootstrap(node_directory)
         await self.store_serials([Credentials(node_directory).load_identity()])
         await self._wait_for_audit()
         return node_directory

@@ -6,6 +6,7 @@ data/ may be copied next to an outdated cluster.toml.
 
 import contextlib
 import logging
+from collections.abc import Sequence
 from pathlib import Path
 
 import msgspec
@@ -28,8 +29,18 @@ from lomara.storage.blob_store import BLOB_DIRECTORY_NAME
 
 _DATA_NAMES = (BLOB_DIRECTORY_NAME, ETCD_DIRECTORY_NAME, SEED_FILE_NAME)
 _UNFINISHED_MOVE_FILE_NAME = "unfinished-move"
+_RESTORED_BLOBS_FILE_NAME = "restored-blobs"
 
 logger = logging.getLogger(__name__)
+
+
+def cancel_bootstrap(node_directory: Path) -> None:
+    """Make the node join a running cluster. It keeps the blobs that a restore has left for it."""
+    source = node_directory / DATA_DIRECTORY_NAME
+    if (source / CLUSTER_FILE_NAME).exists():
+        write_file_atomically(source / _RESTORED_BLOBS_FILE_NAME, b"")
+    for name in (BOOTSTRAP_FILE_NAME, CLUSTER_FILE_NAME):
+        (source / name).unlink(missing_ok=True)
 
 
 def install_staged_data(config: NodeConfig) -> None:
@@ -50,13 +61,15 @@ def install_staged_data(config: NodeConfig) -> None:
                 (source / name).unlink(missing_ok=True)
             sync_directory(source)
     elif not (source / BOOTSTRAP_FILE_NAME).exists():
+        _install_restored_blobs(source, target)
         return
     target.mkdir(parents=True, exist_ok=True)
     marker_path = source / _UNFINISHED_MOVE_FILE_NAME
     if not source.samefile(target):
         if marker_path.exists() or not _list_data_files(target):
             write_file_atomically(marker_path, b"")
-            _move_data(source, target)
+            paths = [*_list_data_files(source), *source.glob(BOOTSTRAP_FILE_NAME)]
+            _move_files(paths, source, target)
         elif is_used:
             raise LomaraError(
                 "conflict",
@@ -73,6 +86,14 @@ def install_staged_data(config: NodeConfig) -> None:
     cluster_path.unlink(missing_ok=True)
     marker_path.unlink(missing_ok=True)
     sync_directory(source)
+
+
+def _install_restored_blobs(source: Path, target: Path) -> None:
+    if (marker_path := source / _RESTORED_BLOBS_FILE_NAME).exists():
+        target.mkdir(parents=True, exist_ok=True)
+        if not source.samefile(target):
+            _move_files(_list_data_files(source, [BLOB_DIRECTORY_NAME]), source, target)
+        marker_path.unlink()
 
 
 def _install_node_list(config: NodeConfig, source: Path) -> None:
@@ -100,18 +121,19 @@ def _is_seed_used(config: NodeConfig, source: Path) -> bool:
     return False
 
 
-def _list_data_files(directory: Path) -> list[Path]:
-    roots = [directory / name for name in _DATA_NAMES]
+def _list_data_files(directory: Path, names: Sequence[str] = _DATA_NAMES) -> list[Path]:
+    roots = [directory / name for name in names]
     return [path for root in roots for path in (root, *root.rglob("*")) if path.is_file()]
 
 
-def _move_data(source: Path, target: Path) -> None:
+def _move_files(paths: list[Path], source: Path, target: Path) -> None:
     """They may be on different file systems, so a file is deleted once its copy is durable."""
-    for path in [*_list_data_files(source), *source.glob(BOOTSTRAP_FILE_NAME)]:
+    for path in paths:
         target_path = target / path.relative_to(source)
         target_path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
         write_file_atomically(target_path, path.read_bytes(), mode=0o600)
     sync_directory(target)
-    sync_directory(target.parent)
-    for path in _list_data_files(source):
+    with contextlib.suppress(PermissionError):  # Only a readable directory can be synced.
+        sync_directory(target.parent)
+    for path in paths:
         path.unlink()
