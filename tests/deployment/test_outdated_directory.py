@@ -219,3 +219,33 @@ async def test_recovery_finds_coordinators_that_no_listed_one_knows(
         assert await operator.recover_quorum() == ["node0", "node1"]
 
     assert await etcd.read("node3") == [b"earlier", b"confirmed"]
+
+
+async def test_reissue_skips_a_node_to_which_another_copy_gave_a_new_key(
+    etcd: EtcdCluster, tmp_path: Path, capsys: pytest.CaptureFixture[str]
+) -> None:
+    """7.264"""
+    directory = etcd.local.directory
+    copy = copy_directory(directory, tmp_path / "copy", 3)
+    for name in ("node0", "node2"):
+        ignore = shutil.ignore_patterns("data")
+        shutil.copytree(etcd.get_directory(name), copy.get_node_directory(name), ignore=ignore)
+    outdated = Credentials(copy.get_node_directory("node2"))
+    current = Credentials(copy.get_node_directory("node0"))
+    serials = (outdated.load_identity().serial, current.load_identity().serial)
+    etcd.kill("node2")
+    cluster = replace(directory.load_config(), revoked_node_serials=serials[:1])
+    save_toml(etcd.get_directory("node0") / CLUSTER_FILE_NAME, cluster)
+
+    async def is_list_loaded() -> bool:
+        async with connect_operator(copy) as operator:
+            return (await operator._find_coordinators())[0].cluster == cluster
+
+    await wait_until(is_list_loaded)
+    await asyncio.to_thread(certificate.reissue_certificates, None, copy.path)
+
+    assert outdated.load_identity().serial == serials[0]
+    assert current.load_identity().serial != serials[1]
+    warnings = capsys.readouterr().err
+    assert "node2/identity.crt is not reissued" in warnings
+    assert "node1 is not reissued" in warnings

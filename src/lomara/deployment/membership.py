@@ -135,6 +135,11 @@ class ClusterOperator:
             status.node_list = status.announced_list = None
         return {node.name: statuses.get(node.name) for node in node_list.coordinators}
 
+    async def find_latest_cluster(self) -> ClusterConfig:
+        """Needs no quorum. If no coordinator answers, return the directory's own list."""
+        node_list, _ = await self._find_coordinators()
+        return node_list.cluster or self._directory.load_config()
+
     async def _find_coordinators(self) -> tuple[NodeList, dict[str, SupervisorStatus]]:
         """Return the latest node list and its supervisors' statuses. The directory's may be older.
 

@@ -5,6 +5,7 @@ from pathlib import Path
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric import ec
 
+from lomara.config import ClusterConfig
 from lomara.deployment.initialize import ClusterDirectory
 from lomara.deployment.membership import connect_operator
 from lomara.protocol.errors import LomaraError
@@ -30,9 +31,14 @@ def list_certificate_paths(directory: ClusterDirectory) -> list[Path]:
     return [path for owner in owners if (path := Credentials(owner).certificate_path).exists()]
 
 
-def list_revoked_paths(directory: ClusterDirectory) -> list[Path]:
+async def find_latest_cluster(directory: ClusterDirectory) -> ClusterConfig:
+    async with connect_operator(directory) as operator:
+        return await operator.find_latest_cluster()
+
+
+def list_revoked_paths(directory: ClusterDirectory, cluster: ClusterConfig) -> list[Path]:
     """Return the outdated certificates of nodes that another copy of the directory has replaced."""
-    serials = directory.load_config().revoked_node_serials or ()
+    serials = cluster.revoked_node_serials or ()
     return [
         path
         for path in list_certificate_paths(directory)
@@ -40,19 +46,23 @@ def list_revoked_paths(directory: ClusterDirectory) -> list[Path]:
     ]
 
 
-def reissue_certificates(directory: ClusterDirectory, paths: list[Path]) -> list[Path]:
+def reissue_certificates(
+    directory: ClusterDirectory, paths: list[Path], cluster: ClusterConfig | None = None
+) -> list[Path]:
     """Replace each certificate, or none if one is refused, and return their paths.
 
     A path names a certificate file or its directory. Without paths, those of the cluster directory
-    are replaced, except for revoked ones, and a lost operator profile is created.
+    are replaced, except for revoked ones, and a lost operator profile is created. `cluster` is the
+    latest node list, by default the directory's.
     """
+    cluster = cluster or directory.load_config()
     if not paths:
         if not Credentials(directory.operator_directory).key_path.exists():
             directory.create_profile(directory.operator_directory, OPERATOR)
-        revoked_paths = list_revoked_paths(directory)
+        revoked_paths = list_revoked_paths(directory, cluster)
         paths = [path for path in list_certificate_paths(directory) if path not in revoked_paths]
     paths = [Credentials(path).certificate_path if path.is_dir() else path for path in paths]
-    chains = [_sign_again(directory, path) for path in paths]
+    chains = [_sign_again(directory, cluster, path) for path in paths]
     for path, chain_pem in zip(paths, chains, strict=True):
         write_file_atomically(path, chain_pem.encode())
     return paths
@@ -66,7 +76,7 @@ async def report_node_serials(directory: ClusterDirectory, paths: list[Path]) ->
             await operator.store_serials(identities)
 
 
-def _sign_again(directory: ClusterDirectory, path: Path) -> str:
+def _sign_again(directory: ClusterDirectory, cluster: ClusterConfig, path: Path) -> str:
     """Keep the key, the identity and the hosts, so no private key has to travel."""
     certificate = load_certificate(path)
     identity, public_key = get_certificate_identity(certificate), certificate.public_key()
@@ -81,7 +91,6 @@ def _sign_again(directory: ClusterDirectory, path: Path) -> str:
         raise LomaraError("invalid", f"{path}: expected the identity.crt of a user or a node")
     hosts = []
     if identity.role == "node":
-        cluster = directory.load_config()
         cluster.get_node(identity.name)  # A removed node gets no certificate.
         cluster.check_certificate(identity)  # Neither does the key of a replaced machine.
         hosts = list_certificate_hosts(certificate)
