@@ -86,3 +86,17 @@ def test_deleted_merged_model_and_optimizer_state_are_replaced(scenario):
     scenario.compose("x")
     scenario.upload(lease := scenario.grant("a", "x"))
     assert scenario.publish("x") == [lease]
+
+
+@pytest.mark.xfail(strict=True, reason="7.261")
+def test_round_with_a_deleted_sum_and_a_later_receipt_can_publish(scenario):
+    scenario.submit()
+    scenario.upload(scenario.grant("a"))
+    job = scenario.get_job()
+    sum_ids = list_sum_ids(job.open_round)
+    recover_cluster(scenario)
+    scenario.upload(lease := scenario.grant("b"))
+
+    report_missing(scenario, sum_ids)
+
+    assert scenario.publish() == [lease]
