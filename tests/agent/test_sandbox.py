@@ -165,6 +165,14 @@ async def test_directory_created_in_a_large_dataset_stays_hidden(worker, tmp_pat
         assert await read_files(lambda: write_files(data, files)) == {"sample"}
 
 
+async def test_dataset_with_a_hidden_file_may_have_long_names(worker, tmp_path, read_files):
+    files = {f"{index:0200}é": "sample" for index in range(400)}
+    write_files(data := tmp_path / "data", files | {"ids": "secret"})
+
+    async with run_site(worker, write_bundle_policy(tmp_path, {"data": data}, [f"{data}/ids"])):
+        assert await read_files() == {"sample"}
+
+
 async def test_large_dataset_may_contain_the_agent_state(worker, tmp_path, read_files):
     write_large_dataset(tmp_path)
     write_files(tmp_path, {"state/notes": "secret"})

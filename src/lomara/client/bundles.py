@@ -32,7 +32,11 @@ class Bundles:
         self, directory: str | os.PathLike[str], tenant: str | None = None, entry: str | None = None
     ) -> site_api.BundleInfo:
         """Store a directory's files. `entry` replaces that of its bundle.toml."""
-        files = read_directory(expand_path(directory))
+        try:
+            files = read_directory(expand_path(directory))
+        except OSError as error:
+            message = f"cannot read {error.filename or directory}: {error.strerror}"
+            raise LomaraError("invalid", message) from error
         if entry is not None:
             files[bundles.SETTINGS_FILE_NAME] = tomli_w.dumps({"entry": entry}).encode()
         route = routes.PUSH_BUNDLE
@@ -56,7 +60,13 @@ class Bundles:
         return bundles.unpack_verified_bundle(archive, digest)
 
     def pull_bundle(self, digest: str, output_directory: str | os.PathLike[str]) -> None:
-        directory = expand_path(output_directory)
+        try:
+            self._write_files(digest, expand_path(output_directory))
+        except OSError as error:
+            message = f"cannot write {output_directory}: {error.strerror}"
+            raise LomaraError("invalid", message) from error
+
+    def _write_files(self, digest: str, directory: Path) -> None:
         if directory.exists() and (not directory.is_dir() or any(directory.iterdir())):
             raise LomaraError("conflict", f"{directory} exists; expected a new or empty directory")
         files = self.read_files(digest)

@@ -3,6 +3,7 @@
 import json
 import os
 from collections.abc import Mapping
+from decimal import Decimal
 
 import msgspec
 
@@ -68,7 +69,11 @@ def _check_finite(table: Mapping[str, object], prefix: str = "") -> None:
 
 
 def _convert_to_builtins(value: object) -> Patch:
-    table: Patch = msgspec.to_builtins(value, enc_hook=convert_numpy_value)
+    refused_types = (bytes, bytearray, memoryview, Decimal)  # msgspec would make them strings.
+    table: Patch = msgspec.to_builtins(
+        value, enc_hook=convert_numpy_value, builtin_types=refused_types
+    )
+    json.dumps(table, default=convert_numpy_value, skipkeys=True)  # It raises for those types.
     return table
 
 

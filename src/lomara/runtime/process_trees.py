@@ -18,6 +18,8 @@ from typing import NamedTuple, NoReturn
 
 # Not an argument, so that a search for the command by name does not also find its subreaper.
 _COMMAND_VARIABLE = "LOMARA_SUBREAPER_COMMAND"
+# Linux limits one variable to 128 KiB. The rest is in those with the suffixes 1, 2 and so on.
+_MAX_VARIABLE_LENGTH = 100_000
 _PR_SET_NAME = 15
 _PR_SET_CHILD_SUBREAPER = 36
 _MAX_SCAN_COUNT = 10  # A descendant that runs as another user can fork for ever.
@@ -42,7 +44,15 @@ def create_subreaper_command(
     exits, or when the peer of the socket link_descriptor closes.
     """
     arguments = [sys.executable, "-I", "-S", __file__, str(link_descriptor)]
-    return arguments, {_COMMAND_VARIABLE: json.dumps([directory, *command])}
+    text = json.dumps([directory, *command])
+    return arguments, {
+        _get_variable_name(index): text[start : start + _MAX_VARIABLE_LENGTH]
+        for index, start in enumerate(range(0, len(text), _MAX_VARIABLE_LENGTH))
+    }
+
+
+def _get_variable_name(index: int) -> str:
+    return f"{_COMMAND_VARIABLE}{index or ''}"
 
 
 def list_descendants(root_id: int) -> list[ProcessEntry]:
@@ -156,7 +166,10 @@ def _run_subreaper(link_descriptor: int) -> None:
     signal.pthread_sigmask(signal.SIG_BLOCK, _AWAITED_SIGNALS)
     os.set_inheritable(link_descriptor, False)
     continue_on_close(link_descriptor, os.getpid())  # The parent may die before it does this.
-    command = json.loads(os.environ.pop(_COMMAND_VARIABLE))
+    parts: list[str] = []
+    while part := os.environ.pop(_get_variable_name(len(parts)), ""):
+        parts.append(part)
+    command = json.loads("".join(parts))
     if not (child_id := os.fork()):
         _execute_command(*command)
     try:

@@ -5,8 +5,11 @@ It sends the messages of Flower's FedAvg strategy. Arrays are in the order of th
 
 import contextlib
 import inspect
+import math
+import os
 import re
 import secrets
+import sys
 import time
 from collections.abc import Callable, Mapping
 from typing import cast
@@ -41,14 +44,17 @@ from flwr.common.serde import recorddict_from_proto, recorddict_to_proto
 from flwr.compat.common import recorddict_compat
 from flwr.proto.recorddict_pb2 import RecordDict as RecordDictProto
 
+from lomara.agent.training.sources import list_module_paths, read_signature
 from lomara.protocol.errors import LomaraError
+from lomara.protocol.tensors import compute_digest
 from lomara.protocol.tensors.naming import is_positional
 from lomara.runtime.files import write_file_atomically
 from lomara.trainer import EvaluationResult, Model, TaskContext, Tensors, TrainResult
 
 _STATE_FILE_NAME = "flower-state.v1.pb"
 _NODE_ID_FILE_NAME = "flower-node-id.v1.txt"
-_ORDER_FILE_NAME = "flower-tensor-order.v1.json"
+_ORDER_FILE_NAME = "flower-tensor-order.v2.{code_digest}.json"
+_METRIC_TOLERANCE = 1e-6  # Relative. A shuffled loader changes the rounding of a sum.
 _SAMPLE_COUNT_KEY = "num-examples"
 _MAX_NODE_ID = 2**32 - 1  # The largest seed of numpy.random.seed.
 # The order of a layer's tensors in a PyTorch state_dict.
@@ -63,14 +69,16 @@ _UNKNOWN_ORDER_MESSAGE = (
 _Handler = Callable[[Message, Context], Message]
 
 
-def adapt_flower_client(target: object) -> object:
+def adapt_flower_client(target: object, entry: str) -> object:
     """Return a trainer for a Flower client or app, and any other target as it is."""
     if isinstance(target, NumPyClient | Client):
         client = target.to_client()
         return _PositionalTrainer(ClientApp(client_fn=lambda context: client))
     if isinstance(target, ClientApp):
         # ClientApp has no public attribute that tells which of its two message formats it reads.
-        return _RecordTrainer(target) if target._call is None else _PositionalTrainer(target)
+        if target._call is None:
+            return _RecordTrainer(target, _compute_code_digest(entry))
+        return _PositionalTrainer(target)
     return target
 
 
@@ -106,11 +114,23 @@ class _PositionalTrainer:
 class _RecordTrainer:
     """For an app with `@app.train()` and, optionally, `@app.evaluate()`."""
 
-    def __init__(self, app: ClientApp) -> None:
+    def __init__(self, app: ClientApp, code_digest: str) -> None:
         self._app = app
+        self._order_file_name = _ORDER_FILE_NAME.format(code_digest=code_digest)
 
     def train(self, model: Model, context: TaskContext) -> TrainResult:
-        names = _load_order(model, context)
+        try:
+            return self._train_in_order(model, context, is_order_new=False)
+        except Exception:
+            # The cause may be an order that has changed with the config or a late import.
+            (context.state_directory / self._order_file_name).unlink(missing_ok=True)
+            raise
+
+    def _train_in_order(
+        self, model: Model, context: TaskContext, *, is_order_new: bool
+    ) -> TrainResult:
+        if (names := self._load_order(model, context)) == []:
+            names = self._discover_order(model, context)
         try:
             reply, state = _send_model(self._app, MessageType.TRAIN, model, names, context)
         except Exception as error:
@@ -118,14 +138,16 @@ class _RecordTrainer:
                 raise
             # A mod refuses a reply whose order differs from the message's. The app itself raises
             # if it reads by position and a shape differs.
-            self._discover_order(model, context, None if isinstance(error, _ReplyError) else error)
-            return self.train(model, context)
+            if is_refused := isinstance(error, _ReplyError):
+                self._write_order([], context)  # The lease may end before a second training does.
+            self._discover_order(model, context, None if is_refused else error)
+            return self._train_in_order(model, context, is_order_new=True)
         (arrays,) = reply.array_records.values()
-        if names is None:
-            names = _save_order(list(arrays), model, context)
+        if not (model.is_ordered or is_order_new):
+            sent_names, names = names or list(model), self._save_order(list(arrays), model, context)
             # An app that reads by position may have swapped values without an error.
-            if names != list(model):
-                return self.train(model, context)
+            if names != sent_names:
+                return self._train_in_order(model, context, is_order_new=True)
         _save_state(state, context)
         if is_positional(list(arrays)):
             ordered = [arrays[str(index)].numpy() for index in range(len(arrays))]
@@ -137,12 +159,35 @@ class _RecordTrainer:
     def evaluate(self, model: Model, context: TaskContext) -> EvaluationResult | None:
         if f"{MessageType.EVALUATE}.default" not in self._app._registered_funcs:
             return None
-        names = _load_order(model, context)
+        names = self._load_order(model, context) or None
         if names is None and f"{MessageType.TRAIN}.default" in self._app._registered_funcs:
+            if result := self._evaluate_in_two_orders(model, context):
+                return result
             names = self._discover_order(model, context)
         reply, state = _send_model(self._app, MessageType.EVALUATE, model, names, context)
         _save_state(state, context)
         return EvaluationResult(*self._read_metrics(reply))
+
+    def _evaluate_in_two_orders(
+        self, model: Model, context: TaskContext
+    ) -> EvaluationResult | None:
+        """Return None unless the results are equal, as those of an app that reads by key are."""
+        names = _guess_order(model)
+        try:
+            (reply, state), (rotated_reply, _) = (
+                _send_model(self._app, MessageType.EVALUATE, model, order, context)
+                for order in (names, [*names[1:], names[0]])
+            )
+        except Exception:
+            return None
+        (count, scalars), (_, rotated) = map(self._read_metrics, (reply, rotated_reply))
+        if not all(
+            math.isclose(value, rotated.get(name, math.nan), rel_tol=_METRIC_TOLERANCE)
+            for name, value in scalars.items()
+        ):
+            return None
+        _save_state(state, context)
+        return EvaluationResult(count, scalars)
 
     def _discover_order(
         self, model: Model, context: TaskContext, first_error: Exception | None = None
@@ -171,7 +216,7 @@ class _RecordTrainer:
             except Exception as error:
                 first_error = error
             else:
-                return _save_order(reply_names, model, context)
+                return self._save_order(reply_names, model, context)
         guess, reply_names = _guess_order(model), []
         if _SIZE_MISMATCH.search(str(first_error)):
             # If no array fits, load_state_dict names every tensor, in the network's order.
@@ -188,7 +233,29 @@ class _RecordTrainer:
                 reply_names = list_reply_names(unnamed, list(unnamed))
         if model.keys().isdisjoint(reply_names) or is_positional(reply_names):
             raise first_error
-        return _save_order(reply_names, model, context)
+        return self._save_order(reply_names, model, context)
+
+    def _load_order(self, model: Model, context: TaskContext) -> list[str] | None:
+        """Return the names in the order that the app expects, or None if it is unknown.
+
+        The list is empty if it is unknown, and a mod has refused the model's own order.
+        """
+        if model.is_ordered:
+            return list(model)
+        path = context.state_directory / self._order_file_name
+        return msgspec.json.decode(path.read_bytes(), type=list[str]) if path.exists() else None
+
+    def _save_order(self, reply_names: list[str], model: Model, context: TaskContext) -> list[str]:
+        if is_positional(reply_names) and len(model) > 1:
+            raise LomaraError("invalid", _UNKNOWN_ORDER_MESSAGE)
+        names = list(dict.fromkeys([*(name for name in reply_names if name in model), *model]))
+        if names != self._load_order(model, context):
+            self._write_order(names, context)
+        return names
+
+    def _write_order(self, names: list[str], context: TaskContext) -> None:
+        path = context.state_directory / self._order_file_name
+        write_file_atomically(path, msgspec.json.encode(names))
 
     def _read_metrics(self, reply: RecordDict) -> tuple[int, dict[str, float]]:
         (metrics,) = reply.metric_records.values()
@@ -200,12 +267,15 @@ class _ReplyError(RuntimeError):
     """The app answered with an error message."""
 
 
-def _load_order(model: Model, context: TaskContext) -> list[str] | None:
-    """Return the names in the order that the app expects, or None if it is unknown."""
-    path = context.state_directory / _ORDER_FILE_NAME
-    if path.exists():
-        return msgspec.json.decode(path.read_bytes(), type=list[str])
-    return list(model) if model.is_ordered else None
+def _compute_code_digest(entry: str) -> str:
+    """Identify the imported files in the entry's package, or in the directory of its module."""
+    module = sys.modules[re.split("[.:]", entry)[0]]
+    directories = getattr(module, "__path__", None) or [os.path.dirname(module.__file__ or "")]
+    prefixes = tuple(directory + os.sep for directory in directories)
+    paths = sorted(path for path in list_module_paths() if path.startswith(prefixes))
+    # Device and inode numbers can differ between two mounts of the same files.
+    files = [(path, (read_signature(path) or ())[2:]) for path in paths]
+    return compute_digest(msgspec.json.encode(files))
 
 
 def _guess_order(model: Model) -> list[str]:
@@ -217,14 +287,6 @@ def _guess_order(model: Model) -> list[str]:
         return parts, _LAYER_ORDER.index(leaf) if leaf in _LAYER_ORDER else len(_LAYER_ORDER)
 
     return sorted(model, key=get_sort_key)
-
-
-def _save_order(reply_names: list[str], model: Model, context: TaskContext) -> list[str]:
-    if is_positional(reply_names) and not model.is_ordered and len(model) > 1:
-        raise LomaraError("invalid", _UNKNOWN_ORDER_MESSAGE)
-    names = list(dict.fromkeys([*(name for name in reply_names if name in model), *model]))
-    write_file_atomically(context.state_directory / _ORDER_FILE_NAME, msgspec.json.encode(names))
-    return names
 
 
 def _send_model(

@@ -18,6 +18,13 @@ def read_signature(path: str) -> Signature | None:
     return status.st_dev, status.st_ino, status.st_size, status.st_ctime_ns
 
 
+def list_module_paths() -> set[str]:
+    modules = [x for x in list(sys.modules.values()) if issubclass(type(x), ModuleType)]
+    # Ordinary attribute access would trigger the import of a lazy module.
+    files = (object.__getattribute__(module, "__dict__").get("__file__") for module in modules)
+    return {x for x in files if isinstance(x, str) and x.isprintable()}
+
+
 class ImportRecorder:
     """A finder that reads each module's signature just before its import."""
 
@@ -36,9 +43,6 @@ class ImportRecorder:
 
     def take_new_sources(self) -> dict[str, Signature | None]:
         """Return the files imported since the last call, with None if another finder found one."""
-        modules = [x for x in list(sys.modules.values()) if issubclass(type(x), ModuleType)]
-        # Ordinary attribute access would trigger the import of a lazy module.
-        files = (object.__getattribute__(module, "__dict__").get("__file__") for module in modules)
-        paths = {x for x in files if isinstance(x, str) and x.isprintable()} - self._reported_paths
+        paths = list_module_paths() - self._reported_paths
         self._reported_paths |= paths
         return {path: self._signatures.get(path) for path in paths}

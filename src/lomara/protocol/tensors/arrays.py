@@ -20,14 +20,17 @@ def convert_tensors(tensors: Mapping[str, object]) -> dict[str, Array]:
 
 def serialize_state_dict(tensors: Mapping[str, object]) -> memoryview:
     """Return a safetensors file that records the order, and stores tied PyTorch tensors once."""
+    # Only Module.state_dict() sets _metadata, and its order is the network's even if it is sorted.
+    is_state_dict = hasattr(tensors, "_metadata")
+    # A mapping may load each tensor on access, into the memory of one that was freed.
+    tensors = dict(tensors.items())
     arrays, ties = convert_tensors(tensors), {}
     if "torch" in sys.modules:
         from lomara.protocol.tensors.pytorch import find_ties
 
         ties = find_ties(tensors)
     stored = {name: array for name, array in arrays.items() if name not in ties}
-    # Only Module.state_dict() sets _metadata, and its order is the network's even if it is sorted.
-    is_ordered = hasattr(tensors, "_metadata") or not _has_file_order(tensors, arrays)
+    is_ordered = is_state_dict or not _has_file_order(tensors, arrays)
     return serialize_tensors(stored, encode_naming(list(arrays), ties) if is_ordered else ties)
 
 

@@ -22,7 +22,8 @@ def convert_to_array(name: str, tensor: object) -> Array:
     dtype = _NUMPY_DTYPES.get(str(tensor.dtype))
     if dtype is None:
         raise LomaraError("invalid", f"tensor {name!r} has unsupported dtype {tensor.dtype}")
-    if tensor.layout != torch.strided or tensor.is_meta:
+    is_dense = tensor.layout == torch.strided and not tensor.is_nested
+    if torch.nn.parameter.is_lazy(tensor) or tensor.is_meta or not is_dense:
         raise LomaraError("invalid", f"tensor {name!r} is sparse or has no data; expected dense")
     if tensor.numel() == 0:
         return np.empty(tuple(tensor.shape), dtype)
