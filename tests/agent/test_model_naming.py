@@ -94,6 +94,15 @@ def test_order_that_neither_names_nor_a_reply_reveal_gives_advice(tmp_path):
         run_lease(tmp_path, "checking_app", model)
 
 
+@pytest.mark.xfail(strict=True, raises=RuntimeError, reason="7.174: nothing reveals the order")
+def test_app_that_checks_unequal_shapes_itself_trains_on_a_file(tmp_path):
+    network = torch_apps.create_unsorted_network()
+    _, deltas = run_lease(tmp_path, "checking_app", encode_network(network, "save_file", tmp_path))
+
+    for key, parameter in network.named_parameters():
+        np.testing.assert_allclose(deltas[key], parameter.detach(), atol=1e-6)
+
+
 def test_app_that_echoes_the_keys_confirms_no_guessed_order(tmp_path):
     model = encode_network(torch_apps.create_autoencoder(), "save_file", tmp_path)
     with pytest.raises(RuntimeError, match="does not record the order"):

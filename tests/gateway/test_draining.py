@@ -6,7 +6,8 @@ from unittest import mock
 import pytest
 
 from lomara.gateway import worker as worker_module
-from lomara.gateway.worker import DRAIN_TIMEOUT_SECONDS, GatewayWorker
+from lomara.gateway.service import STOP_TIMEOUT_SECONDS
+from lomara.gateway.worker import GatewayWorker
 
 
 @pytest.mark.parametrize("busy_seconds", [0, 1, 100])
@@ -28,4 +29,8 @@ async def test_drain_ends_once_nothing_is_in_transit(monkeypatch, cause, busy_se
 
     await GatewayWorker.drain(worker)
 
-    assert now == pytest.approx(min(busy_seconds, DRAIN_TIMEOUT_SECONDS), abs=0.05)
+    assert now == pytest.approx(min(busy_seconds, 2), abs=0.05)
+    assert now + 2.9 < STOP_TIMEOUT_SECONDS  # The worker saves its pools before the SIGKILL.
+    assert worker._context.forwarder.is_stopping is True
+    worker._context.evaluations.set_due_evaluations.assert_called_once_with(())
+    worker._control.drain_connections.assert_called_once_with()

@@ -1,6 +1,7 @@
 """The evaluations that wait at a real gateway with min_sum_size."""
 
 import asyncio
+import os
 
 import pytest
 from gateway.test_held_updates import start_leases, wait_in_thread
@@ -9,6 +10,20 @@ from support.waiting import wait_until
 
 from lomara.protocol.box import Evaluation, Grant, Release
 from lomara.protocol.placement import rank_workers
+
+# Stops the clocks of the worker's drain and of its parent's SIGKILL. test_draining.py has both.
+CLOCK_INJECTOR = """
+import logging, sys, types
+from lomara.runtime import children
+
+def stop_clock(record):
+    if record.msg == "draining":
+        sys.modules["__main__"].time = children.time
+    return True
+
+children.time = types.SimpleNamespace(monotonic=lambda: 0.0)
+logging.getLogger("__main__").addFilter(stop_clock)
+"""
 
 
 async def send_result(client, box, loss, outcome):
@@ -56,7 +71,11 @@ async def test_restart_keeps_held_evaluations_and_those_of_running_leases(
     assert not list(gateway.directory.glob("state/held/*/*"))
 
 
-async def test_stop_keeps_the_evaluations_in_transit(client, start_gateway, create_box):
+async def test_stop_keeps_the_evaluations_in_transit(
+    client, start_gateway, create_box, tmp_path, monkeypatch
+):
+    (tmp_path / "sitecustomize.py").write_text(CLOCK_INJECTOR)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
     gateway = start_gateway("transit", min_sum_size=3)
     submit_task(client, "transit", max_versions=0, evaluation_box_count=3)
     *boxes, running = await start_leases(create_box, "transit", 3)
@@ -70,10 +89,10 @@ async def test_stop_keeps_the_evaluations_in_transit(client, start_gateway, crea
     for box, loss in zip(boxes, (1, 4), strict=True):
         box.send(Evaluation(box.grant.lease, 10, {"transit": {"loss": loss}}))
         box.send(Release(box.grant.lease, "evaluated"))
-    await asyncio.to_thread(gateway.process.wait)
+    await wait_in_thread(lambda: gateway.process.poll() is not None)
     await wait_in_thread(lambda: not gateway.get_status().worker_count)
     await asyncio.to_thread(gateway.start)
-    for box in boxes:  # A slow leader may not have committed the release within the stop.
+    for box in boxes:  # A worker without a leader does not wait for the release's commit.
         await box.connect(running=(box.grant.lease,))
         box.send(Release(box.grant.lease, "evaluated"))
     await running.connect(running=(running.grant.lease,))

@@ -103,10 +103,11 @@ checking_app = ClientApp()
 @checking_app.train()
 def train_after_checking_shapes(message: Message, context: Context) -> Message:
     """Its error names no tensor."""
-    tensors = create_unsorted_network().state_dict()
+    network = create_unsorted_network()
     arrays = message.content["arrays"].to_numpy_ndarrays()
-    if [array.shape for array in arrays] != [tensor.shape for tensor in tensors.values()]:
+    if [array.shape for array in arrays] != [x.shape for x in network.state_dict().values()]:
         raise RuntimeError("unexpected shapes")
+    tensors = double_parameters(load_arrays(network, arrays)).state_dict()
     metrics = MetricRecord({"num-examples": 5})
     content = RecordDict({"arrays": ArrayRecord(tensors), "metrics": metrics})
     return Message(content, reply_to=message)

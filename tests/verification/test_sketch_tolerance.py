@@ -17,8 +17,8 @@ def sketch_values(values):
     return compute_sketch(values, values[:0])
 
 
-def list_mismatches(rounds, omitted_count=0):
-    """Each round is its deltas. The last round's sum lacks the first omitted_count of them."""
+def list_mismatches(rounds, factor=1):
+    """Each round is its deltas. The last round's sum has its first delta `factor` times."""
     events = [*create_boxes(len(rounds[0])), create_task("a")]
     model = np.zeros(PARAMETER_COUNT, np.float32)
     for number, deltas in enumerate(rounds, 1):
@@ -27,7 +27,8 @@ def list_mismatches(rounds, omitted_count=0):
             start, end, _ = create_lease(lease_id, "a", time - 19, time - 9)
             sketch = {"a": sketch_values(delta).tolist()}
             events += [start, replace(end, sample_count=1, sketch=sketch)]
-        terms = deltas[omitted_count if number == len(rounds) else 0 :]
+        terms = deltas.copy()
+        terms[0] *= factor if number == len(rounds) else 1
         previous, model = model, model + terms.sum(axis=0) / np.float32(len(deltas))
         change = (sketch_values(model) - sketch_values(previous)).tolist()
         weights = [1.0] * len(deltas)
@@ -58,6 +59,17 @@ def test_large_updates_that_cancel_match_although_a_projection_is_zero():
 
 @pytest.mark.parametrize(("model_scale", "step_scale"), [(1, 3e-5), (1e3, 0.01)])
 def test_omitted_small_update_is_reported(model_scale, step_scale):
-    (mismatch,) = list_mismatches(create_rounds([model_scale, step_scale]), omitted_count=1)
+    (mismatch,) = list_mismatches(create_rounds([model_scale, step_scale]), factor=0)
 
     assert "version 2 is wrong" in mismatch
+
+
+@pytest.mark.parametrize("factor", [0, 2, 1.1], ids=["omitted", "doubled", "misweighted"])
+@pytest.mark.parametrize("model_scale", [1e2, 1e4, 1e6])
+def test_wrong_term_is_reported_in_a_large_model(model_scale, factor):
+    for seed in range(10):
+        rounds = create_rounds([model_scale, model_scale / 1000], seed)
+
+        (mismatch,) = list_mismatches(rounds, factor)
+
+        assert "version 2 is wrong" in mismatch
