@@ -122,3 +122,25 @@ async def test_evaluation_joins_its_pool_when_the_collecting_gateway_returns(
     await send_result(client, third, 10, "evaluated")
 
     await check_mean(client, "pair", 5, 3)
+
+
+async def test_crash_keeps_the_held_evaluations(client, start_gateway, create_box):
+    gateway = start_gateway("crash", min_sum_size=3)
+    submit_task(client, "crash", max_versions=0, evaluation_box_count=3)
+    first, second, running = await start_leases(create_box, "crash", 3)
+    await send_result(client, first, 1, "evaluated")
+    await send_result(client, second, 2, "evaluated")
+
+    def count_saved_evaluations():
+        paths = gateway.directory.glob("state/held/*/*.evaluations")
+        return sum(path.read_bytes().count(b'"lease"') for path in paths)
+
+    await wait_in_thread(lambda: count_saved_evaluations() == 2)
+    gateway.kill()
+    await wait_in_thread(lambda: not gateway.get_status().worker_count)
+    await asyncio.to_thread(gateway.start)
+    await running.connect(running=(running.grant.lease,))
+    await send_result(client, running, 6, "evaluated")
+
+    await check_mean(client, "crash", 3, 3)
+    assert not list(gateway.directory.glob("state/held/*/*"))

@@ -13,6 +13,7 @@ from lomara.gateway.evaluations import HeldEvaluations
 from lomara.gateway.forwarding import EvaluationForwarder
 from lomara.gateway.models import ModelCache
 from lomara.gateway.policy import GatewayDirectory, GatewayPolicy
+from lomara.gateway.saved_evaluations import PoolSaver
 from lomara.protocol import link
 from lomara.protocol.box import Evaluation, Release, Resolve
 from lomara.protocol.clock import ClusterClock
@@ -62,10 +63,11 @@ class GatewayContext(IngestContext):
             directory.model_directory, self.buffers, self.memory_cache, self.central
         )
         self.evaluations = HeldEvaluations(policy.min_sum_size, self.link.send_report)
+        self.pool_saver = PoolSaver(directory.get_held_directory(index), self.evaluations)
         peer_context = credentials.create_client_context()
         peer_context.load_verify_locations(cadata=settings.client_authority)
         self.forwarder = EvaluationForwarder(
-            self.worker_name, self.site, self.evaluations, peer_context
+            self.worker_name, self.site, self.evaluations, self.pool_saver, peer_context
         )
         self._evaluating_tickets: dict[str, Ticket] = {}  # By lease ID.
         self._evaluated_tickets: dict[str, Ticket] = {}  # Likewise, until the lease's Release.

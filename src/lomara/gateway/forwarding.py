@@ -7,6 +7,7 @@ import ssl
 from collections.abc import Callable, Sequence
 
 from lomara.gateway.evaluations import HeldEvaluations
+from lomara.gateway.saved_evaluations import PoolSaver
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import WorkerInfo
 from lomara.protocol.placement import rank_workers
@@ -29,13 +30,19 @@ class EvaluationForwarder:
     """
 
     def __init__(
-        self, worker_name: str, site: str, held: HeldEvaluations, ssl_context: ssl.SSLContext
+        self,
+        worker_name: str,
+        site: str,
+        held: HeldEvaluations,
+        saver: PoolSaver,
+        ssl_context: ssl.SSLContext,
     ) -> None:
         self.is_stopping = False  # No further evaluation leaves this worker.
         self.is_sending = False  # Some are no longer held here, and have no reply yet.
         self._worker_name = worker_name
         self._site = site
         self._held = held
+        self._saver = saver
         self._failed_addresses: set[str] = set()
         self._pool = ConnectionPool(
             ssl_context, timeout_seconds=PEER_TIMEOUT_SECONDS, max_idle_count=8
@@ -63,9 +70,14 @@ class EvaluationForwarder:
         names = rank_workers(self._site, {*addresses, self._worker_name})
         for name in names[: names.index(self._worker_name)]:
             while self._has_work() and await self._send_request(addresses[name], _PROBE):
-                if self._has_work():  # The pool may have become due during the probe.
+                # A pool can become due, and the worker can stop, during any await.
+                if not self._has_work():
+                    return
+                pool_id = self._held.select_pool_id()
+                if not await self._saver.delete_files(pool_id) or self.is_stopping:
+                    return
+                if request := self._held.take_evaluations(pool_id, MAX_BATCH_SIZE):
                     self.is_sending = True
-                    request = self._held.take_evaluations(MAX_BATCH_SIZE)
                     await self._send_request(addresses[name], request)
                     self.is_sending = False
 

@@ -8,8 +8,6 @@ from contextlib import AsyncExitStack
 from functools import partial
 from pathlib import Path
 
-import msgspec
-
 from lomara.agent.connector import Connector
 from lomara.agent.site.egress import EgressLog
 from lomara.aggregator.access import Peer
@@ -18,7 +16,6 @@ from lomara.gateway.context import UPLOAD_MEMORY_SHARE, GatewayContext
 from lomara.gateway.held import HeldUpdates
 from lomara.gateway.policy import GatewayDirectory, GatewayPolicy
 from lomara.gateway.reachability import watch_coordinators, watch_workers
-from lomara.gateway.saved_evaluations import save_pools, take_pools
 from lomara.gateway.sums import GatewaySumWriter
 from lomara.protocol import link, routes
 from lomara.protocol.addresses import format_address
@@ -58,8 +55,7 @@ class GatewayWorker(IngestWorker[GatewayContext, GatewaySumWriter]):
         self._credentials = directory.credentials
         self._index = index
         self._probe_expiry_time = 0.0  # Monotonic.
-        self._held_directory = directory.get_held_directory(index)
-        self._held = HeldUpdates(self._held_directory)
+        self._held = HeldUpdates(directory.get_held_directory(index))
         self._sync_thread = DiskThreads("sync", 1)
         self._egress_log = EgressLog(directory.get_egress_log_path(f"worker-{index}"))
         budget_mb = policy.spool_budget_mb
@@ -102,9 +98,11 @@ class GatewayWorker(IngestWorker[GatewayContext, GatewaySumWriter]):
             context.forwarder.close,
         ):
             stack.callback(close)
-        self._restore_evaluations()
-        stack.callback(self._save_evaluations)
+        context.pool_saver.restore_pools(context.decode_ticket)
+        stack.push_async_callback(context.pool_saver.close)
         await self._restore_updates()
+        context.tasks.start(context.pool_saver.run_saves())
+        context.tasks.start(context.pool_saver.run_deletions())
         context.tasks.start(self._sync_held_updates())
         context.tasks.start(context.forwarder.run(lambda: context.directory.gateways))
         context.tasks.start(watch_workers(context, self._find_write_error))
@@ -189,22 +187,6 @@ class GatewayWorker(IngestWorker[GatewayContext, GatewaySumWriter]):
                 logger.warning(
                     "cannot fsync held updates, which a power loss would drop: %s", error
                 )
-
-    def _save_evaluations(self) -> None:
-        try:
-            if pools := self._context.evaluations.list_pools():
-                save_pools(self._held_directory, pools)
-        except OSError as error:
-            logger.warning("cannot save the held evaluations, which are lost: %s", error)
-
-    def _restore_evaluations(self) -> None:
-        """Before _restore_updates, which deletes every other file."""
-        context = self._context
-        try:
-            for pool in take_pools(self._held_directory):
-                context.evaluations.restore_pool(pool, context.decode_ticket(pool.ticket))
-        except (LomaraError, OSError, msgspec.DecodeError) as error:
-            logger.warning("dropping held evaluations: %s", error)
 
     async def _restore_updates(self) -> None:
         """Before the link opens, so that no Resolve of a held update abandons it."""
