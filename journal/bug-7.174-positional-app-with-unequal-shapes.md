@@ -8,3 +8,4 @@
 - **Second fix:** If PyTorch's `load_state_dict` raised, the box calls the app with empty arrays. That error names every tensor in the network's order, which becomes the guess, so layers in any order train. The test's `unsorted` cases failed first. A real agent then trained and evaluated such a network exactly.
 - **Limit:** A safetensors file records no order. If neither the names nor the app's error reveal it, only a search among all permutations would remain. The error names the two ways to submit an order, which `test_order_that_neither_names_nor_a_reply_reveal_gives_advice` checks.
 - **Cost:** While the order is unknown, an app that raises for another reason runs twice in a lease, or three times after a size mismatch.
+- **Follow-up (a new tester, a model):** The advice test is as strict: it has the same assertion, with an app that still reveals nothing. `test_app_that_checks_unequal_shapes_itself_trains_on_a_file` is expected to fail.

@@ -7,3 +7,4 @@
 - **Still trusted:** That such updates were in one indivisible sum. A history has neither sums nor `min_sum_size`.
 - **Tests:** `tests/verification/test_outlier_claims.py`, of which nine cases failed first. Two runs on a real cluster, one with gateways and `min_sum_size = 2`, had 40 published and 10 pending outliers, and no claim was refuted.
 - **Cost:** None.
+- **Follow-up (a new tester, a model):** Read the change and its tests, and found no error.

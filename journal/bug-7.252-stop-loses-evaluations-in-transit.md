@@ -8,3 +8,4 @@
 - **Cost:** A stop takes up to 2 s longer, and the gateway kills its workers after 5 s instead of 3 s.
 - **Test:** `tests/gateway/test_held_evaluations.py::test_stop_keeps_the_evaluations_in_transit`, which failed first. `tests/gateway/test_draining.py` has each wait. The real run now has 3 evaluations, also with agents of 92ef98a, and without `min_sum_size`, where it had none too.
 - **Limit:** As after a crash, an evaluation is lost if its connection breaks, or stays silent for those 2 s.
+- **Follow-up (a new tester, a model):** `test_draining.py` fails without the wait and without each of its four conditions. The real-process test now stops the clocks of both timeouts, which that file checks, so load cannot fail it. It still fails without the wait.

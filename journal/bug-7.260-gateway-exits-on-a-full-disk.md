@@ -6,3 +6,4 @@
 - **Fix:** Both are written only if they differ.
 - **Test:** `tests/gateway/test_egress_failure.py::test_gateway_restarts_on_a_full_disk`, which failed first. In the real run the gateway now restarts and serves its boxes.
 - **Limit:** A start with a changed policy still needs space.
+- **Follow-up (a new tester, a model):** Read the change, and reran its test after [7.275](bug-7.275-crash-loses-held-evaluations.md), whose files a start only reads.

@@ -15,8 +15,10 @@ from lomara.core.evaluations import is_final
 from lomara.core.leases import find_lease
 from lomara.gateway.evaluations import HeldEvaluations
 from lomara.gateway.privacy import compute_sum_id
+from lomara.leadership.credits import CreditLedger
 from lomara.leadership.formats import decode_snapshot, encode_snapshot
 from lomara.leadership.gateways import create_round_deadlines
+from lomara.leadership.pools import WorkerPools
 from lomara.protocol import link
 from lomara.protocol.box import Evaluation, Release
 from lomara.protocol.gateways import MAX_HOLD_SECONDS, get_pool_id
@@ -454,3 +456,19 @@ def test_min_sum_size_ends_with_the_last_session_that_has_it_if_another_is_live(
 
     site.apply(commands.EndSession(WORKER))
     assert site.state.gateway_sites == {"site": 2}
+
+
+def test_missing_box_is_leased_to_the_worker_whose_sum_is_deferred():
+    """The boxes upload to their own worker while the one in their grants restarts."""
+    site = Site(2, "abcd")
+    site.start_gateway("other", 2)
+    site.submit(min_updates=4)
+    leases = site.hold_updates("abc")
+    for lease in leases:
+        site.apply(commands.MoveLease(lease, "other"))
+    assert site.is_deferred(leases)
+
+    pools = WorkerPools(site.state, CreditLedger(site.state))
+    pools.plan(site.state.workers)
+
+    assert pools.choose_worker(site.get_job(), site.state.boxes["d"], 10) == WORKER

@@ -22,12 +22,14 @@ def reserve_members(context: Context, worker_name: str, report: ReserveMembers) 
         if lease is not None and _is_reservable(state, lease, report)
     }
     if len(reservable) == len(leases):
+        # Also for a deferred sum: the leases that it waits for must upload to the same worker.
+        for lease in reservable.values():
+            if lease.upload_worker != worker_name:
+                move_lease(context, lease.id, worker_name)
         if report.may_defer and _is_deferred(state, list(reservable.values())):
             return MembersReserved(report.sum_id, [], is_deferred=True)
         for lease in reservable.values():
             lease.sum_id = report.sum_id
-            if lease.upload_worker != worker_name:
-                move_lease(context, lease.id, worker_name)
     return MembersReserved(report.sum_id, [name for name in leases if name not in reservable])
 
 
