@@ -7,4 +7,4 @@
 - **Not affected:** A gateway's sum has a worker's precision, and one of the runs had gateways. Simulated models and updates are float32, so no recorded sketch has 16-bit rounding.
 - **Tests:** `tests/verification/test_sketch_tolerance.py`, of which three cases failed first. Two others show that an omitted small update is still reported.
 - **Cost:** An error below 1e-6 of that norm passes. A history has no sketch of version 0, whose values must still be small.
-- **Follow-up (a new tester, a model):** Planted an omitted, a doubled and a 10% overweighted update in simulated models with values near 1e2 and 1e6, with 40 seeds each. Of 3 updates at 1e-3 of the model's size all were reported, and of 50 at 1e-2. About half or more pass once the error is below 1e-6 of the values, some 10 float32 steps. No correct version was reported.
+- **Follow-up (a new tester, a model):** Planted an omitted, a doubled and a 10% overweighted update in simulated models with values near 1e2 and 1e6, with 40 seeds each. Of 3 updates at 1e-3 of the model's size all were reported, and of 50 at 1e-2. An error of 2e-6 of the values was reported for 32 seeds, and one of 3e-7 for one. No correct version was reported.

@@ -4,6 +4,6 @@
 - **Symptom:** A gateway with `min_sum_size = 2` got SIGKILL while it held two of three evaluations. A task that only evaluates asked again. A training task's version, also its last, had no evaluation at all, and three `evaluate.no_evaluation` errors.
 - **Cause:** A worker saved its pools only at an orderly stop, and boxes evaluate only a task's latest version.
 - **Fix:** A thread saves each changed pool every 0.2 s. No evaluation may be in two means, so a pool's files are durably deleted before any part is reported or forwarded.
-- **Tests:** `tests/gateway/test_held_evaluations.py::test_crash_keeps_the_held_evaluations`, and the crash and disk cases of `test_evaluation_forwarding.py`, three of which fail without the deletion. The real run lost two versions' evaluations before, and none after.
+- **Tests:** `tests/gateway/test_held_evaluations.py::test_crash_keeps_the_held_evaluations`, and the crash and disk cases of `test_evaluation_forwarding.py`, three of which fail without the deletion. The real run lost two versions' evaluations before, and none after. With two gateways of two workers under 11 kills, stops and pauses, all 41 versions had the exact mean.
 - **Cost:** A saved pool leaves one fsync later, and not at all while its file cannot be deleted. The unreleased file format has one pool per file.
 - **Still open:** A crash loses what is in transit or not yet saved. Closing that needs an acknowledged transfer from the box on, and a repeated transfer could put an evaluation into two means. `test_crash_keeps_an_evaluation_that_has_just_been_forwarded` is expected to fail.
