@@ -8,3 +8,5 @@
 - **Cost:** such a task's updates arrive through the round, not at its start.
 
 The window's lag alone gave 0.901. Pacing only beside other tasks gave 0.97 simulated but 0.865 in one of two real runs, apparently because the small task was alone for an instant.
+
+The follow-up tester, a model, got worst shares of 0.939, 0.940 and 0.940 in three more real runs.

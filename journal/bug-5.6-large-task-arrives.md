@@ -11,3 +11,5 @@ The margin is thin: neighbouring designs gave 0.87 to 0.93, and boxes without ro
 
 A real worker holds an update for up to 15 s, and the simulator's for 2 s. Keeping the slot for 15 s more gave 0.915 and 0.897 in real runs, but two of the seven simulated seeds then missed, so it was dropped.
 Next: let the worker store at once the update of a job that lacks boxes.
+
+The follow-up tester of the scheduler, a model, read the change and ran its tests, but did not repeat this case on real processes.

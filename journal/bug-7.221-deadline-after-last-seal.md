@@ -5,3 +5,5 @@
 - **Cause:** a lease's deadline counts on the delay of the round that is open at its grant. That delay ended 95 s early, so the deadline lay after the latest possible seal of the lease's last round. Suspensions and slices still aimed at it.
 - **Fix:** `compute_last_time` bounds the planned end by that seal. The seed gives 0.921.
 - **Test:** `tests/scheduling/test_generated_share.py`: `deadline-after-latest-seal`, whose workload missed first.
+
+The follow-up tester of the scheduler, a model, read the change and ran its tests, but did not repeat this case on real processes.

@@ -45,3 +45,5 @@ We compared the first five on 27 workloads that missed, 18 of them [without room
 | Extending a synchronous round after its entitlement rises | Seed 34 without room rose from 0.88 to 0.93, and seed 40 without room fell from 0.83 to 0.79. |
 | Fading prices only by the projected lag above the jobs' median | Seed 3046 without room stayed at 0.894. |
 | Letting a synchronous job's lag expire too | No mean changed by more than 0.001. |
+
+The follow-up tester, a model, ran synchronous and buffered tasks on real clusters with dropouts and failovers. See [K2](bug-K2-synchronous-share.md) and [7.274](bug-7.274-suspended-at-max-leases.md).

@@ -10,3 +10,5 @@ Leases of 0.61, 1.11, 2.31 and 4.11 s give 0.812, 0.887, 0.924 and 0.967, each e
 Two other misses at `max_leases` are [fixed](bug-K1-generated-workloads.md), and that of [synchronous tasks](bug-K2-synchronous-share.md) is open.
 
 Next: a grant that a box queues behind its running lease would remove the gap. It needs a change of the box protocol, and of the rule that a box holds one lease of a task.
+
+The follow-up tester, a model, ran a task at `max_leases` on a real cluster with two failovers, and found [7.274](bug-7.274-suspended-at-max-leases.md).

@@ -1,7 +1,7 @@
 # K2 Synchronous tasks that fill a fleet miss the share (open)
 
 - **Found by:** the developers of an earlier round, models, in their own measurements.
-- **How it showed:** `all-synchronous` gave 0.69 to 0.75. It now gives 0.695, 0.730 and 0.479 on seeds 100 to 102.
+- **How it showed:** `all-synchronous` gave 0.69 to 0.75. With the fix of [7.273](bug-7.273-round-extended-before-any-grant.md), it gives 0.72 to 0.84 on seeds 100 to 109, and 0.52 on seed 110. The figures below predate that fix.
 - **Cause:** no lease can start in the last part of a round, so a job's slots fall to none before each seal. Mean shares are often 0.95 or more; the worst window loses by uneven rounds. Jobs in phase leave the same slots idle, and all their lags then sit at the cap, which no longer ranks them.
 - **Fix:** only in part, by [delayed rounds](bug-5.4-equal-synchronous-tasks.md) and three further rules. Jobs that fill the fleet are ranked by their windows and real slots. Extensions that separate their seals are rewarded. A lease starts at its last chance on a box, and suspends one with more slack, so three leases can share two slots in a round.
 - **Test:** `tests/scheduling/test_synchronous_share.py`, whose three share workloads gave 0.53, 0.87 and 0.82 before. The `synchronous-*` cases and the consortium of `tests/scheduling/test_known_misses.py` are strict expected failures.
@@ -62,3 +62,5 @@ similar boxes and fixes each lease's time, so it is an estimate and no proof eit
 1. Separate the phases in the first round. They now take two or three, and many worst windows start at 0 s.
 2. Keep jobs whose leases nearly fill their rounds in phase with each other. Judge that by the eligible boxes, since the mean lease counts only those that a job got.
 3. Plan all synchronous jobs' starts jointly, per class of boxes, and let `count_slots` follow that plan.
+
+A second follow-up tester, a model, ran real clusters on overloaded cores. 5.4 gave 0.953, 0.958 and 0.913. With dropouts, two failovers and 30% of the boxes disconnected, it gave 0.861, against 0.883 simulated, and no round exceeded 1.5 times `round_seconds`. When every box vanished during an extension, the rounds were sealed 18 s later, as the worker dropped the boxes.

@@ -15,3 +15,5 @@ Preferring young victims across the fleet, and a cheaper wait for a job that nee
 Letting a synchronous job's last start replace another offer on such a box lowered seed 24 from 0.90 to 0.84, and was dropped.
 
 Next: when a lease starts beside another, prefer the job that ends at about the same time, while a whole-box job lags.
+
+The follow-up tester, a model, read both regressions. In 6031, a whole-box job with short leases needs about 12 s more lag than the others to win a box. Counting such a job's lag above 16 s twice gave 0.903, but left `whole-boxes-without-room` at 0.837 and seed 24 at 0.870. There was no time to try it on the seeds that pass, so it is not in the scheduler. In 6033, the worst window ends 90 s after the task's entitlement rises 3.5 times, as in `raised-weight`.

@@ -8,12 +8,13 @@ from msgspec.structs import replace
 from support.scheduling import (
     create_boxes,
     create_generated_workload,
+    create_synchronous_consortium,
     create_task,
     create_workload,
 )
 
 from lomara.simulation.virtual.simulator import Simulator
-from lomara.simulation.workload import Dataset, Scale, load_workload
+from lomara.simulation.workload import BoxClass, Scale, load_workload
 from lomara.verification.report import create_report
 
 
@@ -28,7 +29,23 @@ def create_synchronous_workload(task_count, speed_sigma, dropout_probability=0.0
     )
 
 
+def create_max_leases_workload():
+    """Synchronous tasks that need every box suspend the leases of a task at max_leases."""
+    keys = {"update_mb": 5, "min_updates": 5}
+    tasks = [
+        create_task(
+            f"t{train}", max_staleness=0, round_seconds=seconds, train_seconds=train, **keys
+        )
+        for seconds, train in [(180, 70), (240, 100), (240, 110)]
+    ]
+    tasks.append(create_task("limited", round_seconds=120, max_leases=12, **keys))
+    boxes = BoxClass("box", 80, 2, 4, (5, 20), (50, 200))
+    workload = create_workload([boxes], tasks, 1500, speed_sigma=0.2, dropout_probability=0.1)
+    return replace(workload, seed=4)
+
+
 WORKLOADS = {
+    "max-leases-beside-synchronous": create_max_leases_workload(),
     "synchronous-on-unequal-boxes": create_synchronous_workload(
         4, 0.3, update_mb=20, train_seconds=80, round_seconds=180
     ),
@@ -71,14 +88,7 @@ def test_workload_keeps_the_share(name):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K2")
-def test_synchronous_consortium_keeps_its_earlier_share():
-    """The start of `all-synchronous` with seed 102, whose worst share was 0.747 at 92ef98a."""
-    workload = load_workload("consortium", Scale(0.04))
-    workload = replace(
-        workload,
-        seed=102,
-        duration_seconds=1300,
-        datasets=(*workload.datasets, Dataset("rare", site_fraction=0.3, box_fraction=0.4)),
-        tasks=tuple(replace(task, max_staleness=0) for task in workload.tasks),
-    )
-    assert create_report(Simulator(workload).run(), include_bound=False).worst_share >= 0.7
+def test_synchronous_consortium_keeps_no_task_far_behind():
+    """The task with the longest leases gets about half of its share."""
+    events = Simulator(create_synchronous_consortium(110, 1800)).run()
+    assert create_report(events, include_bound=False).worst_share >= 0.7

@@ -4,7 +4,12 @@ from collections import Counter
 
 import pytest
 from msgspec.structs import replace
-from support.scheduling import create_boxes, create_task, create_workload
+from support.scheduling import (
+    create_boxes,
+    create_synchronous_consortium,
+    create_task,
+    create_workload,
+)
 
 from lomara.simulation.virtual.simulator import Simulator
 from lomara.simulation.workload import BoxClass
@@ -60,3 +65,9 @@ def test_box_without_room_that_offers_no_task_is_decided_during_last_starts():
     boxes = replace(create_boxes(40), max_suspended_leases=0)
     events = Simulator(create_workload([boxes], [task], 200, dropout_probability=0.5)).run()
     assert any(isinstance(event, LeaseEnd) and event.outcome == "uploaded" for event in events)
+
+
+def test_synchronous_consortium_keeps_its_earlier_share():
+    """Its worst share was 0.747 at 92ef98a, and 0.48 if a round is extended before any grant."""
+    events = Simulator(create_synchronous_consortium(102, 1300)).run()
+    assert create_report(events, include_bound=False).worst_share >= 0.7

@@ -4,7 +4,16 @@ from msgspec.structs import replace
 
 from lomara.simulation.virtual.generator import generate_workload
 from lomara.simulation.virtual.simulator import Simulator
-from lomara.simulation.workload import BoxClass, Dataset, Fleet, Tenant, Workload, WorkloadTask
+from lomara.simulation.workload import (
+    BoxClass,
+    Dataset,
+    Fleet,
+    Scale,
+    Tenant,
+    Workload,
+    WorkloadTask,
+    load_workload,
+)
 
 
 def run_to_end(generator):
@@ -50,6 +59,18 @@ def create_workload(classes, tasks, seconds=700, weights=None, events=(), **flee
 
 def create_generated_workload(seed, seconds, **box_keys):
     return edit_workload(generate_workload(seed), seconds, **box_keys)
+
+
+def create_synchronous_consortium(seed, seconds):
+    """Return the variant `all-synchronous` of benchmarks/consortium_variants.py."""
+    workload = load_workload("consortium", Scale(0.04))
+    return replace(
+        workload,
+        seed=seed,
+        duration_seconds=seconds,
+        datasets=(*workload.datasets, Dataset("rare", site_fraction=0.3, box_fraction=0.4)),
+        tasks=tuple(replace(task, max_staleness=0) for task in workload.tasks),
+    )
 
 
 def edit_workload(workload, seconds, **box_keys):

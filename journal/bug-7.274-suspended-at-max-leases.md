@@ -1,0 +1,13 @@
+# 7.274 A task at max_leases loses its share to suspensions (open)
+
+- **Found by:** the follow-up tester of the scheduler, a model, in one real run on overloaded cores, with dropouts and two failovers.
+- **Symptom:** a buffered task with `max_leases = 12` got 0.898 beside three synchronous tasks that need every box. Six simulated seeds give it 0.87 to 0.91, and 0.88 to 0.91 at `65ccee4`, where the synchronous tasks got 0.84 to 0.93.
+- **Cause:** up to a fifth of its leases are suspended for the synchronous jobs. They count toward `max_leases`, so it never makes up that time.
+- **Test:** `max-leases-beside-synchronous` in `tests/scheduling/test_known_misses.py`, a strict expected failure.
+
+Two of the six seeds pass. Both designs move the shortfall to the synchronous tasks, and cost one of those seeds its share.
+
+| Design | Result |
+| --- | --- |
+| No last start suspends such a job while it lags | One passes. The mean rose from 0.888 to 0.896. |
+| Its lag counts twice | Three pass, and the mean is 0.905. Not tried on the generated workloads. |
