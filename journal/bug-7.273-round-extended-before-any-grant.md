@@ -6,6 +6,7 @@
 - **Fix:** `_must_await_decisions`. While such a job can still start leases in time, only the slots that a decision has left free count.
 - **Test:** `test_synchronous_consortium_keeps_its_earlier_share` in `tests/scheduling/test_synchronous_share.py`, which was a strict expected failure.
 - **Result:** seed 102 gives 0.835. The mean of seeds 100 to 110 rose from 0.691 to 0.776, and that of 102 to 108 is 0.800, against 0.739 at `92ef98a`. Of 90 small mixed workloads, the same 29 pass.
+- **Real run:** one run of seed 102 for 1,000 s, on overloaded cores with a leader kill, gave only **0.620**. Another task with long leases extended its first round to 503 s. No other promise broke. There is no real run without the fix to compare with.
 - **Cost:** ten of the eleven seeds rose, but **seed 110 fell from 0.65 to 0.52**. There the second round is extended by 69 s, with the same effect. It is a strict expected failure in `test_known_misses.py`.
 
 ## Designs that failed

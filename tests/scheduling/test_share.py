@@ -105,9 +105,12 @@ def test_task_with_target_updates_keeps_its_share(max_staleness, train_seconds):
     assert_promises_kept(simulator.run())
 
 
-def test_task_with_device_time_to_spare_publishes_at_target_updates():
+# The longer run checks the round that is exempt in the shorter one.
+@pytest.mark.parametrize("seconds", [700, 760])
+def test_task_with_device_time_to_spare_publishes_at_target_updates(seconds):
     task = create_task("a", train_seconds=20, round_seconds=600, max_staleness=0)
-    simulator = start_simulation(create_workload([create_boxes(10)], [task], speed_sigma=0.5), 0)
+    workload = create_workload([create_boxes(10)], [task], seconds, speed_sigma=0.5)
+    simulator = start_simulation(workload, 0)
     simulator.controller.apply(UpdateTask("a", {"target_updates": 5}))
     counts = list_update_counts(events := simulator.run())
     assert len(counts) > 20
