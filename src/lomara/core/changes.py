@@ -262,6 +262,7 @@ def _update_rankings(task: Task, previous: TaskSpec) -> None:
 def _revoke_latest_leases(context: Context, job: Job) -> None:
     """Accept no further update or evaluation of the latest version from the previous settings."""
     state = context.state
+    context.observer.on_work_discarded(job)
     for lease in get_job_leases(state, job):
         if get_base_version(lease) != get_latest_version(state, job):
             continue

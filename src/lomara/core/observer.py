@@ -42,6 +42,9 @@ class StateObserver:
     def on_lease_decided(self, lease: Lease) -> None:
         """lease.decision became acknowledged or rejected."""
 
+    def on_work_discarded(self, job: Job) -> None:
+        """The job's own abort or change is about to revoke its leases."""
+
     def on_job_changed(self, job: Job) -> None:
         """The job was created, sealed or published a round, or changed its demand."""
 

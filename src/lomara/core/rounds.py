@@ -183,6 +183,7 @@ def _abort_round(context: Context, job: Job) -> None:
     if job.demand != "train":
         return
     job.abort_count += 1
+    context.observer.on_work_discarded(job)
     for lease in get_job_leases(context.state, job):
         is_needed = any(
             context.state.time < lease.start_time + (other.spec.abort_seconds or math.inf)

@@ -5,7 +5,7 @@ import math
 import numpy as np
 
 from lomara.core.demand import is_waiting_for_members
-from lomara.core.state import Job
+from lomara.core.state import Job, Task
 from lomara.leadership.obstacles import find_obstacle
 from lomara.leadership.outlook import get_outlook
 from lomara.protocol.api import ShareStatus
@@ -41,7 +41,8 @@ def explain_share(scheduler: Scheduler, task_name: str) -> ShareStatus:
     )
     if job.is_pending:
         fleet = scheduler.planner.supply_table.fleet
-        obstacle = None if job.can_publish else find_obstacle(scheduler, job.requirements, fleet)
+        is_blocked = not job.can_publish or _is_round_aborted(job.job, task)
+        obstacle = find_obstacle(scheduler, job.requirements, fleet) if is_blocked else None
         status.floor_slot_count = max(0.0, ledger.slot_count - count_spare_slots(job)) * fraction
         status.reason = obstacle.description if obstacle else _describe_wait(job, now, status)
         status.failure_streak = job.failure_count if _is_failing(job) else 0
@@ -51,6 +52,12 @@ def explain_share(scheduler: Scheduler, task_name: str) -> ShareStatus:
 
 def describe_incomplete_family(job: Job) -> str:
     return f"its merge family has {len(job.tasks)} of merge_size={job.spec.merge_size} tasks"
+
+
+def _is_round_aborted(job: Job, task: Task) -> bool:
+    """A round opens before the previous version is published, and an abort opens it again."""
+    is_reopened = job.open_round.open_time > task.versions[-1].publish_time
+    return job.abort_count > 0 and job.sealed_round is None and is_reopened
 
 
 def _is_failing(job: JobState) -> bool:

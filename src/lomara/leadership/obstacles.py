@@ -119,6 +119,14 @@ def _find_unmet_requirement(
             f"run the task: {int(offering.sum())} of {box_count} offer it, {len(durations)} fit "
             f"its slice, and {eligible_count} can finish within {job.time_limit:g} s",
         )
+    timely_count = int((durations <= (spec.abort_seconds or np.inf)).sum())
+    if timely_count < spec.min_updates and spec.max_versions != 0:
+        return Obstacle(
+            "abort_seconds",
+            f"a round needs min_updates={spec.min_updates} boxes, but only {timely_count} can "
+            f"finish within abort_seconds={spec.abort_seconds:g}; the fastest needs "
+            f"{durations.min():.0f} s",
+        )
     return None
 
 

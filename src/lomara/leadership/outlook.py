@@ -76,6 +76,7 @@ def get_outlook(
         status.window_share is not None
         and job.lag_seconds > policy.FLOOR_LAG_SECONDS
         and job.can_publish
+        and obstacle is None
     ):
         outlook.expected_share = min(status.window_share, 1.0)
         names = [name for name, _ in job.conflicts.most_common(MAX_CONFLICT_COUNT)]

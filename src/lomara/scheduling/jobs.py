@@ -8,7 +8,7 @@ from lomara.core.rounds import MAX_ROUND_FACTOR, get_end_time
 from lomara.core.state import ClusterState, Job
 from lomara.protocol.box import Capacity
 from lomara.scheduling import policy
-from lomara.scheduling.ledger import Ledger
+from lomara.scheduling.ledger import WINDOW_SECONDS, Ledger
 from lomara.scheduling.requirements import MEGABITS_PER_BYTE, Requirements
 from lomara.scheduling.supply import Supply
 
@@ -47,6 +47,7 @@ class JobState:
         self.oldest_base_version = 0  # The open round is the last one that accepts it.
         self.wait_check_time = now  # When to look for leases that the open round must wait for.
         self.revoked_seconds = 0.0  # Recent slot-seconds of its leases that were revoked.
+        self.discard_times = (-math.inf, -math.inf)  # Of its last two aborts or changes.
         self.lag_factor = 1.0  # Its entitlement over the mean of its window, if that is more.
         self.round_seconds = spec.round_seconds  # Of the open round, with its delay.
         self.window_lag = (
@@ -178,6 +179,18 @@ class JobState:
         seconds, round_count = self.job.spec.round_seconds, base_version - self.oldest_base_version
         time = self.end_time + round_count * seconds if round_count else self.open_time + seconds
         return time - self.commit_seconds + self.overtime_seconds
+
+    def is_discard_repeated(self, now: float) -> bool:
+        """Whether its own abort or change revokes leases now, as one did within the last window."""
+        previous_time, last_time = self.discard_times
+        return last_time == now < previous_time + WINDOW_SECONDS
+
+    def compute_abort_time(self) -> float:
+        """Return when a lease must end to escape an abort, once the job has had one."""
+        job, seconds = self.job, self.job.spec.abort_seconds
+        if not (seconds and job.abort_count) or self.count_missing_updates() <= 0:
+            return math.inf
+        return job.open_round.open_time + seconds - self.commit_seconds
 
     def is_round_late(self, now: float) -> bool:
         """Return whether the open round will wait for a lease that is granted now."""

@@ -150,7 +150,8 @@ class SchedulingObserver(StateObserver):
                 box.interrupted_leases[lease.id] = held
         for job, fraction in held.charges:
             job.lease_count -= 1
-            if is_void:
+            # Repaying a job that keeps discarding its work would take the others' shares.
+            if is_void and not job.is_discard_repeated(self.state.time):
                 job.ledger.erase(seconds * fraction, lease.start_time, time)
                 job.revoked_seconds += seconds * fraction
             if is_void and job.is_pending:
@@ -178,6 +179,10 @@ class SchedulingObserver(StateObserver):
             estimates.record_failure(box, lease.job, self.state.time)
             job.failure_count += 1
             job.failed_boxes.add(lease.box)
+
+    def on_work_discarded(self, job: Job) -> None:
+        if job.leases and (state := self.jobs.get(job.name)):
+            state.discard_times = (state.discard_times[1], self.state.time)
 
     def on_job_changed(self, job: Job) -> None:
         now, tasks = self.state.time, self.state.tasks
@@ -237,7 +242,7 @@ class SchedulingObserver(StateObserver):
             job.ledger.load(parent.ledger.save(now, sum(parts[name] for name in tasks)))
             job.is_pending, job.pending_since = True, parent.pending_since
             job.train_seconds, job.lag_seconds = parent.train_seconds, parent.lag_seconds
-            job.totals = job.ledger.get_totals(now)
+            job.totals, job.discard_times = job.ledger.get_totals(now), parent.discard_times
         if parent and parent.job is job.job:
             self._reset_estimates(parent, job)
 

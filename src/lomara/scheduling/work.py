@@ -77,6 +77,13 @@ def create_offer(box: BoxState, job: JobState, now: float) -> Work | None:
             deadline = now + max(job.requirements.time_limit, policy.SAFE_MARGIN * seconds)
         fixed_seconds = estimate_fixed_seconds(box, job, fraction)
         least = min(largest, compute_least_uplink(fixed_seconds, megabits, deadline - now))
+    if (abort_time := job.compute_abort_time()) < deadline:
+        needed = compute_least_uplink(fixed_seconds, megabits, abort_time - now)
+        full_seconds = abort_time - job.job.open_round.open_time
+        if needed <= largest:
+            least = needed
+        elif compute_least_uplink(fixed_seconds, megabits, full_seconds) <= largest:
+            return None  # It fits after the abort. One that never fits may be overestimated.
     part, least = compute_part(box, job, fixed_seconds), job.declared_uplink or least
     return Work(job, None, slot_count, fixed_seconds, megabits, deadline, least, part, 0, fraction)
 
@@ -123,6 +130,10 @@ def create_remainder(box: BoxState, held: HeldLease, now: float) -> Work:
             largest = min(job.declared_uplink or capacity.uplink_mbps, box.uplink_limit)
             if compute_least_uplink(fixed_seconds, megabits, deadline - now) > largest:
                 deadline = last_time
+    if lease.train and (abort_time := job.compute_abort_time()) < deadline:
+        largest = min(job.declared_uplink or capacity.uplink_mbps, box.uplink_limit)
+        if compute_least_uplink(fixed_seconds, megabits, abort_time - now) <= largest:
+            deadline = abort_time
     if capacity.max_suspended_leases and lease.train and not job.declared_uplink:
         part = compute_part(box, job, total_seconds)
         needed = compute_least_uplink(fixed_seconds, megabits, deadline - now)

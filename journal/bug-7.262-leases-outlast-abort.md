@@ -1,0 +1,9 @@
+# 7.262 Tasks with `abort_seconds` that shared an uplink never published (open in part)
+
+- **Found by:** the core tester, a model, from a stall in a random load.
+- **Symptom:** A lease took 5 s with a box's whole uplink and 9 s with half. With `abort_seconds = 7`, one task published 10 versions in 55 s, and two tasks none. Status blamed `max_staleness`, as it did for an `abort_seconds` under `train_seconds`, which got no warning.
+- **Cause:** The scheduler sized slices for the staleness deadline, and never read `abort_seconds`.
+- **Fix:** Once a job has had an abort, a round under its minimum plans its leases to end before the next, and grants none that would fit only in a fresh round. A lease that never fits is still granted, since its estimate may be too high. Submission and status name `abort_seconds` if too few boxes can meet it. The real run then published 9 and 4 versions.
+- **Open:** A box that cannot suspend leases may always be busy with the other task when an aborted round restarts. The real run published 8 and 0 versions. Such a box would have to stay idle for the restart.
+- **Test:** `tests/scheduling/test_aborts.py`, with an expected failure for the open part.
+- **Cost:** After a task's first abort, its leases can take more of a box's uplink, and a slow box can wait for a round's minimum.
