@@ -12,3 +12,5 @@
 - **Cost.** The intact updates of such a round are discarded with it. A disk that returns later cannot complete the round.
 - **Not covered.** An open round that gains a receipt before its holders report, as when one is down, still stalls. So does a
   task whose latest model was deleted, because the survivor missed `retain_versions` versions.
+- **Follow-up.** An open round and an optimizer state survived a restore, recoveries from a majority and from a current
+  minority, paused holders with a failover, and each holder's loss of its blobs in turn. Both open cases have an xfail test.

@@ -7,3 +7,4 @@
 - **Fix.** It asks the supervisors for the latest node list, and also names the nodes that the copy lacks.
 - **Tests.** `tests/deployment/test_outdated_directory.py`: `test_reissue_skips_a_node_to_which_another_copy_gave_a_new_key`.
 - **Cost.** It waits about a second for an unreachable coordinator. If none answers, it knows only its own list.
+- **Follow-up.** Ran the case again on real processes, and a reissue with every node stopped. Nothing found.

@@ -6,3 +6,4 @@
 - **Fix.** It leaves `data/restored-blobs` instead. A node that finds this marker moves the blobs, and nothing else.
 - **Tests.** `tests/deployment/test_restored_blobs.py`.
 - **Cost.** None.
+- **Follow-up.** Ran the case again on real processes, and read the move for interruptions. Nothing found.

@@ -6,3 +6,4 @@
 - **Fix.** It skips an ancestor that it may not read.
 - **Tests.** `tests/storage/test_unreadable_ancestor.py`.
 - **Cost.** A new entry in such an ancestor is not fsynced.
+- **Follow-up.** Ran the case again on real processes, and read the other directory syncs. Nothing found.

@@ -9,3 +9,4 @@
 - **Tests.** `tests/deployment/test_restore_sequences.py`: `test_restore_keeps_the_rules_of_a_later_history_with_lower_epochs`.
 - **Cost.** It relies on the wall clock, so a clock that is set back to before the backup hides the divergence.
 - **Rejected.** Taking any later record: after a backward clock step, a stopped coordinator's would bring back deleted tokens.
+- **Follow-up.** A backward clock step brought the bug back. 7.282 replaces this fix.

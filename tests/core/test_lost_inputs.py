@@ -100,3 +100,42 @@ def test_round_with_a_deleted_sum_and_a_later_receipt_can_publish(scenario):
     report_missing(scenario, sum_ids)
 
     assert scenario.publish() == [lease]
+
+
+@pytest.mark.xfail(strict=True, reason="7.261")
+def test_task_whose_latest_model_was_deleted_has_a_model_to_train(scenario):
+    """The survivor missed retain_versions versions, and only a pinned model is left."""
+    scenario.submit(retain_versions=1)
+    scenario.apply(commands.PinVersion("task", 0, True))
+    scenario.upload(scenario.grant("a"))
+    scenario.publish()
+    recover_cluster(scenario)
+    job = scenario.get_job()
+
+    report_missing(scenario, [job.model_id])
+
+    assert job.demand == "train"
+    assert scenario.state.blobs[job.model_id].copies
+
+
+@pytest.mark.parametrize("recovered_positions", [[], None], ids=["first history", "restore"])
+def test_inputs_are_kept_without_a_forced_recovery(scenario, recovered_positions):
+    scenario.submit()
+    scenario.upload(scenario.grant("a"))
+    scenario.advance(60)
+    report = scenario.create_aggregation_report()
+    report.optimizer_state = scenario.create_blob()
+    scenario.report(report)
+    scenario.upload(lease := scenario.grant("a"))
+    scenario.state.recovered_positions = recovered_positions
+    if recovered_positions is None:
+        recover_cluster(scenario)
+    job = scenario.get_job()
+    blob_ids = [job.optimizer_state_id, *list_sum_ids(job.open_round)]
+
+    report_missing(scenario, blob_ids)
+    for node in ("node0", "node1"):
+        scenario.apply(commands.ReconcileCopies(node, [], blob_ids))
+
+    assert job.optimizer_state_id == report.optimizer_state.id
+    assert scenario.publish() == [lease]

@@ -78,3 +78,18 @@ async def test_change_of_a_stored_list_revokes_a_serial(tmp_path, change):
     await operator.change_nodes(change)
 
     assert operator.directory.load_config().revoked_node_serials
+
+
+async def test_node_is_not_added_until_its_name_has_stopped_draining(tmp_path):
+    """An addition cannot be repeated once it is committed, and `replace` ends no drain."""
+    operator = SimulatedOperator(tmp_path, LATER_STATUS)
+    client = operator._open_client.return_value.__enter__.return_value
+    client.admin.drain_node.side_effect = [LomaraError("no_quorum", "no leader"), None]
+
+    with pytest.raises(LomaraError, match="no leader"):
+        await operator.change_nodes("add")
+    operator.membership.commit.assert_not_called()
+    await operator.change_nodes("add")
+
+    client.admin.drain_node.assert_called_with(ADDED_NODE.name, draining=False)
+    assert ADDED_NODE in operator.directory.load_config().nodes

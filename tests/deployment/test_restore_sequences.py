@@ -2,6 +2,8 @@
 
 import random
 import shutil
+from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -420,3 +422,73 @@ async def test_restore_keeps_the_rules_of_a_later_history_with_lower_epochs(depl
         await deployment.restore_backup(backup)
         assert deployment.state.revoked["user"] == ["maya"]
         assert deployment.state.site_rules["north"].is_paused
+
+
+async def create_earlier_release_backup(deployment):
+    """Its audit entry has neither the cluster's ID nor the cluster time."""
+    change = SimpleNamespace(target="", detail="")
+    with mock.patch("support.restores.create_snapshot", return_value=change):
+        return await deployment.create_backup()
+
+
+@pytest.mark.parametrize("step_seconds", [-3600, 3600])
+@pytest.mark.parametrize("create_backup", [Deployment.create_backup, create_earlier_release_backup])
+async def test_clock_step_does_not_hide_a_history_with_lower_epochs(
+    deployment, create_backup, step_seconds
+):
+    deployment.state.epoch = 1_000_005
+    await set_token(deployment, "deleted", 1e12)
+    backup = await create_backup(deployment)
+    deployment.state.epoch = 1_000_002
+    deployment.controller.apply(SetWallTime(deployment.state.wall_time + step_seconds))
+    await deployment.synchronize_nodes()
+    await deployment.execute(SetRevoked("user", "maya", True))
+    await deployment.change_site("north", is_paused=True)
+    await set_token(deployment, "deleted", 0)
+
+    for _ in range(2):
+        await deployment.restore_backup(backup)
+        assert deployment.state.revoked["user"] == ["maya"]
+        assert deployment.state.site_rules["north"].is_paused
+        assert not deployment.state.enrolment_tokens
+
+
+@pytest.mark.parametrize("epoch", [1, 1_000_002])
+async def test_record_from_before_a_backup_and_a_clock_step_restores_no_token(deployment, epoch):
+    """During a rolling upgrade, the backup can be an earlier release's and the records not."""
+    deployment.state.epoch = epoch
+    wall_time = deployment.state.wall_time
+    await deployment.execute(SetWallTime(wall_time + 3600))
+    await set_token(deployment, "deleted", 1e12)
+    deployment.copy_records(deployment.names)
+    await deployment.execute(SetWallTime(wall_time))
+    await set_token(deployment, "deleted", 0)
+
+    await deployment.restore_backup(await create_earlier_release_backup(deployment), [])
+
+    assert not deployment.state.enrolment_tokens
+
+
+async def test_restore_after_a_downgrade_is_refused_or_keeps_revocations(deployment):
+    backup = await create_earlier_release_backup(deployment)
+    await deployment.restore_backup(backup)
+    deployment.state.epoch = 1_000_002  # An earlier release has restored the backup again.
+    await deployment.synchronize_nodes()
+    await deployment.execute(SetRevoked("user", "maya", True))
+
+    with pytest.raises(LomaraError, match="missing or outdated"):
+        await deployment.restore_backup(backup)
+    await deployment.restore_backup(backup, accept_lost_revocations=True)
+
+    assert deployment.state.revoked["user"] == ["maya"]
+
+
+async def test_diverged_records_with_an_earlier_cluster_time_are_refused(deployment):
+    deployment.state.epoch, deployment.state.time = 1_000_005, 1000.0
+    backup = await deployment.create_backup()
+    deployment.state.epoch, deployment.state.time = 1_000_002, 10.0
+    await deployment.synchronize_nodes()
+    await deployment.execute(SetRevoked("user", "maya", True))
+
+    with pytest.raises(LomaraError, match="missing or outdated"):
+        await deployment.restore_backup(backup)

@@ -191,11 +191,7 @@ class ClusterOperator:
             with contextlib.closing(PortAllocator()) as ports:
                 base_port = ports.allocate_range(node.port_count)
         node = _change_node(node, host, base_port or DEFAULT_BASE_PORT)
-        node_directory = await self._admit_node(membership, node, listen_host)
-        with self._open_client(cluster) as client:
-            # A removed node of this name was drained.
-            await asyncio.to_thread(client.admin.drain_node, node.name, draining=False)
-        return node_directory
+        return await self._admit_node(membership, node, listen_host)
 
     @contextlib.contextmanager
     def _open_client(self, cluster: ClusterConfig) -> Iterator[Client]:
@@ -384,6 +380,10 @@ class ClusterOperator:
         if cluster.revoked_node_serials:
             await self._check_releases(membership.cluster)
         action = "add_node" if len(nodes) > len(membership.cluster.nodes) else "replace_node"
+        if action == "add_node":
+            # A removed node of this name was drained. After the commit, `add` cannot be repeated.
+            with self._open_client(membership.cluster) as client:
+                await asyncio.to_thread(client.admin.drain_node, node.name, draining=False)
         await self._commit_change(membership.commit, cluster, action, node)
         node_directory = self._directory.create_node_directory(node.name, settings)
         cancel_bootstrap(node_directory)

@@ -64,8 +64,8 @@ class RestoredAccess:
         position = LogPosition(state.epoch, state.time)
         rules = copy_access_rules(state)
         self._backup = AccessRecord(1, state.wall_time, rules, cluster_id, position)
-        self._sources = self._list_sources()
         self._backup_start_time = start_time
+        self._sources = self._list_sources()
 
     @property
     def max_epoch(self) -> int:
@@ -87,13 +87,22 @@ class RestoredAccess:
         return sources
 
     def _find_diverged_record(self, records: list[AccessRecord]) -> AccessRecord | None:
-        """Return the last of the sorted records that the backup outranks, if it was saved later.
+        """Return the last of the sorted records with the backup's key, if it may have diverged.
 
         An earlier release gave each restore of one backup the same epochs, and so the same key.
         """
         key, backup = _get_history_key(self._backup), self._backup
         others = [x for x in records if x is not backup and _get_history_key(x) == key]
-        return others[-1] if others and others[-1].wall_time > backup.wall_time else None
+        if not others or backup.position.epoch < RECOVERY_EPOCH_INCREMENT:
+            return None
+        record = others[-1]
+        if self._backup_start_time:  # Within one history, a lower epoch has no later time.
+            is_later = record.position.time >= self._backup_start_time
+            return record if is_later and record.position.epoch < backup.position.epoch else None
+        # An earlier release took the backup, before the record or during a rolling upgrade.
+        # Either can be the later one, so a token must be valid in both.
+        digests = [x for x in record.rules.token_digests if x in backup.rules.token_digests]
+        return replace(record, rules=replace(record.rules, token_digests=digests))
 
     def _is_recovered(self, record: AccessRecord, others: list[AccessRecord]) -> bool:
         """Whether a forced recovery continued from a later state of the record's history."""
