@@ -7,3 +7,4 @@
 - **Test:** `tests/agent/test_flower_order.py::test_app_that_reads_by_key_is_evaluated_without_training`, which failed first.
 - **Cost:** One more evaluation while the order is unknown, or two for an app that reads by position.
 - **Limits:** A random metric or a duration differs between the two calls, so such an app still trains. An app that reads by position, accepts any order, and has equal metrics in two wrong orders is believed.
+- **Follow-up tester:** Real processes showed two regressions, 7.283 and 7.284. 92ef98a had this bug.

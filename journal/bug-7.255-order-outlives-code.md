@@ -7,3 +7,4 @@
 - **Tests:** `test_changed_code_gets_its_own_order` and the two tests after it in `tests/agent/test_flower_order.py`, which failed first.
 - **Cost:** With a model that records no order, a box trains once more after an upgrade, a change of the code or an exception. Code that rewrites its own modules at import does so in each process.
 - **Limit:** If only `config` or a late import changes the order, evaluations use the old one until the box has trained.
+- **Follow-up tester:** The script passes on real processes, and fails on 92ef98a. A stateful app continued from the state directories of both releases.

@@ -6,3 +6,4 @@
 - **Fix:** `serialize_state_dict` loads the mapping once, and keeps the tensors.
 - **Test:** `tests/client/test_inputs.py::test_tensors_that_are_loaded_on_access_are_not_tied`, which failed first.
 - **Cost:** None.
+- **Follow-up tester:** The script passes, and fails on 92ef98a. True ties were stored once from a `state_dict`, a `dict`, a `UserDict` and parameters.

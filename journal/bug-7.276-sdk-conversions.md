@@ -6,3 +6,4 @@
 - **Fix:** Each raises `LomaraError` with the cause, as does `push_bundle` for an unreadable file.
 - **Tests:** The last four of `tests/client/test_inputs.py`, which failed first.
 - **Cost:** A script that passed a `Decimal` must pass a float or a string.
+- **Follow-up tester:** 15 other kinds of `config` value, NumPy's included, are stored as by 92ef98a, which had this bug.

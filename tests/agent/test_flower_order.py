@@ -19,6 +19,7 @@ from flwr.clientapp.mod import fixedclipping_mod
 app = ClientApp()
 NAMES = {names}
 max_training_count = 100
+max_evaluation_count = 100
 
 def load_network(message):
     record, names = message.content["arrays"], message.content["config"].get("names", NAMES)
@@ -32,14 +33,19 @@ def train(message, context):
     max_training_count -= 1
     if max_training_count < 0:
         raise SystemExit  # Like the lease's expiry, this runs no handler of an Exception.
-    network, steps = load_network(message), {{"a": -1, "b": 1}}
+    network, steps = load_network(message), {{"a": -1, "b": 1, "c": 0}}
     arrays = ArrayRecord({{name: Array(x + steps[name]) for name, x in network.items()}})
     content = {{"arrays": arrays, "metrics": MetricRecord({{"num-examples": 5}})}}
     return Message(RecordDict(content), reply_to=message)
 
 @app.evaluate()
 def evaluate(message, context):
-    metrics = MetricRecord({{"num-examples": 5, "loss": float(load_network(message)["a"][0])}})
+    global max_evaluation_count
+    network = load_network(message)
+    max_evaluation_count -= 1
+    if max_evaluation_count < 0:
+        raise SystemExit
+    metrics = MetricRecord({{"num-examples": 5, "loss": float(network["a"][0])}})
     return Message(RecordDict({{"metrics": metrics}}), reply_to=message)
 """
 MODULE_NAME = "ordered_flower_app"
@@ -64,10 +70,10 @@ def install_app(tmp_path, monkeypatch):
     sys.modules.pop(MODULE_NAME, None)
 
 
-def call_trainer(function, directory, max_training_count=100, **config):
+def call_trainer(function, directory, max_training_count=100, model=None, **config):
     sys.modules[MODULE_NAME].max_training_count = max_training_count
-    model = Model(a=np.full(2, 10.0), b=np.full(2, 20.0))
-    model.is_ordered = False
+    model = Model(model or {"a": np.full(2, 10.0), "b": np.full(2, 20.0)})
+    model.is_ordered = "0" in model
     context = TaskContext(
         task="task",
         base_version=0,
@@ -142,3 +148,49 @@ def test_order_is_learned_behind_a_mod_with_one_training_in_each_lease(tmp_path,
             train_model(install_app(), tmp_path, max_training_count=1)
 
     assert train_model(install_app(), tmp_path, max_training_count=1) == EXPECTED_VALUES
+
+
+def test_equal_metrics_in_two_wrong_orders_are_not_reported(tmp_path, install_app):
+    model = {"a": np.full(2, 10.0), "b": np.full(2, 20.0), "c": np.full(2, 20.0)}
+
+    assert call_trainer(install_app("bac").evaluate, tmp_path, model=model).scalars == {"loss": 10}
+
+
+@pytest.mark.parametrize(("reads_by_key", "expired_lease_count"), [(True, 1), (False, 2)])
+def test_evaluation_completes_with_one_call_in_each_lease(
+    tmp_path, install_app, reads_by_key, expired_lease_count
+):
+    install_app("ba", reads_by_key=reads_by_key)
+
+    def run_lease(max_training_count):
+        trainer = install_app()
+        sys.modules[MODULE_NAME].max_evaluation_count = 1
+        return call_trainer(trainer.evaluate, tmp_path, max_training_count=max_training_count)
+
+    for _ in range(expired_lease_count):
+        with pytest.raises(SystemExit):
+            run_lease(max_training_count=0)
+
+    assert run_lease(max_training_count=0 if reads_by_key else 1).scalars == {"loss": 10.0}
+
+
+def test_completed_evaluation_does_not_affect_the_next(tmp_path, install_app):
+    trainer = install_app("ba", reads_by_key=True)
+    for loss in (1.0, 2.0):
+        model = {"a": np.full(2, loss), "b": np.zeros(2)}
+        result = call_trainer(trainer.evaluate, tmp_path, max_training_count=0, model=model)
+
+        assert result.scalars == {"loss": loss}
+
+
+def test_model_with_one_tensor_is_evaluated_without_training(tmp_path, install_app):
+    trainer, model = install_app("a"), {"a": np.full(2, 10.0)}
+    result = call_trainer(trainer.evaluate, tmp_path, max_training_count=0, model=model)
+
+    assert result.scalars == {"loss": 10.0}
+
+
+def test_named_reply_to_a_positional_model_is_matched_by_position(tmp_path, install_app):
+    model = {"0": np.full(2, 20.0), "1": np.full(2, 10.0)}
+
+    assert train_model(install_app("ba"), tmp_path, model=model) == {"0": 21.0, "1": 9.0}

@@ -11,6 +11,8 @@ from lomara.client.bundles import Bundles
 from lomara.client.models import Model, encode_model
 from lomara.client.specs import convert_changes
 from lomara.protocol.errors import LomaraError
+from lomara.protocol.tensors.layout import parse_layout
+from lomara.protocol.tensors.naming import read_naming
 
 
 def test_tensors_that_are_loaded_on_access_are_not_tied():
@@ -66,3 +68,29 @@ def test_bundle_that_cannot_be_written_raises_the_error_of_the_sdk(tmp_path, mon
 def test_bundle_that_cannot_be_read_raises_the_error_of_the_sdk(tmp_path):
     with pytest.raises(LomaraError, match="cannot read"):
         Bundles(None, None).push_bundle(tmp_path / ("x" * 300))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="7.286: it looks like a network's order"
+)
+def test_converted_tensors_of_a_mixed_precision_file_record_no_order(tmp_path):
+    torch = pytest.importorskip("torch")
+    files = pytest.importorskip("safetensors.torch")
+    tensors = {"a": torch.zeros(1).half(), "b": torch.zeros(1), "c": torch.zeros(1).half()}
+    files.save_file(tensors, tmp_path / "model")
+    converted = {name: x.float() for name, x in files.load_file(tmp_path / "model").items()}
+
+    assert not read_naming(parse_layout(encode_model(converted))).is_ordered
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.287: the file records only a name")
+def test_slice_that_save_model_omits_does_not_become_the_whole_tensor(tmp_path):
+    torch = pytest.importorskip("torch")
+    files = pytest.importorskip("safetensors.torch")
+    network = torch.nn.Linear(2, 2)
+    network.bias = torch.nn.Parameter(network.weight[0])
+    files.save_model(network, tmp_path / "model")
+
+    tensors = Model("task", 0, "", encode_model(tmp_path / "model")).to_numpy()
+
+    assert "bias" not in tensors or tensors["bias"].shape == (2,)

@@ -5,6 +5,7 @@ It sends the messages of Flower's FedAvg strategy. Arrays are in the order of th
 
 import contextlib
 import inspect
+import json
 import math
 import os
 import re
@@ -12,6 +13,7 @@ import secrets
 import sys
 import time
 from collections.abc import Callable, Mapping
+from pathlib import Path
 from typing import cast
 
 import msgspec
@@ -54,6 +56,7 @@ from lomara.trainer import EvaluationResult, Model, TaskContext, Tensors, TrainR
 _STATE_FILE_NAME = "flower-state.v1.pb"
 _NODE_ID_FILE_NAME = "flower-node-id.v1.txt"
 _ORDER_FILE_NAME = "flower-tensor-order.v2.{code_digest}.json"
+_PROBE_FILE_NAME = "flower-evaluation-probes.v1.{code_digest}.json"
 _METRIC_TOLERANCE = 1e-6  # Relative. A shuffled loader changes the rounding of a sum.
 _SAMPLE_COUNT_KEY = "num-examples"
 _MAX_NODE_ID = 2**32 - 1  # The largest seed of numpy.random.seed.
@@ -117,6 +120,7 @@ class _RecordTrainer:
     def __init__(self, app: ClientApp, code_digest: str) -> None:
         self._app = app
         self._order_file_name = _ORDER_FILE_NAME.format(code_digest=code_digest)
+        self._probe_file_name = _PROBE_FILE_NAME.format(code_digest=code_digest)
 
     def train(self, model: Model, context: TaskContext) -> TrainResult:
         try:
@@ -152,6 +156,8 @@ class _RecordTrainer:
         if is_positional(list(arrays)):
             ordered = [arrays[str(index)].numpy() for index in range(len(arrays))]
             trained = _name_arrays(ordered, model, names)
+        elif is_positional(list(model)) and model.keys().isdisjoint(arrays):
+            trained = _name_arrays([array.numpy() for array in arrays.values()], model)
         else:
             trained = _average_ties({name: array.numpy() for name, array in arrays.items()}, model)
         return TrainResult(trained, *self._read_metrics(reply))
@@ -160,31 +166,54 @@ class _RecordTrainer:
         if f"{MessageType.EVALUATE}.default" not in self._app._registered_funcs:
             return None
         names = self._load_order(model, context) or None
-        if names is None and f"{MessageType.TRAIN}.default" in self._app._registered_funcs:
-            if result := self._evaluate_in_two_orders(model, context):
+        can_train = f"{MessageType.TRAIN}.default" in self._app._registered_funcs
+        if names is None and len(model) > 1 and can_train:
+            probes = _EvaluationProbes(context.state_directory / self._probe_file_name, context)
+            try:
+                if not (result := self._evaluate_by_key(model, context, probes)):
+                    names = self._discover_order(model, context)
+            except Exception:
+                probes.delete_file()
+                raise
+            probes.delete_file()
+            if result:
                 return result
-            names = self._discover_order(model, context)
         reply, state = _send_model(self._app, MessageType.EVALUATE, model, names, context)
         _save_state(state, context)
         return EvaluationResult(*self._read_metrics(reply))
 
-    def _evaluate_in_two_orders(
-        self, model: Model, context: TaskContext
+    def _evaluate_by_key(
+        self, model: Model, context: TaskContext, probes: "_EvaluationProbes"
     ) -> EvaluationResult | None:
-        """Return None unless the results are equal, as those of an app that reads by key are."""
-        names = _guess_order(model)
-        try:
-            (reply, state), (rotated_reply, _) = (
-                _send_model(self._app, MessageType.EVALUATE, model, order, context)
-                for order in (names, [*names[1:], names[0]])
-            )
-        except Exception:
+        """Return None unless the metrics depend on the arrays' keys, and not on their order."""
+
+        def run_probe(label: str, arrays: Mapping[str, NDArray]) -> dict[str, float] | None:
+            if label not in probes.metrics:
+                scalars = None
+                with contextlib.suppress(Exception):
+                    reply, _ = _send_model(self._app, MessageType.EVALUATE, arrays, None, context)
+                    _, scalars = self._read_metrics(reply)
+                probes.save_metrics(label, scalars)
+            return probes.metrics[label]
+
+        if probes.is_outdated or "guessed" in probes.metrics:
             return None
-        (count, scalars), (_, rotated) = map(self._read_metrics, (reply, rotated_reply))
-        if not all(
-            math.isclose(value, rotated.get(name, math.nan), rel_tol=_METRIC_TOLERANCE)
-            for name, value in scalars.items()
-        ):
+        names = _guess_order(model)
+        rotated = {name: model[name] for name in [*names[1:], names[0]]}
+        if (expected := run_probe("rotated", rotated)) is None:
+            return None
+        # Two wrong orders can have equal metrics, such as the accuracy of a constant prediction.
+        unnamed = {str(index): array for index, array in enumerate(rotated.values())}
+        if _are_metrics_equal(expected, run_probe("unnamed", unnamed)):
+            return None
+        try:
+            reply, state = _send_model(self._app, MessageType.EVALUATE, model, names, context)
+        except Exception:
+            probes.save_metrics("guessed", None)
+            return None
+        count, scalars = self._read_metrics(reply)
+        if not _are_metrics_equal(scalars, expected):
+            probes.save_metrics("guessed", scalars)
             return None
         _save_state(state, context)
         return EvaluationResult(count, scalars)
@@ -265,6 +294,31 @@ class _RecordTrainer:
 
 class _ReplyError(RuntimeError):
     """The app answered with an error message."""
+
+
+class _EvaluationProbes:
+    """The metrics of trial evaluations, saved because a lease may expire before the last one."""
+
+    def __init__(self, path: Path, context: TaskContext) -> None:
+        self._path, self._version = path, context.base_version
+        self.metrics: dict[str, dict[str, float] | None] = {}  # None if the app raised.
+        if path.exists():
+            self._version, self.metrics = json.loads(path.read_bytes())
+        self.is_outdated = self._version != context.base_version
+
+    def save_metrics(self, label: str, scalars: dict[str, float] | None) -> None:
+        self.metrics[label] = scalars
+        write_file_atomically(self._path, json.dumps([self._version, self.metrics]).encode())
+
+    def delete_file(self) -> None:
+        self._path.unlink(missing_ok=True)
+
+
+def _are_metrics_equal(first: Mapping[str, float], second: Mapping[str, float] | None) -> bool:
+    return second is not None and all(
+        math.isclose(value, second.get(name, math.nan), rel_tol=_METRIC_TOLERANCE)
+        for name, value in first.items()
+    )
 
 
 def _compute_code_digest(entry: str) -> str:
