@@ -143,6 +143,37 @@ async def test_site_timeout_resets_only_after_an_hour_as_the_leader(
     assert driver.resign.call_count == expected_count
 
 
+async def list_resignation_checks(monkeypatch, answers):
+    """`answers` has the sites that reach only a follower at each check."""
+    driver = create_driver()
+    driver.controller.state.gateway_sites = {"north": 2, "south": 2}
+    driver.list_requesting_sites.return_value = []
+    list_sites, check_counts = mock.AsyncMock(side_effect=answers), []
+    driver.resign = lambda _: check_counts.append(list_sites.call_count)
+    watcher = isolation.resign_when_cut_from_site(driver, list_sites)
+    await run_checks(monkeypatch, watcher, len(answers))
+    return check_counts
+
+
+@pytest.mark.parametrize("later_sites", [{"south"}, {"north", "south"}])
+async def test_elections_for_one_site_do_not_delay_anothers(monkeypatch, later_sites):
+    answers = [{"north"}] * 105 + [later_sites] * 20
+
+    assert await list_resignation_checks(monkeypatch, answers) == [15, 45, 105, 120]
+
+
+async def test_site_timeout_resets_while_another_site_is_cut_off(monkeypatch):
+    answers = [{"south"}] * 45 + [{"north"}] * 3700 + [{"north", "south"}] * 20
+
+    assert (await list_resignation_checks(monkeypatch, answers))[-1] == 3760
+
+
+async def test_sites_that_are_cut_off_together_share_their_elections(monkeypatch):
+    answers = [{"north"}] * 5 + [{"north", "south"}] * 195
+
+    assert await list_resignation_checks(monkeypatch, answers) == [15, 45, 105]
+
+
 async def test_follower_tells_the_leader_of_an_unrevoked_gateways_request(api_cluster, monkeypatch):
     monkeypatch.setattr(driver_module, "LINK_REQUEST_SECONDS", 3600.0)
     monkeypatch.setattr(isolation, "CHECK_INTERVAL_SECONDS", isolation.MIN_SITE_ISOLATION_SECONDS)

@@ -12,6 +12,7 @@ from lomara.leadership.sessions import (
     UNRESPONSIVE_SECONDS,
 )
 from lomara.protocol import link
+from lomara.protocol.health import WorkerHealth
 from lomara.protocol.values import Blob
 
 
@@ -168,7 +169,31 @@ def test_round_stays_unless_only_the_reducers_network_delays_it(
     assert leader.collect_reducers(50) == []
 
 
+def test_round_stays_if_the_other_nodes_report_no_round_trip(leader):
+    """Their release is older or their backlog is large, so the leader may be the cause."""
+    leader.start_aggregation()
+
+    leader.round_trip_seconds = {leader.preferred: 3.0}
+
+    assert leader.collect_reducers(50) == []
+
+
+def test_round_leaves_a_stalled_disk_although_another_node_has_a_long_round_trip(leader):
+    leader.start_aggregation()
+    health = leader.controller.health
+    leader.round_trip_seconds = dict.fromkeys("abc", 0.1) | {leader.second: 1.6}
+    assert leader.collect_reducers(10) == []
+    assert list(health.excluded_nodes) == [leader.second]
+
+    worker = leader.controller.state.workers[f"{leader.preferred}/0"]
+    health.record_health(worker.info, WorkerHealth(slowness="its disk is stalled"))
+
+    assert leader.collect_reducers(1) in ([leader.second], [leader.third])
+    assert list(health.excluded_nodes) == [leader.preferred]
+
+
 def test_first_late_frame_after_a_stall_of_the_leader_excludes_no_node(leader):
+    leader.round_trip_seconds = dict.fromkeys("abc", 0.1)
     leader.start_aggregation()
     leader.controller.advance(leader.controller.state.time + 10)
 

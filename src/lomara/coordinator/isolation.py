@@ -1,6 +1,8 @@
 """Ends the term of a leader that reaches its quorum, but not the workers that it needs."""
 
 import asyncio
+import math
+from collections import defaultdict
 from collections.abc import Awaitable, Callable, Collection
 
 from lomara.coordinator.driver import Driver
@@ -60,28 +62,33 @@ async def resign_when_cut_from_site(
 ) -> None:
     """list_unlinked_sites returns the sites with a gateway that asks a follower for a leader.
 
-    A link does not reset the timeout, or two sites that need different leaders would alternate.
+    Each site has its own timeout, so that one site's elections do not delay another's. A link does
+    not reset it, or two sites that need different leaders would alternate.
     """
-    timeout = Backoff(MIN_SITE_ISOLATION_SECONDS, MAX_SITE_ISOLATION_SECONDS)
+    timeouts: defaultdict[str, Backoff] = defaultdict(
+        lambda: Backoff(MIN_SITE_ISOLATION_SECONDS, MAX_SITE_ISOLATION_SECONDS)
+    )
     isolated_seconds: dict[str, float] = {}  # By site.
-    # As the leader, since a site was last cut off. A follower's time does not count: the site may
-    # be causing the other coordinators' resignations.
-    quiet_seconds = 0.0
+    # A follower's time does not count: a site may be causing the other coordinators' resignations.
+    leader_seconds = 0.0
+    reset_times: dict[str, float] = {}  # By site, in leader_seconds.
     while True:
         await asyncio.sleep(CHECK_INTERVAL_SECONDS)
         if sites := _find_absent_sites(driver):
             sites &= await list_unlinked_sites()
         isolated_seconds = {x: isolated_seconds.get(x, 0.0) + CHECK_INTERVAL_SECONDS for x in sites}
-        max_seconds = max(isolated_seconds.values(), default=0.0)
         if driver.is_leader:
-            quiet_seconds += CHECK_INTERVAL_SECONDS
-        if max_seconds >= MIN_SITE_ISOLATION_SECONDS:
-            quiet_seconds = 0.0
-        if quiet_seconds > MAX_SITE_ISOLATION_SECONDS:
-            timeout.reset()
-        if max_seconds >= timeout.seconds:
+            leader_seconds += CHECK_INTERVAL_SECONDS
+        for site, seconds in isolated_seconds.items():
+            if leader_seconds > reset_times.get(site, math.inf):
+                timeouts[site].reset()
+            if seconds >= MIN_SITE_ISOLATION_SECONDS:
+                reset_times[site] = leader_seconds + MAX_SITE_ISOLATION_SECONDS
+        if any(seconds >= timeouts[site].seconds for site, seconds in isolated_seconds.items()):
             isolated_seconds.clear()
-            timeout.advance()
+            for site in sites:
+                timeouts[site].advance()
+                reset_times[site] = leader_seconds + MAX_SITE_ISOLATION_SECONDS
             driver.resign(f"the gateways of the sites {sorted(sites)} reach only a follower")
 
 

@@ -105,6 +105,8 @@ class HealthMonitor:
         max_count = min(max(1, self._state.copy_count - 1), len(nodes - probed) // 2)
         if len(slow_or_failing.keys() - probed) <= max_count:
             return slow_or_failing
+        if delayed_nodes:  # They can still work, so they must not prevent another's exclusion.
+            return self._choose_excluded_nodes(pool, [])
         site = pool[0].site
         may_bypass = site and self._state.gateway_sites.get(site, 1) == 1
         return failing if may_bypass or nodes - failing.keys() else {}

@@ -48,7 +48,8 @@ class RoundTripMonitor:
             samples.not_long_time = now
         if seconds <= SHORT_ROUND_TRIP_SECONDS:
             samples.is_delayed = False
-        else:
+        # A frame without order_time does not show that the leader is fast.
+        if seconds > SHORT_ROUND_TRIP_SECONDS or frame.order_time is None:
             samples.not_short_time = now
 
     def find_delayed_nodes(self, nodes: Collection[str]) -> list[str]:
