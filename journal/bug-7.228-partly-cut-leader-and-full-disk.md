@@ -9,3 +9,4 @@
 - **Test.** `test_leader_resigns_if_stores_fail_and_another_node_reaches_a_follower`. On real processes, the task resumed
   within 20 s.
 - **Follow-up.** A new tester, a model, only read it, for elections without a broken link. It found none.
+  Another, on real processes, saw no election for a full disk alone, and one with a cut link too. The longest gap between versions was 8 s.

@@ -10,3 +10,4 @@
 - **Test.** `test_a_reducer_that_others_cannot_reach_adds_the_next_rounds_ranges`. The real task published 53 versions in
   70 s, two of them after 9 s.
 - **Follow-up.** A new tester, a model, only read it, and found nothing.
+  Another, on real processes, saw 30 versions in 55 s, two of them after 12 to 13 s.

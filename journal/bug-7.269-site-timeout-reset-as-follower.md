@@ -8,3 +8,4 @@ Fixed. No release has it: it came with the fix of 7.227.
 - **Fix.** Only time as the leader counts.
 - **Test.** `test_site_timeout_resets_only_after_an_hour_as_the_leader`, which failed first.
 - **Cost.** A coordinator keeps a doubled timeout until it has led for an hour.
+- **Follow-up.** A new tester, a model, read it, and made the timeouts and their resets per site (7.288). Its test still passes.

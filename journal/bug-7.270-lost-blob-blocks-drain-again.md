@@ -11,3 +11,5 @@
   real removal, and its success with the option or the disk. Both cases were repeated on real processes.
 - **Cost.** One field in the status. While a blob is lost, removing a former holder still needs `--accept-data-loss`.
 - **Rejected.** Taking `cluster replace` as proof of a lost disk: a reinstalled machine is the likeliest to have an empty mount point.
+- **Follow-up.** A new tester, a model, found the changed mount-point test as strict for removals. Without this fix it fails at the drain, and
+  without `is_removal` at the removal. The test of the warning fails without the fix too.
