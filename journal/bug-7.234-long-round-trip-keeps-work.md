@@ -20,7 +20,7 @@
 - **Cost.** A trailing field in each worker frame, which earlier releases ignore.
 - **Limits.** A shorter round trip excludes no node: at 1.2 s, rounds of 1 s took 6 to 8 s. Nor does one of two aggregators' delay.
 - **Follow-up.** A new tester, a model, used real processes, and found 7.289 and 7.290. At `time_scale` 10, pauses of a worker excluded no node, a paused
-  leader was replaced, and a round trip of 3 s was excluded after 7 s. With a third node dead, the excluded one still stored copies. The rule reads no wall clock.
+  leader was replaced, and a round trip of 3 s was excluded after 7 s. With a third node dead, the excluded one still stored copies. Clock steps of 600 s excluded none.
   The new test is stricter than the expected failure, except that it supplies the round trip.
   With 800 kB/s uplinks and a queue of 1.3 s, real agents published 5 versions of 4 MB in 100 s. The earlier stall came from the harness: its proxy
   acknowledged megabytes that it had not delivered, and its boxes gave up on uploaded updates at their deadline.

@@ -9,3 +9,4 @@ Fixed.
 - **Fix.** It tries excluded nodes last, for sums and for models. The same run had 7 versions, and every lease counted. Each is one run.
 - **Test.** `test_transfers_try_an_excluded_node_last` in `gateway/test_overload.py`, which failed first.
 - **Follow-up.** A new tester, a model, only read it. A gateway's directory has the exclusions, and it still tries every node.
+  Another, on real processes, saw a version of 8 MB every 6 s from the exclusion on, and no lease error.

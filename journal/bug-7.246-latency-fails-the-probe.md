@@ -11,3 +11,4 @@ Fixed. No release has it: it came with the second fix of 7.92.
 - **Rejected.** A fixed allowance of 3 s would let a 10 Mbit/s link pass for 1 GB blobs, which would then be overdue again.
 - **Test.** `test_probe_needs_the_overdue_rate_for_long_enough_to_hide_latency` in `storage/test_slow_senders.py`, which failed first.
 - **Follow-up.** A new tester, a model, only read it, and found nothing.
+  Another repeated the real case with fsyncs of 1.2 s. The node returned after 31 s.
