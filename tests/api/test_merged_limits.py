@@ -3,10 +3,16 @@
 import numpy as np
 import pytest
 
-from api.cluster import create_spec
-from lomara.protocol import routes
-from lomara.protocol.tasks import OptimizerSpec
-from lomara.protocol.tensors import serialize_tensors
+from api.cluster import AGGREGATORS, create_spec, wait_until
+from lomara.aggregation.blocks import SUM_METADATA
+from lomara.aggregation.composition import compose_model
+from lomara.aggregation.optimizers import aggregate_round
+from lomara.coordinator.api import stalls
+from lomara.core import spec_limits
+from lomara.protocol import link, routes
+from lomara.protocol.tasks import Member, OptimizerSpec
+from lomara.protocol.tensors import serialize_tensors, view_tensors
+from lomara.protocol.tensors.layout import get_header_size
 
 FAMILY = {"merge_family": "chest", "head_tensors": ("head*",)}
 
@@ -84,3 +90,55 @@ async def test_rejoining_member_counts_toward_the_header_limit(api_cluster):
             await api_cluster.call(routes.PAUSE_TASK, task="task1")
 
     assert (await api_cluster.call(routes.RESUME_TASK, task="task1")).code == "too_large"
+
+
+async def submit_family_near_limit(cluster, monkeypatch, optimizer, excess_bytes):
+    """Set the limit excess_bytes below the family's largest header, and return the last code."""
+    tensors = {"trunk": np.zeros(4, np.float32)}
+    for index in range(50):
+        for name in ("weight", "bias", "running_mean", "running_var"):
+            tensors[f"head.{index}.{name}"] = np.ones(8, np.float32)
+        tensors[f"head.{index}.num_batches_tracked"] = np.zeros((), np.int64)
+    model, optimizer = bytes(serialize_tensors(tensors)), OptimizerSpec(optimizer)
+    members = [Member(name, FAMILY["head_tensors"]) for name in "abc"]
+    merged = compose_model([model] * len(members), members)
+    deltas = {name: np.zeros(x.shape, np.float32) for name, x in view_tensors(merged).items()}
+    total = serialize_tensors(deltas, SUM_METADATA)
+    state = aggregate_round(merged, total, 1.0, optimizer, members=members).optimizer_state
+    header_bytes = max(get_header_size(merged), get_header_size(state or merged))
+    monkeypatch.setattr(spec_limits, "MAX_HEADER_BYTES", header_bytes - excess_bytes)
+    for member in members:
+        reply = await cluster.submit(create_spec(member.task, optimizer=optimizer, **FAMILY), model)
+    return reply.code
+
+
+@pytest.mark.parametrize("optimizer", ["fedavg", "fedavgm", "fedadam"])
+async def test_family_whose_headers_just_fit_is_accepted(api_cluster, monkeypatch, optimizer):
+    assert await submit_family_near_limit(api_cluster, monkeypatch, optimizer, 0) == "ok"
+
+
+@pytest.mark.parametrize(
+    "excess_bytes",
+    [1500, pytest.param(1, marks=pytest.mark.xfail(strict=True, reason="7.279"))],
+)
+async def test_family_just_over_the_header_limit_is_refused(api_cluster, monkeypatch, excess_bytes):
+    code = await submit_family_near_limit(api_cluster, monkeypatch, "fedadam", excess_bytes)
+
+    assert code == "too_large"
+
+
+async def test_stall_names_the_error_of_the_last_composition(api_cluster, monkeypatch):
+    monkeypatch.setattr(stalls, "MAX_AGGREGATION_SECONDS", -1.0)
+    for name in "ab":
+        await submit_member(api_cluster, name)
+    job, controller = api_cluster.get_job("a"), api_cluster.drivers[api_cluster.leader].controller
+    assignments = controller._dispatcher._assignments
+    await wait_until(lambda: job.name in assignments and assignments[job.name].final_round_id)
+    assignment = assignments[job.name]
+
+    for node in AGGREGATORS:
+        api_cluster.report(link.OrderFailed(job.open_round.id, "the header is too long"), node=node)
+    await wait_until(lambda: assignment.failed_workers)
+
+    reply = await api_cluster.call(routes.GET_TASK, task="a")
+    assert reply.json["stall"].endswith("; the last attempt failed: the header is too long")

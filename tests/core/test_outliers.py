@@ -383,3 +383,15 @@ def test_cap_of_one_merged_member_does_not_exempt_the_head_of_another():
     scenario.advance(60)
 
     assert scenario.get_job().sealed_round.entries[2].is_outlier
+
+
+@pytest.mark.parametrize(("other_bound", "expected"), [(None, [2]), (1e10, [])])
+def test_max_update_norm_of_one_merged_member_does_not_exempt_another(other_bound, expected):
+    scenario = OutlierScenario(max_update_norm=1e9, **FAMILY)
+    scenario.submit("other", max_update_norm=other_bound, **FAMILY)
+    scenario.compose("task")
+    scenario.upload_round([1, 1, 1e6])
+    scenario.advance(60)
+
+    entries = scenario.get_job().sealed_round.entries
+    assert [index for index, entry in enumerate(entries) if entry.is_outlier] == expected

@@ -11,7 +11,7 @@ import numpy as np
 
 from lomara.aggregation.blocks import SUM_METADATA, check_format_version, map_ranges
 from lomara.protocol.link import HeadRules
-from lomara.protocol.tasks import Member, OptimizerSpec
+from lomara.protocol.tasks import MOMENT_NAMES, Member, OptimizerSpec
 from lomara.protocol.tensors import (
     Array,
     Buffer,
@@ -36,7 +36,6 @@ from lomara.protocol.tensors.norms import (
 from lomara.protocol.values import IntegerChanges
 
 _STATE_METADATA = {"format": "lomara-optimizer-state", "format_version": "1"}
-_MOMENT_NAMES = {"fedavg": (), "fedavgm": ("momentum",), "fedadam": ("momentum", "second_moment")}
 _DEFAULT_LEARNING_RATES = {"fedavg": 1.0, "fedavgm": 1.0, "fedadam": 0.01}
 _PLAIN_AVERAGE = OptimizerSpec()
 
@@ -102,7 +101,7 @@ def aggregate_round(
         integer_limits = IntegerChanges(0, 0)
     output = allocate_file(layout, allocate)
     output_state = None
-    if _MOMENT_NAMES[optimizer.name]:
+    if MOMENT_NAMES[optimizer.name]:
         output_state = allocate_file(_create_state_layout(layout, optimizers, optimizer), allocate)
     moments = _view_moments(optimizer_state, optimizer)
     output_moments = _view_moments(output_state, optimizer)
@@ -147,7 +146,7 @@ def _get_integer_limit(limits: IntegerChanges | None, element_count: int) -> flo
 
 
 def _get_moment_names(optimizer: OptimizerSpec | None) -> tuple[str, ...]:
-    return _MOMENT_NAMES[optimizer.name] if optimizer else ()
+    return MOMENT_NAMES[optimizer.name] if optimizer else ()
 
 
 def _create_state_layout(

@@ -55,11 +55,16 @@ def compute_scale_limit(state: ClusterState, job: Job) -> float:
 
 
 def create_outlier_terms(state: ClusterState, job: Job, box_count: int) -> OutlierTerms:
+    max_update_norm = job.spec.max_update_norm
+    if state.format_version >= 3 and any(
+        state.tasks[name].spec.max_update_norm is None for name in job.tasks
+    ):
+        max_update_norm = None  # A member without a bound relies on the comparison.
     return OutlierTerms(
         oldest_version=get_oldest_version(state, job),
         model_norm=job.model_norm,
         scale_limit=compute_scale_limit(state, job),
-        max_update_norm=job.spec.max_update_norm,
+        max_update_norm=max_update_norm,
         max_sample_count=job.spec.max_sample_count,
         box_count=min(box_count, int(MAX_NORM_FACTOR) + 1),
         max_sample_counts={x: state.tasks[x].spec.max_sample_count for x in job.tasks},

@@ -51,35 +51,34 @@ def check_change_limits(state: ClusterState, task: Task, plan: ChangePlan) -> No
             )
     if byte_count > measure_job_settings(state, job):
         check_settings_size(task.spec.name, byte_count)
-    if plan.spec.optimizer.name == "fedadam" and not _uses_fedadam(task) and len(job.tasks) > 1:
-        infos = [state.tasks[name].info for name in job.tasks]
-        _check_header_size(task.spec.name, infos, has_two_moments=True)
+    optimizer = plan.spec.optimizer.name
+    if optimizer not in _list_optimizers(task) and len(job.tasks) > 1:
+        _check_header_size(task.spec.name, [state.tasks[x].info for x in job.tasks], optimizer)
 
 
 def check_merged_header(state: ClusterState, job: Job, spec: TaskSpec, info: ModelInfo) -> None:
     """Refuse a further member of `job` if workers could not read the model or optimizer state."""
     tasks = [state.tasks[name] for name in job.tasks]
     infos = [info, *(task.info for task in tasks)]
-    _check_header_size(spec.name, infos, has_two_moments=_uses_fedadam(tasks[0]))
+    # A job that only evaluates has no optimizer state.
+    for optimizer in ("fedavg", *(_list_optimizers(tasks[0]) if spec.max_versions != 0 else ())):
+        _check_header_size(spec.name, infos, optimizer)
 
 
-def _uses_fedadam(task: Task) -> bool:
+def _list_optimizers(task: Task) -> list[str]:
     specs = accumulate(task.pending_changes, apply_change, initial=task.spec)
-    return any(spec.optimizer.name == "fedadam" for spec in specs)
+    return [spec.optimizer.name for spec in specs]
 
 
-def _check_header_size(
-    task_name: str, infos: Sequence[ModelInfo], *, has_two_moments: bool
-) -> None:
-    byte_count = max(x.trunk_header_bytes for x in infos) + sum(x.head_header_bytes for x in infos)
-    if has_two_moments:
-        byte_count *= 2
+def _check_header_size(task_name: str, infos: Sequence[ModelInfo], optimizer: str) -> None:
+    byte_count = max(info.trunk_header_bytes.get(optimizer, 0) for info in infos)
+    byte_count += sum(info.head_header_bytes.get(optimizer, 0) for info in infos)
     if byte_count > MAX_HEADER_BYTES:
-        subject = "fedadam state" if has_two_moments else "model"
+        subject = "model" if optimizer == "fedavg" else f"{optimizer} state"
         raise LomaraError(
             "too_large",
             f"task {task_name!r}: the header of the merged {subject} of {len(infos)} tasks takes "
-            f"up to {byte_count} bytes; the limit is {MAX_HEADER_BYTES}. Merge fewer tasks, or "
+            f"at least {byte_count} bytes; the limit is {MAX_HEADER_BYTES}. Merge fewer tasks, or "
             "use fewer head tensors",
         )
 

@@ -74,6 +74,7 @@ class AggregationDispatcher:
         self._credits = credits
         self.waiting_count = 0  # Of the aggregations that the last plan found no credit for.
         self._assignments: dict[str, Assignment] = {}
+        self._failures: dict[str, OrderFailed] = {}  # The last of each job's final orders.
         self._preferred_workers: dict[str, str] = {}  # By job name.
         self._preference_worker_names: set[str] = set()
         # A worker that has not connected in this term may be aggregating one of these rounds.
@@ -102,6 +103,13 @@ class AggregationDispatcher:
             if assignment.worker == worker_name and report.round_id in round_ids:
                 logger.warning("job %s failed on %s: %s", job_name, worker_name, report.message)
                 assignment.failed_workers.add(worker_name)
+                if report.round_id == assignment.final_round_id:
+                    self._failures[job_name] = report
+
+    def get_failure(self, job: Job) -> str:
+        """Return the last error of the job's pending composition or aggregation, if any."""
+        report, current = self._failures.get(job.name), job.sealed_round or job.open_round
+        return report.message if report and report.round_id == current.id else ""
 
     def record_result(
         self, worker_name: str, report: RoundAggregated | JobComposed | SumsCompacted
@@ -123,6 +131,7 @@ class AggregationDispatcher:
             return
         for job_name in self._assignments.keys() - state.jobs.keys():
             del self._assignments[job_name]
+            self._failures.pop(job_name, None)
         self._refresh_preferences(workers)
         if self._inherited_job_names and linked_workers >= workers.keys():
             self._inherited_job_names.clear()

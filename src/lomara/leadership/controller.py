@@ -158,6 +158,10 @@ class Controller:
             "aggregations" if self._dispatcher.waiting_count else None
         )
 
+    def get_aggregation_failure(self, task_name: str) -> str:
+        """Return why a worker last failed the task's next model. Only a leader knows it."""
+        return self._dispatcher.get_failure(self.state.jobs[self.state.tasks[task_name].job])
+
     def measure_redundancy(self) -> Redundancy:
         """Count the blobs that lack confirmed copies. Only a leader has confirmations."""
         return self._repairer.measure_redundancy(self.sessions.get_responsive_workers())

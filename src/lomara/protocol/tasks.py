@@ -3,7 +3,7 @@
 from bisect import bisect_left
 from typing import Annotated, Literal
 
-from msgspec import Meta, Struct
+from msgspec import Meta, Struct, field
 
 from lomara.protocol.values import (
     BundleDigest,
@@ -21,6 +21,7 @@ ConfigScalar = bool | int | float | str
 TrainerConfig = dict[str, ConfigScalar | list[ConfigScalar | list[ConfigScalar]]]
 BUNDLE_PREFIX = "bundle:"  # No name has a colon.
 STANDARD_SCALARS = ("loss", "accuracy")  # Every task accepts these.
+MOMENT_NAMES = {"fedavg": (), "fedavgm": ("momentum",), "fedadam": ("momentum", "second_moment")}
 
 
 class OptimizerSpec(Struct, frozen=True, forbid_unknown_fields=True):
@@ -161,9 +162,10 @@ class ModelInfo(Record):
     trunk_digest: str = ""  # Of the trunk's values. Empty from an earlier release.
     has_unknown_statistics: bool = False  # Further tensors may be statistics.
     warnings: tuple[str, ...] = ()  # For the response to the submission.
-    # Upper bounds on its parts of a merged job's headers. 0 from an earlier release.
-    trunk_header_bytes: int = 0
-    head_header_bytes: int = 0
+    # By optimizer, lower bounds on its parts of a merged job's headers: the model's for fedavg,
+    # and otherwise the state's. Empty from an earlier release.
+    trunk_header_bytes: dict[str, int] = field(default_factory=dict)
+    head_header_bytes: dict[str, int] = field(default_factory=dict)
 
 
 class Member(Struct, frozen=True):

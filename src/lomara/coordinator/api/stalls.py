@@ -22,10 +22,13 @@ def _count_lost_inputs(state: ClusterState, job: Job) -> int:
     return sum(not state.blobs[blob_id].copies for blob_id in blob_ids if blob_id)
 
 
-def _describe_overdue_work(state: ClusterState, subject: str, start_time: float) -> str:
+def _describe_overdue_work(
+    state: ClusterState, subject: str, start_time: float, failure: str
+) -> str:
     waited_seconds = state.time - start_time
     if waited_seconds > state.clock.to_cluster_seconds(MAX_AGGREGATION_SECONDS):
-        return f"{subject} has waited {waited_seconds:.0f} s for the aggregators"
+        cause = f"; the last attempt failed: {failure}" if failure else ""
+        return f"{subject} has waited {waited_seconds:.0f} s for the aggregators{cause}"
     return ""
 
 
@@ -50,7 +53,9 @@ def _describe_evaluation_stall(
     return ""
 
 
-def describe_stall(state: ClusterState, task: Task, share: ShareStatus) -> str:
+def describe_stall(
+    state: ClusterState, task: Task, share: ShareStatus, aggregation_failure: str = ""
+) -> str:
     """Return an empty string for a task that makes progress, or is not meant to."""
     job = state.jobs[task.job]
     spec, current, sealed = job.spec, job.open_round, job.sealed_round
@@ -61,13 +66,16 @@ def describe_stall(state: ClusterState, task: Task, share: ShareStatus) -> str:
         )
     if sealed is not None:
         subject = f"version {get_latest_version(state, job) + 1}"
-        return _describe_overdue_work(state, subject, sealed.due_time or state.time)
+        return _describe_overdue_work(
+            state, subject, sealed.due_time or state.time, aggregation_failure
+        )
     if task.status != "running":
         return ""
     if is_waiting_for_members(job):
         return describe_incomplete_family(job)
     if job.model_id is None:
-        return _describe_overdue_work(state, "its model", job.demand_time or current.open_time)
+        start_time = job.demand_time or current.open_time
+        return _describe_overdue_work(state, "its model", start_time, aggregation_failure)
     if spec.max_versions == 0:
         return _describe_evaluation_stall(state, task, job, share)
     required_count = max(spec.min_updates, current.min_box_count)

@@ -69,6 +69,7 @@ def hide_other_tenants(call: Call, outlook: api.Outlook | None) -> api.Outlook |
 def _summarize_task(call: Call, task: Task) -> api.TaskSummary:
     spec, share = task.spec, call.controller.explain_share(task.spec.name)
     share = replace(share, outlook=hide_other_tenants(call, share.outlook))
+    failure = call.controller.get_aggregation_failure(spec.name)
     return api.TaskSummary(
         name=spec.name,
         tenant=spec.tenant,
@@ -80,7 +81,7 @@ def _summarize_task(call: Call, task: Task) -> api.TaskSummary:
         latest=describe_version(task, task.versions[-1]),
         share=share,
         id=task.id,
-        stall=describe_stall(call.state, task, share),
+        stall=describe_stall(call.state, task, share, failure),
     )
 
 

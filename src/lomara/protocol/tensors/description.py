@@ -6,24 +6,25 @@ from collections.abc import Collection, Sequence
 import msgspec
 
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.tasks import ModelInfo, TaskSpec
+from lomara.protocol.tasks import MOMENT_NAMES, ModelInfo, TaskSpec
 from lomara.protocol.tensors.digests import compute_digest
-from lomara.protocol.tensors.dtypes import is_integer
+from lomara.protocol.tensors.dtypes import get_sum_dtype, is_integer
 from lomara.protocol.tensors.layout import (
     Buffer,
     Layout,
     TensorType,
     create_layout,
+    encode_header,
     format_names,
     get_header_size,
     parse_layout,
     view_components,
 )
 from lomara.protocol.tensors.members import matches_any
-from lomara.protocol.tensors.naming import read_naming
 from lomara.protocol.tensors.normalization import (
     AmbiguousModelError,
     find_unnamed_statistics,
+    is_statistic,
     needs_known_statistics,
 )
 from lomara.protocol.tensors.norms import (
@@ -38,8 +39,6 @@ MAX_MODEL_BYTES = 2 << 30
 # These leave room for the longer names and headers of merged models and optimizer state.
 MAX_MODEL_HEADER_BYTES = 4 << 20
 MAX_MODEL_NAME_LENGTH = 512
-# Of a header entry besides its name and shape: keys, dtype, 12-digit offsets and a moment's prefix.
-_MAX_ENTRY_BYTES = 84
 
 
 def describe_model(model: Buffer, spec: TaskSpec) -> ModelInfo:
@@ -87,18 +86,37 @@ def describe_model(model: Buffer, spec: TaskSpec) -> ModelInfo:
         info.trunk_signature = compute_digest(msgspec.json.encode(sorted(trunk.items())))
         entries = [layout.tensors[name] for name in sorted(trunk)]
         info.trunk_digest = compute_digest(*(memoryview(model)[x.start : x.end] for x in entries))
-        info.trunk_header_bytes = _measure_entries(layout, trunk, "")
-        info.trunk_header_bytes += len(msgspec.json.encode(layout.metadata))
-        info.head_header_bytes = _measure_entries(layout, layout.tensors.keys() - trunk, spec.name)
-        naming = msgspec.json.encode(read_naming(layout).metadata).decode()
-        info.head_header_bytes += len(msgspec.json.encode(naming))
+        head = {
+            name: TensorType(entry.dtype, entry.shape)
+            for name, entry in layout.tensors.items()
+            if name not in trunk
+        }
+        patterns = (*buffer_tensors, *info.mean_tensors, *info.variance_tensors)
+        info.trunk_header_bytes = _measure_headers(trunk, "", patterns)
+        info.head_header_bytes = _measure_headers(head, f"{spec.name}/", patterns)
     return info
 
 
-def _measure_entries(layout: Layout, names: Collection[str], task: str) -> int:
-    """Return the most bytes that the tensors take in a merged model's or one moment's header."""
-    entries = [(f"{task}/{name}", layout.tensors[name].shape) for name in names]
-    return len(msgspec.json.encode(entries)) + _MAX_ENTRY_BYTES * len(entries)
+def _measure_headers(
+    types: dict[str, TensorType], prefix: str, statistic_patterns: tuple[str, ...]
+) -> dict[str, int]:
+    """Return the least bytes that `types` add to a merged model's header, and to each state's.
+
+    The other tensors of the job can only raise their offsets.
+    """
+    parameters = {
+        name: TensorType(get_sum_dtype(item.dtype), item.shape)
+        for name, item in types.items()
+        if not (is_integer(item.dtype) or is_statistic(name, statistic_patterns))
+    }
+    files = {"fedavg": {prefix + name: item for name, item in types.items()}} | {
+        optimizer: {
+            f"{x}/{prefix}{name}": item for x in moments for name, item in parameters.items()
+        }
+        for optimizer, moments in MOMENT_NAMES.items()
+        if moments
+    }
+    return {optimizer: len(encode_header(x)) - len("{}") for optimizer, x in files.items()}
 
 
 def check_family_patterns(members: Sequence[tuple[TaskSpec, Buffer]]) -> None:

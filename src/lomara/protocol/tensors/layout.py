@@ -164,6 +164,15 @@ def create_layout(
     types: Mapping[str, TensorType], metadata: Mapping[str, str] | None = None
 ) -> Layout:
     """Return the canonical layout: widest dtype first, then by name, so every tensor is aligned."""
+    text = encode_header(types, metadata)
+    text += b" " * (-len(text) % 8)
+    return parse_header(len(text).to_bytes(_PREFIX_BYTES, "little") + text)
+
+
+def encode_header(
+    types: Mapping[str, TensorType], metadata: Mapping[str, str] | None = None
+) -> bytes:
+    """Return the JSON of create_layout's header, without its length prefix and padding."""
     if _METADATA_KEY in types:
         raise LomaraError("invalid", f"tensor name {_METADATA_KEY!r} is reserved")
     fields: dict[str, object] = {_METADATA_KEY: dict(sorted(metadata.items()))} if metadata else {}
@@ -173,9 +182,7 @@ def create_layout(
         end = offset + math.prod(shape) * ITEM_SIZES[dtype]
         fields[name] = _HeaderEntry(dtype, shape, (offset, end))
         offset = end
-    text = msgspec.json.encode(fields)
-    text += b" " * (-len(text) % 8)
-    return parse_header(len(text).to_bytes(_PREFIX_BYTES, "little") + text)
+    return msgspec.json.encode(fields)
 
 
 def get_tensor_type(name: str, array: Array) -> TensorType:
