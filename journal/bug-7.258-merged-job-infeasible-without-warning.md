@@ -6,3 +6,4 @@
 - **Fix:** If the task passes alone, a submission and a change also check the combined spec and sizes. Such a job still does not run: a merged job follows its strictest keys.
 - **Test:** `tests/api/test_merged_limits.py`.
 - **Cost:** One more pass over the fleet for a member's submission or change.
+- **Follow-up:** a second tester read the change, and ran its tests. Nothing was found.

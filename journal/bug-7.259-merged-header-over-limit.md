@@ -6,3 +6,4 @@
 - **Fix:** `ModelInfo` has upper bounds on the trunk's and the head's entries. A submission, a rejoining resumption or a change to `fedadam` is refused if their sum exceeds the limit. A higher limit would not work, because released agents have the same one.
 - **Test:** `tests/api/test_merged_limits.py`.
 - **Cost:** The bound counts about 30 bytes too many for each tensor, so a family just under the limit is refused. Members that an earlier release accepted count as 0; splitting such a family lets it publish.
+- **Follow-up:** a second tester upgraded such a family from `92ef98a` on a real cluster, and compared the bound with real headers. That found [7.279](bug-7.279-header-bound-refuses-working-family.md), whose lower bound replaces this one, and [7.280](bug-7.280-stall-names-no-error.md).

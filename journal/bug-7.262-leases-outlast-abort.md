@@ -7,3 +7,4 @@
 - **Open:** A box that cannot suspend leases may always be busy with the other task when an aborted round restarts. The real run published 8 and 0 versions. Such a box would have to stay idle for the restart.
 - **Test:** `tests/scheduling/test_aborts.py`, with an expected failure for the open part.
 - **Cost:** After a task's first abort, its leases can take more of a box's uplink, and a slow box can wait for a round's minimum.
+- **Follow-up:** a second tester simulated tasks with `abort_seconds` under failovers, site pauses and withdrawals, before and after. No task that kept its share lost it.

@@ -6,3 +6,4 @@
 - **Fix:** The state machine tells its observer when a job's own abort or change revokes leases. They are repaid only if the job had no other such event in the last window. Never repaying them would cost a task its share for one ordinary change.
 - **Test:** `tests/scheduling/test_aborts.py`. The real run of 600 s then gave the other task 0.94, and a run of 150 s gave it 0.89.
 - **Cost:** Such a task's `window share` includes time that usage lists as revoked, and that `lomara verify` omits. A replica that loads a snapshot repays once more.
+- **Follow-up:** a second tester simulated failovers, pauses and withdrawals, which charge no task unless they make it abort twice. A few changes did: [7.291](bug-7.291-few-changes-cost-share.md).

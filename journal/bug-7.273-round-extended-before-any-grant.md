@@ -8,6 +8,7 @@
 - **Result:** seed 102 gives 0.835. The mean of seeds 100 to 110 rose from 0.691 to 0.776, and that of 102 to 108 is 0.800, against 0.739 at `92ef98a`. Of 90 small mixed workloads, the same 29 pass.
 - **Real run:** one run of seed 102 for 1,000 s, on overloaded cores with a leader kill, gave only **0.620**. Another task with long leases extended its first round to 503 s. No other promise broke. There is no real run without the fix to compare with.
 - **Cost:** ten of the eleven seeds rose, but **seed 110 fell from 0.65 to 0.52**. There the second round is extended by 69 s, with the same effect. It is a strict expected failure in `test_known_misses.py`.
+- **Follow-up:** a second tester ran all scheduling and deterministic tests. 16 plain and 12 generated workloads have the same shares before and after.
 
 ## Designs that failed
 

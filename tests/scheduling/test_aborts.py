@@ -1,5 +1,7 @@
 """Tasks whose own aborts or changes revoke their leases."""
 
+import random
+
 import pytest
 from msgspec.structs import replace
 from support.scheduling import create_boxes, create_task, create_workload, start_simulation
@@ -75,3 +77,22 @@ def test_abort_seconds_below_every_lease_is_named(abort_seconds, is_too_short):
 
     assert any("abort_seconds=45" in text for text in warnings) == is_too_short
     assert (outlook.limiting_setting == "abort_seconds") == is_too_short
+
+
+@pytest.mark.parametrize(
+    "seed", [27, 35, pytest.param(30, marks=pytest.mark.xfail(strict=True, reason="7.291"))]
+)
+def test_changes_that_discard_little_of_the_fleets_time_are_repaid(seed):
+    generator = random.Random(seed)
+    task_count, train_seconds = generator.choice((2, 3, 5)), generator.choice((30, 60, 90))
+    tasks = [
+        create_task(name, train_seconds=train_seconds, round_seconds=generator.choice((120, 180)))
+        for name in "abcde"[:task_count]
+    ]
+    workload = create_workload([create_boxes(30)], tasks, 1400, speed_sigma=0.2)
+    simulator = start_simulation(workload, 0)
+    for time in sorted(generator.sample(range(250, 750), 4)):
+        simulator.run_until(time)
+        simulator.controller.apply(UpdateTask("a", {"config": {"r": time}}))
+
+    assert create_report(simulator.run(), include_bound=False).worst_share >= 0.9

@@ -7,11 +7,12 @@ from lomara.core.observer import StateObserver, StopReason
 from lomara.core.state import Box, ClusterState, Job, Lease
 from lomara.protocol.box import Release
 from lomara.protocol.values import parse_lease_id
-from lomara.scheduling import estimates
+from lomara.scheduling import estimates, policy
 from lomara.scheduling.dispatch import Dispatcher
 from lomara.scheduling.fleet import BoxState, Fleet, HeldLease
 from lomara.scheduling.jobs import JobState
 from lomara.scheduling.lag import update_lag, update_limits
+from lomara.scheduling.ledger import WINDOW_SECONDS
 from lomara.scheduling.planner import Planner, compute_task_weights
 from lomara.scheduling.preferences import record_participation
 from lomara.scheduling.queue import BoxQueue
@@ -29,6 +30,7 @@ class SchedulingObserver(StateObserver):
         self._are_jobs_changed = True
         self._are_delays_due = False
         self._vanished_slot_count = 0.0
+        self._discarded_seconds = 0.0  # Recent slot-seconds that jobs' aborts and changes revoked.
 
     def divide_among_tasks(self, task_names: tuple[str, ...]) -> dict[str, float]:
         """Return each task's part of a merged lease: its entitlement over their sum."""
@@ -150,13 +152,20 @@ class SchedulingObserver(StateObserver):
                 box.interrupted_leases[lease.id] = held
         for job, fraction in held.charges:
             job.lease_count -= 1
-            # Repaying a job that keeps discarding its work would take the others' shares.
-            if is_void and not job.is_discard_repeated(self.state.time):
+            if is_void and job.discard_times[1] == self.state.time:
+                self._discarded_seconds += seconds * fraction
+            if is_void and not self._is_discard_excessive(job):
                 job.ledger.erase(seconds * fraction, lease.start_time, time)
                 job.revoked_seconds += seconds * fraction
             if is_void and job.is_pending:
                 update_lag(job, 0.0, self.state.time)
             self._dispatcher.update_job(job, self.state.time)
+
+    def _is_discard_excessive(self, job: JobState) -> bool:
+        """Whether repaying the leases that the job revokes now would take the others' shares."""
+        slot_seconds = job.supply.box_count * job.supply.slots_per_lease * WINDOW_SECONDS
+        max_seconds = policy.MAX_DISCARD_FRACTION * slot_seconds
+        return job.is_discard_repeated(self.state.time) and self._discarded_seconds > max_seconds
 
     def on_lease_decided(self, lease: Lease) -> None:
         box, job = self.fleet.boxes[lease.box], self.jobs.get(lease.job)

@@ -186,6 +186,7 @@ class Scheduler(SchedulingObserver):
         self._next_sample_time = now + SAMPLE_SECONDS
         hazard = self._vanished_slot_count / (self._exposure_seconds + WINDOW_SECONDS)
         self._vanished_slot_count *= 1 - SAMPLE_SECONDS / WINDOW_SECONDS
+        self._discarded_seconds *= 1 - SAMPLE_SECONDS / WINDOW_SECONDS
         self._exposure_seconds *= 1 - SAMPLE_SECONDS / WINDOW_SECONDS
         for job in self.jobs.values():
             # A lease that vanishes has run for half its time, and is more likely a long one.

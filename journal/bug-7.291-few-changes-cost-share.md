@@ -1,0 +1,9 @@
+# 7.291 A few changes of `config` cost a task its share (open in part)
+
+- **Found by:** the follow-up tester of the core, a model, by simulating the fix of [7.271](bug-7.271-discarded-work-takes-share.md). No release has it.
+- **Symptom:** Of 36 workloads with 2 to 4 changes in 500 s, three that kept every share before 7.271's fix gave the changed task 0.83 to 0.88. Repaying it had left every other task at least 0.93.
+- **Cause:** Every abort or change after a window's first was charged, however little it discarded.
+- **Fix:** They are charged only once all jobs' recent discards exceed 5% of a window on the job's boxes. Two of the three pass again.
+- **Test:** `test_changes_that_discard_little_of_the_fleets_time_are_repaid` in `tests/scheduling/test_aborts.py`.
+- **Cost:** Beside a task that is changed every 20 to 100 s without end, the others' worst share in 18 simulations fell from 0.972 to 0.918.
+- **Open:** The third workload gives 0.886, against 0.926 before 7.271's fix. It is an expected failure. A limit of 7.5% left another task 0.893 beside endless changes. Without a limit, 7.271 returns.
