@@ -1,9 +1,9 @@
 # What the correctness fixes cost
 
-docs/performance.md, under "Server cost", compares 92ef98a with ad1a106 in three alternating runs on 32 cores.
-The host made the sandbox wait for 9 to 16 CPU-seconds in one run of the release and two of the fixes, so the medians
-overstate the cost. The one pair without such waits gave 1,942 against 1,736 small updates a second, and 105 against 115
-large ones. No profile was taken, so the cause is unknown. Later fixes were not measured.
+docs/performance.md, under "Server cost", compares 92ef98a with f9b15c5 in three alternating runs on 32 cores, and with
+775db5c for the pause. The medians are 12% fewer small updates and 14% more CPU for each, but the ranges overlap: the
+release's own runs differ by 31%. Earlier comparisons gave 18% fewer at ad1a106 and 8% fewer at 65ccee4, so the cost is
+probably real. No profile was taken, so its cause is unknown.
 
 400 logs that 92ef98a wrote (`tests/compatibility/release-92ef98a/record_logs.py`, seeds 0 to 399) replay to the same
 states. The test suite keeps 25 of them.
