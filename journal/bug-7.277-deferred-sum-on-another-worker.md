@@ -6,3 +6,4 @@
 - **Fix:** A deferred request also moves its leases to the worker that made it.
 - **Test:** `tests/core/test_min_sum_size.py::test_missing_box_is_leased_to_the_worker_whose_sum_is_deferred`, which failed first. On real processes, a 3-to-1 division stalled for the 90 s limit before, and seven such rounds took 13 to 16 s after.
 - **Cost:** None. The single update is still given up only at its lease's deadline.
+- **Follow-up:** A new tester, a model, repeated the real run on loaded cores. All seven 3-to-1 divisions published, after 16 to 27 s.

@@ -6,3 +6,4 @@
 - **Fix.** It does so just before the commit, while `add` can still be repeated.
 - **Tests.** `tests/deployment/test_node_list_versions.py`: `test_node_is_not_added_until_its_name_has_stopped_draining`.
 - **Cost.** Without a leader, `add` now fails before its commit instead of after it.
+- **Follow-up.** A new tester, a model, repeated the real run, and added a node just after the leader was killed and a removed name just after a recovery from a minority. No node stayed draining.

@@ -11,3 +11,4 @@
   `test_record_from_before_a_backup_and_a_clock_step_restores_no_token`.
 - **Cost.** In the second case, tokens that followed the backup are deleted. If that backup is from an unfinished rolling upgrade,
   a stopped coordinator's earlier revocations, pauses and hours may return.
+- **Follow-up.** A new tester, a model, restored a backup of d384105, 92ef98a and this release twice on real processes, each with and without an earlier restore. Later revocations, resumes, pauses and tokens were kept. As documented, a user whom the backup revokes was revoked again.
