@@ -7,4 +7,5 @@
 - **Open:** A box that cannot suspend leases may always be busy with the other task when an aborted round restarts. The real run published 8 and 0 versions. Such a box would have to stay idle for the restart.
 - **Test:** `tests/scheduling/test_aborts.py`, with an expected failure for the open part.
 - **Cost:** After a task's first abort, its leases can take more of a box's uplink, and a slow box can wait for a round's minimum.
-- **Follow-up:** a second tester simulated tasks with `abort_seconds` under failovers, site pauses and withdrawals, before and after. No task that kept its share lost it.
+- **Follow-up:** a second tester simulated tasks with `abort_seconds` under failovers, site pauses and withdrawals, before and after. There, no task that kept its share lost it.
+- **Also open:** Of 14 generated workloads with `abort_seconds` on every task, one gained its share, and seed 7101 lost it: 0.937 before, 0.892 now. Its task has leases of about 200 s and `abort_seconds = 240`, and is aborted three times in place of once. Withholding a lease only if too few are running gave 0.794. Never withholding gave 0.868, and broke the fix's test. It is an expected failure.

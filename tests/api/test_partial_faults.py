@@ -8,11 +8,13 @@ import pytest
 from api.cluster import AGGREGATORS, create_model, wait_until
 from lomara.coordinator import isolation
 from lomara.coordinator.api import transfers
+from lomara.core import blobs
 from lomara.core.commands import SetDraining
 from lomara.protocol import routes
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import LINK_PATH
 from lomara.security.credentials import Credentials
+from lomara.storage.peers import BlobPeers
 from lomara.transport.connection import Connection
 
 
@@ -84,3 +86,23 @@ async def test_leader_resigns_only_if_a_follower_reaches_the_missing_aggregators
                 credentials = Credentials(api_cluster.directory.get_node_directory(node))
                 await api_cluster.send("GET", LINK_PATH, credentials, follower)
             await asyncio.sleep(0.3)
+
+
+async def test_submission_that_stores_for_longer_than_the_horizon_is_accepted(
+    api_cluster, monkeypatch
+):
+    monkeypatch.setattr(transfers, "HOLD_INTERVAL_SECONDS", 0.05)
+    store, health = BlobPeers.store, api_cluster.drivers[api_cluster.leader].controller.health
+
+    async def store_slowly(peers, blob, *arguments, **keys):
+        stored = await store(peers, blob, *arguments, **keys)
+        await wait_until(lambda: health.get_max_blob_horizon() is not None)
+        await api_cluster.wait_for_replicas()  # They replay the earlier batches with 300 s.
+        monkeypatch.setattr(blobs, "BLOB_HORIZON_SECONDS", 0.0)
+        end_time = api_cluster.state.time + 0.2
+        await wait_until(lambda: api_cluster.state.time > end_time)
+        return stored
+
+    monkeypatch.setattr(BlobPeers, "store", store_slowly)
+
+    assert (await api_cluster.submit()).code == "ok"

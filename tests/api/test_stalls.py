@@ -1,5 +1,6 @@
 """Why a task publishes no version."""
 
+import pytest
 from core.test_state_machine import FAMILY, Scenario
 
 from lomara.coordinator.api.stalls import describe_stall
@@ -68,3 +69,18 @@ def test_abort_does_not_hide_the_stall_of_a_task_that_only_evaluates():
         assert get_stall(scenario) == ""
         scenario.advance(50)
     assert "after 250 s, it has 0 of" in get_stall(scenario)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.293")
+def test_late_member_trains_apart_after_its_siblings_were_cancelled():
+    scenario = Scenario()
+    for name in ("first", "second", "third"):
+        scenario.submit(name, merge_size=3, **FAMILY)
+    scenario.compose("first")
+    scenario.upload(scenario.grant("a", "first"))
+    for name in ("second", "third"):
+        scenario.apply(ChangeTask(name, "cancel"))
+
+    scenario.submit(merge_size=3, **FAMILY)
+
+    assert get_stall(scenario) == ""

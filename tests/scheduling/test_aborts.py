@@ -8,6 +8,7 @@ from support.scheduling import create_boxes, create_task, create_workload, start
 
 from lomara.core.commands import UpdateTask
 from lomara.leadership.obstacles import check_feasibility
+from lomara.simulation.virtual.generator import generate_workload
 from lomara.verification.report import create_report
 
 
@@ -96,3 +97,16 @@ def test_changes_that_discard_little_of_the_fleets_time_are_repaid(seed):
         simulator.controller.apply(UpdateTask("a", {"config": {"r": time}}))
 
     assert create_report(simulator.run(), include_bound=False).worst_share >= 0.9
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.262")
+def test_task_whose_leases_nearly_fill_abort_seconds_keeps_its_share():
+    workload, generator = generate_workload(7101), random.Random(7101)
+    tasks = tuple(replace(task, start_seconds=0.0, stop_seconds=None) for task in workload.tasks)
+    workload = replace(workload, tasks=tasks, events=(), duration_seconds=1800)
+    simulator = start_simulation(workload, 0)
+    for task in tasks:
+        seconds = task.round_seconds * generator.choice([1, 1.5, 2])
+        simulator.controller.apply(UpdateTask(task.name, {"abort_seconds": seconds}))
+
+    assert get_worst_share(simulator, "task-1") >= 0.9

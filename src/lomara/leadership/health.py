@@ -39,7 +39,11 @@ class HealthMonitor:
         if blob_time is None or worker.site:
             return
         if blob_time < state.get_time_after(-HORIZON_HOLD_SECONDS):
-            self._hold_end_times[blob_time] = state.get_time_after(HORIZON_HOLD_SECONDS)
+            self.hold_horizon(blob_time)
+
+    def hold_horizon(self, blob_time: float) -> None:
+        """Keep the blobs created since blob_time referenceable for HORIZON_HOLD_SECONDS."""
+        self._hold_end_times[blob_time] = self._state.get_time_after(HORIZON_HOLD_SECONDS)
 
     def record_reports(self, reports: list[Report]) -> None:
         """A node that gets no sums cannot show that it has recovered, so any healthy node does."""

@@ -27,6 +27,7 @@ BACKUP_HOLD_SECONDS = 120.0  # Real seconds.
 
 class _TenantRequest(msgspec.Struct):
     tenant: str
+    held_blob_time: float | None = None  # Of a blob that the coordinator is still storing.
 
 
 class BlobLocation(msgspec.Struct):
@@ -94,8 +95,10 @@ def create_snapshot(call: Call) -> Change:
 
 
 def list_storage_targets(call: Call) -> StorageTargets:
-    state = call.state
-    call.check_tenant(call.decode_body(_TenantRequest).tenant)
+    state, request = call.state, call.decode_body(_TenantRequest)
+    call.check_tenant(request.tenant)
+    if request.held_blob_time is not None:
+        call.controller.health.hold_horizon(request.held_blob_time)
     workers = state.list_node_workers()
     return StorageTargets(
         state.time,

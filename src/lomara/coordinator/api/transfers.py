@@ -47,6 +47,8 @@ from lomara.storage.peers import BlobPeers, ResponseTimeouts, create_blob
 CHUNK_BYTES = 1 << 20
 # Real seconds for one chunk, after which a download tries a holder that it has not yet tried.
 SLOW_CHUNK_SECONDS = 5.0
+# Real seconds between the calls that hold the blob horizon for a store in progress.
+HOLD_INTERVAL_SECONDS = 15.0
 # Concurrent transfers of one tenant, or of all operators, on one coordinator.
 MAX_SUBMISSION_COUNT = 16
 MAX_DOWNLOAD_COUNT = 64
@@ -120,7 +122,7 @@ class BlobTransfers:
         if spec.privacy is not None:
             info.privacy = await asyncio.to_thread(plan_budget, spec.privacy, spec.max_versions)
         with memoryview(model) as view:
-            blob = await self._store_blob(identity, convert_to_table(spec), view, spec.name)
+            blob = await self._store_blob(identity, spec.tenant, view, spec.name)
         return SubmitTask(spec, info, blob)
 
     async def push_bundle(self, request: web.Request, identity: Identity | None) -> bytes:
@@ -134,7 +136,7 @@ class BlobTransfers:
             files = await asyncio.to_thread(bundles.unpack_bundle, bytes(content))
             archive = await asyncio.to_thread(bundles.pack_bundle, files)
             digest = await asyncio.to_thread(bundles.compute_bundle_digest, archive)
-            blob = await self._store_blob(identity, {"tenant": tenant}, memoryview(archive), digest)
+            blob = await self._store_blob(identity, tenant, memoryview(archive), digest)
         command = AddBundle(tenant, digest, blob, len(files), bundles.read_entry(files))
         body, start_time = msgspec.json.encode(command), parse_start_time(request)
         request_id = compute_request_id(request, identity, PUSH_BUNDLE.name, tenant, digest)
@@ -142,20 +144,30 @@ class BlobTransfers:
         return await self._forwarder.call_leader(envelope, request[ARRIVAL_TIME_KEY])
 
     async def _store_blob(
-        self, identity: Identity | None, owner: object, content: memoryview, placement_key: str
+        self, identity: Identity | None, tenant: str, content: memoryview, placement_key: str
     ) -> Blob:
         digest = await asyncio.to_thread(compute_digest, content)
         # A blob's ID must be recent, so the time is read again after the upload.
-        targets = await self._list_targets(identity, owner)
+        targets = await self._list_targets(identity, {"tenant": tenant})
         blob = create_blob(targets.cluster_time, digest, len(content))
-        return await self._peers.store(
-            blob,
-            content,
-            targets.workers,
-            targets.copy_count,
-            placement_key,
-            fallback_workers=targets.fallback_workers,
-        )
+        holder = asyncio.create_task(self._hold_horizon(identity, tenant, targets.cluster_time))
+        try:
+            return await self._peers.store(
+                blob,
+                content,
+                targets.workers,
+                targets.copy_count,
+                placement_key,
+                fallback_workers=targets.fallback_workers,
+            )
+        finally:
+            holder.cancel()
+
+    async def _hold_horizon(self, identity: Identity | None, tenant: str, blob_time: float) -> None:
+        while True:
+            await asyncio.sleep(HOLD_INTERVAL_SECONDS)
+            with suppress(LomaraError):
+                await self._list_targets(identity, {"tenant": tenant, "held_blob_time": blob_time})
 
     async def _list_targets(self, identity: Identity | None, owner: object) -> StorageTargets:
         """`owner` is a table with the key `tenant`, to which the caller must have access."""
