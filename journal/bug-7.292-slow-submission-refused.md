@@ -6,3 +6,4 @@
 - **Fix:** While it stores a model or a bundle, a coordinator renews a hold at the leader every 15 s. An earlier release's leader ignores the field.
 - **Test:** `test_submission_that_stores_for_longer_than_the_horizon_is_accepted` in `tests/api/test_partial_faults.py`.
 - **Cost:** Orphans are deleted later meanwhile. A failover after the store's first 300 s can cost that attempt.
+- **Real run:** None reached 300 s, with or without the fix. Throttled writes first tripped the 15 s disk timeout, and in a second attempt the disk filled up.
