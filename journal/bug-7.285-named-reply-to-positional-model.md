@@ -6,3 +6,4 @@
 - **Fix:** It is matched by position if the model's names are indices and the reply has none of them.
 - **Test:** `tests/agent/test_flower_order.py::test_named_reply_to_a_positional_model_is_matched_by_position`, which failed first.
 - **Cost:** None.
+- **Follow-up** (a second tester, a model): three tensors of equal shapes trained in their positions on real processes. Nothing found.

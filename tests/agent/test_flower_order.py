@@ -23,6 +23,8 @@ max_evaluation_count = 100
 
 def load_network(message):
     record, names = message.content["arrays"], message.content["config"].get("names", NAMES)
+    if message.content["config"].get("checks_keys") and set(record) != set(names):
+        raise KeyError(list(record))
     if {reads_by_key}:
         return {{name: record[name].numpy() for name in names}}
     return dict(zip(names, record.to_numpy_ndarrays()))
@@ -154,6 +156,48 @@ def test_equal_metrics_in_two_wrong_orders_are_not_reported(tmp_path, install_ap
     model = {"a": np.full(2, 10.0), "b": np.full(2, 20.0), "c": np.full(2, 20.0)}
 
     assert call_trainer(install_app("bac").evaluate, tmp_path, model=model).scalars == {"loss": 10}
+
+
+def test_app_that_checks_keys_and_reads_by_position_gets_its_own_order(tmp_path, install_app):
+    model = {"a": np.full(2, 10.0), "b": np.full(2, 20.0), "c": np.full(2, 20.0)}
+    result = call_trainer(install_app("bac").evaluate, tmp_path, model=model, checks_keys=True)
+
+    assert result.scalars == {"loss": 10}
+
+
+def test_app_that_skips_a_key_and_reads_by_position_gets_its_own_order(tmp_path, install_app):
+    model = {"a": np.full(2, 10.0), "b": np.full(2, 20.0), "c": np.full(2, 30.0)}
+    trainer = install_app("acb")
+
+    def load_network(message):
+        """Like FedBN, skip the local tensor `a`. The loss is `c`."""
+        c, b = (x.numpy() for name, x in message.content["arrays"].items() if name != "a")
+        return {"a": c, "c": c, "b": b}
+
+    sys.modules[MODULE_NAME].load_network = load_network
+
+    assert call_trainer(trainer.evaluate, tmp_path, model=model).scalars == {"loss": 30}
+
+
+def test_app_that_reads_three_tensors_by_key_is_evaluated_without_training(tmp_path, install_app):
+    model = {"a": np.full(2, 10.0), "b": np.full(2, 20.0), "c": np.full(2, 20.0)}
+    trainer = install_app("bac", reads_by_key=True)
+    result = call_trainer(trainer.evaluate, tmp_path, max_training_count=0, model=model)
+
+    assert result.scalars == {"loss": 10}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.283: it looks like reading by key")
+def test_app_that_reads_by_key_and_by_position_gets_its_own_order(tmp_path, install_app):
+    model = {"a": np.full(2, 10.0), "b": np.full(2, 20.0), "c": np.full(2, 20.0)}
+    trainer = install_app("bac")
+    sys.modules[MODULE_NAME].load_network = lambda message: {
+        "b": (record := message.content["arrays"])["b"].numpy(),
+        "a": record.to_numpy_ndarrays()[1] + record["a"].numpy() - 10,
+        "c": record["c"].numpy(),
+    }
+
+    assert call_trainer(trainer.evaluate, tmp_path, model=model).scalars == {"loss": 10}
 
 
 @pytest.mark.parametrize(("reads_by_key", "expired_lease_count"), [(True, 1), (False, 2)])

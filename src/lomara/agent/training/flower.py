@@ -199,12 +199,15 @@ class _RecordTrainer:
         if probes.is_outdated or "guessed" in probes.metrics:
             return None
         names = _guess_order(model)
-        rotated = {name: model[name] for name in [*names[1:], names[0]]}
-        if (expected := run_probe("rotated", rotated)) is None:
+        # An app may skip some keys, and only a reversal changes the order of every subset.
+        reverse = {name: model[name] for name in reversed(names)}
+        if (expected := run_probe("reversed", reverse)) is None:
             return None
         # Two wrong orders can have equal metrics, such as the accuracy of a constant prediction.
-        unnamed = {str(index): array for index, array in enumerate(rotated.values())}
-        if _are_metrics_equal(expected, run_probe("unnamed", unnamed)):
+        # An app that reads by position may check the keys, so they stay the model's. With two
+        # tensors, one of the orders is correct, and indices end the probe sooner for other apps.
+        renamed = dict(zip(names if len(names) > 2 else ["0", "1"], reverse.values(), strict=True))
+        if _are_metrics_equal(expected, run_probe("renamed", renamed)):
             return None
         try:
             reply, state = _send_model(self._app, MessageType.EVALUATE, model, names, context)

@@ -2,7 +2,7 @@
 
 import sys
 from collections.abc import Mapping
-from itertools import pairwise
+from itertools import groupby, pairwise
 from typing import Any
 
 import numpy as np
@@ -40,12 +40,41 @@ def _has_file_order(tensors: Mapping[str, object], arrays: Mapping[str, Array]) 
     The safetensors library's `load_file` orders by falling item size, dtype and name. Its `load`
     has a random order, and gives each tensor a byte buffer of its own.
     """
-    is_in_offset_order = all(
+    if _is_in_offset_order(arrays) or list(arrays) == sorted(arrays):
+        return True
+    runs = [
+        (is_loaded, {name: arrays[name] for name in names})
+        for is_loaded, names in groupby(tensors, lambda name: _wraps_own_buffer(tensors[name]))
+    ]
+    loaded_counts = [len(run) for is_loaded, run in runs if is_loaded]
+    if loaded_counts == [len(arrays)]:
+        return not _is_reordered_file(arrays)
+    # A conversion to one dtype copies every tensor except the run that already has it.
+    has_loaded_run = len(loaded_counts) == 1 and loaded_counts[0] > 1
+    return has_loaded_run and all(_is_in_offset_order(run) for _, run in runs)
+
+
+def _is_in_offset_order(arrays: Mapping[str, Array]) -> bool:
+    return all(
         first.itemsize >= second.itemsize and (first.dtype != second.dtype or name < next_name)
         for (name, first), (next_name, second) in pairwise(arrays.items())
     )
-    is_sorted = list(arrays) == sorted(arrays)
-    return is_in_offset_order or is_sorted or all(map(_wraps_own_buffer, tensors.values()))
+
+
+def _is_reordered_file(arrays: Mapping[str, Array]) -> bool:
+    """Whether several layers each list the weight before the bias, unlike sorted names.
+
+    A random order can too, so the arrays must be adjacent in memory, as in a mapped file.
+    """
+    indices = {name: index for index, name in enumerate(arrays)}
+    bias_offsets = [
+        index - indices[weight]
+        for name, index in indices.items()
+        if name.endswith(".bias") and (weight := name.removesuffix("bias") + "weight") in indices
+    ]
+    sizes = {array.ctypes.data: array.nbytes for array in arrays.values() if array.size}
+    is_mapped = any(address + size in sizes for address, size in sizes.items())
+    return is_mapped and len(bias_offsets) > 1 and min(bias_offsets) > 0
 
 
 def _wraps_own_buffer(tensor: Any) -> bool:

@@ -92,7 +92,14 @@ def drop_tied_tensors(trained: Mapping[str, Array], naming: TensorNaming) -> dic
     stored = {name: trained[name] for name in trained if name not in naming.ties}
     for name, tensor in trained.items():
         if (target := naming.ties.get(name)) is not None:
-            if not np.array_equal(stored.setdefault(target, tensor), tensor, equal_nan=True):
+            if (shape := stored.setdefault(target, tensor).shape) != tensor.shape:
+                raise LomaraError(
+                    "invalid",
+                    f"the model ties {name!r} to {target!r}, but their trained shapes are "
+                    f"{tensor.shape} and {shape}; save_model records a slice as a tie, so "
+                    "submit the network's state_dict",
+                )
+            if not np.array_equal(stored[target], tensor, equal_nan=True):
                 raise LomaraError(
                     "invalid",
                     f"the model ties {name!r} to {target!r}, but their trained values differ; "
