@@ -8,3 +8,4 @@
 - **Tests:** `tests/client/test_inputs.py::test_converted_tensors_of_a_mixed_precision_file_record_no_order`, which failed first.
 - **Cost:** A hand-built dictionary of that form records no order either. Its digest changes, so repeating an earlier SDK's submission gets `conflict`.
 - **Open:** If at most one tensor is not copied, the dictionary equals a hand-built `{"w": pretrained, "b": zeros}` in names, dtypes and buffers. Two former dtypes on one side of the run are not recognized either. That test's last case and `test_copied_tensors_of_a_mixed_precision_file_record_no_order` are expected to fail.
+- **Review** (the fourth tester of the client fixes, a model): the changed test keeps its former input, assertion and strict expected failure as its last case. The fix caused a case of [7.304](bug-7.304-dictionary-order-was-sorted.md).

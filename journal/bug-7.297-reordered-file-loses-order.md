@@ -8,3 +8,5 @@
 - **Test:** `tests/client/test_inputs.py::test_loaded_tensors_in_the_order_of_their_network_record_it`, which failed first.
 - **Cost:** None measured.
 - **Open:** A network with fewer than two biases (that test's second case, expected to fail), and the tensors of the other loaders, whose buffers are those of a random order. Copies of the tensors record the order, as a real run confirmed.
+- **Review** (the fourth tester of the client fixes, a model): since [7.304](bug-7.304-dictionary-order-was-sorted.md), the open cases fail a `NumPyClient` with the reason, and no longer swap tensors.
+- **Also open:** A mapped file's tensors in reverse, as from a `popitem` loop, list each weight first, so the fix records that order. Real trainers that read by position swapped them, as on 92ef98a. A network of `features` and `classifier` has exactly that order, so no rule separates the two. Test: `test_loaded_tensors_in_reverse_record_no_order`, expected to fail.

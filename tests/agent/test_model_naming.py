@@ -229,6 +229,24 @@ def test_dictionary_made_from_a_state_dict_records_its_order(tmp_path, convert):
     assert_doubled(model, run_lease(tmp_path, "SquareClient", resubmitted)[1])
 
 
+@pytest.mark.parametrize("library", [safetensors.torch, safetensors.numpy], ids=["torch", "numpy"])
+@pytest.mark.parametrize("loaded_names", ["abc", "bc"])
+def test_dictionary_with_loaded_tensors_keeps_its_sequence(tmp_path, library, loaded_names):
+    state = {name: torch.full((2,), index + 1.0) for index, name in enumerate("bca")}
+    save_file({name: state[name] for name in loaded_names}, tmp_path / "initial.safetensors")
+    model = encode_model(state | library.load_file(tmp_path / "initial.safetensors"))
+    members = [Member(name) for name in "xy"]
+    pulled = Model(
+        "x", 0, "", extract_member(compose_model([model] * 2, members), members[0], members)
+    )
+    torch.save(pulled.to_state_dict(), tmp_path / "pulled.pt")
+
+    assert_doubled(model, run_lease(tmp_path, "train_by_position", model, names=list(state))[1])
+    for tensors in (pulled.to_numpy(), torch.load(tmp_path / "pulled.pt", weights_only=True)):
+        assert list(tensors) == list(state)
+        assert bytes(encode_model(tensors)) == bytes(model)
+
+
 def test_pulled_model_with_ties_gains_no_order(tmp_path):
     network = torch.nn.ModuleDict({name: torch.nn.Linear(2, 2) for name in "cba"})
     network["b"].weight = network["a"].weight

@@ -142,6 +142,14 @@ def test_loaded_tensors_in_the_order_of_their_network_record_it(tmp_path, names)
     assert get_recorded_order({name: loaded[name] for name in names.split()}) == names.split()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.297: like a network's order")
+def test_loaded_tensors_in_reverse_record_no_order(tmp_path):
+    names = [f"{layer}.{leaf}" for layer in "abc" for leaf in ("weight", "bias")]
+    loaded = load_saved_tensors(tmp_path, dict.fromkeys(names, "float32"))
+
+    assert get_recorded_order(dict(loaded.popitem() for _ in names)) is None
+
+
 def test_loaded_tensors_with_renamed_layers_record_no_order(tmp_path):
     names = [f"{layer}.{leaf}" for layer in "abc" for leaf in ("weight", "bias")]
     tensors = load_saved_tensors(tmp_path, dict.fromkeys(names, "float32"))

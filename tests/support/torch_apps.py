@@ -146,6 +146,11 @@ def train_tied(model, context):
     return TrainResult(double_parameters(network).state_dict(), 5)
 
 
+def train_by_position(model, context):
+    pairs = zip(context.config["names"], model.values(), strict=True)
+    return TrainResult({name: 2 * array for name, array in pairs}, 5)
+
+
 def train_untied(model, context):
     model["decoder.weight"] += 1
     return TrainResult(model, 5)

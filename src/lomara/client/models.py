@@ -15,9 +15,9 @@ from lomara.protocol.tensors import (
     parse_layout,
     view_tensors,
 )
-from lomara.protocol.tensors.arrays import serialize_state_dict
+from lomara.protocol.tensors.arrays import mark_order_unconfirmed, serialize_state_dict
 from lomara.protocol.tensors.layout import get_header_size
-from lomara.protocol.tensors.naming import expand_tensors, read_naming
+from lomara.protocol.tensors.naming import UNCONFIRMED_ORDER_KEY, expand_tensors, read_naming
 from lomara.runtime.files import map_file, write_file_atomically
 from lomara.runtime.paths import expand_path
 
@@ -38,13 +38,18 @@ class Model:
 
     def to_numpy(self) -> dict[str, Array]:
         """Return the tensors in their submitted order, as views of `content` unless tied."""
-        return expand_tensors(view_tensors(self.content), read_naming(parse_layout(self.content)))
+        arrays = expand_tensors(view_tensors(self.content), read_naming(parse_layout(self.content)))
+        return mark_order_unconfirmed(arrays) if self._has_unconfirmed_order() else arrays
 
     def to_state_dict(self) -> "dict[str, torch.Tensor]":
         """Return the tensors for `torch.nn.Module.load_state_dict`."""
         from lomara.protocol.tensors.pytorch import convert_to_state_dict
 
-        return convert_to_state_dict(self.to_numpy())
+        tensors = convert_to_state_dict(self.to_numpy())
+        return mark_order_unconfirmed(tensors) if self._has_unconfirmed_order() else tensors
+
+    def _has_unconfirmed_order(self) -> bool:
+        return UNCONFIRMED_ORDER_KEY in parse_layout(self.content).metadata
 
     def save(self, path: str | os.PathLike[str]) -> None:
         """Replace a file atomically. A link is followed, and a pipe or a device is written to."""

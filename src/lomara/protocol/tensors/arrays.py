@@ -1,16 +1,21 @@
 """Users' tensors as NumPy arrays."""
 
 import sys
+from collections import OrderedDict
 from collections.abc import Mapping
 from itertools import groupby, pairwise
-from typing import Any
+from typing import Any, TypeVar
 
 import numpy as np
 
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tensors.dtypes import Array
-from lomara.protocol.tensors.layout import serialize_tensors
-from lomara.protocol.tensors.naming import encode_naming
+from lomara.protocol.tensors.layout import create_layout, get_tensor_type, serialize_tensors
+from lomara.protocol.tensors.naming import UNCONFIRMED_ORDER_KEY, encode_naming
+
+_UNCONFIRMED_ORDER_ATTRIBUTE = "_lomara_unconfirmed_order"
+
+_Tensor = TypeVar("_Tensor")
 
 
 def convert_tensors(tensors: Mapping[str, object]) -> dict[str, Array]:
@@ -22,6 +27,7 @@ def serialize_state_dict(tensors: Mapping[str, object]) -> memoryview:
     """Return a safetensors file that records the order, and stores tied PyTorch tensors once."""
     # Only Module.state_dict() sets _metadata, and its order is the network's even if it is sorted.
     is_state_dict = hasattr(tensors, "_metadata")
+    is_unconfirmed = hasattr(tensors, _UNCONFIRMED_ORDER_ATTRIBUTE)
     # A mapping may load each tensor on access, into the memory of one that was freed.
     tensors = dict(tensors.items())
     arrays, ties = convert_tensors(tensors), {}
@@ -30,8 +36,20 @@ def serialize_state_dict(tensors: Mapping[str, object]) -> memoryview:
 
         ties = find_ties(tensors)
     stored = {name: array for name, array in arrays.items() if name not in ties}
-    is_ordered = is_state_dict or not _has_file_order(tensors, arrays)
-    return serialize_tensors(stored, encode_naming(list(arrays), ties) if is_ordered else ties)
+    names = list(arrays)
+    if is_state_dict or not (is_unconfirmed or _has_file_order(tensors, arrays)):
+        return serialize_tensors(stored, encode_naming(names, ties))
+    layout = create_layout({name: get_tensor_type(name, arrays[name]) for name in names})
+    if names in (sorted(names), list(layout.tensors)):
+        return serialize_tensors(stored, ties)
+    return serialize_tensors(stored, encode_naming(names, ties, UNCONFIRMED_ORDER_KEY))
+
+
+def mark_order_unconfirmed(tensors: Mapping[str, _Tensor]) -> dict[str, _Tensor]:
+    """Return a dictionary whose order serialize_state_dict does not record as the network's."""
+    marked = OrderedDict(tensors)  # torch.load refuses a subclass of dict that it does not know.
+    setattr(marked, _UNCONFIRMED_ORDER_ATTRIBUTE, True)
+    return marked
 
 
 def _has_file_order(tensors: Mapping[str, object], arrays: Mapping[str, Array]) -> bool:

@@ -19,14 +19,16 @@ from lomara.protocol.tensors.members import select_member_tensors
 
 # A JSON array: for each name in the state_dict's order, its index among the sorted names.
 ORDER_KEY = "lomara.order"
+# The same for a dictionary whose order may be a file loader's instead of the network's.
+UNCONFIRMED_ORDER_KEY = "lomara.unconfirmed_order"
 # In a merged job's model, this prefix and a task's name have that member's entries as JSON.
 MEMBER_KEY_PREFIX = "lomara.member/"
 
 
 class TensorNaming(NamedTuple):
-    names: list[str]  # Stored and tied, in the state_dict's order if is_ordered.
+    names: list[str]  # Stored and tied, in the submitted order, or else sorted.
     ties: dict[str, str]  # The stored name of each tied name.
-    is_ordered: bool
+    is_ordered: bool  # Whether `names` is known to be in the network's order.
     metadata: dict[str, str]  # The entries that say this.
 
 
@@ -35,12 +37,14 @@ def is_positional(names: Sequence[str]) -> bool:
     return set(names) == set(map(str, range(len(names))))
 
 
-def encode_naming(names: Sequence[str], ties: Mapping[str, str]) -> dict[str, str]:
-    """Return the metadata of a model. `names` is in the network's order, with the tied names."""
+def encode_naming(
+    names: Sequence[str], ties: Mapping[str, str], order_key: str = ORDER_KEY
+) -> dict[str, str]:
+    """Return the metadata of a model. `names` is in the submitted order, with the tied names."""
     if is_positional(names):
         return dict(ties)
     indices = {name: index for index, name in enumerate(sorted(names))}
-    return {**ties, ORDER_KEY: msgspec.json.encode([indices[name] for name in names]).decode()}
+    return {**ties, order_key: msgspec.json.encode([indices[name] for name in names]).decode()}
 
 
 def read_naming(layout: Layout) -> TensorNaming:
@@ -65,13 +69,15 @@ def _decode_naming(stored_names: list[str], metadata: Mapping[str, str]) -> Tens
     names = [*stored_names, *ties]
     if is_positional(names):
         return TensorNaming(sorted(names, key=int), ties, True, ties)
+    is_ordered = ORDER_KEY in metadata
+    order_key = ORDER_KEY if is_ordered else UNCONFIRMED_ORDER_KEY
     # Another program may have changed the tensors and kept the metadata.
     with contextlib.suppress(msgspec.MsgspecError):
-        indices = msgspec.json.decode(metadata.get(ORDER_KEY, ""), type=list[int])
+        indices = msgspec.json.decode(metadata.get(order_key, ""), type=list[int])
         if sorted(indices) == list(range(len(names))):
             names.sort()
-            entries = {**ties, ORDER_KEY: metadata[ORDER_KEY]}
-            return TensorNaming([names[index] for index in indices], ties, True, entries)
+            entries = {**ties, order_key: metadata[order_key]}
+            return TensorNaming([names[index] for index in indices], ties, is_ordered, entries)
     return TensorNaming(sorted(names), ties, False, ties)
 
 

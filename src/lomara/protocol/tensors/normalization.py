@@ -92,7 +92,9 @@ def find_unnamed_statistics(
     """
     layout = parse_layout(model)
     naming = read_naming(layout)
-    names = [naming.ties.get(name, name) for name in naming.names]
+    # An unconfirmed order may be random, which would separate a variance from its mean.
+    order = naming.names if naming.is_ordered else sorted(naming.names)
+    names = [naming.ties.get(name, name) for name in order]
     tensors = [_Tensor(name, model, layout.tensors[name]) for name in names]
     runs = list(_split_runs(tensors)) if is_positional(naming.names) else []
     if variance_tensors is None:
