@@ -1,4 +1,4 @@
-"""The egress log of a process that starts on a full disk."""
+"""The egress log of a process that starts on a full disk, or with an unusable path."""
 
 import contextlib
 import errno
@@ -30,3 +30,10 @@ def test_log_with_an_incomplete_line_opens_on_a_full_disk(tmp_path):
 
     _, line = path.read_text().splitlines()
     assert json.loads(line)["message"] == "update"
+
+
+def test_log_that_cannot_be_opened_names_the_cause(tmp_path):
+    (path := tmp_path / "egress.jsonl").mkdir()
+
+    with pytest.raises(LomaraError, match=r"egress\.jsonl: Is a directory"):
+        egress.EgressLog(path)

@@ -71,8 +71,8 @@ def test_abort_does_not_hide_the_stall_of_a_task_that_only_evaluates():
     assert "after 250 s, it has 0 of" in get_stall(scenario)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.293")
-def test_late_member_trains_apart_after_its_siblings_were_cancelled():
+@pytest.mark.parametrize("merge_size", [3, 4])
+def test_late_member_waits_only_for_a_size_that_its_family_has_not_reached(merge_size):
     scenario = Scenario()
     for name in ("first", "second", "third"):
         scenario.submit(name, merge_size=3, **FAMILY)
@@ -81,6 +81,7 @@ def test_late_member_trains_apart_after_its_siblings_were_cancelled():
     for name in ("second", "third"):
         scenario.apply(ChangeTask(name, "cancel"))
 
-    scenario.submit(merge_size=3, **FAMILY)
+    scenario.submit(merge_size=merge_size, **FAMILY)
 
-    assert get_stall(scenario) == ""
+    expected = "" if merge_size == 3 else "its merge family has 1 of merge_size=4 tasks"
+    assert get_stall(scenario) == expected

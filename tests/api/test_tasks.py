@@ -250,3 +250,13 @@ async def test_site_task_has_no_unset_key_that_an_earlier_client_would_refuse(ap
 
     assert "variance_tensors" not in task["spec"]
     assert task["spec"].keys() >= {"bundle", "privacy", "best_metric", "best_mode"}
+
+
+async def test_change_warns_of_an_absent_config_key_that_it_removes(api_cluster):
+    await api_cluster.submit(create_spec(config={"rate": 1}))
+    body = {"changes": {"config": {"rate": None, "rtae": None}}}
+
+    reply = await api_cluster.call(routes.UPDATE_TASK, body, task="xray")
+
+    (warning,) = [text for text in reply.json["warnings"] if "to remove" in text]
+    assert "'rtae'" in warning

@@ -109,3 +109,24 @@ async def test_transfer_through_an_https_proxy_outlasts_the_read_timeout(servers
     with contextlib.closing(server), servers.start(send_late) as client:
         assert (await asyncio.to_thread(client.pull_model, "triage")).version == 7
     await asyncio.gather(*tunnels)
+
+
+@pytest.mark.parametrize(("body_size", "expected_reply"), [(1, b"second"), (30_000_000, b"first")])
+def test_upload_waits_for_the_replication_of_its_body(
+    servers, monkeypatch, resumed, body_size, expected_reply
+) -> None:
+    def reply_late(handler: Handler) -> None:
+        if handler.command == "POST":
+            resumed.wait(30)
+        elif handler.path == routes.GET_HEALTH.path:  # The client is past its timeout.
+            resumed.set()
+        with contextlib.suppress(OSError):
+            create_reply(200, b"first")(handler)
+
+    monkeypatch.setattr(session, "TRANSFER_TIMEOUT_SECONDS", 0.0)
+    client = servers.start(reply_late, create_reply(200, b"second"))
+
+    body = [bytes(body_size)]
+    reply = client.session.send("POST", "/", lambda reply: reply.read(), body, is_transfer=True)
+
+    assert reply == expected_reply

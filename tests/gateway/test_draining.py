@@ -5,7 +5,7 @@ from unittest import mock
 
 import pytest
 
-from lomara.gateway import worker as worker_module
+from lomara.aggregator import draining
 from lomara.gateway.service import STOP_TIMEOUT_SECONDS
 from lomara.gateway.worker import GatewayWorker
 
@@ -24,8 +24,8 @@ async def test_drain_ends_once_nothing_is_in_transit(monkeypatch, cause, busy_se
         worker._context.link.has_uncommitted_reports = busy_cause == "report"
 
     await sleep(0)
-    monkeypatch.setattr(worker_module, "asyncio", SimpleNamespace(sleep=sleep))
-    monkeypatch.setattr(worker_module, "time", SimpleNamespace(monotonic=lambda: now))
+    monkeypatch.setattr(draining, "asyncio", SimpleNamespace(sleep=sleep))
+    monkeypatch.setattr(draining, "time", SimpleNamespace(monotonic=lambda: now))
 
     await GatewayWorker.drain(worker)
 

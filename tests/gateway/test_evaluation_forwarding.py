@@ -217,3 +217,23 @@ async def test_crash_keeps_an_evaluation_that_has_just_been_forwarded(site):
 def test_evaluations_of_a_task_outside_the_ticket_are_refused():
     with pytest.raises(LomaraError, match="task='c' is not a task of lease box0:1"):
         HeldEvaluations(2, pytest.fail).add_to_pool(TICKET, "c", [Evaluation("box0:1", 1, {})])
+
+
+@pytest.mark.parametrize("due_boxes", [["box0", "box1"], ["box1", "box2"], []])
+@pytest.mark.parametrize("new_session_count", [0, 1, 2])
+def test_mean_is_repeated_only_if_a_new_session_still_expects_it(
+    site, due_boxes, new_session_count
+):
+    held = site.held[FIRST]
+    for index in range(2):
+        site.add_evaluation(FIRST, index)
+    held.set_due_evaluations([DueEvaluations(POOL_IDS[0], "site", ["box0", "box1"], [])])
+    (report,) = site.reports
+
+    for _ in range(new_session_count):
+        held.record_new_session()
+    due = [DueEvaluations(POOL_IDS[0], "site", due_boxes, [])] if due_boxes else []
+    for _ in range(2):
+        held.set_due_evaluations(due)
+
+    assert site.reports == [report] * (2 if new_session_count and "box0" in due_boxes else 1)

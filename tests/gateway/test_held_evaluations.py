@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import signal
 
 import pytest
 from gateway.test_held_updates import start_leases, wait_in_thread
@@ -18,11 +19,11 @@ from lomara.runtime import children
 
 def stop_clock(record):
     if record.msg == "draining":
-        sys.modules["__main__"].time = children.time
+        sys.modules[record.name].time = children.time
     return True
 
 children.time = types.SimpleNamespace(monotonic=lambda: 0.0)
-logging.getLogger("__main__").addFilter(stop_clock)
+logging.getLogger("lomara.aggregator.draining").addFilter(stop_clock)
 """
 
 
@@ -144,3 +145,25 @@ async def test_crash_keeps_the_held_evaluations(client, start_gateway, create_bo
 
     await check_mean(client, "crash", 3, 3)
     assert not list(gateway.directory.glob("state/held/*/*"))
+
+
+async def test_mean_that_becomes_due_during_a_pause_is_reported_in_the_next_session(
+    client, start_gateway, create_box
+):
+    gateway = start_gateway("paused", min_sum_size=2)
+    absent = await create_box("paused", 2)
+    await absent.connect()
+    absent.control.socket.abort()  # The pool waits for this box.
+    await wait_in_thread(lambda: not client.get_site("paused").list_boxes()[0].is_online)
+    submit_task(client, "paused", evaluation_box_count=3, min_updates=2)
+    for box, loss in zip(await start_leases(create_box, "paused", 2), (1, 2), strict=True):
+        box.send(Evaluation(box.grant.lease, 10, {"paused": {"loss": loss}}))
+        await box.upload(1)
+    await wait_in_thread(lambda: not client.get_task("paused").running_count)
+
+    os.killpg(gateway.process.pid, signal.SIGSTOP)
+    client.update_task("paused", {"evaluation_box_count": 2})
+    await wait_in_thread(lambda: not gateway.get_status().worker_count)
+    os.killpg(gateway.process.pid, signal.SIGCONT)
+
+    await check_mean(client, "paused", 1.5, 2)

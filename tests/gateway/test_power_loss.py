@@ -12,6 +12,8 @@ from support.gateways import submit_task
 from support.waiting import wait_until_async
 
 from lomara.gateway.held import HeldUpdates, UpdateRecord
+from lomara.gateway.policy import GatewayDirectory
+from lomara.gateway.service import _reassign_held_updates
 from lomara.protocol.errors import LomaraError
 from lomara.transport.messages import Continue, Upload
 from lomara.transport.pool import ConnectionPool, expect_reply
@@ -148,3 +150,14 @@ async def test_partial_upload_resumes_after_a_restart(client, start_gateway, cre
 
     if await wait_until_async(resume_upload, timeout=60, interval=0.2) == [0]:
         raise UploadRestartedError
+
+
+def test_files_of_a_removed_worker_are_moved_durably(tmp_path, monkeypatch):
+    directory, listings = GatewayDirectory(tmp_path), []
+    (source := directory.get_held_directory(1)).mkdir(parents=True)
+    (source / "pool.evaluations").touch()
+    monkeypatch.setattr(os, "fsync", lambda descriptor: listings.append(os.listdir(descriptor)))
+
+    _reassign_held_updates(directory, 1)
+
+    assert listings == [["pool.evaluations"], []]  # The destination, and then the source.

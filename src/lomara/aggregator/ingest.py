@@ -15,6 +15,7 @@ from lomara.aggregator.access import Peer
 from lomara.aggregator.context import IngestContext
 from lomara.aggregator.control import ControlService
 from lomara.aggregator.control_port import ControlPort
+from lomara.aggregator.draining import drain_worker
 from lomara.aggregator.resolver import REPEAT_SECONDS
 from lomara.aggregator.statistics import WorkerStatistics
 from lomara.aggregator.sums import SumWriter
@@ -91,6 +92,7 @@ class IngestWorker(ABC, Generic[_Context, _Sums]):
 
     async def drain(self) -> None:
         """Called at a stop, while the worker still listens and is linked."""
+        await drain_worker(self._control, self._context.link)
 
     async def handle_server_request(
         self, connection: Connection, peer: Peer, request: ServerRequest

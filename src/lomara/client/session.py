@@ -30,8 +30,9 @@ CONNECT_TIMEOUT_SECONDS = 2.0
 # that is down does not cost every command the full timeout. That follows if none is so quick.
 QUICK_CONNECT_SECONDS = 0.4
 READ_TIMEOUT_SECONDS = 5.0
-# Without progress. A submission is answered only after its model is validated and replicated.
-TRANSFER_TIMEOUT_SECONDS = 120.0
+TRANSFER_TIMEOUT_SECONDS = 120.0  # Without progress.
+# An upload is answered only once it is replicated. A responsive coordinator gets time for that.
+MIN_REPLICATION_BYTES_PER_SECOND = 500e3
 _RETRY_INTERVAL_SECONDS = 0.2
 _MAX_CLOCK_READ_SECONDS = 0.1  # A slower read is repeated once.
 _MAX_IDLE_CONNECTIONS = 16
@@ -92,10 +93,11 @@ class Session:
         cluster time before the first, so that the leader can tell what a late one has missed.
         """
         headers, needs_start_time = {}, method != "GET"
+        body_size = sum(map(len, body))
         if method != "GET":
             headers = {
                 api.IDEMPOTENCY_HEADER: secrets.token_hex(16),
-                "Content-Length": str(sum(map(len, body))),
+                "Content-Length": str(body_size),
                 "Content-Type": "application/octet-stream" if is_transfer else "application/json",
             }
         is_searching = not self._has_answer
@@ -114,7 +116,8 @@ class Session:
                     if needs_start_time:
                         headers |= self._fetch_start_headers(index, connect_seconds, call_time)
                         needs_start_time = False
-                    with handle_stalls(partial(self._should_wait, index) if is_transfer else None):
+                    should_wait = partial(self._should_wait, index, body_size)
+                    with handle_stalls(should_wait if is_transfer else None):
                         result = self._send_once(index, method, path, headers, body, timeout, read)
                 except LomaraError as error:
                     if error.code not in RETRYABLE_CODES and error.code != "corrupt":
@@ -132,10 +135,13 @@ class Session:
                 raise _combine_errors(errors)
             time.sleep(_RETRY_INTERVAL_SECONDS)
 
-    def _should_wait(self, index: int, stalled_seconds: float) -> bool:
+    def _should_wait(self, index: int, body_size: int, stalled_seconds: float) -> bool:
         """A transfer leaves a coordinator only if that is silent while another one answers."""
-        if not READ_TIMEOUT_SECONDS <= stalled_seconds < TRANSFER_TIMEOUT_SECONDS:
-            return stalled_seconds < TRANSFER_TIMEOUT_SECONDS
+        if stalled_seconds >= TRANSFER_TIMEOUT_SECONDS:
+            max_seconds = TRANSFER_TIMEOUT_SECONDS + body_size / MIN_REPLICATION_BYTES_PER_SECOND
+            return stalled_seconds < max_seconds and self._is_responsive(index)
+        if stalled_seconds < READ_TIMEOUT_SECONDS:
+            return True
         others = (other for other in range(len(self._pools)) if other != index)
         # In the other order, a network stall that ends between the probes would restart it.
         return not any(map(self._is_responsive, others)) or self._is_responsive(index)

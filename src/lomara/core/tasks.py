@@ -116,7 +116,11 @@ def start_complete_family(context: Context, family: str) -> None:
     """A job waits for members to be submitted, not for those that are in another job."""
     members = get_active_members(context.state, family)
     member_count = len(members)
-    if context.state.format_version >= 3:  # A cancelled member must not wait once it resumes.
+    if context.state.format_version >= 3:
+        # A member that has trained shows that the family has reached its merge_size.
+        reached_sizes = [x.spec.merge_size for x in members if x.acknowledged_count]
+        member_count = max([member_count, *reached_sizes])
+        # A cancelled member must not wait once it resumes.
         members = [x for x in context.state.tasks.values() if x.spec.merge_family == family]
     for job in (context.state.jobs[member.job] for member in members):
         if len(job.tasks) < job.spec.merge_size <= member_count:

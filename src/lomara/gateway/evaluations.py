@@ -36,7 +36,7 @@ class _Pool:
 
 
 class HeldEvaluations:
-    """Reports an evaluation at most once: when it is due, pooled with min_sum_size boxes."""
+    """Reports an evaluation in at most one mean: when it is due, with min_sum_size boxes."""
 
     def __init__(self, min_sum_size: int, send_report: Callable[[Report], None]) -> None:
         self.min_sum_size = min_sum_size
@@ -49,6 +49,9 @@ class HeldEvaluations:
         self._send_report = send_report
         self._pools: dict[str, _Pool] = {}  # Least recently used first.
         self._due: dict[str, DueEvaluations] = {}
+        # Of pools that are still due, so the leader may not have committed them.
+        self._sent_reports: list[EvaluationsPooled] = []
+        self._previous_session_reports: list[EvaluationsPooled] = []
 
     @property
     def is_empty(self) -> bool:
@@ -115,10 +118,28 @@ class HeldEvaluations:
         if pool_id in self._due:
             self._report_pool(self._due[pool_id])
 
+    def record_new_session(self) -> None:
+        """The link has dropped its uncommitted reports. The next due list shows which they were."""
+        self._previous_session_reports += self._sent_reports
+        self._sent_reports = []
+
     def set_due_evaluations(self, due: Sequence[DueEvaluations]) -> None:
         self._due = {item.pool_id: item for item in due}
+        self._sent_reports = list(filter(self._is_report_due, self._sent_reports))
+        for report in filter(self._is_report_due, self._previous_session_reports):
+            self._send_mean(report)  # The same mean reveals nothing new.
+        self._previous_session_reports = []
         for item in due:
             self._report_pool(item)
+
+    def _is_report_due(self, report: EvaluationsPooled) -> bool:
+        due = self._due.get(report.pool_id)
+        box_names = {parse_lease_id(item.lease)[0] for item in report.evaluations}
+        return due is not None and box_names.issubset(due.boxes)
+
+    def _send_mean(self, report: EvaluationsPooled) -> None:
+        self._sent_reports.append(report)
+        self._send_report(report)
 
     def _report_pool(self, due: DueEvaluations) -> None:
         if (pool := self._pools.get(due.pool_id)) is None:
@@ -134,4 +155,4 @@ class HeldEvaluations:
         counts = ticket.max_sample_counts or (ticket.max_sample_count,) * len(ticket.tasks)
         limits = {pool.task: counts[ticket.tasks.index(pool.task)]}
         pooled = pool_evaluations(evaluations, limits, ticket.scalars, self.min_sum_size)
-        self._send_report(EvaluationsPooled(due.pool_id, pooled))
+        self._send_mean(EvaluationsPooled(due.pool_id, pooled))

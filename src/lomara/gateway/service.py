@@ -11,11 +11,17 @@ from msgspec.structs import replace
 from lomara.agent.connector import Connector
 from lomara.agent.site.egress import EgressLog
 from lomara.agent.site.identity import follow_coordinators, load_or_enrol, maintain_certificate
+from lomara.aggregator.draining import DRAIN_TIMEOUT_SECONDS
 from lomara.gateway.policy import GatewayDirectory, GatewayPolicy, find_source_host
-from lomara.gateway.worker import DRAIN_TIMEOUT_SECONDS, fetch_settings
+from lomara.gateway.worker import fetch_settings
 from lomara.protocol.errors import LomaraError
 from lomara.runtime.children import stop_children
-from lomara.runtime.files import create_state_directory, lock_directory, write_file_if_changed
+from lomara.runtime.files import (
+    create_state_directory,
+    lock_directory,
+    sync_directory,
+    write_file_if_changed,
+)
 from lomara.runtime.services import Service
 from lomara.runtime.toml import encode_toml
 from lomara.transport.listener import find_listen_error
@@ -80,4 +86,7 @@ def _reassign_held_updates(directory: GatewayDirectory, worker_count: int) -> No
     for removed in set(kept[0].parent.iterdir()) - set(kept):
         for path in removed.iterdir():
             os.replace(path, kept[0] / path.name)
+        # Otherwise a power loss could restore a file here after its evaluations have left.
+        sync_directory(kept[0])
+        sync_directory(removed)
         removed.rmdir()

@@ -11,6 +11,7 @@ from pathlib import Path
 from lomara.agent.connector import Connector
 from lomara.agent.site.egress import EgressLog
 from lomara.aggregator.access import Peer
+from lomara.aggregator.draining import drain_worker
 from lomara.aggregator.ingest import IngestWorker, ListenSettings
 from lomara.gateway.context import UPLOAD_MEMORY_SHARE, GatewayContext
 from lomara.gateway.held import HeldUpdates
@@ -37,8 +38,6 @@ logger = logging.getLogger(__name__)
 _SETTINGS_RETRY_SECONDS = 1.0
 _SYNC_INTERVAL_SECONDS = 1.0
 # Real seconds.
-DRAIN_TIMEOUT_SECONDS = 2.0
-_DRAIN_POLL_SECONDS = 0.02
 _PROBE_VALIDITY_SECONDS = 1.0  # Evaluations follow the answer to another worker's probe.
 
 
@@ -110,20 +109,14 @@ class GatewayWorker(IngestWorker[GatewayContext, GatewaySumWriter]):
             context.tasks.start(watch_coordinators(context, self._credentials))
 
     async def drain(self) -> None:
-        """Receive the evaluations in transit, which nobody sends again, and commit the reports."""
         context = self._context
         context.forwarder.is_stopping = True
         context.evaluations.set_due_evaluations(())  # The next process reports them.
-        self._control.drain_connections()
-        logger.info("draining")
-        deadline = time.monotonic() + DRAIN_TIMEOUT_SECONDS
-        while (now := time.monotonic()) < deadline and (
-            self._control.has_connections
-            or context.forwarder.is_sending
-            or now < self._probe_expiry_time
-            or (context.link.has_quorum and context.link.has_uncommitted_reports)
-        ):
-            await asyncio.sleep(_DRAIN_POLL_SECONDS)
+        await drain_worker(
+            self._control,
+            context.link,
+            lambda now: context.forwarder.is_sending or now < self._probe_expiry_time,
+        )
 
     async def handle_server_request(
         self, connection: Connection, peer: Peer, request: ServerRequest
@@ -142,6 +135,11 @@ class GatewayWorker(IngestWorker[GatewayContext, GatewaySumWriter]):
         else:
             self._probe_expiry_time = time.monotonic() + _PROBE_VALIDITY_SECONDS
         return connection.send_header(Stored())
+
+    def on_link_opened(self, is_new_session: bool) -> None:
+        super().on_link_opened(is_new_session)
+        if is_new_session:
+            self._context.evaluations.record_new_session()
 
     def on_order(self, order: link.Order) -> None:
         match order:

@@ -79,7 +79,10 @@ class EgressLog:
     def __init__(self, path: Path) -> None:
         self._path = path
         self._has_failed = False  # The last write.
-        path.open("ab").close()  # An unusable path fails now, and a full disk only in `record`.
+        try:
+            path.open("ab").close()  # An unusable path fails now, and a full disk only in `record`.
+        except OSError as error:
+            raise LomaraError("unavailable", f"cannot open {path}: {error.strerror}") from error
         self._handler = _RaisingFileHandler(
             path,
             maxBytes=_EGRESS_FILE_BYTES,

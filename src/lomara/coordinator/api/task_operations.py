@@ -193,6 +193,11 @@ def update_task(call: Call) -> Change:
     warnings += describe_misplaced_keys(
         key for key in plan.spec.config if key not in task.spec.config
     )
+    warnings += [
+        f"config has no key {key!r} to remove at version {plan.from_version}"
+        for key, value in (request.changes.get("config") or {}).items()
+        if value is None and key not in previous.config
+    ]
     if is_mode_omitted and metric in STANDARD_SCALARS:
         # Release 92ef98a also omits a task file's best_mode if that does not change.
         if previous.best_mode and previous.is_best_maximal != plan.spec.is_best_maximal:
