@@ -7,3 +7,4 @@
 - **Test:** `test_max_update_norm_of_one_merged_member_does_not_exempt_another` in `tests/core/test_outliers.py`.
 - **Cost:** A member that set the key to admit correct outliers needs its siblings to set it too.
 - **Not changed:** The bound covers the trunk and all heads together. On a real cluster, three members that each published alone with 5.7 had every update rejected when merged, and status showed the errors. A bound for each member needs its norm from workers and gateways. `docs/merging.md` now states the rule.
+- **Follow-up (a new tester, a model):** With five real agents, one box's updates were 10⁶ times too large, from the start or from version 2. The member without a bound reached 5.0 at version 5, whether its sibling set no bound, one or both.

@@ -6,3 +6,4 @@
 - **Fix:** `ModelInfo` has, by optimizer, the size of the trunk's and the head's own entries. Their sum is a lower bound. For 7.259's family it is 19,441,066 bytes, and the real header has 19,488,888.
 - **Test:** `tests/api/test_merged_limits.py`.
 - **Open:** The sum omits metadata, and the digits that other members add to an offset. A family that only these take over the limit is accepted. It stalls with that error ([7.280](bug-7.280-stall-names-no-error.md)) until it is split. An exact check needs every member's header at the leader. The test has an expected failure for it.
+- **Follow-up (a new tester, a model):** On a real cluster, five families over the lower bound were refused. Two under it were accepted and stalled: with long names, the real header was 1.5% larger than the bound.
