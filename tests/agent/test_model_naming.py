@@ -21,7 +21,8 @@ from lomara.aggregation import compose_model, extract_member  # noqa: E402
 from lomara.client.models import Model, encode_model  # noqa: E402
 from lomara.protocol.errors import LomaraError  # noqa: E402
 from lomara.protocol.tasks import Member  # noqa: E402
-from lomara.protocol.tensors import view_tensors  # noqa: E402
+from lomara.protocol.tensors import parse_layout, serialize_tensors, view_tensors  # noqa: E402
+from lomara.protocol.tensors.naming import read_naming  # noqa: E402
 
 
 def run_lease(directory: Path, entry, model, members=None, evaluate=False, **config):
@@ -261,3 +262,79 @@ def test_unpickled_arrays_record_their_order(tmp_path):
     model = encode_model(pickle.loads(pickle.dumps(arrays, protocol=5)))
 
     assert_doubled(model, run_lease(tmp_path, "SquareClient", model)[1])
+
+
+def create_mixed_arrays(names):
+    """Every layout stores "b" first, because its items are the largest."""
+    arrays = {"a": np.full(2, 1, np.float32), "b": np.full(2, 2, np.float64)}
+    return {name: arrays[name] for name in names}
+
+
+def load_in_order(names):
+    """Return one of the random orders of safetensors.torch.load. The network's is "abc"."""
+    state = {name: torch.full((2,), index + 1.0) for index, name in enumerate("abc")}
+    loaded = safetensors.torch.load(safetensors.torch.save(state))
+    return {name: loaded[name] for name in names}
+
+
+@pytest.mark.parametrize("names", ["ab", "ba"])
+def test_dictionary_with_mixed_dtypes_keeps_its_order(tmp_path, names):
+    model = encode_model(create_mixed_arrays(names))
+
+    assert_doubled(model, run_lease(tmp_path, "train_by_position", model, names=list(names))[1])
+    assert list(Model("task", 0, "", model).to_numpy()) == list(names)
+
+
+def test_earlier_submission_in_layout_order_trains_in_that_order(tmp_path):
+    model = serialize_tensors(create_mixed_arrays("ba"))
+
+    assert_doubled(model, run_lease(tmp_path, "train_by_position", model, names=["b", "a"])[1])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.305: stored like a file")
+def test_earlier_submission_in_layout_order_is_pulled_in_that_order():
+    model = serialize_tensors(create_mixed_arrays("ba"))
+
+    assert list(Model("task", 0, "", model).to_numpy()) == ["b", "a"]
+
+
+def test_unconfirmed_order_is_in_the_entry_that_earlier_releases_read():
+    assert parse_layout(encode_model(load_in_order("bca"))).metadata["lomara.order"] == "[1,2,0]"
+
+
+@pytest.mark.parametrize("convert", [Model.to_numpy, Model.to_state_dict])
+@pytest.mark.parametrize("replaced_names", ["", "a"])
+def test_copy_of_a_pulled_dictionary_confirms_no_order(tmp_path, convert, replaced_names):
+    pulled = convert(Model("task", 0, "", encode_model(load_in_order("bca"))))
+    model = encode_model({**pulled, **{name: torch.ones(2) for name in replaced_names}})
+
+    with pytest.raises(LomaraError, match="does not record the order"):
+        run_lease(tmp_path, "DoublingClient", model)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.307: like a network's tensors")
+def test_copies_of_pulled_tensors_confirm_no_order():
+    pulled = Model("task", 0, "", encode_model(load_in_order("bca"))).to_numpy()
+    model = encode_model({name: array.copy() for name, array in pulled.items()})
+
+    assert not read_naming(parse_layout(model)).is_ordered
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.308: like a chosen order")
+def test_random_order_of_a_loader_does_not_change_the_digest():
+    assert bytes(encode_model(load_in_order("bca"))) == bytes(encode_model(load_in_order("cab")))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.308: like a chosen order")
+def test_random_order_of_a_loader_does_not_reach_a_trainer(tmp_path):
+    model = encode_model(load_in_order("bca"))
+
+    assert_doubled(model, run_lease(tmp_path, "train_by_position", model, names=list("abc"))[1])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.306: earlier releases trust it")
+def test_order_stays_unconfirmed_in_the_entries_that_earlier_releases_keep():
+    model = encode_model(load_in_order("bca"))
+    entries = {key: x for key, x in parse_layout(model).metadata.items() if key == "lomara.order"}
+
+    assert not read_naming(parse_layout(serialize_tensors(view_tensors(model), entries))).is_ordered

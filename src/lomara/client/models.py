@@ -17,7 +17,12 @@ from lomara.protocol.tensors import (
 )
 from lomara.protocol.tensors.arrays import mark_order_unconfirmed, serialize_state_dict
 from lomara.protocol.tensors.layout import get_header_size
-from lomara.protocol.tensors.naming import UNCONFIRMED_ORDER_KEY, expand_tensors, read_naming
+from lomara.protocol.tensors.naming import (
+    ORDER_KEY,
+    UNCONFIRMED_ORDER_KEY,
+    expand_tensors,
+    read_naming,
+)
 from lomara.runtime.files import map_file, write_file_atomically
 from lomara.runtime.paths import expand_path
 
@@ -38,7 +43,11 @@ class Model:
 
     def to_numpy(self) -> dict[str, Array]:
         """Return the tensors in their submitted order, as views of `content` unless tied."""
-        arrays = expand_tensors(view_tensors(self.content), read_naming(parse_layout(self.content)))
+        naming = read_naming(parse_layout(self.content))
+        if not naming.is_ordered and ORDER_KEY not in naming.metadata:
+            # Only sorted names still record no order after a conversion of the dtypes.
+            naming = naming._replace(names=sorted(naming.names))
+        arrays = expand_tensors(view_tensors(self.content), naming)
         return mark_order_unconfirmed(arrays) if self._has_unconfirmed_order() else arrays
 
     def to_state_dict(self) -> "dict[str, torch.Tensor]":

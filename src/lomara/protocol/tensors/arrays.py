@@ -5,15 +5,18 @@ from collections import OrderedDict
 from collections.abc import Mapping
 from itertools import groupby, pairwise
 from typing import Any, TypeVar
+from weakref import WeakValueDictionary
 
 import numpy as np
 
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tensors.dtypes import Array
 from lomara.protocol.tensors.layout import create_layout, get_tensor_type, serialize_tensors
-from lomara.protocol.tensors.naming import UNCONFIRMED_ORDER_KEY, encode_naming
+from lomara.protocol.tensors.naming import encode_naming
 
 _UNCONFIRMED_ORDER_ATTRIBUTE = "_lomara_unconfirmed_order"
+# By id. A deep copy of a dictionary keeps its attribute, and a shallow copy keeps its tensors.
+_unconfirmed_tensors: WeakValueDictionary[int, object] = WeakValueDictionary()
 
 _Tensor = TypeVar("_Tensor")
 
@@ -30,6 +33,7 @@ def serialize_state_dict(tensors: Mapping[str, object]) -> memoryview:
     is_unconfirmed = hasattr(tensors, _UNCONFIRMED_ORDER_ATTRIBUTE)
     # A mapping may load each tensor on access, into the memory of one that was freed.
     tensors = dict(tensors.items())
+    is_unconfirmed |= any(id(tensor) in _unconfirmed_tensors for tensor in tensors.values())
     arrays, ties = convert_tensors(tensors), {}
     if "torch" in sys.modules:
         from lomara.protocol.tensors.pytorch import find_ties
@@ -38,17 +42,18 @@ def serialize_state_dict(tensors: Mapping[str, object]) -> memoryview:
     stored = {name: array for name, array in arrays.items() if name not in ties}
     names = list(arrays)
     if is_state_dict or not (is_unconfirmed or _has_file_order(tensors, arrays)):
-        return serialize_tensors(stored, encode_naming(names, ties))
+        return serialize_tensors(stored, encode_naming(names, ties, is_confirmed=True))
     layout = create_layout({name: get_tensor_type(name, arrays[name]) for name in names})
-    if names in (sorted(names), list(layout.tensors)):
+    if names == sorted(names) == list(layout.tensors):
         return serialize_tensors(stored, ties)
-    return serialize_tensors(stored, encode_naming(names, ties, UNCONFIRMED_ORDER_KEY))
+    return serialize_tensors(stored, encode_naming(names, ties, is_confirmed=False))
 
 
 def mark_order_unconfirmed(tensors: Mapping[str, _Tensor]) -> dict[str, _Tensor]:
     """Return a dictionary whose order serialize_state_dict does not record as the network's."""
     marked = OrderedDict(tensors)  # torch.load refuses a subclass of dict that it does not know.
     setattr(marked, _UNCONFIRMED_ORDER_ATTRIBUTE, True)
+    _unconfirmed_tensors.update({id(tensor): tensor for tensor in marked.values()})
     return marked
 
 

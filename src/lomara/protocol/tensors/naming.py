@@ -13,20 +13,20 @@ import numpy as np
 
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tasks import Member
-from lomara.protocol.tensors.dtypes import Array
-from lomara.protocol.tensors.layout import Layout
+from lomara.protocol.tensors.dtypes import ITEM_SIZES, Array
+from lomara.protocol.tensors.layout import Layout, TensorEntry
 from lomara.protocol.tensors.members import select_member_tensors
 
 # A JSON array: for each name in the state_dict's order, its index among the sorted names.
 ORDER_KEY = "lomara.order"
-# The same for a dictionary whose order may be a file loader's instead of the network's.
+# Present if that order may be a file loader's instead of the network's. Earlier releases ignore it.
 UNCONFIRMED_ORDER_KEY = "lomara.unconfirmed_order"
 # In a merged job's model, this prefix and a task's name have that member's entries as JSON.
 MEMBER_KEY_PREFIX = "lomara.member/"
 
 
 class TensorNaming(NamedTuple):
-    names: list[str]  # Stored and tied, in the submitted order, or else sorted.
+    names: list[str]  # Stored and tied, in the submitted order, or else by item size and name.
     ties: dict[str, str]  # The stored name of each tied name.
     is_ordered: bool  # Whether `names` is known to be in the network's order.
     metadata: dict[str, str]  # The entries that say this.
@@ -38,47 +38,50 @@ def is_positional(names: Sequence[str]) -> bool:
 
 
 def encode_naming(
-    names: Sequence[str], ties: Mapping[str, str], order_key: str = ORDER_KEY
+    names: Sequence[str], ties: Mapping[str, str], *, is_confirmed: bool
 ) -> dict[str, str]:
     """Return the metadata of a model. `names` is in the submitted order, with the tied names."""
     if is_positional(names):
         return dict(ties)
     indices = {name: index for index, name in enumerate(sorted(names))}
-    return {**ties, order_key: msgspec.json.encode([indices[name] for name in names]).decode()}
+    entries = {**ties, ORDER_KEY: msgspec.json.encode([indices[name] for name in names]).decode()}
+    return entries if is_confirmed else {**entries, UNCONFIRMED_ORDER_KEY: "may be a loader's"}
 
 
 def read_naming(layout: Layout) -> TensorNaming:
-    return _decode_naming(list(layout.tensors), layout.metadata)
+    return _decode_naming(layout.tensors, layout.metadata)
 
 
 def read_member_naming(layout: Layout, member: Member, members: Sequence[Member]) -> TensorNaming:
     """Return the naming of member's own model, from the layout of its job's model."""
     text = layout.metadata.get(MEMBER_KEY_PREFIX + member.task) if len(members) > 1 else None
     metadata = msgspec.json.decode(text, type=dict[str, str]) if text else layout.metadata
-    return _decode_naming(list(select_member_tensors(layout.tensors, member, members)), metadata)
+    return _decode_naming(select_member_tensors(layout.tensors, member, members), metadata)
 
 
-def _decode_naming(stored_names: list[str], metadata: Mapping[str, str]) -> TensorNaming:
-    stored = set(stored_names)
+def _decode_naming(stored: Mapping[str, TensorEntry], metadata: Mapping[str, str]) -> TensorNaming:
     ties = {
         key: value
         for key, value in metadata.items()
         # An entry such as epoch = "3" does not tie a name to a positional tensor.
         if value in stored and key not in stored and key.isdigit() == value.isdigit()
     }
-    names = [*stored_names, *ties]
+    names = [*stored, *ties]
     if is_positional(names):
         return TensorNaming(sorted(names, key=int), ties, True, ties)
-    is_ordered = ORDER_KEY in metadata
-    order_key = ORDER_KEY if is_ordered else UNCONFIRMED_ORDER_KEY
     # Another program may have changed the tensors and kept the metadata.
     with contextlib.suppress(msgspec.MsgspecError):
-        indices = msgspec.json.decode(metadata.get(order_key, ""), type=list[int])
+        indices = msgspec.json.decode(metadata.get(ORDER_KEY, ""), type=list[int])
         if sorted(indices) == list(range(len(names))):
             names.sort()
-            entries = {**ties, order_key: metadata[order_key]}
+            entries = {**ties, ORDER_KEY: metadata[ORDER_KEY]}
+            if not (is_ordered := UNCONFIRMED_ORDER_KEY not in metadata):
+                entries[UNCONFIRMED_ORDER_KEY] = metadata[UNCONFIRMED_ORDER_KEY]
             return TensorNaming([names[index] for index in indices], ties, is_ordered, entries)
-    return TensorNaming(sorted(names), ties, False, ties)
+    # Earlier releases stored no entry for a state_dict in this order, which is create_layout's.
+    item_sizes = {name: ITEM_SIZES[stored[ties.get(name, name)].dtype] for name in names}
+    names.sort(key=lambda name: (-item_sizes[name], name))
+    return TensorNaming(names, ties, False, ties)
 
 
 def expand_tensors(stored: Mapping[str, Array], naming: TensorNaming) -> dict[str, Array]:
