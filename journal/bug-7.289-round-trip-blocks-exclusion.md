@@ -9,3 +9,5 @@ Fixed. No release has it: it came with the fix of 7.234.
 - **Fix.** Beyond that limit, round trips are ignored, as before 7.234. The stalled node was then excluded after 6 s. The
   task was no faster (5 versions in 40 s, against 6), because every copy needs the distant node.
 - **Test.** `test_round_leaves_a_stalled_disk_although_another_node_has_a_long_round_trip`, which failed first.
+- **Follow-up.** A new tester, a model, used real processes, in one run. A round trip of 1.7 s excluded its node after 7 s. That node got work again 9 s after
+  another's disk stalled, and was excluded again when the disk recovered. The task published in every phase. One node at 1 s, or all at 1.7 s, excluded none.

@@ -9,6 +9,7 @@ import pytest
 from api.cluster import AGGREGATORS, COORDINATORS, wait_until
 from lomara.aggregator.clock import ResponsiveClock
 from lomara.aggregator.link import (
+    MAX_REPORTS_PER_FRAME,
     NO_QUORUM_SECONDS,
     PROBE_TIMEOUT_SECONDS,
     LeaderLink,
@@ -16,7 +17,8 @@ from lomara.aggregator.link import (
 )
 from lomara.config import load_node_config
 from lomara.coordinator import driver
-from lomara.protocol.link import WorkerInfo
+from lomara.leadership.round_trips import RoundTripMonitor
+from lomara.protocol.link import BoxLeft, WorkerInfo
 
 
 class LinkedWorker:
@@ -51,6 +53,44 @@ async def worker(api_cluster):
     for task in tasks:
         task.cancel()
     await asyncio.wait(tasks)
+
+
+@pytest.fixture
+def report_frames(worker, monkeypatch):
+    """The frames from the node of `worker` that reach the leader's RoundTripMonitor."""
+    frames, node = [], worker.get_info().node
+
+    def record_frame(_, sender, frame):
+        if sender == node:
+            frames.append(frame)
+
+    monkeypatch.setattr(RoundTripMonitor, "record_frame", record_frame)
+    return frames
+
+
+async def test_worker_echoes_the_time_of_the_leaders_last_frame(worker, report_frames, monkeypatch):
+    order_times, process_frame = [], worker.link._process_frame
+
+    def record_order_time(frame):
+        order_times.append(frame.time)
+        process_frame(frame)
+
+    monkeypatch.setattr(worker.link, "_process_frame", record_order_time)
+
+    await wait_until(
+        lambda: len({x.order_time for x in report_frames}.intersection(order_times)) > 2
+    )
+
+
+async def test_worker_echoes_no_time_until_its_large_backlog_is_committed(worker, report_frames):
+    for index in range(MAX_REPORTS_PER_FRAME):
+        worker.link.send_report(BoxLeft(f"box{index}", index, 0.0))
+
+    await wait_until(lambda: any(frame.reports for frame in report_frames))
+
+    assert {frame.order_time for frame in report_frames if frame.reports} == {None}
+    report_frames.clear()
+    await wait_until(lambda: any(frame.order_time is not None for frame in report_frames))
 
 
 async def test_worker_keeps_its_quorum_through_a_slow_failover(api_cluster, worker, monkeypatch):
