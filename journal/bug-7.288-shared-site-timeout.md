@@ -9,3 +9,5 @@ Fixed. No release has it: it came with the fix of 7.227.
 - **Fix.** Each site has its own, with its own reset. An election doubles those of all sites that are cut off then. The wait was 20 s.
 - **Tests.** `test_elections_for_one_site_do_not_delay_anothers` and `test_site_timeout_resets_while_another_site_is_cut_off` failed first.
 - **Cost.** Sites that are cut off at different times each cause their own first elections.
+- **Follow-up.** A new tester, a model, ran two sites that each reached one of three or five real coordinators. Each coordinator's timeouts doubled as designed.
+  It found 7.294. It only read the reset after an hour (7.269).

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from api.cluster import wait_until
 from lomara.coordinator import driver as driver_module
 from lomara.coordinator import isolation
+from lomara.coordinator.takeover import MIN_TAKEOVER_SECONDS
 from lomara.core.blobs import add_blob
 from lomara.core.state import ClusterState, Worker
 from lomara.leadership.controller import Controller
@@ -190,3 +191,32 @@ async def test_follower_tells_the_leader_of_an_unrevoked_gateways_request(api_cl
 
     assert api_cluster.drivers[follower].list_requesting_sites() == ["north"]
     await wait_until(lambda: any("sites ['north']" in reason for reason in reasons))
+
+
+async def elect_successor(api_cluster, slowest_name):
+    """Make the leader resign while `slowest_name` has the longest takeover timeout."""
+    for name, driver in api_cluster.drivers.items():
+        seconds = MIN_TAKEOVER_SECONDS * (2 if name == slowest_name else 1)
+        # A stall of this process must not depose an active leader.
+        driver._takeover.get_seconds = lambda _, x=seconds: 3600.0 if api_cluster.leader else x
+    api_cluster.drivers[api_cluster.leader].resign("a site is cut off")
+    return await wait_until(lambda: api_cluster.leader)
+
+
+async def test_resignations_rotate_through_all_coordinators(api_cluster, monkeypatch):
+    """A site may reach only the coordinator with the longest takeover timeout."""
+    monkeypatch.setattr(driver_module, "RESIGNED_TAKEOVER_DELAY_SECONDS", 20.0)
+    first = api_cluster.leader
+    second = await elect_successor(api_cluster, None)
+    (third,) = api_cluster.drivers.keys() - {first, second}
+    expected = [third, first, second]
+
+    assert [await elect_successor(api_cluster, name) for name in expected] == expected
+
+
+async def test_resigning_leader_waits_for_a_follower_that_resigned_before_it(api_cluster):
+    follower, partitioned = api_cluster.drivers.keys() - {api_cluster.leader}
+    api_cluster.logs[partitioned].is_partitioned = True
+    expected = [follower, api_cluster.leader]
+
+    assert [await elect_successor(api_cluster, name) for name in expected] == expected

@@ -35,8 +35,7 @@ FAILOVER_TIMEOUT_COUNT = 2
 UPGRADE_TAKEOVER_DELAY_SECONDS = 1.5
 # They get this much longer if one of them answers, or if no majority is known to be upgraded.
 UPGRADE_TAKEOVER_TIMEOUT_SECONDS = 15.0
-# For RESIGNATION_SECONDS after it resigned, a coordinator lets the others take over first.
-RESIGNATION_SECONDS = 60.0
+# A coordinator that has resigned lets the others take over first, whatever their timeouts.
 RESIGNED_TAKEOVER_DELAY_SECONDS = MAX_TAKEOVER_SECONDS + 1
 # A worker without a leader asks every coordinator more often than this.
 LINK_REQUEST_SECONDS = 2.0
@@ -65,7 +64,7 @@ class Driver:
         self._has_read_corrupt_log = False
         self._term: Term | None = None
         self._failover_end_time = -math.inf
-        self._resignation_time = -math.inf
+        self._resignation_epoch = -math.inf
         self._link_request_times: dict[str, float] = {}  # Of the refused ones, by node.
         self._gateway_request_times: dict[str, float] = {}  # Of all, by site.
         self.controller = self._create_controller()
@@ -113,7 +112,7 @@ class Driver:
 
     def resign(self, reason: str) -> None:
         if self._term is not None:
-            self._resignation_time = time.monotonic()
+            self._resignation_epoch = self.controller.state.epoch
             self._term.resign(reason)
 
     async def execute(self, *commands: Command) -> None:
@@ -214,8 +213,7 @@ class Driver:
                 takeover_time = max(progress_time + timeout, quorum_time + QUORUM_RECOVERY_SECONDS)
                 if self._is_log_outdated:
                     takeover_time += UPGRADE_TAKEOVER_DELAY_SECONDS
-                if time.monotonic() < self._resignation_time + RESIGNATION_SECONDS:
-                    takeover_time += RESIGNED_TAKEOVER_DELAY_SECONDS
+                takeover_time += self._get_resignation_delay_seconds(tail.epoch)
                 if read_time > progress_time + STALLED_LOG_SECONDS:
                     self._failover_end_time = read_time + FAILOVER_TIMEOUT_COUNT * timeout
                 if progress_time >= read_time:
@@ -231,6 +229,15 @@ class Driver:
             except LomaraError:
                 self.leader, quorum_time, self._failover_end_time = None, get_time(), -math.inf
             await asyncio.sleep(delay_seconds)
+
+    def _get_resignation_delay_seconds(self, epoch: int) -> float:
+        """Order the successors of `epoch`, so that repeated resignations try every coordinator."""
+        election_count = epoch - self._resignation_epoch
+        if election_count == 0:  # Every live follower may have a delay too.
+            return 2 * RESIGNED_TAKEOVER_DELAY_SECONDS
+        if 0 < election_count < len(self._config.cluster.coordinators) - 1:
+            return RESIGNED_TAKEOVER_DELAY_SECONDS
+        return 0.0
 
     async def _may_take_over(self, overdue_seconds: float) -> bool:
         """The first batch in this release's format excludes every earlier one from leading."""
