@@ -1,5 +1,6 @@
 """Order, tied names and node IDs, as PyTorch trainers and Flower apps see them."""
 
+import json
 import pickle
 from pathlib import Path
 
@@ -338,3 +339,38 @@ def test_order_stays_unconfirmed_in_the_entries_that_earlier_releases_keep():
     entries = {key: x for key, x in parse_layout(model).metadata.items() if key == "lomara.order"}
 
     assert not read_naming(parse_layout(serialize_tensors(view_tensors(model), entries))).is_ordered
+
+
+def test_file_stored_in_network_order_trains_in_that_order(tmp_path):
+    entries = {
+        name: {"dtype": "F32", "shape": [1], "data_offsets": [4 * index, 4 * index + 4]}
+        for index, name in enumerate("bca")
+    }
+    header = json.dumps(entries).encode().ljust(256)
+    model = len(header).to_bytes(8, "little") + header + np.float32([1, 2, 3]).tobytes()
+
+    assert_doubled(model, run_lease(tmp_path, "train_by_position", model, names=list("bca"))[1])
+
+
+@pytest.mark.xfail(strict=True, raises=WorkError, reason="7.309: like a sorted state_dict")
+def test_file_whose_last_layer_is_tied_trains_in_network_order(tmp_path):
+    stored = {"embed": np.float32([1]), "mid": np.float32([2])}
+    model, names = serialize_tensors(stored, {"head": "embed"}), [*stored, "head"]
+
+    assert_doubled(model, run_lease(tmp_path, "train_by_position", model, names=names)[1])
+
+
+@pytest.mark.xfail(strict=True, raises=LomaraError, reason="7.310: like a copy of the pull")
+def test_pulled_tensors_in_a_dictionary_of_the_network_record_its_order(tmp_path):
+    pulled = Model("task", 0, "", encode_model(load_in_order("bca"))).to_state_dict()
+    model = encode_model({name: torch.ones(2) for name in "cab"} | pulled)
+
+    assert_doubled(model, run_lease(tmp_path, "DoublingClient", model)[1])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.311: the order is now stored")
+@pytest.mark.parametrize("names", ["ab", "ba"])
+def test_digest_equals_that_of_an_earlier_sdk(names):
+    arrays = create_mixed_arrays(names)
+
+    assert bytes(encode_model(arrays)) == bytes(serialize_tensors(arrays))

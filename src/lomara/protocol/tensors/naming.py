@@ -26,7 +26,7 @@ MEMBER_KEY_PREFIX = "lomara.member/"
 
 
 class TensorNaming(NamedTuple):
-    names: list[str]  # Stored and tied, in the submitted order, or else by item size and name.
+    names: list[str]  # Stored and tied, in the submitted order, or else in a file's.
     ties: dict[str, str]  # The stored name of each tied name.
     is_ordered: bool  # Whether `names` is known to be in the network's order.
     metadata: dict[str, str]  # The entries that say this.
@@ -49,17 +49,20 @@ def encode_naming(
 
 
 def read_naming(layout: Layout) -> TensorNaming:
-    return _decode_naming(layout.tensors, layout.metadata)
+    return _decode_naming(layout.tensors, layout.metadata, is_merged=False)
 
 
 def read_member_naming(layout: Layout, member: Member, members: Sequence[Member]) -> TensorNaming:
     """Return the naming of member's own model, from the layout of its job's model."""
     text = layout.metadata.get(MEMBER_KEY_PREFIX + member.task) if len(members) > 1 else None
     metadata = msgspec.json.decode(text, type=dict[str, str]) if text else layout.metadata
-    return _decode_naming(select_member_tensors(layout.tensors, member, members), metadata)
+    stored = select_member_tensors(layout.tensors, member, members)
+    return _decode_naming(stored, metadata, is_merged=len(members) > 1)
 
 
-def _decode_naming(stored: Mapping[str, TensorEntry], metadata: Mapping[str, str]) -> TensorNaming:
+def _decode_naming(
+    stored: Mapping[str, TensorEntry], metadata: Mapping[str, str], *, is_merged: bool
+) -> TensorNaming:
     ties = {
         key: value
         for key, value in metadata.items()
@@ -78,9 +81,11 @@ def _decode_naming(stored: Mapping[str, TensorEntry], metadata: Mapping[str, str
             if not (is_ordered := UNCONFIRMED_ORDER_KEY not in metadata):
                 entries[UNCONFIRMED_ORDER_KEY] = metadata[UNCONFIRMED_ORDER_KEY]
             return TensorNaming([names[index] for index in indices], ties, is_ordered, entries)
-    # Earlier releases stored no entry for a state_dict in this order, which is create_layout's.
-    item_sizes = {name: ITEM_SIZES[stored[ties.get(name, name)].dtype] for name in names}
-    names.sort(key=lambda name: (-item_sizes[name], name))
+    if ties or is_merged:
+        # A tied name has no offset, and a head's offset depends on its task's name. Earlier
+        # releases stored no entry for a state_dict in this order, which is create_layout's.
+        item_sizes = {name: ITEM_SIZES[stored[ties.get(name, name)].dtype] for name in names}
+        names.sort(key=lambda name: (-item_sizes[name], name))
     return TensorNaming(names, ties, False, ties)
 
 
