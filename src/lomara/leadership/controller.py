@@ -34,6 +34,7 @@ from lomara.core.state import FORMAT_VERSION, ClusterState, Job, Lease
 from lomara.grouping.decision import decide_split, explain_split
 from lomara.leadership.aggregation import AggregationDispatcher
 from lomara.leadership.credits import CreditLedger
+from lomara.leadership.deletions import DeletionQueue
 from lomara.leadership.expiry import ExpiryQueue
 from lomara.leadership.explanations import explain_share
 from lomara.leadership.formats import convert_to_stored_form, decode_snapshot, encode_snapshot
@@ -133,7 +134,7 @@ class Controller:
         self._dispatcher = AggregationDispatcher(state, self._context.orders, self.credits)
         self._repairer = Repairer(self._context)
         self.inventories = self._repairer.inventories
-        self._deletion_time = 0.0
+        self.deletions = DeletionQueue(state)
         self.has_more_decisions = False
         self.has_more_grants = False  # The last plan granted leases, and has more decisions.
 
@@ -219,10 +220,6 @@ class Controller:
         if now > self.state.time:
             self.sessions.discount_stall(now - self.state.time)
             self.apply(AdvanceTime(now, self.health.get_max_blob_horizon()))
-
-    def hold_deletions(self, real_seconds: float) -> None:
-        """Postpone the deletion of tombstoned blobs, so that a backup can copy them."""
-        self._deletion_time = self.state.get_time_after(real_seconds)
 
     def connect(self, hello: LinkHello) -> str:
         """Resume or start the worker's session, and return its ID."""
@@ -385,8 +382,9 @@ class Controller:
                 if is_changed or info.name in self._new_links:
                     context.orders[info.name].insert(0, deadlines)
         self._directory, self._new_links = directory, set()
-        if context.deleted_blob_ids and self.state.time >= self._deletion_time:
-            deletion, context.deleted_blob_ids = DeleteBlobs(context.deleted_blob_ids), []
+        deletion = DeleteBlobs(self.deletions.take_due_ids(context.deleted_blob_ids))
+        context.deleted_blob_ids = []
+        if deletion.blob_ids:
             for info in directory.workers:
                 context.orders[info.name].append(deletion)
         commands, self._commands = self._commands, []

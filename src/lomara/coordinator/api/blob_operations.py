@@ -22,8 +22,6 @@ from lomara.protocol.link import WorkerInfo
 from lomara.protocol.placement import select_storage_workers
 from lomara.protocol.values import Blob
 
-BACKUP_HOLD_SECONDS = 120.0  # Real seconds.
-
 
 class _TenantRequest(msgspec.Struct):
     tenant: str
@@ -78,7 +76,7 @@ def get_manifest(call: Call) -> BlobLocation:
 
 
 def download_blob(call: Call) -> BlobLocation:
-    call.controller.hold_deletions(BACKUP_HOLD_SECONDS)
+    call.controller.deletions.record_download()
     blob_id, query = call.parameters["blob"], call.decode_body(api.BlobQuery)
     if blob_id in call.state.blobs:
         return locate_blob(call, get_blob(call.state, blob_id))
@@ -88,7 +86,7 @@ def download_blob(call: Call) -> BlobLocation:
 
 
 def create_snapshot(call: Call) -> Change:
-    call.controller.hold_deletions(BACKUP_HOLD_SECONDS)
+    call.controller.deletions.record_snapshot_request()
     # A restore reads these from the snapshot's audit log.
     detail = f"cluster_id={call.node.cluster.cluster_id} cluster_time={call.state.time!r}"
     return Change([], "cluster", detail, BackupStart(call.state.time))
