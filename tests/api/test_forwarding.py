@@ -2,10 +2,14 @@
 
 import asyncio
 
+import pytest
+from msgspec.structs import replace
+
 from api.cluster import BOX, COORDINATORS, wait_until
-from lomara.config import load_node_config
+from lomara.config import CLUSTER_FILE_NAME, ClusterFile, load_node_config
 from lomara.consensus.peers import get_advice_path
 from lomara.protocol import api, routes
+from lomara.runtime.toml import save_toml
 
 
 def count_audit_entries(cluster, action):
@@ -87,3 +91,18 @@ async def test_minority_refuses_requests_but_explains_its_status(api_cluster):
     assert majority_status["advice"] == [f"{node}: run `lomara recover`"]
     roles = {item["name"]: item["role"] for item in majority_status["nodes"]}
     assert sorted(roles[name] for name in COORDINATORS) == ["follower", "leader", "no_quorum"]
+
+
+@pytest.mark.parametrize("is_revoked", [False, True], ids=["unlisted", "revoked"])
+async def test_refusal_of_the_forwarding_node_is_retryable(api_cluster, monkeypatch, is_revoked):
+    """The leader learns of a removal before the removed node does (7.315)."""
+    monkeypatch.setattr(ClusterFile, "_RELOAD_INTERVAL_SECONDS", 0.0)
+    directory, follower = api_cluster.directory, api_cluster.follower
+    cluster = directory.load_config()
+    nodes = tuple(node for node in cluster.nodes if node.name != follower)
+    serials = tuple(directory.list_node_serials(follower)) if is_revoked else ()
+    for name in set(COORDINATORS) - {follower}:
+        path = directory.get_node_directory(name) / CLUSTER_FILE_NAME
+        save_toml(path, replace(cluster, nodes=nodes, revoked_node_serials=serials))
+
+    assert (await api_cluster.call(routes.LIST_TASKS, node=follower)).code == "unavailable"

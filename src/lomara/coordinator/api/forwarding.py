@@ -193,6 +193,9 @@ class LeaderForwarder:
             raise LomaraError(
                 "unavailable", f"coordinator {name} failed with status {response.status}"
             ) from None
+        if failure.code == "forbidden" and failure.message.startswith(f"node {self._node.name!r} "):
+            # check_coordinator refused this node, not its caller, who must try another one.
+            raise LomaraError("unavailable", failure.message)
         raise LomaraError(failure.code, failure.message)
 
     async def run_operation(self, envelope: Envelope) -> bytes:
