@@ -117,3 +117,18 @@ def test_backup_saves_the_other_tasks_and_names_the_one_with_a_lost_blob(tmp_pat
         client.cancel_task("damaged")
         client.delete_task("damaged")
         assert list(create_backup(client, tmp_path / "later").tasks) == ["intact"]
+
+
+def test_corrupt_blob_can_be_accepted_as_missing(
+    backup: tuple[Path, dict[int, str], set[str]], tmp_path: Path
+) -> None:
+    """The refused restore also leaves no data that would block the second one (7.319)."""
+    damaged_path = shutil.copytree(backup[0], tmp_path / "damaged")
+    blob_path = next((damaged_path / "blobs").iterdir())
+    content = blob_path.read_bytes()
+    blob_path.write_bytes(bytes([content[0] ^ 1]) + content[1:])
+    with contextlib.closing(LocalCluster.create(tmp_path / "cluster")) as cluster:
+        with pytest.raises(LomaraError, match="--accept-missing-blobs"):
+            restore_backup(damaged_path, cluster.directory)
+        state = restore_backup(damaged_path, cluster.directory, accept_missing_blobs=True)
+    assert [blob.id for blob in state.blobs.values() if not blob.copies] == [blob_path.name]

@@ -38,7 +38,7 @@ def restore_backup(
         typer.Option(
             "--accept-missing-blobs",
             help="Restore an incomplete backup. The models, updates and bundles that it lacks "
-            "are lost.",
+            "or has corrupt are lost.",
         ),
     ] = False,
 ) -> None:

@@ -192,7 +192,21 @@ def restore_backup(
         blob.copies, blob.former_holders = {}, ()
         if blob.id in missing_ids:
             continue
-        data = source.read(blob.id, blob.digest)
+        try:
+            data = source.read(blob.id, blob.digest)
+        except LomaraError as error:
+            # A file that cannot be read, as without permission, may be intact.
+            if error.code != "corrupt" or isinstance(error.__cause__, OSError):
+                raise
+            if accept_missing_blobs:
+                continue
+            for _, blob_store in targets:
+                blob_store.delete(state.blobs)  # The next restore needs empty directories.
+            raise LomaraError(
+                "corrupt",
+                f"in {backup_directory}, {error.message}: {describe_blobs(state, [blob.id])}. Use "
+                "another backup, or pass --accept-missing-blobs to restore every intact blob",
+            ) from error
         for copy_index in range(cluster.copy_count):
             name, blob_store = targets[(blob_index + copy_index) % len(targets)]
             blob_store.write(Blob(blob.id, blob.digest, blob.size, []), data)
