@@ -242,6 +242,17 @@ async def test_user_who_was_created_after_the_backup_is_known(deployment):
             check_user_exists(deployment.state, "maia")
 
 
+async def test_gateway_that_renewed_its_certificate_is_not_a_known_user(deployment):
+    """Revoking it as a user would succeed without an effect (7.321)."""
+    for role, name in (("gateway", "north-gateway"), ("member", "maya")):
+        entry = AuditEntry("", f"{role}:{name}", "renew_certificate", name)
+        await deployment.execute(RecordAudit(entry))
+
+    check_user_exists(deployment.state, "maya")
+    with pytest.raises(LomaraError, match="nothing was revoked"):
+        check_user_exists(deployment.state, "north-gateway")
+
+
 async def test_unknown_user_is_attributed_to_a_recovery(deployment):
     with pytest.raises(LomaraError, match="nothing was revoked") as error:
         check_user_exists(deployment.state, "maya")

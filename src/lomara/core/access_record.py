@@ -65,7 +65,8 @@ def copy_access_rules(state: ClusterState) -> AccessRules:
 
 def list_user_names(state: ClusterState) -> list[str]:
     actions = ("create_user", "renew_certificate")
-    names = {entry.target for entry in state.audit_log if entry.action in actions}
+    entries = (entry for entry in state.audit_log if entry.action in actions)
+    names = {entry.target for entry in entries if not entry.actor.startswith("gateway:")}
     return sorted(names.union(state.restored_user_names))
 
 
