@@ -123,3 +123,13 @@ def test_separate_aggregators_run_on_their_cores_and_have_no_peer_ports(tmp_path
 def test_only_separate_aggregators_divides_the_roles(tmp_path: Path, options, expected_roles):
     with contextlib.closing(LocalCluster.create(tmp_path, 1, 1, **options)) as cluster:
         assert [node.roles for node in cluster.config.nodes] == expected_roles
+
+
+def test_cluster_is_ready_although_its_operator_is_revoked(tmp_path: Path) -> None:
+    """`lomara up` kills the nodes unless they become ready (7.323)."""
+    with LocalCluster.create(tmp_path / "cluster", 1) as cluster, cluster.create_client() as client:
+        client.admin.create_user("olga", "operator", tmp_path / "olga")
+        arguments = ("revocation", "add", "user", "operator", "--profile", tmp_path / "olga")
+        assert run_lomara(*arguments).returncode == 0
+
+        assert cluster.wait_until_ready(timeout=20).leader == "node0"

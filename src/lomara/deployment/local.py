@@ -1,5 +1,6 @@
 """A whole cluster on this machine, for `lomara up`, benchmarks and tests."""
 
+import tempfile
 import time
 from collections.abc import Collection, Sequence
 from pathlib import Path
@@ -19,9 +20,12 @@ from lomara.deployment.ports import PortAllocator
 from lomara.protocol.api import ClusterStatus
 from lomara.protocol.errors import LomaraError
 from lomara.runtime.children import create_module_command, get_group_options
+from lomara.security.identity import Identity
 
 NODE_MODULE = "lomara.deployment.node"
 READY_TIMEOUT_SECONDS = 90.0
+# Reads the status if the directory's operator profile is revoked or expired.
+STATUS_IDENTITY = Identity("monitor", "cluster-directory")
 
 
 class LocalCluster(ProcessGroups):
@@ -109,9 +113,14 @@ class LocalCluster(ProcessGroups):
         """Ask the named coordinator, or else the first that answers, once."""
         nodes = [node for node in self.config.coordinators if name in (None, node.name)]
         addresses = [node.get_public_address(COORDINATOR_PORT) for node in nodes]
-        profile = self.directory.operator_directory
-        with Client(profile, coordinators=addresses, retry_seconds=0) as client:
-            return client.get_status()
+        try:
+            return _fetch_status(self.directory.operator_directory, addresses)
+        except LomaraError as error:
+            if error.code != "unauthenticated":
+                raise
+        with tempfile.TemporaryDirectory() as path:
+            self.directory.create_profile(Path(path), STATUS_IDENTITY)
+            return _fetch_status(Path(path), addresses)
 
     def get_node_directory(self, name: str) -> Path:
         return self.directory.get_node_directory(name)
@@ -174,6 +183,11 @@ class LocalCluster(ProcessGroups):
 
     def _load_node_config(self, name: str) -> NodeConfig:
         return load_node_config(self.directory.get_node_directory(name))
+
+
+def _fetch_status(profile_directory: Path, addresses: Sequence[str]) -> ClusterStatus:
+    with Client(profile_directory, coordinators=addresses, retry_seconds=0) as client:
+        return client.get_status()
 
 
 def _check_distinct_ports(configs: Sequence[NodeConfig]) -> None:
