@@ -503,3 +503,22 @@ async def test_diverged_records_with_an_earlier_cluster_time_are_refused(deploym
 
     with pytest.raises(LomaraError, match="missing or outdated"):
         await deployment.restore_backup(backup)
+
+
+@pytest.mark.parametrize(
+    "is_file_deleted",
+    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="7.325"))],
+)
+async def test_restore_accepts_current_records_after_a_downgrade(deployment, is_file_deleted):
+    await deployment.restore_backup(await deployment.create_backup())
+    # The restore of an earlier release continues from the backup's epoch, which is lower.
+    deployment.controller.start_epoch(get_first_epoch(1, 1), "node0")
+    await deployment.synchronize_nodes()
+    backup = await deployment.create_backup()
+    await deployment.execute(SetRevoked("user", "maya", True))
+    if is_file_deleted:
+        (deployment.directory.authority_directory / "last-restore.json").unlink()
+
+    await deployment.restore_backup(backup)
+
+    assert deployment.state.revoked["user"] == ["maya"]
