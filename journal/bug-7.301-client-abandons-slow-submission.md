@@ -7,3 +7,4 @@
 - **Test:** `test_upload_waits_for_the_replication_of_its_body` in `tests/client/test_stalled_transfers.py`, which failed first.
 - **Cost:** An upload whose connection alone is silently dropped is repeated that much later.
 - **Limit:** The wait is bounded for that reason, so replication under 500 kB/s, as in the first run, can still exceed it.
+- **Follow-up:** In a real run by a new tester, a model, a submission of 100 MB failed after 33 s with every worker paused, and after 128 s with every node paused. `test_upload_waits_for_a_replication_at_150_kb_per_second` is expected to fail. No fix was attempted: the coordinator must report progress for the client to tell a slow replication from a dropped connection.

@@ -130,3 +130,10 @@ def test_upload_waits_for_the_replication_of_its_body(
     reply = client.session.send("POST", "/", lambda reply: reply.read(), body, is_transfer=True)
 
     assert reply == expected_reply
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.301: the wait assumes 500 kB/s")
+def test_upload_waits_for_a_replication_at_150_kb_per_second(servers) -> None:
+    client, body_size = servers.start(create_reply(200, b"{}")), 50_000_000
+
+    assert client.session._should_wait(0, body_size, stalled_seconds=body_size / 150e3)

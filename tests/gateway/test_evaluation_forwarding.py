@@ -237,3 +237,23 @@ def test_mean_is_repeated_only_if_a_new_session_still_expects_it(
         held.set_due_evaluations(due)
 
     assert site.reports == [report] * (2 if new_session_count and "box0" in due_boxes else 1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.299: the mean is dropped")
+@pytest.mark.parametrize("fault", ["restart", "temporarily_not_due"])
+async def test_uncommitted_mean_is_repeated_when_its_pool_is_due_again(site, fault):
+    due = [DueEvaluations(POOL_IDS[0], "site", ["box0", "box1"], [])]
+    for index in range(2):
+        site.add_evaluation(FIRST, index)
+    site.held[FIRST].set_due_evaluations(due)
+    (report,) = site.reports
+
+    if fault == "restart":
+        await site.save_pools()
+        site.restart_workers()
+    site.held[FIRST].record_new_session()
+    if fault == "temporarily_not_due":
+        site.held[FIRST].set_due_evaluations([])
+    site.held[FIRST].set_due_evaluations(due)
+
+    assert site.reports == [report] * 2

@@ -167,3 +167,16 @@ async def test_mean_that_becomes_due_during_a_pause_is_reported_in_the_next_sess
     os.killpg(gateway.process.pid, signal.SIGCONT)
 
     await check_mean(client, "paused", 1.5, 2)
+
+
+async def test_pause_keeps_an_evaluation_without_min_sum_size(client, start_gateway, create_box):
+    gateway = start_gateway("unpooled")
+    submit_task(client, "unpooled", evaluation_box_count=1)
+    (box,) = await start_leases(create_box, "unpooled", 1)
+
+    os.killpg(gateway.process.pid, signal.SIGSTOP)
+    await wait_in_thread(lambda: not gateway.get_status().worker_count)
+    box.send(Evaluation(box.grant.lease, 10, {"unpooled": {"loss": 2}}))
+    os.killpg(gateway.process.pid, signal.SIGCONT)
+
+    await check_mean(client, "unpooled", 2, 1)

@@ -593,7 +593,8 @@ class OrderFrame(Record):
     """Every frame of the leader.
 
     When `session` differs from the worker's, the old session has ended: the worker closes its box
-    connections, drops its unconfirmed reports and restarts at sequence 1. Its uploads continue.
+    connections, drops its unconfirmed reports except evaluations, and restarts at sequence 1. Its
+    uploads continue.
     """
 
     session: str
