@@ -18,3 +18,4 @@ Fixed. No release has it: it came with the fix of 4.1.
 - **Cost.** The delay no longer expires with time. An election takes 4 s longer if every live coordinator has resigned in the last n - 1 terms,
   and 8 s longer if only the resigning leader is left.
 - **Limits.** A coordinator that is too slow to lead loses its term at once. One that was stopped for 0.3 s of each 0.35 s was deposed after 1 s in one term.
+- **Follow-up.** The delay also slowed ordinary failovers. See 7.312.

@@ -220,3 +220,15 @@ async def test_resigning_leader_waits_for_a_follower_that_resigned_before_it(api
     expected = [follower, api_cluster.leader]
 
     assert [await elect_successor(api_cluster, name) for name in expected] == expected
+
+
+async def test_earlier_resignation_does_not_delay_a_failover(api_cluster, monkeypatch):
+    monkeypatch.setattr(driver_module, "RESIGNED_TAKEOVER_DELAY_SECONDS", 3600.0)
+    first = api_cluster.leader
+    await elect_successor(api_cluster, None)
+    await api_cluster.wait_for_replicas()
+
+    for name, log in api_cluster.logs.items():
+        log.is_partitioned = name != first
+
+    assert await wait_until(lambda: api_cluster.leader) == first

@@ -38,6 +38,7 @@ class CheckedSequence(CommandSequence):
             assert msgspec.msgpack.encode(self.state) == encoded_state, "a refusal had an effect"
 
     def restart_leader(self):
+        self.leader.apply(commands.RecordResignation())
         self.commit_batch()
         self.leader = Controller.load(self.follower.save())
         self.leader.start_epoch(self.state.epoch + 1, self.random.choice(NODES))

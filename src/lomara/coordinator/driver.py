@@ -14,7 +14,7 @@ from lomara.consensus.log import LeadershipLost, LogCompacted, LogTail, Replicat
 from lomara.coordinator.snapshots import SnapshotWriter
 from lomara.coordinator.takeover import MAX_TAKEOVER_SECONDS, TakeoverTimeout
 from lomara.coordinator.term import Term
-from lomara.core.commands import Command
+from lomara.core.commands import Command, RecordResignation
 from lomara.core.state import FORMAT_VERSION, ClusterState
 from lomara.leadership.controller import Controller
 from lomara.leadership.formats import decode_batch, get_format_version
@@ -37,6 +37,8 @@ UPGRADE_TAKEOVER_DELAY_SECONDS = 1.5
 UPGRADE_TAKEOVER_TIMEOUT_SECONDS = 15.0
 # A coordinator that has resigned lets the others take over first, whatever their timeouts.
 RESIGNED_TAKEOVER_DELAY_SECONDS = MAX_TAKEOVER_SECONDS + 1
+# Its delay if the leader has failed instead of resigning. It may be the only possible successor.
+RESIGNED_FAILOVER_DELAY_SECONDS = 2 * PROGRESS_POLL_INTERVAL_SECONDS
 # A worker without a leader asks every coordinator more often than this.
 LINK_REQUEST_SECONDS = 2.0
 CORRUPTION_RETRY_SECONDS = 0.5
@@ -65,6 +67,7 @@ class Driver:
         self._term: Term | None = None
         self._failover_end_time = -math.inf
         self._resignation_epoch = -math.inf
+        self._logged_resignation_epoch: int | None = None  # Of any coordinator.
         self._link_request_times: dict[str, float] = {}  # Of the refused ones, by node.
         self._gateway_request_times: dict[str, float] = {}  # Of all, by site.
         self.controller = self._create_controller()
@@ -236,7 +239,9 @@ class Driver:
         if election_count == 0:  # Every live follower may have a delay too.
             return 2 * RESIGNED_TAKEOVER_DELAY_SECONDS
         if 0 < election_count < len(self._config.cluster.coordinators) - 1:
-            return RESIGNED_TAKEOVER_DELAY_SECONDS
+            if epoch == self._logged_resignation_epoch:
+                return RESIGNED_TAKEOVER_DELAY_SECONDS
+            return RESIGNED_FAILOVER_DELAY_SECONDS
         return 0.0
 
     async def _may_take_over(self, overdue_seconds: float) -> bool:
@@ -263,6 +268,8 @@ class Driver:
                 self.controller.replay(commands, get_format_version(batch))
             except LomaraError as error:
                 raise RuntimeError(f"cannot replay batch {self._index + 1}: {error}") from error
+            if commands == [RecordResignation()]:
+                self._logged_resignation_epoch = state.epoch
             interval_seconds = state.clock.to_real_seconds(state.time - previous_time)
             self._takeover.record_interval(interval_seconds, time.monotonic())
             self._index += 1

@@ -14,7 +14,7 @@ from lomara.consensus.log import RECOVERY_EPOCH_INCREMENT, LeadershipLost, Repli
 from lomara.coordinator.hours import list_clock_commands
 from lomara.coordinator.links import WorkerLink
 from lomara.coordinator.snapshots import SnapshotWriter
-from lomara.core.commands import RestoreBackup, SetCopyCount
+from lomara.core.commands import RecordResignation, RestoreBackup, SetCopyCount
 from lomara.leadership.controller import Controller
 from lomara.leadership.formats import encode_batch
 from lomara.protocol.errors import LomaraError
@@ -169,6 +169,9 @@ class Term:
                 await self._commit_batch(epoch, index)
                 await self._collect_reports(start_time)
                 await self._plan_batch(start_time + BATCH_INTERVAL_SECONDS)
+            if isinstance(self._failure, LeadershipLost):  # Set by resign().
+                with contextlib.suppress(LeadershipLost):
+                    await self._log.append(epoch, index + 1, encode_batch([RecordResignation()]))
             raise self._failure
         finally:
             self.is_active = False

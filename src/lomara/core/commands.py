@@ -23,6 +23,10 @@ class StartEpoch(Tagged):
     leader: str
 
 
+class RecordResignation(Tagged):
+    """The last command of a leader that resigns. It changes no state."""
+
+
 class SetCopyCount(Tagged):
     copy_count: int
 
@@ -215,6 +219,7 @@ class RestoreBackup(Tagged):
 Command = (
     AdvanceTime
     | StartEpoch
+    | RecordResignation
     | SetCopyCount
     | StartSession
     | EndSession

@@ -52,6 +52,8 @@ def apply_command(context: Context, command: commands.Command) -> None:
             evaluation_pools.review_pools(context)
         case commands.StartEpoch(epoch, leader):
             state.epoch, state.leader = epoch, leader
+        case commands.RecordResignation():
+            pass
         case commands.SetCopyCount(copy_count):
             state.copy_count = copy_count
         case commands.StartSession(info, session):
