@@ -352,10 +352,24 @@ def test_file_stored_in_network_order_trains_in_that_order(tmp_path):
     assert_doubled(model, run_lease(tmp_path, "train_by_position", model, names=list("bca"))[1])
 
 
-@pytest.mark.xfail(strict=True, raises=WorkError, reason="7.309: like a sorted state_dict")
 def test_file_whose_last_layer_is_tied_trains_in_network_order(tmp_path):
     stored = {"embed": np.float32([1]), "mid": np.float32([2])}
     model, names = serialize_tensors(stored, {"head": "embed"}), [*stored, "head"]
+
+    assert_doubled(model, run_lease(tmp_path, "train_by_position", model, names=names)[1])
+
+
+def test_sorted_dictionary_whose_middle_layer_is_tied_keeps_its_order(tmp_path):
+    state = dict.fromkeys("ab", torch.ones(2)) | {"c": torch.full((2,), 2.0)}
+    model = encode_model(state)
+
+    assert_doubled(model, run_lease(tmp_path, "train_by_position", model, names=list(state))[1])
+
+
+@pytest.mark.xfail(strict=True, raises=WorkError, reason="7.309: like a tied last layer")
+def test_file_whose_middle_layer_is_tied_trains_in_network_order(tmp_path):
+    stored = {"embed": np.float32([1]), "mid": np.float32([2])}
+    model, names = serialize_tensors(stored, {"head": "embed"}), ["embed", "head", "mid"]
 
     assert_doubled(model, run_lease(tmp_path, "train_by_position", model, names=names)[1])
 

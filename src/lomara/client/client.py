@@ -20,6 +20,7 @@ from lomara.protocol.clock import ClusterClock
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.gateway_api import GatewayStatus
 from lomara.protocol.spec_encoding import convert_to_table
+from lomara.protocol.tasks import TaskSpec
 from lomara.runtime.paths import expand_path
 from lomara.security.expiry import USER_REMEDY, list_expiry_warnings
 from lomara.security.profile import find_profile_directory, load_profile
@@ -105,12 +106,30 @@ class Client:
         Submitting the same spec and model again succeeds and changes nothing.
         """
         # NumPy is imported on demand, so that the commands without tensors start quickly.
-        from lomara.client.models import encode_model
+        from lomara.client.models import encode_model, find_earlier_encoding
 
-        spec = load_spec(spec)
+        spec, content = load_spec(spec), encode_model(model)
+        try:
+            return self._send_submission(spec, content)
+        except LomaraError as error:
+            if error.code != "conflict" or not (digest := self._find_initial_digest(spec.name)):
+                raise
+            if (earlier_content := find_earlier_encoding(content, digest)) is None:
+                raise
+        return self._send_submission(spec, earlier_content)
+
+    def _find_initial_digest(self, task: str) -> str | None:
+        try:
+            return self.get_version(task, 0).digest
+        except LomaraError as error:
+            if error.code not in ("not_found", "forbidden"):
+                raise
+            return None
+
+    def _send_submission(self, spec: TaskSpec, content: memoryview) -> api.SubmitResponse:
         route = routes.SUBMIT_TASK
         spec_line = msgspec.json.encode(convert_to_table(spec)) + b"\n"
-        body: list[bytes | memoryview] = [spec_line, encode_model(model)]
+        body: list[bytes | memoryview] = [spec_line, content]
         return self.session.send(
             route.method,
             route.path,

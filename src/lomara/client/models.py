@@ -12,7 +12,9 @@ from lomara.protocol.errors import LomaraError
 from lomara.protocol.tensors import (
     MAX_MODEL_BYTES,
     Array,
+    compute_digest,
     parse_layout,
+    serialize_tensors,
     view_tensors,
 )
 from lomara.protocol.tensors.arrays import mark_order_unconfirmed, serialize_state_dict
@@ -119,6 +121,21 @@ def encode_model(source: ModelSource) -> memoryview:
         )
     parse_layout(content)
     return content
+
+
+def find_earlier_encoding(content: memoryview, digest: str) -> memoryview | None:
+    """Return the model with `digest` if it has the tensors, ties and order of `content`.
+
+    Earlier SDKs wrote no UNCONFIRMED_ORDER_KEY, and no ORDER_KEY for a file's order.
+    """
+    layout = parse_layout(content)
+    names, metadata = read_naming(layout).names, dict(layout.metadata)
+    for key in (UNCONFIRMED_ORDER_KEY, ORDER_KEY):
+        if metadata.pop(key, None) is not None:
+            model = serialize_tensors(view_tensors(content), metadata)
+            if compute_digest(model) == digest and read_naming(parse_layout(model)).names == names:
+                return model
+    return None
 
 
 def _map_model_file(path: Path) -> memoryview:

@@ -12,7 +12,7 @@ import numpy as np
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tensors.dtypes import Array
 from lomara.protocol.tensors.layout import create_layout, get_tensor_type, serialize_tensors
-from lomara.protocol.tensors.naming import encode_naming
+from lomara.protocol.tensors.naming import encode_naming, read_naming
 
 _UNCONFIRMED_ORDER_ATTRIBUTE = "_lomara_unconfirmed_order"
 # By id. A deep copy of a dictionary keeps its attribute, and a shallow copy keeps its tensors.
@@ -43,8 +43,8 @@ def serialize_state_dict(tensors: Mapping[str, object]) -> memoryview:
     names = list(arrays)
     if is_state_dict or not (is_unconfirmed or _has_file_order(tensors, arrays)):
         return serialize_tensors(stored, encode_naming(names, ties, is_confirmed=True))
-    layout = create_layout({name: get_tensor_type(name, arrays[name]) for name in names})
-    if names == sorted(names) == list(layout.tensors):
+    layout = create_layout({name: get_tensor_type(name, stored[name]) for name in stored}, ties)
+    if names == sorted(names) == read_naming(layout).names:
         return serialize_tensors(stored, ties)
     return serialize_tensors(stored, encode_naming(names, ties, is_confirmed=False))
 

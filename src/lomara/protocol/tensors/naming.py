@@ -81,11 +81,9 @@ def _decode_naming(
             if not (is_ordered := UNCONFIRMED_ORDER_KEY not in metadata):
                 entries[UNCONFIRMED_ORDER_KEY] = metadata[UNCONFIRMED_ORDER_KEY]
             return TensorNaming([names[index] for index in indices], ties, is_ordered, entries)
-    if ties or is_merged:
-        # A tied name has no offset, and a head's offset depends on its task's name. Earlier
-        # releases stored no entry for a state_dict in this order, which is create_layout's.
-        item_sizes = {name: ITEM_SIZES[stored[ties.get(name, name)].dtype] for name in names}
-        names.sort(key=lambda name: (-item_sizes[name], name))
+    if is_merged:
+        # A head's offset depends on its task's name. This is create_layout's order for one member.
+        names = [*sorted(stored, key=lambda name: (-ITEM_SIZES[stored[name].dtype], name)), *ties]
     return TensorNaming(names, ties, False, ties)
 
 
