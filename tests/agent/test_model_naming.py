@@ -388,3 +388,29 @@ def test_digest_equals_that_of_an_earlier_sdk(names):
     arrays = create_mixed_arrays(names)
 
     assert bytes(encode_model(arrays)) == bytes(serialize_tensors(arrays))
+
+
+def create_file_in_order(names):
+    entries = {
+        name: {"dtype": "F32", "shape": [1], "data_offsets": [4 * index, 4 * index + 4]}
+        for index, name in enumerate(names)
+    }
+    header, values = json.dumps(entries).encode().ljust(256), np.arange(len(names), dtype="<f4") + 1
+    return len(header).to_bytes(8, "little") + header + values.tobytes()
+
+
+@pytest.mark.parametrize("convert", [Model.to_numpy, Model.to_state_dict])
+def test_pull_keeps_the_stored_order_of_a_file_without_confirming_it(tmp_path, convert):
+    model = encode_model(dict(convert(Model("task", 0, "", create_file_in_order("bca")))))
+
+    assert_doubled(model, run_lease(tmp_path, "train_by_position", model, names=list("bca"))[1])
+    assert not read_naming(parse_layout(model)).is_ordered
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.337: a merge sorts the names")
+def test_merged_file_trains_in_its_stored_order(tmp_path):
+    members = [Member(name, ("a",)) for name in "xy"]
+    model = compose_model([create_file_in_order("ba")] * 2, members)
+    _, deltas = run_lease(tmp_path, "train_by_position", model, members, names=list("ba"))
+
+    assert_doubled(model, deltas)

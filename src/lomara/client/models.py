@@ -17,7 +17,11 @@ from lomara.protocol.tensors import (
     serialize_tensors,
     view_tensors,
 )
-from lomara.protocol.tensors.arrays import mark_order_unconfirmed, serialize_state_dict
+from lomara.protocol.tensors.arrays import (
+    is_in_offset_order,
+    mark_order_unconfirmed,
+    serialize_state_dict,
+)
 from lomara.protocol.tensors.layout import get_header_size
 from lomara.protocol.tensors.naming import (
     ORDER_KEY,
@@ -45,22 +49,26 @@ class Model:
 
     def to_numpy(self) -> dict[str, Array]:
         """Return the tensors in their submitted order, as views of `content` unless tied."""
-        naming = read_naming(parse_layout(self.content))
-        if not naming.is_ordered and ORDER_KEY not in naming.metadata:
+        stored, naming = view_tensors(self.content), read_naming(parse_layout(self.content))
+        is_recorded = naming.is_ordered or ORDER_KEY in naming.metadata
+        if not is_recorded and (naming.ties or is_in_offset_order(stored)):
             # Only sorted names still record no order after a conversion of the dtypes.
             naming = naming._replace(names=sorted(naming.names))
-        arrays = expand_tensors(view_tensors(self.content), naming)
-        return mark_order_unconfirmed(arrays) if self._has_unconfirmed_order() else arrays
+        arrays = expand_tensors(stored, naming)
+        return mark_order_unconfirmed(arrays) if self._has_unconfirmed_order(arrays) else arrays
 
     def to_state_dict(self) -> "dict[str, torch.Tensor]":
         """Return the tensors for `torch.nn.Module.load_state_dict`."""
         from lomara.protocol.tensors.pytorch import convert_to_state_dict
 
         tensors = convert_to_state_dict(self.to_numpy())
-        return mark_order_unconfirmed(tensors) if self._has_unconfirmed_order() else tensors
+        return mark_order_unconfirmed(tensors) if self._has_unconfirmed_order(tensors) else tensors
 
-    def _has_unconfirmed_order(self) -> bool:
-        return UNCONFIRMED_ORDER_KEY in parse_layout(self.content).metadata
+    def _has_unconfirmed_order(self, tensors: Mapping[str, object]) -> bool:
+        layout = parse_layout(self.content)
+        return UNCONFIRMED_ORDER_KEY in layout.metadata or (
+            not read_naming(layout).is_ordered and list(tensors) != sorted(tensors)
+        )
 
     def save(self, path: str | os.PathLike[str]) -> None:
         """Replace a file atomically. A link is followed, and a pipe or a device is written to."""

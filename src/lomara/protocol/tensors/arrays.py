@@ -63,7 +63,7 @@ def _has_file_order(tensors: Mapping[str, object], arrays: Mapping[str, Array]) 
     The safetensors library's `load_file` orders by falling item size, dtype and name. Its `load`
     has a random order, and gives each tensor a byte buffer of its own.
     """
-    if _is_in_offset_order(arrays) or list(arrays) == sorted(arrays):
+    if is_in_offset_order(arrays) or list(arrays) == sorted(arrays):
         return True
     runs = [
         (is_loaded, {name: arrays[name] for name in names})
@@ -74,10 +74,10 @@ def _has_file_order(tensors: Mapping[str, object], arrays: Mapping[str, Array]) 
         return not _is_reordered_file(arrays)
     # A conversion to one dtype copies every tensor except the run that already has it.
     has_loaded_run = len(loaded_counts) == 1 and loaded_counts[0] > 1
-    return has_loaded_run and all(_is_in_offset_order(run) for _, run in runs)
+    return has_loaded_run and all(is_in_offset_order(run) for _, run in runs)
 
 
-def _is_in_offset_order(arrays: Mapping[str, Array]) -> bool:
+def is_in_offset_order(arrays: Mapping[str, Array]) -> bool:
     return all(
         first.itemsize >= second.itemsize and (first.dtype != second.dtype or name < next_name)
         for (name, first), (next_name, second) in pairwise(arrays.items())
