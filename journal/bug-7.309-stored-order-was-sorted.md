@@ -5,4 +5,6 @@
 - **Cause:** The fix of 7.305 computed the canonical layout's order instead of reading the file's.
 - **Fix:** Without tied names or a merge, trainers get the order of the offsets, as on 92ef98a. Both real reruns were right.
 - **Test:** `test_file_stored_in_network_order_trains_in_that_order` in `tests/agent/test_model_naming.py`, which failed first.
-- **Open:** 92ef98a listed tied names last, which was right for a `save_model` file of `embed`, `mid` and a tied `head`. That trainer now swaps them without an error. The file equals a sorted `state_dict` of an earlier SDK, for which only the present order is right. Test: `test_file_whose_last_layer_is_tied_trains_in_network_order`, expected to fail. Both files are pulled sorted, as in 7.305.
+- **Second fix:** 92ef98a listed tied names last, which is right for a `save_model` file of `embed`, `mid` and a tied `head`. That order is restored, also in merged jobs, and the SDK stores a sorted dictionary's order wherever it differs from this default. Real reruns were right for a task of 92ef98a, a new task and a family. Tests: `test_file_whose_last_layer_is_tied_trains_in_network_order`, which failed first, and the next test.
+- **Open:** With a tied layer in the middle of sorted names, a file or an earlier SDK's dictionary swaps tensors in such a trainer. Real runs were wrong on 92ef98a too, and right only between the two fixes. Networks of `embed`, `head`, `mid` and of `embed`, `mid`, `head` write the same file, so no order serves both. As in 7.306, the fix prefers the programs that worked on 92ef98a. Test: `test_file_whose_middle_layer_is_tied_trains_in_network_order`, expected to fail.
+- **Review** of the first fix (the seventh tester of the client fixes, a model): three versions, two `ClientApp`s, FedAdam and the `int8` and `bfloat16` encodings were right on real processes. The review found 7.336 and 7.337.
