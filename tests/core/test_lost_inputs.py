@@ -139,3 +139,27 @@ def test_inputs_are_kept_without_a_forced_recovery(scenario, recovered_positions
 
     assert job.optimizer_state_id == report.optimizer_state.id
     assert scenario.publish() == [lease]
+
+
+@pytest.mark.parametrize("is_sealed", [False, True])
+def test_restore_discards_the_inputs_that_the_backup_lacks(scenario, is_sealed):
+    """`lomara restore --accept-missing-blobs` (7.317)."""
+    scenario.submit()
+    scenario.upload(scenario.grant("a"))
+    scenario.advance(60)
+    report = scenario.create_aggregation_report()
+    report.optimizer_state = scenario.create_blob()
+    scenario.report(report)
+    scenario.upload(scenario.grant("a"))
+    job = scenario.get_job()
+    blob_ids = [job.optimizer_state_id, *list_sum_ids(job.open_round)]
+    scenario.advance(60 if is_sealed else 1)
+    for blob_id in blob_ids:
+        scenario.state.blobs[blob_id].copies = {}
+    scenario.state.recovered_positions = None
+
+    recover_cluster(scenario)
+
+    assert job.optimizer_state_id is None
+    scenario.upload(lease := scenario.grant("a"))
+    assert scenario.publish() == [lease]

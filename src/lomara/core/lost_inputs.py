@@ -1,10 +1,11 @@
 """Lets jobs continue after a forced recovery from a log that lacks their latest publications.
 
 Each of those publications deleted its round's sums, the optimizer state and the merged model,
-which the recovered state still references.
+which the recovered state still references. An incomplete backup can lack the same blobs.
 """
 
 import logging
+import math
 
 from lomara.core.blobs import release_blob
 from lomara.core.context import Context
@@ -21,9 +22,17 @@ logger = logging.getLogger(__name__)
 def discard_lost_inputs(context: Context) -> None:
     """Discard the inputs from before the last recovery that every holder has reported missing."""
     state = context.state
-    if state.format_version < 3 or not state.recovered_positions:
-        return
-    _, recovery_time = state.recovered_positions[-1]
+    if state.format_version >= 3 and state.recovered_positions:
+        _discard_inputs(context, state.recovered_positions[-1][1])
+
+
+def discard_unrestored_inputs(context: Context) -> None:
+    """Discard the inputs that the backup lacked, of which the restore recorded no copy."""
+    _discard_inputs(context, math.inf)
+
+
+def _discard_inputs(context: Context, recovery_time: float) -> None:
+    state = context.state
     for job in list(state.jobs.values()):
         is_changed = _discard_rounds(context, job)
         if _is_blob_lost(state, job.optimizer_state_id, recovery_time):

@@ -117,8 +117,11 @@ def apply_command(context: Context, command: commands.Command) -> None:
         case commands.RecordRefusal(request_id, refusal):
             requests.record_refusal(state, request_id, refusal)
         case commands.RestoreBackup(history_id):
+            is_restore = state.recovered_positions is None
             history.start_history(context, history_id)
             privacy.exhaust_budgets(context)
+            if is_restore:
+                lost_inputs.discard_unrestored_inputs(context)
         case _:
             assert_never(command)
 
