@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from api.cluster import BOX, COORDINATORS, wait_until
+from lomara.client import Client
 from lomara.config import CLUSTER_FILE_NAME, ClusterFile, load_node_config
 from lomara.consensus.peers import get_advice_path
 from lomara.protocol import api, routes
@@ -106,3 +107,18 @@ async def test_refusal_of_the_forwarding_node_is_retryable(api_cluster, monkeypa
         save_toml(path, replace(cluster, nodes=nodes, revoked_node_serials=serials))
 
     assert (await api_cluster.call(routes.LIST_TASKS, node=follower)).code == "unavailable"
+
+
+async def test_client_takes_the_status_from_a_coordinator_with_a_quorum(api_cluster):
+    """The first coordinator of the profile is cut off from the others (7.316)."""
+    node = api_cluster.follower
+    api_cluster.logs[node].is_partitioned = True
+    await wait_until(lambda: api_cluster.drivers[node].leader is None)
+
+    def get_leader(*names):
+        addresses = list(map(api_cluster.get_address, names))
+        with Client(api_cluster.directory.operator_directory, coordinators=addresses) as client:
+            return client.get_status().leader
+
+    assert await asyncio.to_thread(get_leader, node) is None
+    assert await asyncio.to_thread(get_leader, node, api_cluster.leader) is not None

@@ -1,5 +1,6 @@
 """The SDK's entry point: tasks, versions and the cluster's status."""
 
+import contextlib
 import logging
 import os
 import time
@@ -71,7 +72,15 @@ class Client:
         self.session.close()
 
     def get_status(self) -> api.ClusterStatus:
-        return self.session.call(routes.GET_STATUS)
+        """`leader` is None only if no coordinator that answers has a quorum."""
+        status = self.session.call(routes.GET_STATUS)
+        if status.leader is None:
+            with contextlib.suppress(LomaraError):
+                # This makes the session prefer a coordinator with a quorum.
+                path = routes.GET_READINESS.path
+                self.session.send("GET", path, lambda reply: reply.read(), should_retry=False)
+                return self.session.call(routes.GET_STATUS)
+        return status
 
     def list_sites(self) -> list[api.SiteStatus]:
         return self.session.call(routes.LIST_SITES).sites
