@@ -97,3 +97,15 @@ def test_box_without_a_result_keeps_its_replacement_after_a_split():
     split_job(scenario.context, scenario.get_job("task"), [["task"], ["other"]])
 
     assert grant_leases(scenario, "abc")[1] == "ab"
+
+
+@pytest.mark.parametrize("has_result", [False, True])
+def test_box_that_goes_offline_without_its_result_has_a_replacement(has_result):
+    scenario = Scenario()
+    scenario.submit(evaluation_box_count=1)
+    lease = scenario.grant("a")
+    if has_result:
+        send_evaluation(scenario, lease, 1.0)
+    scenario.report(link.BoxLeft("a", 1, 0.0))
+
+    assert grant_leases(scenario, "bc")[1] == ("" if has_result else "b")

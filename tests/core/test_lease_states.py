@@ -235,3 +235,21 @@ def test_deletion_of_a_member_leaves_the_sealed_round_to_the_others(scenario, ot
     [order] = plan_orders(scenario)
     assert [member.task for member in order.inputs.members] == list(others)
     assert [scenario.publish("y") for _ in range(2)] == [[sealed], [waiting]]
+
+
+@pytest.mark.parametrize(
+    ("is_listed", "is_reserved"), [(False, False), (True, False), (False, True)]
+)
+def test_hello_abandons_an_unlisted_upload_unless_a_sum_has_reserved_it(is_listed, is_reserved):
+    scenario = Scenario()
+    scenario.submit()
+    lease_id = scenario.grant("a")
+    scenario.report(link.BoxSent(Release(lease_id, "uploaded")))
+    if is_reserved:
+        scenario.report(link.ReserveMembers("sum", [lease_id], False))
+
+    scenario.join("a", uploaded=[lease_id] * is_listed)
+
+    is_kept = is_listed or is_reserved
+    assert ("a" in scenario.get_job().leases) == is_kept
+    assert scenario.store_sum(lease_id).acknowledged == [lease_id] * is_kept

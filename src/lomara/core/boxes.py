@@ -3,6 +3,7 @@
 from lomara.core.commands import EnrolBox
 from lomara.core.context import Context
 from lomara.core.leases import (
+    decide_lease,
     get_lease_jobs,
     has_free_capacity,
     list_sibling_jobs,
@@ -102,6 +103,9 @@ def join_box(context: Context, worker: Worker, report: BoxJoined) -> None:
                 # A restarted agent also lists the uploads that it did not complete.
                 lease.is_upload_unconfirmed = lease.decision != "acknowledged" and not lease.sum_id
             release_lease(context, lease, Release(lease.id, "uploaded"))
+        elif not (lease.holding or lease.id in hello.running) and state.format_version >= 3:
+            if not lease.sum_id:  # The box has forgotten the upload, so it will send no Resolve.
+                decide_lease(context, lease, "lease_ended")
         elif (
             lease.id not in hello.running
             or lease.decision == "rejected"
@@ -192,6 +196,9 @@ def _set_offline(context: Context, box: Box, last_seen_time: float) -> None:
         box.offline_wall_time = context.state.find_wall_time()
     for lease in box.leases.values():
         stop_lease(context, lease, "vanished", max(last_seen_time, lease.start_time))
+        if lease.evaluate and context.state.format_version >= 3:
+            for job in get_lease_jobs(context.state, lease):
+                job.failed_evaluators.add(box.name)  # Its version may not last until the deadline.
     context.observer.on_box_changed(box)
 
 

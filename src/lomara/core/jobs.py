@@ -67,6 +67,13 @@ def list_scalars(specs: Sequence[TaskSpec]) -> tuple[str, ...]:
     return tuple(dict.fromkeys(chain(STANDARD_SCALARS, *(spec.scalars for spec in specs))))
 
 
+def sort_by_submission(state: ClusterState, task_names: Sequence[str]) -> list[str]:
+    """A job that has not started takes the trunk of its first task."""
+    if state.format_version < 3:
+        return list(task_names)
+    return [name for name in state.tasks if name in task_names]
+
+
 def create_job(state: ClusterState, task_names: Sequence[str]) -> Job:
     """Register a job of these tasks. The caller completes it, then calls refresh_demand."""
     tasks = [state.tasks[name] for name in task_names]
@@ -152,6 +159,8 @@ def split_job(context: Context, job: Job, groups: list[list[str]]) -> None:
 def replace_job(context: Context, job: Job, groups: list[list[str]]) -> None:
     """Split the job now. Each group aggregates its own copy of a sealed round."""
     replaced = {name for name in job.tasks if context.state.tasks[name].has_replaced_trunk}
+    if not context.state.tasks[job.tasks[0]].acknowledged_count:
+        groups = [sort_by_submission(context.state, group) for group in groups]
     children = [_create_child(context.state, job, group) for group in groups]
     for child in children if context.state.format_version >= 3 else ():
         _inherit_trunk(context, job, child, replaced)

@@ -16,7 +16,7 @@ from lomara.core.families import (
     list_shared_changes,
     validate_family_member,
 )
-from lomara.core.jobs import create_job, remove_job, replace_job, split_job
+from lomara.core.jobs import create_job, remove_job, replace_job, sort_by_submission, split_job
 from lomara.core.leases import cancel_evaluation, get_job_leases, get_lease_jobs, revoke_lease
 from lomara.core.retention import list_versions, release_version
 from lomara.core.rounds import advance_round
@@ -94,7 +94,8 @@ def submit_task(context: Context, command: SubmitTask) -> None:
 
 def _join_job(context: Context, task: Task, incumbent: Job | None) -> None:
     """Create the job of `task` and the members of `incumbent`, whose leases are revoked."""
-    job = create_job(context.state, (*(incumbent.tasks if incumbent else ()), task.spec.name))
+    task_names = (*(incumbent.tasks if incumbent else ()), task.spec.name)
+    job = create_job(context.state, sort_by_submission(context.state, task_names))
     job.measure_affinity = task.spec.merge_family is not None
     if incumbent:
         # A box gets no second lease of a task before it has released the revoked one.

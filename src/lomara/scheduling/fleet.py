@@ -32,6 +32,11 @@ class HeldLease(Struct, gc=False):
     earlier_slices: tuple[tuple[float, float], ...] = ()
     restart_seconds: float = 0.0  # The run time at which its upload had to start again.
 
+    @property
+    def is_final_evaluation(self) -> bool:
+        """Whether it evaluates a task's last version. It is not repeated if it expires."""
+        return not self.lease.train and self.job.has_rounds
+
     def get_run_seconds(self, now: float) -> float:
         return self.run_seconds + now - self.change_time if self.uplink_mbps else self.run_seconds
 

@@ -14,6 +14,7 @@ from lomara.scheduling.jobs import JobState
 from lomara.scheduling.ledger import WINDOW_SECONDS
 
 FLOOR_PRIORITY = math.exp(policy.FLOOR_LAG_SECONDS / policy.LAG_SCALE_SECONDS)
+MAX_PRIORITY = math.exp(WINDOW_SECONDS / policy.LAG_SCALE_SECONDS)
 
 
 def get_slot_demand(job: JobState) -> tuple[float, float, float]:
@@ -205,6 +206,8 @@ def update_limits(job: JobState, now: float) -> None:
     spec, seconds = job.job.spec, job.lease_seconds * job.duration_factor
     # A stalled round takes any box, since the large ones may be fewer than min_updates.
     is_stalled = now >= job.end_time and job.is_round_late(now)
+    # The same holds for evaluation_box_count.
+    is_stalled = is_stalled or (not job.has_rounds and now >= job.starvation_time)
     max_leases = math.inf if is_stalled else spec.max_leases or math.inf
     # A job that lags although it holds nearly all of its max_leases needs larger leases.
     is_full = job.lease_count + 1 >= policy.TARGET_SHARE * max_leases

@@ -79,7 +79,15 @@ class VirtualLease(Struct, gc=False):
 
 
 class VirtualBox:
-    __slots__ = ("connection", "home", "is_uplink_shared", "leases", "progress_time", "spec")
+    __slots__ = (
+        "connection",
+        "home",
+        "is_uplink_shared",
+        "leases",
+        "progress_time",
+        "spec",
+        "uploaded_lease_ids",
+    )
 
     def __init__(self, spec: SimulatedBox, home: VirtualWorker | VirtualGateway) -> None:
         self.spec = spec
@@ -88,6 +96,7 @@ class VirtualBox:
         # An upload's rate depends on the other uploads.
         self.is_uplink_shared = bool(spec.throttles) or spec.capacity.borrows_uplink
         self.leases: dict[str, VirtualLease] = {}
+        self.uploaded_lease_ids: dict[str, str] = {}  # The last of each job, which may be open.
         self.progress_time = 0.0  # When its uplink was last divided.
 
 
@@ -259,6 +268,8 @@ class VirtualFleet:
         if box.is_uplink_shared:  # Events that arise within one tick can be slightly out of order.
             time = max(time, box.progress_time)
         del box.leases[lease.id]
+        if outcome == "uploaded":
+            box.uploaded_lease_ids[lease.terms.job] = lease.id
         self.running_count -= 1
         lease.advance(time)
         lease.wake_time = math.inf
@@ -316,7 +327,10 @@ class VirtualFleet:
         self._online_boxes.pop(box.connection, None)
         box.connection = next(self._connection_ids)
         self._online_boxes[box.connection] = box
-        hello = Hello(PROTOCOL_VERSION, spec.name, spec.site, spec.capacity, [*box.leases], [])
+        uploaded = list(box.uploaded_lease_ids.values())
+        hello = Hello(
+            PROTOCOL_VERSION, spec.name, spec.site, spec.capacity, [*box.leases], uploaded
+        )
         box.home.reports.append(BoxJoined(box.connection, hello))
 
     def _vanish(self, box: VirtualBox, time: float) -> None:

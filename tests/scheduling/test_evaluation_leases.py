@@ -1,0 +1,87 @@
+"""The scheduling of leases that only evaluate."""
+
+from collections import Counter
+
+import pytest
+from core.test_changes import change_task
+from core.test_state_machine import WORKER, Scenario
+
+from lomara.leadership.controller import Controller
+from lomara.protocol import link
+from lomara.protocol.box import Capacity, Evaluation, Hello, Release
+
+
+class ScheduledScenario(Scenario):
+    """A leader grants the leases. Training takes 10 s, and a lease without it 100 s."""
+
+    def __init__(self, compute_units):
+        self.controller, self.run_seconds = None, Counter()
+        self.compute_units = dict(zip("abc", compute_units, strict=True))
+        super().__init__()
+
+    def apply(self, command):
+        self.controller = self.controller or Controller(self.state)
+        self.controller.apply(command)
+        return self.controller.take_output()[1].get(WORKER, [])
+
+    def join(self, box):
+        units = self.compute_units[box]
+        capacity = Capacity(2, units, 10.0, 50.0, ("data",), ("trainer",), max_suspended_leases=2)
+        self.report(link.BoxJoined(1, Hello(1, box, "site", capacity, [], [])))
+
+    def start_leader(self):
+        self.controller = Controller.load(self.controller.save())
+        self.state = self.controller.state
+        self.controller.start_epoch(self.state.epoch + 1, "node0")
+        self.controller.connect(link.LinkHello(self.state.workers[WORKER].info, "session", 0.0))
+
+    def list_leases(self):
+        return [lease for box in self.state.boxes.values() for lease in box.leases.values()]
+
+    def run_second(self):
+        self.advance(1)
+        for lease in self.list_leases():
+            self.run_seconds[lease.id] += not lease.suspended
+            if not lease.running:
+                self.report(link.BoxSent(Release(lease.id, "revoked")))
+            elif lease.train and self.run_seconds[lease.id] >= 10:
+                self.upload(lease.id)
+            elif self.run_seconds[lease.id] >= 100:
+                self.report(link.BoxSent(Evaluation(lease.id, 10, {"task": {"loss": 1.0}})))
+                self.report(link.BoxSent(Release(lease.id, "evaluated")))
+        for name in self.state.tasks:
+            if self.get_job(name).sealed_round:
+                self.report(self.create_aggregation_report(name))
+        self.controller.receive(WORKER, "session", link.ReportFrame(0, []))
+        self.controller.plan()
+
+
+@pytest.mark.parametrize("has_failover", [False, True])
+def test_evaluations_of_the_last_version_are_not_suspended(has_failover):
+    scenario = ScheduledScenario([4.0] * 3)
+    scenario.start_leader()
+    scenario.submit(max_versions=1, evaluation_box_count=3)
+    for _ in range(70):
+        scenario.run_second()
+    assert [lease.train for lease in scenario.list_leases()] == [False] * 3
+    if has_failover:
+        scenario.start_leader()
+    for index in range(12):
+        scenario.submit(f"other{index}", tenant=f"tenant{index}")
+
+    for _ in range(100):
+        scenario.run_second()
+        assert not any(x.suspended for x in scenario.list_leases() if not x.train)
+    assert scenario.state.tasks["task"].versions[1].evaluation_count == 3
+
+
+def test_task_that_only_evaluates_with_max_leases_reaches_boxes_that_it_does_not_fill():
+    scenario = ScheduledScenario([4.0, 4.0, 8.0])
+    scenario.start_leader()
+    scenario.submit(max_versions=0, evaluation_box_count=3, compute_units=4.0, max_leases=1)
+    change_task(scenario, train_seconds=100)
+
+    for _ in range(400):
+        scenario.run_second()
+
+    assert scenario.state.tasks["task"].status == "finished"
