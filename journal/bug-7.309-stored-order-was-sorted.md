@@ -8,3 +8,4 @@
 - **Second fix:** 92ef98a listed tied names last, which is right for a `save_model` file of `embed`, `mid` and a tied `head`. That order is restored, also in merged jobs, and the SDK stores a sorted dictionary's order wherever it differs from this default. Real reruns were right for a task of 92ef98a, a new task and a family. Tests: `test_file_whose_last_layer_is_tied_trains_in_network_order`, which failed first, and the next test.
 - **Open:** With a tied layer in the middle of sorted names, a file or an earlier SDK's dictionary swaps tensors in such a trainer. Real runs were wrong on 92ef98a too, and right only between the two fixes. Networks of `embed`, `head`, `mid` and of `embed`, `mid`, `head` write the same file, so no order serves both. As in 7.306, the fix prefers the programs that worked on 92ef98a. Test: `test_file_whose_middle_layer_is_tied_trains_in_network_order`, expected to fail.
 - **Review** of the first fix (the seventh tester of the client fixes, a model): three versions, two `ClientApp`s, FedAdam and the `int8` and `bfloat16` encodings were right on real processes. The review found 7.336 and 7.337.
+- **Review** of the second fix and 7.336 (the eighth tester of the client fixes, a model): five networks were submitted as a `state_dict`, arrays, a file and a pulled model, with native and Flower trainers, alone and merged. Of 224 real tasks, 204 were right, none was wrong, and 20 failed a lease. Two were the open case above. In 18, a `NumPyClient` got a pulled dictionary whose names were sorted or in a file's order, for which 92ef98a's code records no order either.

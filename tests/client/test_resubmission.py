@@ -60,3 +60,15 @@ def test_conflict_with_another_model_is_not_retried(coordinators, names, stored_
     with pytest.raises(LomaraError, match="the task exists"):
         client.submit_task(create_spec(), {name: ARRAYS[name] for name in names})
     assert sum(bool(body) for _, body in coordinators.requests) == 1
+
+
+def test_repetition_has_the_start_time_of_the_first_request(coordinators):
+    """With a later start time, it would recreate a task that was deleted between the requests."""
+    client = start_coordinator(coordinators, serialize_tensors(ARRAYS))
+
+    for _ in range(2):
+        client.submit_task(create_spec(), {name: ARRAYS[name] for name in "bca"})
+
+    start_times = [float(text) for text in coordinators.start_times if text]
+    assert start_times[0] == start_times[1] < start_times[2] == start_times[3]
+    assert len({key for key, _ in coordinators.requests if key}) == 4

@@ -118,14 +118,16 @@ class Client:
         from lomara.client.models import encode_model, find_earlier_encoding
 
         spec, content = load_spec(spec), encode_model(model)
+        # With a later start time, the second request could recreate a task deleted since the first.
+        start_headers: dict[str, str] = {}
         try:
-            return self._send_submission(spec, content)
+            return self._send_submission(spec, content, start_headers)
         except LomaraError as error:
             if error.code != "conflict" or not (digest := self._find_initial_digest(spec.name)):
                 raise
             if (earlier_content := find_earlier_encoding(content, digest)) is None:
                 raise
-        return self._send_submission(spec, earlier_content)
+        return self._send_submission(spec, earlier_content, start_headers)
 
     def _find_initial_digest(self, task: str) -> str | None:
         try:
@@ -135,7 +137,9 @@ class Client:
                 raise
             return None
 
-    def _send_submission(self, spec: TaskSpec, content: memoryview) -> api.SubmitResponse:
+    def _send_submission(
+        self, spec: TaskSpec, content: memoryview, start_headers: dict[str, str]
+    ) -> api.SubmitResponse:
         route = routes.SUBMIT_TASK
         spec_line = msgspec.json.encode(convert_to_table(spec)) + b"\n"
         body: list[bytes | memoryview] = [spec_line, content]
@@ -145,6 +149,7 @@ class Client:
             lambda reply: decode_reply(reply, route),
             body,
             is_transfer=True,
+            start_headers=start_headers,
         )
 
     def submit_tasks(
