@@ -1,12 +1,13 @@
 """A box's uploaded updates, until each has its receipt or its rejection."""
 
 import asyncio
+import contextlib
 from collections.abc import Awaitable, Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from lomara.agent.lease import Lease
 from lomara.agent.work import BoxHost
-from lomara.protocol.box import Receipt, Rejection
+from lomara.protocol.box import Grant, Receipt, Rejection
 
 _RESOLVE_INTERVAL_SECONDS = 2.0  # Real seconds.
 
@@ -16,6 +17,7 @@ class _Update:
     close: Callable[[bool], None]  # Work.close
     lease: Lease | None
     waiter: asyncio.Task[None] | None = None
+    removed: asyncio.Event = field(default_factory=asyncio.Event)
 
 
 class UnansweredUpdates:
@@ -63,6 +65,22 @@ class UnansweredUpdates:
         ]:
             await asyncio.wait(waiters)
 
+    async def resolve_earlier_updates(self, grant: Grant) -> None:
+        """Wait for the answers that decide which residual the update of `grant` carries.
+
+        A box has one lease of a job at a time, so the cluster has already decided them.
+        """
+        for lease_id, update in list(self._updates.items()) if grant.encoding != "native" else ():
+            if update.lease is None or update.lease.grant.members != grant.members:
+                continue
+            if update.lease.grant.base_versions >= grant.base_versions:
+                continue  # Only a rejected update's base version is leased again.
+            while not update.removed.is_set():
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(_RESOLVE_INTERVAL_SECONDS):
+                        await self._request_answer(lease_id)
+                        await update.removed.wait()
+
     def handle_answer(self, answer: Receipt | Rejection) -> None:
         if update := self._remove_update(answer.lease):
             self._host.record_answer(answer)
@@ -75,8 +93,10 @@ class UnansweredUpdates:
 
     def _remove_update(self, lease_id: str) -> _Update | None:
         update = self._updates.pop(lease_id, None)
-        if update is not None and update.waiter is not None:
-            update.waiter.cancel()
+        if update is not None:
+            update.removed.set()
+            if update.waiter is not None:
+                update.waiter.cancel()
         return update
 
     def _start_waiter(self, lease_id: str, lease: Lease | None) -> None:

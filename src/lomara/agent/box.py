@@ -75,13 +75,19 @@ class Box:
         self.transfers = connector.create_transfer_client(capacity.slot_count)
         self._host = host
         self._connector = connector
+        self._unanswered = UnansweredUpdates(host, self._request_answer)
         self._context = LeaseContext(
-            host, self.transfers, self.uplink, self.downlink, self.connected, self._send_evaluation
+            host,
+            self.transfers,
+            self.uplink,
+            self.downlink,
+            self.connected,
+            self._send_evaluation,
+            self._unanswered.resolve_earlier_updates,
         )
         self._connection: ControlConnection | None = None
         self._deferred_messages: list[BoxMessage] = []  # Produced between Hello and Welcome.
         self._leases: dict[str, Lease] = {}
-        self._unanswered = UnansweredUpdates(host, self._request_answer)
         self._recent_lease_ids: deque[str] = deque(maxlen=_RECENT_LEASE_COUNT)
         self._is_draining = False
         self._displacement_count = 0
@@ -119,12 +125,21 @@ class Box:
         self._unanswered.add_update(lease_id, close, None)
 
     def set_capacity(self, capacity: Capacity) -> None:
-        """Declare another capacity in a new Hello. The Welcome revokes leases that exceed it."""
+        """Declare another capacity in a new Hello, and stop the newest leases that exceed it."""
         if capacity != self.capacity:
             self.capacity = capacity
             self.uplink.borrowable_mbps = capacity.uplink_mbps * capacity.borrows_uplink
             self.uplink.mbps, self.downlink.mbps = capacity.uplink_mbps, capacity.downlink_mbps
+            self._stop_excess_leases()
             self.reconnect()
+
+    def _stop_excess_leases(self) -> None:
+        """A Welcome would revoke the same leases, but a disconnected box gets none."""
+        leases = [lease for lease in self._leases.values() if not lease.is_stopping]
+        for is_running in (True, False):
+            group = [lease for lease in leases if bool(lease.uplink_mbps) == is_running]
+            while exceeds_capacity(self.capacity, [(x.grant, x.uplink_mbps) for x in group]):
+                group.pop().stop("revoked")
 
     def require_gateway(self, is_required: bool) -> None:
         """Forbid, or allow again, every connection to a worker of the cluster's own nodes."""
@@ -343,7 +358,7 @@ class Box:
             self._send_message(Release(lease_id, lease.outcome, lease.error_type, *seconds))
         if lease.work is None:
             return
-        if lease.outcome != "uploaded":
+        if not lease.is_body_sent:  # Otherwise it may be acknowledged, whatever the outcome is.
             lease.work.close(is_acknowledged=False)
             return
         self._unanswered.add_update(lease_id, lease.work.close, lease)

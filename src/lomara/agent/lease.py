@@ -41,6 +41,7 @@ class LeaseContext:
     downlink: Link
     connected: asyncio.Event
     send_evaluation: Callable[[Evaluation], Awaitable[None]]
+    resolve_earlier_updates: Callable[[Grant], Awaitable[None]]
     clock: ClusterClock = REAL_TIME_CLOCK
     home_bulk_address: str = ""
     accepts_member_sample_counts: bool = False  # As in the latest Welcome.
@@ -86,8 +87,8 @@ class Lease:
         self.phase_seconds: list[float] = []  # Download, training and upload, without suspensions.
         self._context = context
         self._on_end = on_end
-        self._is_stopping = False
-        self._is_body_sent = False
+        self.is_stopping = False
+        self.is_body_sent = False
         self._is_abandoned = False
         self._resend_timeout: asyncio.Timeout | None = None  # Not None during a resend.
         self._max_uplink_mbps = max_uplink_mbps
@@ -105,8 +106,8 @@ class Lease:
 
     def stop(self, outcome: Outcome) -> None:
         # A second cancellation would interrupt the wait for the trainer's exit.
-        if not self._is_stopping and self.task.cancel():
-            self._is_stopping = True
+        if not self.is_stopping and self.task.cancel():
+            self.is_stopping = True
             self.outcome = outcome
 
     def abandon(self) -> None:
@@ -214,7 +215,7 @@ class Lease:
         except Exception:
             logger.exception("the lease failed", extra={"lease": self.grant.lease})
             self.error_type = "agent_error"
-        if self._is_body_sent and self.outcome in ("expired", "vanished"):
+        if self.is_body_sent and self.outcome in ("expired", "vanished"):
             self.outcome = "uploaded"  # A worker may have the update, so the box asks about it.
         self._on_end(self)
 
@@ -228,6 +229,7 @@ class Lease:
         if not self.uplink_mbps:
             self.work.set_suspended(True)
         await self._download_model(self.work)
+        await self._context.resolve_earlier_updates(self.grant)
         self._end_phase()
         try:
             result = await self.work.compute_result()
@@ -332,7 +334,7 @@ class Lease:
         )
 
         def resume_upload(offset: int) -> None:
-            self._is_body_sent |= pacer.moved_bytes >= size  # That attempt's worker may have it.
+            self.is_body_sent |= pacer.moved_bytes >= size  # That attempt's worker may have it.
             pacer.set_offset(offset)
             if not offset and self.uplink_mbps and not grant.is_uplink_fixed:
                 pacer.start_recovery()
@@ -350,8 +352,8 @@ class Lease:
                     is_earlier_release=self._is_earlier_release,
                 )
         finally:
-            self._is_body_sent |= pacer.moved_bytes >= size
-        if self._is_body_sent:
+            self.is_body_sent |= pacer.moved_bytes >= size
+        if self.is_body_sent:
             self._upload = (request, update, upload)
             return
         answer = await upload.wait_for_answer()  # The worker answered before the body.

@@ -78,8 +78,13 @@ def pull_model(
     path = Path(output)
     if path.is_dir() or output.endswith("/"):
         path /= f"{task}-{model.version}.safetensors"
-    stream = sys.stderr if _is_standard_output(path) else sys.stdout
-    model.save(path)
+    stream = sys.stdout
+    if _is_standard_output(path):  # A replaced file would not be the one that the caller has open.
+        with open(sys.stdout.fileno(), "wb", closefd=False) as file:
+            file.write(model.content)
+        stream = sys.stderr
+    else:
+        model.save(path)
     result = {"task": task, "version": model.version, "digest": model.digest, "path": str(path)}
     with contextlib.redirect_stdout(stream):
         print_result(as_json, result, f"Wrote version {model.version} of {task} to {path}.")

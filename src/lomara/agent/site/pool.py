@@ -37,7 +37,8 @@ async def _read_sources(program: Program) -> SourceFiles:
 class TrainerPool:
     """Leases, checks and idle processes share the box's cores and one limit on their number.
 
-    A process only ever serves one set of tenants. An idle one is stopped once it is loaded.
+    A process only ever serves one set of tenants and one dataset, whose samples it may cache.
+    An idle one is stopped once it is loaded.
     """
 
     def __init__(self, log_directory: Path) -> None:
@@ -101,7 +102,7 @@ class TrainerPool:
                 await asyncio.sleep(_CAPACITY_POLL_SECONDS)
         finally:
             self._waiting_lease_count -= 1
-        process.tenants = tenants
+        process.tenants, process.dataset_settings = tenants, program.dataset_settings
         process.task_directories.update(program.task_directories)
         self.set_compute_units(process, compute_units)
         return process
@@ -176,6 +177,7 @@ class TrainerPool:
             for process in reversed(self._idle)
             if (process.program, process.thread_count) == (program, thread_count)
             and (process.tenants == tenants or not process.request_count)
+            and (process.dataset_settings == program.dataset_settings or not process.request_count)
             and all(process.task_directories.get(name, path) == path for name, path in directories)
         ]
         return min(suitable, key=lambda x: (not x.is_loaded, not x.request_count), default=None)

@@ -72,6 +72,7 @@ class TrainerProcess:
         self.log_path = log_path
         self.start_time = time.monotonic()
         self.tenants: frozenset[str] | None = None  # Those of its last lease.
+        self.dataset_settings = ""  # Those of its last lease.
         self.task_directories: dict[str, Path] = {}  # Of the tasks that it has served, by name.
         self.request_count = 0
         self.load_seconds = 0.0  # Set when the trainer is loaded.

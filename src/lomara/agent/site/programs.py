@@ -16,7 +16,7 @@ import msgspec
 
 from lomara.agent.site.bundles import BundleCache
 from lomara.agent.site.mounts import Access, plan_file_system
-from lomara.agent.site.policy import BundlePolicy, Policy, TrainerPolicy
+from lomara.agent.site.policy import BundlePolicy, Policy, TrainerPolicy, encode_settings
 from lomara.agent.site.sandbox import (
     NETWORK_PATHS,
     SANDBOX_PROGRAM,
@@ -62,6 +62,7 @@ class Program:
     trainer: TrainerPolicy
     sandbox: Sandbox | None = None
     task_directories: dict[str, Path] = field(default_factory=dict, compare=False)  # By task name.
+    dataset_settings: str = field(default="", compare=False)  # Its name, path and options.
 
 
 class Programs:
@@ -77,9 +78,10 @@ class Programs:
         """Return the program and each member's state directory."""
         directories = self._state.prepare_task_directories(grant)
         by_task = {x.task: path for x, path in zip(grant.members, directories, strict=True)}
+        settings = encode_settings((grant.dataset, policy.datasets[grant.dataset]))
         if (digest := grant.bundle) is None:
             trainer = policy.trainers[grant.trainer]
-            return Program(grant.trainer, trainer, None, by_task), directories
+            return Program(grant.trainer, trainer, None, by_task, settings), directories
         rules = policy.bundles
         assert rules is not None
         code_directory, entry = await self.bundle_cache.fetch_bundle(digest)
@@ -89,12 +91,12 @@ class Programs:
         )
         log_name = f"bundle-{get_bundle_key(digest)}-{grant.dataset}"
         if not rules.sandbox:
-            return Program(log_name, trainer, None, by_task), directories
+            return Program(log_name, trainer, None, by_task, settings), directories
         data_path = policy.datasets[grant.dataset].path
         hidden_paths = [item.path for item in policy.datasets.values() if item.path]
         read_paths = [trainer.directory, *filter(None, [data_path])]
         sandbox = await self._create_sandbox(rules, hidden_paths, read_paths, directories)
-        return Program(log_name, trainer, sandbox, by_task), directories
+        return Program(log_name, trainer, sandbox, by_task, settings), directories
 
     async def find_bundle_error(self, rules: BundlePolicy) -> str | None:
         """Return why no bundle could run under `rules`."""

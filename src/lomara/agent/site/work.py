@@ -7,7 +7,7 @@ from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
 from lomara.agent.lease import add_non_finite_markers, select_scalars
-from lomara.agent.site.policy import AFFINITY_SCALAR, Policy
+from lomara.agent.site.policy import AFFINITY_SCALAR, TIMINGS_SCALAR, Policy
 from lomara.agent.site.pool import TrainerPool
 from lomara.agent.site.programs import Programs
 from lomara.agent.site.storage import StateDirectory
@@ -63,8 +63,9 @@ class TrainerWork:
         self._programs = programs
         self._pool = pool
         member_scalars = grant.member_scalars or {x.task: grant.scalars for x in grant.members}
+        allowed_names = set(policy.scalars) - {AFFINITY_SCALAR, TIMINGS_SCALAR}
         self._scalar_names = {
-            task: [name for name in names if name in policy.scalars]
+            task: [name for name in names if name in allowed_names]
             for task, names in member_scalars.items()
         }
         self._measure_affinity = grant.measure_affinity and AFFINITY_SCALAR in policy.scalars

@@ -1,5 +1,6 @@
 """One lease inside a trainer process: evaluation, training and the encoding of the update."""
 
+import copy
 import dataclasses
 import logging
 import math
@@ -94,7 +95,7 @@ class Execution:
             config=request.configs[index],
             dataset=request.dataset,
             data_path=None if request.data_path is None else Path(request.data_path),
-            data_options=request.data_options,
+            data_options=copy.deepcopy(request.data_options),
             state_directory=Path(request.state_directories[index]),
             work_fraction=request.work_fraction,
             trunk_names=self._trunk_names,

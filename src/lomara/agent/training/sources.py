@@ -1,10 +1,15 @@
 """The files of the modules that a trainer process imports."""
 
+import contextlib
+import fcntl
+import json
 import os
 import sys
 from collections.abc import Sequence
-from importlib.machinery import ModuleSpec, PathFinder
-from types import ModuleType
+from importlib.machinery import ModuleSpec, PathFinder, SourceFileLoader
+from types import CodeType, ModuleType
+
+from lomara.runtime.files import create_memory_file
 
 # Device, inode, size and the time of the last change, which no copying tool can preserve.
 Signature = tuple[int, int, int, int]
@@ -25,12 +30,49 @@ def list_module_paths() -> set[str]:
     return {x for x in files if isinstance(x, str) and x.isprintable()}
 
 
+class _LoadLog:
+    """The source files that this process and its forks load, also outside sys.modules."""
+
+    def __init__(self) -> None:
+        self._descriptor = create_memory_file("loaded-sources")
+        fcntl.fcntl(self._descriptor, fcntl.F_SETFL, os.O_APPEND)
+        self._status = os.fstat(self._descriptor)
+        self._offset = 0
+        self._known_paths: set[str] = set()
+        get_code = SourceFileLoader.get_code
+
+        def get_recorded_code(loader: SourceFileLoader, fullname: str) -> CodeType | None:
+            with contextlib.suppress(OSError):
+                self._append_path(os.path.join(os.getcwd(), loader.path))
+            return get_code(loader, fullname)
+
+        SourceFileLoader.get_code = get_recorded_code  # type: ignore[method-assign,assignment]
+
+    def _append_path(self, path: str) -> None:
+        # A fork may have closed the descriptor, and reused its number.
+        is_open = os.path.samestat(self._status, os.fstat(self._descriptor))
+        if is_open and path.isprintable() and path not in self._known_paths:
+            os.write(self._descriptor, json.dumps([path, read_signature(path)]).encode() + b"\n")
+
+    def take_new_entries(self) -> dict[str, Signature | None]:
+        """Return each path's signature at its first load since the last call."""
+        size = os.fstat(self._descriptor).st_size - self._offset
+        entries: dict[str, Signature | None] = {}
+        for line in os.pread(self._descriptor, size, self._offset).split(b"\n")[:-1]:
+            self._offset += len(line) + 1
+            path, signature = json.loads(line)
+            entries.setdefault(path, signature and tuple(signature))
+        self._known_paths.update(entries)
+        return entries
+
+
 class ImportRecorder:
     """A finder that reads each module's signature just before its import."""
 
     def __init__(self) -> None:
         self._signatures: dict[str, Signature | None] = {}
         self._reported_paths: set[str] = set()
+        self._load_log = _LoadLog()
         sys.meta_path.insert(sys.meta_path.index(PathFinder), self)
 
     def find_spec(
@@ -43,6 +85,8 @@ class ImportRecorder:
 
     def take_new_sources(self) -> dict[str, Signature | None]:
         """Return the files imported since the last call, with None if another finder found one."""
-        paths = list_module_paths() - self._reported_paths
+        loaded = self._load_log.take_new_entries()
+        self._signatures |= loaded
+        paths = list_module_paths().union(loaded) - self._reported_paths
         self._reported_paths |= paths
         return {path: self._signatures.get(path) for path in paths}

@@ -1,0 +1,53 @@
+"""An acknowledged update's residual is kept, although its receipt reaches the box late."""
+
+import asyncio
+
+import numpy as np
+import pytest
+from support.policies import write_policy
+from support.scripted_worker import wait_until
+from support.sites import get_delta, run_lease, run_site
+
+from lomara.protocol.box import Receipt, Release, Resolve, Revoke
+from lomara.protocol.tensors import serialize_tensors
+from lomara.transport.box_client import BoxTransferClient
+
+# The small deltas are 0.38 of an int8 level, so they appear only with a residual.
+FIELDS = {"encoding": "int8", "configs": [{"mode": "uneven"}]}
+
+
+@pytest.fixture(autouse=True)
+def withhold_receipts(worker):
+    worker.model = bytes(serialize_tensors({"weight": np.zeros(3, np.float32)}))
+    worker.upload_reply = "pending"
+
+
+async def test_grant_that_overtakes_a_receipt_waits_for_it(worker, tmp_path):
+    async with run_site(worker, write_policy(tmp_path)):
+        await run_lease(worker, "box:1", **FIELDS)
+        await worker.send_grant("box:2", base_versions=[1], **FIELDS)
+        assert await worker.receive_message(Resolve) == Resolve("box:1")
+        await worker.send_message(Receipt("box:1"))
+        await wait_until(lambda: "box:2" in worker.uploads)
+
+    assert get_delta(worker, "box:2")["weight"][1] == 1
+
+
+async def test_lease_revoked_after_its_last_byte_asks_for_its_answer(worker, tmp_path, monkeypatch):
+    upload = BoxTransferClient.upload
+
+    async def lose_reply(*arguments, **options):
+        await upload(*arguments, **options)
+        await asyncio.Future()
+
+    monkeypatch.setattr(BoxTransferClient, "upload", lose_reply)
+    state_directory = tmp_path / "lomara-agent"
+    async with run_site(worker, write_policy(tmp_path)):
+        await worker.send_grant("box:1", **FIELDS)
+        await wait_until(lambda: worker.uploads)
+        await worker.send_message(Revoke("box:1"))
+        assert (await worker.receive_message(Release)).outcome == "revoked"
+        assert list(state_directory.glob("leases/*/update.safetensors"))
+        assert await worker.receive_message(Resolve) == Resolve("box:1")
+        await worker.send_message(Receipt("box:1"))
+        await wait_until(lambda: list(state_directory.glob("residuals/*")))

@@ -1,0 +1,87 @@
+"""A reused trainer process must have neither another dataset's cache nor replaced code."""
+
+import numpy as np
+import pytest
+from support.policies import write_policy
+from support.sites import get_delta, open_checked_site, run_lease, run_site
+
+from lomara.agent.site.policy import load_policy
+from lomara.protocol.tensors import serialize_tensors
+from lomara.runtime.files import write_directory_atomically
+
+TRAINERS = {"trainer": {"entry": "trainer", "directory": "code"}}
+TRAINER = """
+import importlib.util, multiprocessing, workers
+from lomara.trainer import TrainResult
+{setup}
+
+def train(model, context):
+    return TrainResult({{"weight": model["weight"] + {step}}}, 1)
+"""
+WORKERS = b"def load_step():\n    import library\n    return library.STEP"
+LOAD_BY_PATH = """
+spec = importlib.util.spec_from_file_location("library", "library.py")
+spec.loader.exec_module(library := importlib.util.module_from_spec(spec))
+"""
+POOL_STEP = "pool.apply(workers.load_step)"
+
+
+@pytest.fixture(autouse=True)
+def set_model(worker):
+    worker.model = bytes(serialize_tensors({"weight": np.zeros(1, np.float32)}))
+
+
+def write_trainer(directory, setup, step):
+    source = TRAINER.format(setup=setup, step=step).encode()
+    files = {"trainer.py": source, "workers.py": WORKERS, "library.py": b"STEP = 1"}
+    write_directory_atomically(directory / "code", files)
+
+
+def list_steps(worker):
+    return [get_delta(worker, lease)["weight"][0] for lease in worker.uploads]
+
+
+async def test_cached_data_serves_only_its_dataset_and_path(worker, tmp_path):
+    def write_datasets(path):
+        datasets = {"data": {"path": path}, "other": {"path": "2"}}
+        return write_policy(tmp_path, trainers=TRAINERS, datasets=datasets)
+
+    write_trainer(tmp_path, "cache = {}", "cache.setdefault(0, int(context.data_path.read_text()))")
+    for name in "123":
+        (tmp_path / name).write_text(name)
+    async with (
+        open_checked_site(write_datasets("1")) as site,
+        worker.create_connector() as connector,
+        worker.run_box(site.create_box("box", "site", connector)),
+    ):
+        await run_lease(worker, "box:1")
+        await run_lease(worker, "box:2", dataset="other")
+        site.apply_policy(load_policy(write_datasets("3")))
+        await run_lease(worker, "box:3")
+
+    assert list_steps(worker) == [1, 2, 3]
+
+
+@pytest.mark.parametrize(
+    ("setup", "step"),
+    [
+        pytest.param(LOAD_BY_PATH, "library.STEP", id="path"),
+        pytest.param("pool = multiprocessing.get_context('fork').Pool(1)", POOL_STEP, id="fork"),
+        pytest.param(
+            "pool = multiprocessing.get_context('spawn').Pool(1)",
+            POOL_STEP,
+            id="spawn",
+            marks=pytest.mark.xfail(
+                strict=True, reason="7.327: a spawned worker reports no import"
+            ),
+        ),
+    ],
+)
+async def test_replaced_module_outside_sys_modules_is_reloaded(worker, tmp_path, setup, step):
+    write_trainer(tmp_path, setup, step)
+    async with run_site(worker, write_policy(tmp_path, trainers=TRAINERS)):
+        await run_lease(worker, "box:1")
+        (tmp_path / "code/library.py").write_text("STEP = 20")
+        await run_lease(worker, "box:2")
+
+    assert list_steps(worker) == [1, 20]
