@@ -15,6 +15,7 @@ from lomara.core.leases import (
     get_answer,
     get_base_version,
     get_lease_jobs,
+    get_lease_tasks,
     revoke_lease,
 )
 from lomara.core.members import STALENESS_EXPONENT, record_empty_members
@@ -58,6 +59,8 @@ def commit_sum(context: Context, report: SumStored) -> SumVerdict:
             message = f"the update of {lease.id} is for another task or base model"
             verdict.rejected.append(Rejection(lease.id, "conflict", message))
             continue
+        if lease is not None and lease.decision == "open" and _is_below_min_boxes(state, lease):
+            revoke_lease(context, lease)
         if lease is not None and lease.decision == "open":
             if lease.train and update.sample_count > 0 and update.weight > 0:
                 open_leases[lease.id] = lease
@@ -99,6 +102,18 @@ def commit_sum(context: Context, report: SumStored) -> SumVerdict:
         advance_round(context, job)
     verdict.acknowledged = list(open_leases)
     return verdict
+
+
+def _is_below_min_boxes(state: ClusterState, lease: Lease) -> bool:
+    """Whether the box has raised min_boxes above the min_updates of the lease's grant.
+
+    A receipt would impose min_boxes on a round that may have too few eligible boxes.
+    """
+    rules = state.boxes[lease.box].capacity.privacy
+    if rules is None or state.format_version < 3:
+        return False
+    records = (get_lease_record(state, lease, task) for task in get_lease_tasks(state, lease))
+    return all(record.spec.min_updates < rules.min_boxes for record in records)
 
 
 def _has_origin(lease: Lease, origin: SumOrigin | None) -> bool:

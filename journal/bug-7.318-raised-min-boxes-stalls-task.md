@@ -1,0 +1,9 @@
+# 7.318 A raised `min_boxes` stopped a task for every site
+
+- **Found by:** the client tester, a model, on real processes.
+- **Symptom:** A site set `min_boxes = 20` while its gateway held one update of a task with `min_updates = 2`. The round then needed 20 boxes, and stayed open with three acknowledged updates (2 of 2 runs).
+- **Cause:** A receipt applies the box's current rule to the round, although the lease was granted under an earlier one.
+- **Fix:** The commit rejects an update that was leased with a `min_updates` below its box's current `min_boxes`. Accepting it under the earlier rule would publish what the site has just forbidden.
+- **Test:** `tests/core/test_raised_min_boxes.py`.
+- **Real run:** The task finishes with the other site's boxes.
+- **Cost:** With `min_sum_size`, a sum that loses such a member is dropped whole.

@@ -1,0 +1,33 @@
+"""A box raises min_boxes while its uploaded update has no receipt."""
+
+import pytest
+from core.test_state_machine import Scenario
+from msgspec.structs import replace
+
+from lomara.protocol import link
+from lomara.protocol.box import Hello, PrivacyRules, Release
+
+
+@pytest.mark.parametrize("is_reserved", [False, True])
+@pytest.mark.parametrize("is_released", [False, True])
+@pytest.mark.parametrize(("min_boxes", "is_accepted"), [(2, True), (20, False)])
+def test_update_counts_only_if_its_grant_meets_the_new_rule(
+    min_boxes, is_accepted, is_released, is_reserved
+):
+    scenario = Scenario()
+    scenario.submit(min_updates=2)
+    lease = scenario.grant("a")
+    if is_released:
+        scenario.report(link.BoxSent(Release(lease, "uploaded")))
+    if is_reserved:
+        scenario.report(link.ReserveMembers("sum", [lease], False))
+    capacity = replace(
+        scenario.state.boxes["a"].capacity, privacy=PrivacyRules(min_boxes=min_boxes)
+    )
+    running, uploaded = ([], [lease]) if is_released else ([lease], [])
+    scenario.report(link.BoxJoined(2, Hello(1, "a", "site", capacity, running, uploaded)))
+
+    assert bool(scenario.store_sum(lease).acknowledged) == is_accepted
+    for box in "bc":
+        scenario.upload(scenario.grant(box))
+    assert len(scenario.publish()) == 2 + is_accepted
