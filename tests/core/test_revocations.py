@@ -1,12 +1,15 @@
-"""What the revocation of a box, a site or a serial does to the updates that have no receipt."""
+"""What the revocation of a box, a site or a serial does to uncommitted updates and evaluations."""
 
 import pytest
+from core.test_evaluations import get_result, send_evaluation
 from core.test_lease_states import ACKNOWLEDGED, LEASE_STATES, create_lease
+from core.test_min_sum_size import Site
 from core.test_state_machine import Scenario
 
 from lomara.core.commands import SetRevoked
+from lomara.core.evaluation_pools import RECONNECT_SECONDS
 from lomara.protocol.box import Hello
-from lomara.protocol.link import BoxJoined
+from lomara.protocol.link import BoxJoined, BoxLeft
 
 
 @pytest.mark.parametrize("lease_state", LEASE_STATES)
@@ -37,3 +40,35 @@ def test_revoked_serial_rejects_the_updates_of_its_own_leases(serial, expected_c
     scenario.store_sum(lease)
 
     assert scenario.state.tasks["task"].acknowledged_count == expected_count
+
+
+@pytest.mark.parametrize(
+    ("kind", "name", "expected_count"),
+    [("box", "a", 0), ("site", "site", 0), ("serial", "1a", 0), ("box", "b", 1)],
+)
+def test_evaluation_does_not_count_after_a_revocation(kind, name, expected_count):
+    scenario = Scenario()
+    scenario.submit(evaluation_box_count=2)
+    box = scenario.state.boxes["a"]
+    scenario.report(BoxJoined(2, Hello(1, "a", "site", box.capacity, [], []), "1a"))
+    lease = scenario.grant("a")
+
+    scenario.apply(SetRevoked(kind, name, True))
+    send_evaluation(scenario, lease, 1.0)
+
+    version = scenario.state.tasks["task"].versions[0]
+    assert (version.evaluation_count, version.pending_count) == (expected_count, 0)
+
+
+def test_mean_omits_an_evaluation_that_follows_a_revocation():
+    site = Site(2, "abc")
+    site.submit(evaluation_box_count=3)
+    leases = list(map(site.grant, "abc"))
+
+    site.apply(SetRevoked("box", "a", True))
+    site.report(BoxLeft("a", site.state.boxes["a"].connection, 0.0))
+    for lease, loss in zip(leases, (100, 1, 3), strict=True):
+        site.evaluate(lease, loss)
+    site.deliver_orders(RECONNECT_SECONDS)
+
+    assert get_result(site.task.versions[0]) == (2, 2)

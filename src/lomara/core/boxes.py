@@ -3,6 +3,7 @@
 from lomara.core.commands import EnrolBox
 from lomara.core.context import Context
 from lomara.core.leases import (
+    cancel_evaluation,
     decide_lease,
     get_lease_jobs,
     has_free_capacity,
@@ -37,7 +38,7 @@ def enrol_box(state: ClusterState, command: EnrolBox) -> None:
 
 
 def reject_revoked_updates(context: Context, kind: str, name: str) -> None:
-    """Revoke the open leases of a revoked box, site or serial.
+    """Revoke the open leases of a revoked box, site or serial, and cancel its evaluations.
 
     A box stays in a sum that its gateway has reserved: a second sum without it would reveal it.
     """
@@ -48,6 +49,8 @@ def reject_revoked_updates(context: Context, kind: str, name: str) -> None:
                 ("site", box.site),
                 ("serial", lease.serial),
             )
+            if is_revoked:
+                cancel_evaluation(context, lease)
             if is_revoked and lease.decision == "open" and (kind == "site" or not lease.sum_id):
                 revoke_lease(context, lease)
 
