@@ -224,6 +224,7 @@ class Box:
             PROTOCOL_VERSION, self.name, self.site, self.capacity, list(self._leases), uploaded
         )
         self._write_message(connection, hello)
+        listed_leases = list(self._leases.values())
         # A Welcome is slow when many boxes join. Giving up would add to the leader's backlog, so
         # the box waits as long as the worker answers heartbeats.
         connection.start_heartbeats(_JOINING_HEARTBEAT_SECONDS, 3 * _JOINING_HEARTBEAT_SECONDS)
@@ -243,6 +244,7 @@ class Box:
         self.disconnect_reason = ""
         logger.info("connected", extra={"worker": address})
         self._selector.record_gateways(welcome.gateways, address)
+        self._repeat_evaluations([x for x in listed_leases if x.grant.lease not in welcome.revoked])
         for deferred_message in self._deferred_messages:
             self._write_message(connection, deferred_message)
         await self._stop_leases(welcome.revoked, "revoked")
@@ -284,6 +286,15 @@ class Box:
 
     async def _send_evaluation(self, evaluation: Evaluation) -> None:
         await self.connected.wait()
+        self._write_evaluation(evaluation)
+
+    def _repeat_evaluations(self, leases: list[Lease]) -> None:
+        """An earlier connection may have lost them. The leader counts one for each lease."""
+        for lease in leases:
+            if lease.repeatable_evaluation is not None and not self._context.has_min_sum_size:
+                self._write_evaluation(lease.repeatable_evaluation)
+
+    def _write_evaluation(self, evaluation: Evaluation) -> None:
         if not self._context.accepts_member_sample_counts:
             evaluation.member_sample_counts = None
         self._send_message(evaluation)

@@ -20,7 +20,7 @@ async def drain_worker(
     link: LeaderLink,
     is_busy: Callable[[float], bool] = lambda now: False,
 ) -> None:
-    """Receive the evaluations in transit, which nobody sends again, and commit the reports.
+    """Receive the evaluations in transit, which a box may not repeat, and commit the reports.
 
     is_busy takes the monotonic time, and returns whether the caller has another reason to wait.
     """

@@ -314,7 +314,7 @@ class LeaderLink:
         self._listener.on_link_opened(is_new_session)
 
     def _reset_reports(self) -> None:
-        """Keep only evaluations, which no box sends again and the leader counts once per lease.
+        """Keep only evaluations, which a box may not repeat and the leader counts once.
 
         Each is repeated in one session, because a report that the leader refuses ends the link.
         """

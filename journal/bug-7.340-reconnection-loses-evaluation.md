@@ -1,0 +1,9 @@
+# 7.340 A box that changed its connection lost an evaluation
+
+- **Found by:** the follow-up tester of [7.313](bug-7.313-new-session-loses-evaluations.md), a model.
+- **Symptom:** Five real agents had three `evaluate.no_evaluation` in 19 gateway pauses and leader restarts. In the workers' traces, each box had moved from a node back to its gateway during that lease, and no worker received the evaluation.
+- **Cause:** The agent sent an evaluation once, also on a connection that was ending, and then completed the lease on the next.
+- **Fix:** After a Welcome, the agent repeats the evaluations of the leases that its Hello listed as running, unless they are revoked. Every release's leader counts one for each lease. With `min_sum_size` it repeats none, because two means with one evaluation could reveal it.
+- **Test:** `tests/agent/test_repeated_evaluation.py`, whose first test failed first.
+- **Real runs:** With eight agents, 6 gateway stops had 4 such errors before the fix, and 15 had none after it. Errors remained during the gateway's starts. The four that were traced each followed a revoked lease on an unchanged connection, which fits the documented omission after a lease that ends inside `evaluate`. The earlier 4 were not traced.
+- **Limit:** The evaluation is still lost with `min_sum_size`, or if its lease ends before the next Hello. The file's last test shows the second with a scripted worker, as an expected failure. No fix was attempted: both need the acknowledgement of [7.298](bug-7.298-node-stop-loses-evaluations.md).
