@@ -81,3 +81,27 @@ def test_gaps_are_filled_without_doubling_the_samples():
     for offset in (1.0, 3.0):
         recorder.fill_gaps([history.ShareSample(10.0 * x + offset, {}) for x in range(6)], 10.0)
     assert [sample.time for sample in recorder.samples] == [1, 11, 20, 31, 41, 50]
+
+
+async def test_proxy_takes_the_status_from_a_coordinator_with_a_quorum(api_cluster):
+    """The page of the nodes requests only the status, which needs no quorum (7.341)."""
+    drivers = api_cluster.drivers
+    async with (
+        serve_dashboard(api_cluster.create_profile(OPERATOR)) as login_url,
+        aiohttp.ClientSession(cookie_jar=aiohttp.CookieJar(unsafe=True)) as browser,
+    ):
+        async with browser.get(login_url) as page:
+            status_url = page.url.join(URL("../v1/status"))
+
+        async def get_leader():
+            async with browser.get(status_url) as response:
+                return (await response.json())["leader"]
+
+        api_cluster.logs["node0"].is_partitioned = True
+        await wait_until(lambda: drivers["node0"].leader is None and api_cluster.leader)
+        assert await get_leader() is not None
+
+        for log in api_cluster.logs.values():
+            log.is_partitioned = True
+        await wait_until(lambda: all(driver.leader is None for driver in drivers.values()))
+        assert await get_leader() is None

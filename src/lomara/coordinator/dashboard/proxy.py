@@ -4,6 +4,7 @@ A one-time login URL sets a session cookie. Browsers send a host's cookies to al
 the cookie is confined to a random path, which other local servers cannot name.
 """
 
+import json
 import secrets
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
@@ -16,6 +17,7 @@ from lomara.coordinator.dashboard.assets import DASHBOARD_PATH, SECURITY_HEADERS
 from lomara.coordinator.responses import create_error_response
 from lomara.protocol import api
 from lomara.protocol.addresses import LOOPBACK_HOST
+from lomara.protocol.routes import GET_STATUS
 from lomara.runtime.http import serve_application
 from lomara.security.credentials import describe_tls_error
 from lomara.security.profile import Profile
@@ -72,17 +74,19 @@ class _Proxy:
                     proxy=proxy.url if proxy else None,
                     proxy_headers=proxy.headers if proxy else None,
                 ) as response:
-                    answer = web.Response(
-                        body=await response.read(),
-                        status=response.status,
-                        headers={"Content-Type": response.headers["Content-Type"]},
-                    )
+                    body = await response.read()
             except (aiohttp.ClientError, OSError) as error:
                 failures.append(f"{address}: {describe_tls_error(error) or error}")
                 continue
-            if answer.status != api.HTTP_STATUS_BY_CODE["no_quorum"]:
+            is_unavailable = response.status == api.HTTP_STATUS_BY_CODE["no_quorum"]
+            if answer is None or not is_unavailable:
+                headers = {"Content-Type": response.headers["Content-Type"]}
+                answer = web.Response(body=body, status=response.status, headers=headers)
+            if not is_unavailable:
                 self._coordinators = list(dict.fromkeys([address, *self._coordinators]))
-                break
+                # A status succeeds without a quorum, which another coordinator may have.
+                if url.path != GET_STATUS.path or not response.ok or json.loads(body)["leader"]:
+                    break
         if answer is None:
             message = f"no coordinator answered ({'; '.join(failures)})"
             return create_error_response("unavailable", message)
