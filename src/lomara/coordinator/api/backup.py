@@ -44,6 +44,8 @@ class SnapshotExporter:
                     return await self._forwarder.post_to_coordinator(
                         follower.name, REPLICA_PATH, encoded_start, ENCODING_TIMEOUT_SECONDS
                     )
+            # Meanwhile, a download of another backup may have limited the hold to older blobs.
+            self._driver.controller.deletions.record_snapshot_request()
         return await self._driver.read(Controller.save)
 
     async def save_replica(self, request: web.Request, identity: Identity | None) -> bytes:
