@@ -14,3 +14,7 @@ Fixed. No release has it: it came with the fix of 7.294.
   seven resignations. Three with a slow one did not alternate, though one term ended at once, as in the limits of 7.294.
 - **Tests.** `test_earlier_resignation_does_not_delay_a_failover` failed first. The command sequences now log the new command.
 - **Cost.** Format 3 has one more command. If that append fails, one election may leave the rotation's order.
+- **Review** by a new tester, a model, on three real coordinators under submissions. No acknowledged task was lost. Each fault began when the
+  record reached an etcd member's write-ahead log: peer traffic held for 0.4 s or 4 s, that member's node killed, or all nodes killed.
+  Snapshots at the record's index loaded. Resignations also worked around a backup and a restore, and during an upgrade from 92ef98a.
+  The command sequences are as strict: all 40 seeds give the same states after every step as before.

@@ -1,11 +1,11 @@
-"""The work of planning repairs, with a long backlog of missing copies."""
+"""The orders for repairs, and the work of planning them with a long backlog of missing copies."""
 
 from collections import Counter
 
-from support.leader import Leader
+from support.leader import MODEL_ID, Leader
 
 from lomara.core.state import StoredBlob
-from lomara.leadership.repair import MAX_COPY_COUNT
+from lomara.leadership.repair import COPY_TIMEOUT_SECONDS, MAX_COPY_COUNT
 from lomara.protocol import link
 
 
@@ -26,3 +26,30 @@ def test_planning_stops_when_every_node_has_its_limit_of_copies():
 
     assert Counter(node for node, _ in deliveries) == dict.fromkeys("abc", MAX_COPY_COUNT)
     assert CountingCopies.visit_count < 2 * len(deliveries)
+
+
+def test_repeated_orders_go_to_one_worker_and_request_progress_reports():
+    """Transfers of one blob by several workers would share a slow link."""
+    leader = Leader()
+    controller, sessions = leader.controller, {"b/0": leader.sessions["b"]}
+    for name in ("a/0", "a/1", "a/2", "a/3"):
+        info = link.WorkerInfo(name, "a", "", "", "", 10**9)
+        sessions[name] = controller.connect(link.LinkHello(info, None, 0.0))
+    controller.disconnect(controller.state.workers["c/0"].info)
+    del controller.state.blobs[MODEL_ID].copies["a"]
+
+    deliveries = []
+    for sequence in range(1, round(20 * COPY_TIMEOUT_SECONDS)):
+        controller.advance(sequence / 4)
+        for name, session in sessions.items():
+            inventory = link.Inventory(controller.state.time, [MODEL_ID] if name == "b/0" else [])
+            controller.receive(name, session, link.ReportFrame(sequence, [inventory], None))
+        controller.plan()
+        for name, orders in controller.take_output()[1].items():
+            deliveries += [(name, order) for order in orders if isinstance(order, link.CopyBlob)]
+
+    assert len(deliveries) >= 4
+    assert len({name for name, _ in deliveries}) == 1
+    for _, order in deliveries:
+        assert order.progress_seconds is not None
+        assert order.progress_seconds <= COPY_TIMEOUT_SECONDS / 2

@@ -14,10 +14,12 @@ import msgspec
 import pytest
 
 from lomara.aggregator.context import CACHE_MEMORY_SHARE, SUM_MEMORY_SHARE, UPLOAD_MEMORY_SHARE
+from lomara.aggregator.worker import Worker
 from lomara.config import NodeConfig, get_bulk_offset, load_node_config
 from lomara.deployment.local import LocalCluster
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import (
+    CopyBlob,
     CopyLost,
     CopyProgress,
     CopyStored,
@@ -349,6 +351,17 @@ async def test_slow_repair_reports_progress_and_is_not_restarted(nodes, monkeypa
     assert target.reports[0] == CopyProgress([blob.id])
     assert target.reports[-1] == CopyStored(blob.id)
     assert sum(node.get_count for node in nodes.values()) == 1
+
+
+async def test_worker_reports_the_progress_that_a_copy_order_requests(nodes) -> None:
+    blob = await nodes["node0"].blobs.store(DATA, 0.0, "job")
+    target, worker = find_other_node(nodes, blob), mock.Mock()
+    worker._context.blobs = target.blobs
+
+    Worker.on_order(worker, CopyBlob(blob, progress_seconds=0.0))
+    await worker._context.tasks.start.call_args.args[0]
+
+    assert target.reports[0] == CopyProgress([blob.id])
 
 
 async def test_workers_of_a_node_fetch_a_model_once(nodes) -> None:
