@@ -1,7 +1,7 @@
 """A change of a task that only evaluates, after some boxes have reported."""
 
 import pytest
-from core.test_evaluations import run_evaluation_lease
+from core.test_evaluations import get_result, run_evaluation_lease, send_evaluation
 from core.test_spec_limits import create_call
 from core.test_state_machine import Scenario
 
@@ -51,3 +51,14 @@ def test_change_of_max_versions_does_not_skip_the_check(previous, changed):
 )
 def test_other_changes_are_accepted(result_count, changes):
     assert list_evaluation_warnings(result_count, changes, from_version=1) == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.349")
+def test_change_of_a_training_task_does_not_mix_evaluations():
+    scenario = Scenario()
+    scenario.submit(evaluation_box_count=2)
+    send_evaluation(scenario, scenario.grant("a"), 1.0)
+    scenario.apply(UpdateTask("task", {"config": {"scale": 100}}, 1))
+    send_evaluation(scenario, scenario.grant("b"), 100.0)
+
+    assert get_result(scenario.state.tasks["task"].versions[0])[0] in (1.0, 100.0)

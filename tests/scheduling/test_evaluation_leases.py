@@ -56,22 +56,27 @@ class ScheduledScenario(Scenario):
         self.controller.plan()
 
 
-@pytest.mark.parametrize("has_failover", [False, True])
-def test_evaluations_of_the_last_version_are_not_suspended(has_failover):
+def start_final_evaluations(**settings):
     scenario = ScheduledScenario([4.0] * 3)
     scenario.start_leader()
-    scenario.submit(max_versions=1, evaluation_box_count=3)
+    scenario.submit(max_versions=1, **settings)
     for _ in range(70):
         scenario.run_second()
     assert [lease.train for lease in scenario.list_leases()] == [False] * 3
+    return scenario
+
+
+@pytest.mark.parametrize("has_failover", [False, True])
+def test_suspension_does_not_expire_an_evaluation_of_the_last_version(has_failover):
+    scenario = start_final_evaluations(evaluation_box_count=3)
     if has_failover:
         scenario.start_leader()
     for index in range(12):
         scenario.submit(f"other{index}", tenant=f"tenant{index}")
 
-    for _ in range(100):
+    for _ in range(360):
         scenario.run_second()
-        assert not any(x.suspended for x in scenario.list_leases() if not x.train)
+    assert "expired" not in scenario.state.tasks["task"].error_counts
     assert scenario.state.tasks["task"].versions[1].evaluation_count == 3
 
 
@@ -85,3 +90,20 @@ def test_task_that_only_evaluates_with_max_leases_reaches_boxes_that_it_does_not
         scenario.run_second()
 
     assert scenario.state.tasks["task"].status == "finished"
+
+
+@pytest.mark.parametrize(
+    "evaluation_box_count",
+    [3, pytest.param(4, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.348"))],
+)
+def test_evaluations_of_the_last_version_leave_another_task_its_share(evaluation_box_count):
+    scenario = start_final_evaluations(evaluation_box_count=evaluation_box_count, compute_units=4.0)
+    scenario.submit("other", tenant="other", max_leases=1, min_updates=1, target_updates=1)
+
+    run_seconds = 0
+    for _ in range(600):
+        scenario.run_second()
+        run_seconds += any(x.train and not x.suspended for x in scenario.list_leases())
+
+    assert scenario.state.tasks["task"].versions[1].evaluation_count == 3
+    assert run_seconds >= 0.9 * 600

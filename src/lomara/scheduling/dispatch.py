@@ -14,7 +14,7 @@ from lomara.scheduling.estimates import expire_estimates
 from lomara.scheduling.fleet import BoxState
 from lomara.scheduling.idle_slots import keep_slot_idle
 from lomara.scheduling.jobs import JobState
-from lomara.scheduling.lag import FLOOR_PRIORITY, MAX_PRIORITY, update_priority
+from lomara.scheduling.lag import FLOOR_PRIORITY, update_priority
 from lomara.scheduling.last_starts import add_last_start, is_last_start
 from lomara.scheduling.packing import Packing, divide_uplink, keep_slices
 from lomara.scheduling.preferences import Preferences
@@ -187,7 +187,7 @@ def _pack_held_leases(
         seconds = max(policy.HORIZON_SECONDS, held.planned_seconds / 2) if held.uplink_mbps else 0.0
         lag = min(work.slot_count * seconds / held.job.unit_slot_count, policy.MAX_LAG_SECONDS)
         factor = policy.RUNNING_FACTOR * math.exp(lag / policy.LAG_SCALE_SECONDS)
-        work.value = (MAX_PRIORITY if held.is_final_evaluation else held.job.priority) * factor
+        work.value = held.job.priority * factor
         (running if held.uplink_mbps else suspended).append(work)
     packing = empty.fill(running)
     if len(packing.works) < len(running):  # The estimates have changed, and one may be late.

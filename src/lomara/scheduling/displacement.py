@@ -18,8 +18,6 @@ get_value = attrgetter("value")
 
 def is_above_floor(work: Work) -> bool:
     """Return whether the work's job is above its floor even without it."""
-    if work.held and work.held.is_final_evaluation:
-        return False
     job, is_running = work.job, work.held is not None and work.held.uplink_mbps > 0
     return not job.is_pending or is_running * work.slot_count <= count_spare_slots(job)
 

@@ -14,7 +14,6 @@ from lomara.scheduling.jobs import JobState
 from lomara.scheduling.ledger import WINDOW_SECONDS
 
 FLOOR_PRIORITY = math.exp(policy.FLOOR_LAG_SECONDS / policy.LAG_SCALE_SECONDS)
-MAX_PRIORITY = math.exp(WINDOW_SECONDS / policy.LAG_SCALE_SECONDS)
 
 
 def get_slot_demand(job: JobState) -> tuple[float, float, float]:

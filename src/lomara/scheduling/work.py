@@ -91,6 +91,9 @@ def create_offer(box: BoxState, job: JobState, now: float) -> Work | None:
 def compute_grant_deadline(box: BoxState, offer: Work, uplink_mbps: float, now: float) -> float:
     """Add the job's grace period if the lease is too long to be suspended safely without it."""
     job = offer.job
+    if job.job.demand == "evaluate" and job.has_rounds:
+        # It may outlast its estimate and is not repeated, so suspensions get time of their own.
+        return offer.deadline + (offer.deadline - now)
     if job.grace_seconds and box.capacity.max_suspended_leases and job.job.name not in box.failures:
         seconds = policy.SAFE_MARGIN * offer.estimate_seconds(uplink_mbps)
         if now + seconds > job.finish_time:
@@ -124,6 +127,8 @@ def create_remainder(box: BoxState, held: HeldLease, now: float) -> Work:
         fixed_seconds, megabits = 0.0, max(abs(megabits - sent), policy.SLICE_TOLERANCE * megabits)
     least, part, deadline = lease.uplink_mbps, 0.0, compute_last_time(held, now)
     last_time = deadline
+    if held.is_final_evaluation:  # The second half is its grace period.
+        deadline = (lease.start_time + lease.deadline) / 2
     if job.grace_seconds and lease.train and now <= job.end_time:
         deadline = min(deadline, job.compute_finish_time(get_base_version(lease)))
         if lease.suspended or lease.suspended_seconds:
