@@ -94,7 +94,12 @@ def test_task_that_only_evaluates_with_max_leases_reaches_boxes_that_it_does_not
 
 @pytest.mark.parametrize(
     "evaluation_box_count",
-    [3, pytest.param(4, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.348"))],
+    [
+        3,
+        pytest.param(
+            4, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.348")
+        ),
+    ],
 )
 def test_evaluations_of_the_last_version_leave_another_task_its_share(evaluation_box_count):
     scenario = start_final_evaluations(evaluation_box_count=evaluation_box_count, compute_units=4.0)
