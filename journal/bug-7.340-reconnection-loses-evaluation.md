@@ -7,3 +7,4 @@
 - **Test:** `tests/agent/test_repeated_evaluation.py`, whose first test failed first.
 - **Real runs:** With eight agents, 6 gateway stops had 4 such errors before the fix, and 15 had none after it. Errors remained during the gateway's starts. The four that were traced each followed a revoked lease on an unchanged connection, which fits the documented omission after a lease that ends inside `evaluate`. The earlier 4 were not traced.
 - **Limit:** The evaluation is still lost with `min_sum_size`, or if its lease ends before the next Hello. The file's last test shows the second with a scripted worker, as an expected failure. No fix was attempted: both need the acknowledgement of [7.298](bug-7.298-node-stop-loses-evaluations.md).
+- **Follow-up:** A new tester, a model, added `tests/gateway/test_lost_evaluation.py`, which shows the loss with `min_sum_size` as an expected failure, and found [7.350](bug-7.350-repetition-after-policy-change.md). In ten real runs with three agents and two gateway crashes during the uploads, no evaluation counted twice, and none left alone with `min_sum_size`. They included a raised and a lowered `min_sum_size`, and the last release's gateway, nodes or both.

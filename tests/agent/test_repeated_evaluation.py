@@ -73,6 +73,16 @@ async def test_stopped_lease_repeats_no_evaluation(worker, box, reason):
     assert await receive_evaluations(worker) == []
 
 
+async def test_policy_change_covers_a_lease_that_ended_after_the_hello(worker, box):
+    await disconnect_after_evaluation(worker, box)
+    box._leases["box:1"].stop("expired")
+    await wait_until(lambda: not box._leases)
+    box.abandon_leases(lambda grant: True)
+    await worker.send_welcome()
+
+    assert await receive_evaluations(worker) == []
+
+
 @pytest.mark.parametrize(("first_size", "second_size"), [(1, 2), (2, 1), (2, 2)])
 async def test_min_sum_size_forbids_a_repetition(worker, box, first_size, second_size):
     selector = box._selector

@@ -1,13 +1,13 @@
 """What the revocation of a box, a site or a serial does to uncommitted updates and evaluations."""
 
 import pytest
-from core.test_evaluations import get_result, send_evaluation
+from core.test_evaluations import get_result, send_evaluation, send_release
 from core.test_lease_states import ACKNOWLEDGED, LEASE_STATES, create_lease
 from core.test_min_sum_size import Site
 from core.test_state_machine import Scenario
 
 from lomara.core.commands import SetRevoked
-from lomara.core.evaluation_pools import RECONNECT_SECONDS
+from lomara.core.evaluation_pools import INCOMPLETE_SECONDS, RECONNECT_SECONDS
 from lomara.protocol.box import Hello
 from lomara.protocol.link import BoxJoined, BoxLeft
 
@@ -70,5 +70,22 @@ def test_mean_omits_an_evaluation_that_follows_a_revocation():
     for lease, loss in zip(leases, (100, 1, 3), strict=True):
         site.evaluate(lease, loss)
     site.deliver_orders(RECONNECT_SECONDS)
+
+    assert get_result(site.task.versions[0]) == (2, 2)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.351: a due pool names no leases")
+def test_mean_omits_the_cancelled_evaluation_of_a_readmitted_box():
+    site = Site(2, "abc")
+    site.submit(evaluation_box_count=3)
+    revoked_lease, *leases = map(site.grant, "abc")
+    site.apply(SetRevoked("box", "a", True))
+    site.evaluate(revoked_lease, 100)
+
+    site.apply(SetRevoked("box", "a", False))
+    send_release(site, site.grant("a"), "uploaded")
+    for lease, loss in zip(leases, (1, 3), strict=True):
+        site.evaluate(lease, loss)
+    site.deliver_orders(INCOMPLETE_SECONDS + 1)
 
     assert get_result(site.task.versions[0]) == (2, 2)

@@ -88,6 +88,7 @@ class Box:
         self._connection: ControlConnection | None = None
         self._deferred_messages: list[BoxMessage] = []  # Produced between Hello and Welcome.
         self._leases: dict[str, Lease] = {}
+        self._listed_leases: list[Lease] = []  # Running at the Hello. Kept until its Welcome.
         self._recent_lease_ids: deque[str] = deque(maxlen=_RECENT_LEASE_COUNT)
         self._is_draining = False
         self._displacement_count = 0
@@ -146,7 +147,8 @@ class Box:
         self._selector.require_gateway(is_required)
 
     def abandon_leases(self, is_affected: Callable[[Grant], bool]) -> None:
-        for lease in (*self._leases.values(), *self._unanswered.list_leases()):
+        leases = (*self._leases.values(), *self._listed_leases, *self._unanswered.list_leases())
+        for lease in leases:
             if is_affected(lease.grant):
                 lease.abandon()
 
@@ -224,7 +226,7 @@ class Box:
             PROTOCOL_VERSION, self.name, self.site, self.capacity, list(self._leases), uploaded
         )
         self._write_message(connection, hello)
-        listed_leases = list(self._leases.values())
+        self._listed_leases = list(self._leases.values())
         # A Welcome is slow when many boxes join. Giving up would add to the leader's backlog, so
         # the box waits as long as the worker answers heartbeats.
         connection.start_heartbeats(_JOINING_HEARTBEAT_SECONDS, 3 * _JOINING_HEARTBEAT_SECONDS)
@@ -244,7 +246,7 @@ class Box:
         self.disconnect_reason = ""
         logger.info("connected", extra={"worker": address})
         self._selector.record_gateways(welcome.gateways, address)
-        self._repeat_evaluations([x for x in listed_leases if x.grant.lease not in welcome.revoked])
+        self._repeat_evaluations(welcome.revoked)
         for deferred_message in self._deferred_messages:
             self._write_message(connection, deferred_message)
         await self._stop_leases(welcome.revoked, "revoked")
@@ -288,8 +290,10 @@ class Box:
         await self.connected.wait()
         self._write_evaluation(evaluation)
 
-    def _repeat_evaluations(self, leases: list[Lease]) -> None:
+    def _repeat_evaluations(self, revoked_ids: list[str]) -> None:
         """An earlier connection may have lost them. The leader counts one for each lease."""
+        leases = [x for x in self._listed_leases if x.grant.lease not in revoked_ids]
+        self._listed_leases = []
         for lease in leases:
             if lease.repeatable_evaluation is not None and not self._context.has_min_sum_size:
                 self._write_evaluation(lease.repeatable_evaluation)
