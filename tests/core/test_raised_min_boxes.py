@@ -4,8 +4,9 @@ import pytest
 from core.test_state_machine import Scenario
 from msgspec.structs import replace
 
+from lomara.core.leases import find_lease, get_answer
 from lomara.protocol import link
-from lomara.protocol.box import Hello, PrivacyRules, Release
+from lomara.protocol.box import Hello, PrivacyRules, Rejection, Release
 
 
 @pytest.mark.parametrize("is_reserved", [False, True])
@@ -31,3 +32,19 @@ def test_update_counts_only_if_its_grant_meets_the_new_rule(
     for box in "bc":
         scenario.upload(scenario.grant(box))
     assert len(scenario.publish()) == 2 + is_accepted
+
+
+def test_reservation_excludes_the_update_so_that_its_partners_count():
+    """With min_sum_size, a sum that loses a member at its commit is dropped whole."""
+    scenario = Scenario()
+    scenario.submit(min_updates=2)
+    lease, *partners = (scenario.grant(box) for box in "abc")
+    capacity = replace(scenario.state.boxes["a"].capacity, privacy=PrivacyRules(min_boxes=20))
+    scenario.report(link.BoxJoined(2, Hello(1, "a", "site", capacity, [], [lease])))
+
+    scenario.report(link.ReserveMembers("first", [lease, *partners], True))
+    scenario.report(link.ReserveMembers("second", partners, True))
+
+    assert isinstance(get_answer(scenario.state, lease), Rejection)
+    assert [find_lease(scenario.state, x).sum_id for x in partners] == ["second", "second"]
+    assert scenario.store_sum(*partners).acknowledged == partners

@@ -31,11 +31,11 @@ def start_gateway(cluster, client, tmp_path) -> Iterator[Callable[..., Gateway]]
 
 @pytest.fixture
 async def create_box(client, tmp_path) -> AsyncIterator[Callable[..., Any]]:
-    """The box has the dataset that is named like its site."""
+    """By default, the box has the dataset that is named like its site."""
     async with contextlib.AsyncExitStack() as stack:
 
-        async def create(site: str, index: int) -> ScriptedBox:
-            box = ScriptedBox(client, tmp_path / f"{site}-{index}", site, dataset=site)
+        async def create(site: str, index: int, dataset: str = "") -> ScriptedBox:
+            box = ScriptedBox(client, tmp_path / f"{site}-{index}", site, dataset or site)
             return await stack.enter_async_context(box)
 
         yield create

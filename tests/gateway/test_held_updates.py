@@ -169,3 +169,35 @@ async def test_evaluations_that_reach_different_workers_share_one_mean(
     await wait_in_thread(lambda: client.get_task("score").status == "finished")
     version = client.get_version("score")
     assert (version.evaluation, version.evaluation_count) == ({"loss": pytest.approx(3)}, 3)
+
+
+async def test_grant_of_a_later_version_releases_the_boxs_rejected_update(
+    client, start_gateway, create_box
+):
+    """With a lossy encoding, the box trains the later version only after that answer."""
+    gateway = start_gateway("superseded", min_sum_size=2)
+    submit_task(client, "superseded", max_versions=3, target_updates=1, max_staleness=2)
+    box, slow_box = await start_leases(create_box, "superseded", 2)
+    rejected_id = box.grant.lease
+    await box.upload(1)
+    await wait_in_thread(lambda: gateway.count_held_updates() == 1)
+    await wait_in_thread(lambda: client.get_task("superseded").running_count == 1)
+    box.control.socket.abort()
+    await wait_in_thread(lambda: client.get_status().online_box_count == 1)
+    client.update_task("superseded", {"config": {"step": 2}})
+    slow_box.send(Release(slow_box.grant.lease, "revoked"))
+    await slow_box.start_lease()  # The gateway now expects another update of version 0.
+    other_box = await create_box("superseded-other", 0, dataset="superseded")
+    await other_box.connect(other_box.connector.control_addresses[0])
+    await other_box.start_lease()
+    await other_box.upload(1)
+    await wait_in_thread(lambda: client.get_version("superseded").number == 1)
+
+    await box.connect(uploaded=(rejected_id,))
+    await box.start_lease()
+    box.send(Resolve(rejected_id))
+
+    assert box.grant.base_versions == [1]
+    assert (await box.receive(Rejection)).lease == rejected_id
+    assert gateway.list_sent_sums() == []
+    client.cancel_task("superseded")

@@ -1,6 +1,6 @@
 """The agreement with a gateway on the members of a sum, before it sends the sum's bytes.
 
-Nothing that one box does abandons a reserved update: only the loss of its gateway's copy does. The
+Only a raised min_boxes or the loss of its gateway's copy abandons one reserved update. The
 members share a base version, so they become stale together. The commit of another sum with one of
 them still refuses this one.
 """
@@ -9,6 +9,7 @@ from lomara.core.context import Context
 from lomara.core.held_updates import is_sum_premature
 from lomara.core.leases import find_lease, get_lease_jobs, move_lease
 from lomara.core.state import ClusterState, Lease
+from lomara.core.updates import enforce_min_boxes
 from lomara.protocol.link import MembersReserved, ReserveMembers
 
 
@@ -16,6 +17,8 @@ def reserve_members(context: Context, worker_name: str, report: ReserveMembers) 
     """Reserve every lease for the sum, or none of them. The worker becomes their upload_worker."""
     state = context.state
     leases = {lease_id: find_lease(state, lease_id) for lease_id in report.leases}
+    for lease in leases.values():
+        enforce_min_boxes(context, lease)  # At the commit, its bytes have already left the site.
     reservable = {
         lease_id: lease
         for lease_id, lease in leases.items()

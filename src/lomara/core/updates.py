@@ -59,8 +59,7 @@ def commit_sum(context: Context, report: SumStored) -> SumVerdict:
             message = f"the update of {lease.id} is for another task or base model"
             verdict.rejected.append(Rejection(lease.id, "conflict", message))
             continue
-        if lease is not None and lease.decision == "open" and _is_below_min_boxes(state, lease):
-            revoke_lease(context, lease)
+        enforce_min_boxes(context, lease)
         if lease is not None and lease.decision == "open":
             if lease.train and update.sample_count > 0 and update.weight > 0:
                 open_leases[lease.id] = lease
@@ -104,16 +103,18 @@ def commit_sum(context: Context, report: SumStored) -> SumVerdict:
     return verdict
 
 
-def _is_below_min_boxes(state: ClusterState, lease: Lease) -> bool:
-    """Whether the box has raised min_boxes above the min_updates of the lease's grant.
+def enforce_min_boxes(context: Context, lease: Lease | None) -> None:
+    """Revoke an open lease whose box has raised min_boxes above the min_updates of its grant.
 
     A receipt would impose min_boxes on a round that may have too few eligible boxes.
     """
+    state = context.state
+    if lease is None or lease.decision != "open" or state.format_version < 3:
+        return
     rules = state.boxes[lease.box].capacity.privacy
-    if rules is None or state.format_version < 3:
-        return False
     records = (get_lease_record(state, lease, task) for task in get_lease_tasks(state, lease))
-    return all(record.spec.min_updates < rules.min_boxes for record in records)
+    if rules and all(record.spec.min_updates < rules.min_boxes for record in records):
+        revoke_lease(context, lease)
 
 
 def _has_origin(lease: Lease, origin: SumOrigin | None) -> bool:

@@ -22,6 +22,7 @@ from lomara.protocol.box import Receipt, Rejection
 from lomara.protocol.errors import RETRYABLE_CODES, LomaraError
 from lomara.protocol.gateways import MAX_SUM_SIZE
 from lomara.protocol.tensors import Layout, compute_digest
+from lomara.protocol.values import parse_lease_id
 from lomara.storage.disk_threads import DiskThreads
 from lomara.storage.spool import Slot
 from lomara.transport.messages import (
@@ -187,6 +188,20 @@ class GatewaySumWriter(SumWriter):
             if (rule.is_closed(ticket) or rule.is_stranded(ticket, now)) and rule.is_full(key):
                 for lease_id in self._committer.list_ungrouped_leases(key):
                     self.withdraw_update(lease_id)
+
+    def withdraw_superseded_updates(self, order: link.GrantLeases) -> None:
+        """A box has one lease of a job at a time, so its earlier updates are already decided.
+
+        With a lossy encoding it waits for their answers, and a held update's Resolve is withheld.
+        """
+        terms, boxes = order.terms, {parse_lease_id(item.lease)[0] for item in order.leases}
+        for ticket in [member.ticket for member in self._members.values()]:
+            if (
+                ticket.base_version < terms.base_versions[0]
+                and (ticket.job, ticket.task_ids) == (terms.job, terms.task_ids)
+                and parse_lease_id(ticket.lease)[0] in boxes
+            ):
+                self.withdraw_update(ticket.lease)
 
     def record_reservation(self, order: link.MembersReserved) -> None:
         if order.sum_id in self._reservations:

@@ -149,6 +149,9 @@ class GatewayWorker(IngestWorker[GatewayContext, GatewaySumWriter]):
                 self._sums.set_deadlines(order)
                 if not self._context.forwarder.is_stopping:
                     self._context.evaluations.set_due_evaluations(order.due_evaluations)
+            case link.GrantLeases():
+                self._sums.withdraw_superseded_updates(order)
+                super().on_order(order)
             case link.Directory():
                 self._sums.set_directory(order)
                 super().on_order(order)
