@@ -53,7 +53,6 @@ def test_other_changes_are_accepted(result_count, changes):
     assert list_evaluation_warnings(result_count, changes, from_version=1) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.349")
 def test_change_of_a_training_task_does_not_mix_evaluations():
     scenario = Scenario()
     scenario.submit(evaluation_box_count=2)
@@ -62,3 +61,19 @@ def test_change_of_a_training_task_does_not_mix_evaluations():
     send_evaluation(scenario, scenario.grant("b"), 100.0)
 
     assert get_result(scenario.state.tasks["task"].versions[0])[0] in (1.0, 100.0)
+
+
+def test_closed_evaluation_is_reported_and_reopens_only_without_from_version():
+    scenario = Scenario()
+    scenario.submit(evaluation_box_count=2)
+    send_evaluation(scenario, scenario.grant("a"), 1.0)
+    changes = {"config": {"scale": 100}}
+    change = update_task(create_call(scenario, "task", UpdateRequest(changes, 1)))
+    assert any("gets no further one" in warning for warning in change.response.warnings)
+    scenario.apply(UpdateTask("task", changes, 1))
+
+    with pytest.raises(LomaraError, match="already has 1 evaluations"):
+        update_task(create_call(scenario, "task", UpdateRequest({"max_versions": 0}, 1)))
+    scenario.apply(UpdateTask("task", {"max_versions": 0}, None))
+    run_evaluation_lease(scenario, "b", 1.0)
+    assert scenario.state.tasks["task"].status == "finished"

@@ -17,9 +17,11 @@ from lomara.core.demand import (
     get_open_limit,
     get_open_version,
     is_complete,
+    is_evaluation_closed,
     refresh_demand,
 )
 from lomara.core.empty_updates import readmit_refused_boxes
+from lomara.core.evaluation_pools import list_latest_pools, reset_pool
 from lomara.core.evaluations import (
     mark_if_fully_evaluated,
     readmit_failed_evaluators,
@@ -37,7 +39,7 @@ from lomara.core.members import count_member_boxes
 from lomara.core.ranking import record_ranking
 from lomara.core.retention import apply_retention
 from lomara.core.rounds import advance_round, revoke_unusable_leases
-from lomara.core.state import FORMAT_VERSION, ClusterState, Job, Task
+from lomara.core.state import FORMAT_VERSION, ClusterState, Job, Task, Version
 from lomara.protocol.api import TaskChange
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.patches import Patch, apply_change, apply_patch, create_patch
@@ -46,8 +48,9 @@ from lomara.protocol.values import parse_lease_id
 
 MAX_PENDING_CHANGE_COUNT = 100
 MAX_APPLIED_CHANGE_COUNT = 100
-# What a lease's update depends on, besides its base version.
-_LEASE_KEYS = ("config", "trainer", "bundle", "max_update_norm", "max_sample_count")
+# What a lease's evaluation and its update depend on, besides its base version.
+_EVALUATION_KEYS = ("config", "trainer", "bundle", "max_sample_count")
+_LEASE_KEYS = (*_EVALUATION_KEYS, "max_update_norm")
 
 
 class ChangePlan(NamedTuple):
@@ -107,10 +110,28 @@ def count_earlier_evaluations(task: Task, spec: TaskSpec) -> int:
     An extension keeps them apart only if version 0 needs no further one.
     """
     latest = task.versions[-1]
-    count = latest.evaluation_count + sum(latest.pooled_counts.values())
+    count = _count_reported_evaluations(latest)
+    if spec.max_versions == 0 and is_evaluation_closed(task, latest):
+        return count
     is_mixed = task.spec.max_versions == 0 and count < spec.evaluation_box_count
     is_affected = is_mixed or spec.max_versions == 0
     return count if is_affected and _is_lease_changed(task.spec, spec, FORMAT_VERSION) else 0
+
+
+def ends_evaluation_early(task: Task, plan: ChangePlan) -> bool:
+    """Whether the change leaves the latest version with fewer results than evaluation_box_count."""
+    latest, spec = task.versions[-1], plan.spec
+    is_changed = _is_lease_changed(task.spec, spec, FORMAT_VERSION, _EVALUATION_KEYS)
+    return (
+        (is_changed or latest.has_earlier_evaluations)
+        and plan.from_version == latest.number + 1
+        and spec.max_versions != 0
+        and 0 < _count_reported_evaluations(latest) < spec.evaluation_box_count
+    )
+
+
+def _count_reported_evaluations(version: Version) -> int:
+    return version.evaluation_count + sum(version.pooled_counts.values())
 
 
 def _count_shared_leases(state: ClusterState, job: Job) -> int:
@@ -183,8 +204,10 @@ def insert_change(changes: list[TaskChange], added: TaskChange) -> list[TaskChan
     return sorted([*changes, added], key=lambda change: change.from_version)
 
 
-def _is_lease_changed(previous: TaskSpec, spec: TaskSpec, format_version: int) -> bool:
-    is_changed = any(getattr(previous, key) != getattr(spec, key) for key in _LEASE_KEYS)
+def _is_lease_changed(
+    previous: TaskSpec, spec: TaskSpec, format_version: int, keys: tuple[str, ...] = _LEASE_KEYS
+) -> bool:
+    is_changed = any(getattr(previous, key) != getattr(spec, key) for key in keys)
     # Format 2 takes 1, 1.0 and True for the same setting.
     return is_changed or (format_version >= 3 and bool(create_patch(previous.config, spec.config)))
 
@@ -243,7 +266,13 @@ def apply_due_changes(context: Context, job: Job) -> None:
     pairs = zip(previous_specs, tasks, strict=True)
     if any(_is_lease_changed(spec, task.spec, state.format_version) for spec, task in pairs):
         job.empty_members = {}  # The new settings may select other samples.
-        _revoke_latest_leases(context, job)
+        changed_tasks = [
+            task
+            for spec, task in zip(previous_specs, tasks, strict=True)
+            if state.format_version >= 3
+            and _is_lease_changed(spec, task.spec, state.format_version, _EVALUATION_KEYS)
+        ]
+        _retire_previous_settings(context, job, changed_tasks)
     revoke_unusable_leases(context, job)
     # An observer derives what it knows of a job from the spec that the job had at first.
     context.observer.on_job_removed(job)
@@ -257,6 +286,24 @@ def _update_rankings(task: Task, previous: TaskSpec) -> None:
         record_ranking(task, previous)
     else:
         task.rankings = []
+
+
+def _retire_previous_settings(context: Context, job: Job, changed_tasks: list[Task]) -> None:
+    """Revoke their leases. A latest version keeps their evaluations, or starts without any."""
+    # The revocation removes boxes from the pools, but their gateways keep the results.
+    pools = [
+        (task, pool, list(pool.boxes))
+        for task in changed_tasks
+        for pool in list_latest_pools(context.state, task)
+    ]
+    _revoke_latest_leases(context, job)
+    for latest in (task.versions[-1] for task in changed_tasks):
+        latest.has_earlier_evaluations = bool(latest.evaluation_count or latest.pending_count)
+    for task, pool, box_names in pools:
+        if task.versions[-1].has_earlier_evaluations:
+            job.evaluators |= {name for name, status in pool.boxes.items() if status == "reported"}
+        else:
+            reset_pool(context, pool, box_names)
 
 
 def _revoke_latest_leases(context: Context, job: Job) -> None:

@@ -6,7 +6,7 @@ from typing import Literal
 from msgspec.structs import fields
 
 from lomara.core.context import Context
-from lomara.core.state import ClusterState, Job, JobDemand, Task
+from lomara.core.state import ClusterState, Job, JobDemand, Task, Version
 from lomara.protocol.tasks import TaskSpec
 
 _DEFAULTS = {field.name: field.default for field in fields(TaskSpec)}
@@ -63,6 +63,11 @@ def finish_if_complete(state: ClusterState, task: Task, job: Job) -> bool:
     return True
 
 
+def is_evaluation_closed(task: Task, version: Version) -> bool:
+    """Whether new leases add no result. A task with max_versions=0 needs them to finish."""
+    return version.has_earlier_evaluations and task.spec.max_versions != 0
+
+
 def needs_evaluation(state: ClusterState, job: Job, training_box: str | None = None) -> bool:
     """Whether a member's latest version has too few evaluations, received or leased.
 
@@ -74,7 +79,7 @@ def needs_evaluation(state: ClusterState, job: Job, training_box: str | None = N
     for name in job.tasks:
         task = state.tasks[name]
         latest = task.versions[-1]
-        if latest.number == 0 and task.has_replaced_trunk:
+        if (latest.number == 0 and task.has_replaced_trunk) or is_evaluation_closed(task, latest):
             continue
         count = latest.evaluation_count + latest.pending_count
         # One failed evaluator does not replace another, or `evaluate` could fail in every lease.

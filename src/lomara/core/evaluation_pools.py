@@ -70,9 +70,15 @@ def set_pool_status(context: Context, lease: Lease, status: PoolStatus) -> bool:
                 continue
             pool = EvaluationPool(pool_id, site, (task_key,), number)
             state.evaluation_pools[pool_id] = pool
-        pool.boxes[lease.box], pool.due_time, is_pooled = status, None, True
-        if status == "reported":
-            pool.report_time = state.time
+        is_pooled = True
+        is_ignored = any(lease.box in x.ignored_boxes for _, x in _find_versions(state, pool))
+        # For a failed lease, the gateway may still hold the box's result of the previous settings.
+        if is_ignored or (status == "failed" and lease.box in _get_min_sequences(state, pool)):
+            pool.boxes.pop(lease.box, None)
+        else:
+            pool.boxes[lease.box], pool.due_time = status, None
+            if status == "reported":
+                pool.report_time = state.time
         _update_versions(context, pool)
         if "leased" not in pool.boxes.values():
             state.pool_review_time = state.time
@@ -86,6 +92,28 @@ def remove_pooled_box(context: Context, lease: Lease) -> None:
         if pool := state.evaluation_pools.get(_get_lease_pool_id(state, lease, task_key)):
             pool.boxes.pop(lease.box, None)
             _update_versions(context, pool)
+
+
+def list_latest_pools(state: ClusterState, task: Task) -> list[EvaluationPool]:
+    return [
+        pool
+        for pool in state.evaluation_pools.values()
+        if any(version is task.versions[-1] for _, version in _find_versions(state, pool))
+    ]
+
+
+def reset_pool(context: Context, pool: EvaluationPool, box_names: list[str]) -> None:
+    """Empty the pool, and count no result of the leases that `box_names` have had so far."""
+    boxes = filter(None, map(context.state.boxes.get, box_names))
+    sequences = {box.name: box.next_sequence for box in boxes}
+    for _, version in _find_versions(context.state, pool):
+        version.min_sequences.setdefault(pool.id, {}).update(sequences)
+    pool.boxes, pool.due_time = {}, None
+    _update_versions(context, pool)
+
+
+def _get_min_sequences(state: ClusterState, pool: EvaluationPool) -> dict[str, int]:
+    return next((x.min_sequences.get(pool.id, {}) for _, x in _find_versions(state, pool)), {})
 
 
 def _update_versions(context: Context, pool: EvaluationPool) -> None:
@@ -227,7 +255,10 @@ def add_pooled_evaluations(context: Context, report: EvaluationsPooled) -> None:
     if (pool := state.evaluation_pools.get(report.pool_id)) is None:
         return
     versions = list(_find_versions(state, pool))
-    for evaluation in report.evaluations:
+    min_sequences = _get_min_sequences(state, pool)
+    lease_keys = (parse_lease_id(evaluation.lease) for evaluation in report.evaluations)
+    is_mixed = any(sequence < min_sequences.get(name, 0) for name, sequence in lease_keys)
+    for evaluation in () if is_mixed else report.evaluations:
         box = state.boxes.get(parse_lease_id(evaluation.lease)[0])
         if box is None or box.name not in pool.boxes:
             continue

@@ -7,7 +7,12 @@ evaluated_boxes once its result is in the means. `jobs` are those of get_lease_j
 from collections.abc import Iterator
 
 from lomara.core.context import Context
-from lomara.core.demand import finish_if_complete, get_latest_version, refresh_demand
+from lomara.core.demand import (
+    finish_if_complete,
+    get_latest_version,
+    is_evaluation_closed,
+    refresh_demand,
+)
 from lomara.core.error_counts import record_error
 from lomara.core.metrics import (
     add_evaluation_ranges,
@@ -47,11 +52,14 @@ def mark_if_fully_evaluated(job: Job, version: Version) -> None:
 def forget_evaluated_boxes(task: Task, version: Version) -> None:
     if is_final(task, version):
         version.evaluated_boxes.clear()
+        version.min_sequences.clear()
 
 
 def start_evaluation(state: ClusterState, lease: Lease, job: Job) -> None:
-    for _, version in _find_versions(state, lease, job):
+    for task, version in _find_versions(state, lease, job):
         version.evaluating_boxes.add(lease.box)
+        if is_evaluation_closed(task, version):
+            version.ignored_boxes.add(lease.box)
 
 
 def end_evaluation(context: Context, lease: Lease, jobs: list[Job]) -> None:
@@ -63,6 +71,7 @@ def end_evaluation(context: Context, lease: Lease, jobs: list[Job]) -> None:
         for task, version in _find_versions(context.state, lease, job):
             version.evaluating_boxes.discard(lease.box)
             version.undersized_pool_boxes.discard(lease.box)
+            version.ignored_boxes.discard(lease.box)
             forget_evaluated_boxes(task, version)
         refresh_demand(context, job)
 
@@ -82,6 +91,7 @@ def add_evaluation(context: Context, lease: Lease, jobs: list[Job], evaluation: 
     """If it is unusable, lease.evaluate stays set, so that the release reports it as missing."""
     state = context.state
     versions = [pair for job in jobs for pair in _find_versions(state, lease, job)]
+    versions = [(task, item) for task, item in versions if lease.box not in item.ignored_boxes]
     if count_evaluation(context, state.boxes[lease.box], versions, evaluation):
         end_evaluation(context, lease, jobs)
 

@@ -287,6 +287,11 @@ class Version(Struct):
     is_fully_evaluated: bool = False  # It has reached an evaluation_box_count of its job.
     # The evaluating_boxes whose pool has fewer than min_sum_size boxes so far. Never iterated.
     undersized_pool_boxes: set[str] = set()
+    has_earlier_evaluations: bool = False  # Counted or pending when the settings changed.
+    # The evaluating_boxes that were leased afterwards, for another member. Never iterated.
+    ignored_boxes: set[str] = set()
+    # By pool ID and box. A lease with a lower sequence had other settings, and does not count.
+    min_sequences: dict[str, dict[str, int]] = {}
 
     @property
     def pending_count(self) -> int:

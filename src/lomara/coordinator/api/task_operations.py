@@ -11,7 +11,7 @@ from lomara.coordinator.api.calls import Action, Call, Change, Query
 from lomara.coordinator.api.known_names import check_tenant_exists
 from lomara.coordinator.api.stalls import describe_stall
 from lomara.coordinator.api.version_operations import describe_version
-from lomara.core.changes import count_earlier_evaluations, plan_change
+from lomara.core.changes import count_earlier_evaluations, ends_evaluation_early, plan_change
 from lomara.core.commands import ChangeTask, SetWeight, SplitJob, TaskAction, UpdateTask
 from lomara.core.demand import get_open_version, is_waiting_for_members
 from lomara.core.families import find_affinity, find_rejoinable_job
@@ -227,6 +227,11 @@ def update_task(call: Call) -> Change:
         warnings.append(
             f"version 0 keeps {evaluation_count} evaluations that were made with the previous "
             "settings"
+        )
+    if ends_evaluation_early(task, plan):
+        warnings.append(
+            f"version {plan.from_version - 1} has evaluations that were made with the previous "
+            "settings, so it gets no further one"
         )
     if plan.unpublished_update_count:
         warnings.append(
