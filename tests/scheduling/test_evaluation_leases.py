@@ -6,13 +6,16 @@ import pytest
 from core.test_changes import change_task
 from core.test_state_machine import WORKER, Scenario
 
+from lomara.core.commands import UpdateTask
 from lomara.leadership.controller import Controller
 from lomara.protocol import link
 from lomara.protocol.box import Capacity, Evaluation, Hello, Release
 
 
 class ScheduledScenario(Scenario):
-    """A leader grants the leases. Training takes 10 s, and a lease without it 100 s."""
+    """A leader grants the leases. Training takes `train_seconds`."""
+
+    evaluation_seconds = 100  # The duration of a lease without training.
 
     def __init__(self, compute_units):
         self.controller, self.run_seconds = None, Counter()
@@ -42,11 +45,12 @@ class ScheduledScenario(Scenario):
         self.advance(1)
         for lease in self.list_leases():
             self.run_seconds[lease.id] += not lease.suspended
+            train_seconds = self.state.jobs[lease.job].spec.train_seconds
             if not lease.running:
                 self.report(link.BoxSent(Release(lease.id, "revoked")))
-            elif lease.train and self.run_seconds[lease.id] >= 10:
+            elif lease.train and self.run_seconds[lease.id] >= train_seconds:
                 self.upload(lease.id)
-            elif self.run_seconds[lease.id] >= 100:
+            elif self.run_seconds[lease.id] >= self.evaluation_seconds:
                 self.report(link.BoxSent(Evaluation(lease.id, 10, {"task": {"loss": 1.0}})))
                 self.report(link.BoxSent(Release(lease.id, "evaluated")))
         for name in self.state.tasks:
@@ -77,6 +81,28 @@ def test_suspension_does_not_expire_an_evaluation_of_the_last_version(has_failov
     for _ in range(360):
         scenario.run_second()
     assert "expired" not in scenario.state.tasks["task"].error_counts
+    assert scenario.state.tasks["task"].versions[1].evaluation_count == 3
+
+
+@pytest.mark.parametrize(
+    ("evaluation_seconds", "train_seconds"),
+    [
+        (100, 50),
+        pytest.param(
+            170, 140, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.352")
+        ),
+    ],
+)
+def test_last_version_is_evaluated_beside_long_leases(evaluation_seconds, train_seconds):
+    scenario = start_final_evaluations(evaluation_box_count=3)
+    scenario.evaluation_seconds = evaluation_seconds
+    changes = {"train_seconds": train_seconds, "round_seconds": 1.3 * train_seconds}
+    for index in range(3):
+        scenario.submit(f"other{index}", tenant=f"tenant{index}")
+        scenario.apply(UpdateTask(f"other{index}", changes, 1))
+
+    for _ in range(1000):
+        scenario.run_second()
     assert scenario.state.tasks["task"].versions[1].evaluation_count == 3
 
 
