@@ -2,6 +2,7 @@
 
 import pytest
 from core.test_evaluations import get_result, run_evaluation_lease, send_evaluation
+from core.test_min_sum_size import Site
 from core.test_spec_limits import create_call
 from core.test_state_machine import Scenario
 
@@ -77,3 +78,17 @@ def test_closed_evaluation_is_reported_and_reopens_only_without_from_version():
     scenario.apply(UpdateTask("task", {"max_versions": 0}, None))
     run_evaluation_lease(scenario, "b", 1.0)
     assert scenario.state.tasks["task"].status == "finished"
+
+
+@pytest.mark.parametrize(("result_count", "is_closed"), [(1, False), (2, True)])
+def test_warning_counts_only_pools_with_min_sum_size_results(result_count, is_closed):
+    site = Site(2, "abc")
+    site.submit(evaluation_box_count=3)
+    for lease in list(map(site.grant, "abc"))[:result_count]:
+        site.evaluate(lease, 1)
+    changes = {"config": {"scale": 100}}
+    change = update_task(create_call(site, "task", UpdateRequest(changes, None)))
+    site.apply(UpdateTask("task", changes, None))
+
+    assert site.task.versions[0].has_earlier_evaluations == is_closed
+    assert any("gets no further one" in x for x in change.response.warnings) == is_closed

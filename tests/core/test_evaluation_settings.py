@@ -91,3 +91,19 @@ def test_earlier_result_at_a_gateway_enters_no_later_mean(outcome):
         assert site.task.error_counts["evaluate.no_evaluation"] == 3
     else:
         assert get_result(version) == (100, 2)
+
+
+def test_later_change_keeps_the_pool_of_the_changed_member():
+    site = Site(2, "abc")
+    for name in "xy":
+        site.submit(name, evaluation_box_count=3, **FAMILY)
+    site.compose("x")
+    for box in "ab":
+        site.evaluate(site.grant(box, "x"), 1)
+    site.apply(UpdateTask("x", CHANGES, None))
+    site.apply(UpdateTask("x", {"max_update_norm": 5.0}, None))
+    send_release(site, site.grant("a", "x"), "uploaded")
+    site.evaluate(site.grant("c", "x"), 4)
+    site.deliver_orders()
+
+    assert [get_result(x.versions[0]) for x in site.state.tasks.values()] == [(1, 2), (2, 3)]

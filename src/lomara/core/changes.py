@@ -39,7 +39,7 @@ from lomara.core.members import count_member_boxes
 from lomara.core.ranking import record_ranking
 from lomara.core.retention import apply_retention
 from lomara.core.rounds import advance_round, revoke_unusable_leases
-from lomara.core.state import FORMAT_VERSION, ClusterState, Job, Task, Version
+from lomara.core.state import FORMAT_VERSION, ClusterState, Job, Task
 from lomara.protocol.api import TaskChange
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.patches import Patch, apply_change, apply_patch, create_patch
@@ -110,7 +110,7 @@ def count_earlier_evaluations(task: Task, spec: TaskSpec) -> int:
     An extension keeps them apart only if version 0 needs no further one.
     """
     latest = task.versions[-1]
-    count = _count_reported_evaluations(latest)
+    count = latest.evaluation_count + sum(latest.pooled_counts.values())
     if spec.max_versions == 0 and is_evaluation_closed(task, latest):
         return count
     is_mixed = task.spec.max_versions == 0 and count < spec.evaluation_box_count
@@ -118,20 +118,21 @@ def count_earlier_evaluations(task: Task, spec: TaskSpec) -> int:
     return count if is_affected and _is_lease_changed(task.spec, spec, FORMAT_VERSION) else 0
 
 
-def ends_evaluation_early(task: Task, plan: ChangePlan) -> bool:
+def ends_evaluation_early(state: ClusterState, task: Task, plan: ChangePlan) -> bool:
     """Whether the change leaves the latest version with fewer results than evaluation_box_count."""
     latest, spec = task.versions[-1], plan.spec
     is_changed = _is_lease_changed(task.spec, spec, FORMAT_VERSION, _EVALUATION_KEYS)
+    kept_count = latest.evaluation_count + sum(
+        count
+        for pool in list_latest_pools(state, task)
+        if (count := latest.pooled_counts.get(pool.id, 0)) >= state.gateway_sites[pool.site]
+    )
     return (
         (is_changed or latest.has_earlier_evaluations)
         and plan.from_version == latest.number + 1
         and spec.max_versions != 0
-        and 0 < _count_reported_evaluations(latest) < spec.evaluation_box_count
+        and 0 < kept_count < spec.evaluation_box_count
     )
-
-
-def _count_reported_evaluations(version: Version) -> int:
-    return version.evaluation_count + sum(version.pooled_counts.values())
 
 
 def _count_shared_leases(state: ClusterState, job: Job) -> int:
@@ -293,7 +294,8 @@ def _retire_previous_settings(context: Context, job: Job, changed_tasks: list[Ta
     # The revocation removes boxes from the pools, but their gateways keep the results.
     pools = [
         (task, pool, list(pool.boxes))
-        for task in changed_tasks
+        for task in map(context.state.tasks.__getitem__, job.tasks)
+        if task.versions[-1].has_earlier_evaluations or task in changed_tasks
         for pool in list_latest_pools(context.state, task)
     ]
     _revoke_latest_leases(context, job)
