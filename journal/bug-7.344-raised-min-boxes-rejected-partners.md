@@ -6,4 +6,4 @@
 - **Fix:** The reservation of a sum's members, which precedes its first byte, applies the same rule.
 - **Test:** `test_reservation_excludes_the_update_so_that_its_partners_count` in `tests/core/test_raised_min_boxes.py`, which failed first.
 - **Real run:** One sum leaves, with the other two boxes' first updates, and both get receipts. The same holds without `min_sum_size`.
-- **Cost:** A change between a sum's reservation and its commit still drops that sum whole, as `min_sum_size` requires.
+- **Follow-up:** A change between a sum's reservation and its commit still dropped that sum whole ([7.353](bug-7.353-min-boxes-raised-after-reservation.md)).

@@ -171,33 +171,54 @@ async def test_evaluations_that_reach_different_workers_share_one_mean(
     assert (version.evaluation, version.evaluation_count) == ({"loss": pytest.approx(3)}, 3)
 
 
+_MOVED_BOX = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="7.345: the holder does not see the grant"
+)
+
+
+@pytest.mark.parametrize("worker_count", [1, pytest.param(2, marks=_MOVED_BOX)])
 async def test_grant_of_a_later_version_releases_the_boxs_rejected_update(
-    client, start_gateway, create_box
+    client, start_gateway, create_box, worker_count
 ):
     """With a lossy encoding, the box trains the later version only after that answer."""
-    gateway = start_gateway("superseded", min_sum_size=2)
-    submit_task(client, "superseded", max_versions=3, target_updates=1, max_staleness=2)
-    box, slow_box = await start_leases(create_box, "superseded", 2)
+    name = f"superseded{worker_count}"
+    gateway = start_gateway(name, min_sum_size=2, worker_count=worker_count)
+    submit_task(client, name, max_versions=3, target_updates=1, max_staleness=2)
+    box, slow_box = await start_leases(create_box, name, 2)
     rejected_id = box.grant.lease
+    while len(addresses := box.connector.gateways.get(name).control_addresses) < worker_count:
+        await box.connector.refresh_control_addresses()
+    host, bulk_port = box.grant.bulk_address.rsplit(":", 1)
+    holder_address = f"{host}:{int(bulk_port) - 1}"
+    assert holder_address in addresses
+    grant_address = next((x for x in addresses if x != holder_address), holder_address)
     await box.upload(1)
     await wait_in_thread(lambda: gateway.count_held_updates() == 1)
-    await wait_in_thread(lambda: client.get_task("superseded").running_count == 1)
+    await wait_in_thread(lambda: client.get_task(name).running_count == 1)
     box.control.socket.abort()
     await wait_in_thread(lambda: client.get_status().online_box_count == 1)
-    client.update_task("superseded", {"config": {"step": 2}})
+    client.update_task(name, {"config": {"step": 2}})
     slow_box.send(Release(slow_box.grant.lease, "revoked"))
     await slow_box.start_lease()  # The gateway now expects another update of version 0.
-    other_box = await create_box("superseded-other", 0, dataset="superseded")
+    other_box = await create_box(f"{name}-other", 0, dataset=name)
     await other_box.connect(other_box.connector.control_addresses[0])
     await other_box.start_lease()
     await other_box.upload(1)
-    await wait_in_thread(lambda: client.get_version("superseded").number == 1)
+    await wait_in_thread(lambda: client.get_version(name).number == 1)
 
-    await box.connect(uploaded=(rejected_id,))
+    await box.connect(grant_address, uploaded=(rejected_id,))
     await box.start_lease()
+    if grant_address != holder_address:
+        box.control.socket.abort()
+        await box.connect(holder_address, uploaded=(rejected_id,), running=(box.grant.lease,))
     box.send(Resolve(rejected_id))
 
     assert box.grant.base_versions == [1]
-    assert (await box.receive(Rejection)).lease == rejected_id
-    assert gateway.list_sent_sums() == []
-    client.cancel_task("superseded")
+    try:
+        async with asyncio.timeout(60 if worker_count == 1 else 3):
+            assert (await box.receive(Rejection)).lease == rejected_id
+        assert gateway.list_sent_sums() == []
+    except TimeoutError:
+        pytest.fail(f"the Resolve of {rejected_id} got no Rejection")
+    finally:
+        client.cancel_task(name)

@@ -1,8 +1,8 @@
 """The agreement with a gateway on the members of a sum, before it sends the sum's bytes.
 
-Only a raised min_boxes or the loss of its gateway's copy abandons one reserved update. The
-members share a base version, so they become stale together. The commit of another sum with one of
-them still refuses this one.
+Only the loss of its gateway's copy, or a raised min_boxes without min_sum_size, abandons one
+reserved update. The members share a base version, so they become stale together. The commit of
+another sum with one of them still refuses this one.
 """
 
 from lomara.core.context import Context

@@ -107,14 +107,23 @@ def enforce_min_boxes(context: Context, lease: Lease | None) -> None:
     """Revoke an open lease whose box has raised min_boxes above the min_updates of its grant.
 
     A receipt would impose min_boxes on a round that may have too few eligible boxes.
+    With min_sum_size, a reserved update stays: its sum may have left the site, and would differ
+    from the partners' next sum by exactly this update.
     """
     state = context.state
     if lease is None or lease.decision != "open" or state.format_version < 3:
         return
-    rules = state.boxes[lease.box].capacity.privacy
-    records = (get_lease_record(state, lease, task) for task in get_lease_tasks(state, lease))
-    if rules and all(record.spec.min_updates < rules.min_boxes for record in records):
+    box = state.boxes[lease.box]
+    if lease.sum_id and state.gateway_sites.get(box.site, 1) > 1:
+        return
+    rules = box.capacity.privacy
+    if rules and _get_granted_min_updates(state, lease) < rules.min_boxes:
         revoke_lease(context, lease)
+
+
+def _get_granted_min_updates(state: ClusterState, lease: Lease) -> int:
+    records = (get_lease_record(state, lease, task) for task in get_lease_tasks(state, lease))
+    return max((record.spec.min_updates for record in records), default=0)
 
 
 def _has_origin(lease: Lease, origin: SumOrigin | None) -> bool:
@@ -161,7 +170,10 @@ def _add_sum(state: ClusterState, job: Job, report: SumStored, leases: list[Leas
     for update, lease, box_name in zip(report.updates, leases, box_names, strict=True):
         if rules := state.boxes[box_name].capacity.privacy:
             # The task may have lowered min_updates since the grant.
-            current.min_box_count = max(current.min_box_count, rules.min_boxes)
+            min_boxes = rules.min_boxes
+            if state.format_version >= 3:  # The box may have raised it since the reservation.
+                min_boxes = min(min_boxes, _get_granted_min_updates(state, lease))
+            current.min_box_count = max(current.min_box_count, min_boxes)
         sample_count = 1 if job.spec.privacy else update.sample_count
         entry = ManifestEntry(update.lease, sample_count, staleness, update.weight * scale)
         entry.bundle = get_lease_record(state, lease, first_task).spec.bundle
