@@ -31,17 +31,57 @@ async def test_backup_postpones_only_the_deletion_of_earlier_blobs(api_cluster):
     assert list_deleted_ids(controller, []) == [earlier.id]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.342")
-async def test_later_backups_do_not_hold_a_blob_that_was_released_before_them(api_cluster):
+@pytest.mark.parametrize("has_downloads", [True, False])
+async def test_later_backups_do_not_hold_a_blob_that_was_released_before_them(
+    api_cluster, has_downloads
+):
+    """7.342. The client of an earlier release cannot read the snapshot, and downloads nothing."""
     blob = api_cluster.store_blob(b"sum")
     controller = api_cluster.drivers[api_cluster.leader].controller
     deleted_ids = []
-    for released_blobs in ([blob], [], [], []):
+    for released_blobs in ([blob], [blob], []):  # An inventory reports the held blob again.
         controller.deletions.record_snapshot_request()
-        controller.deletions.record_download()
+        if has_downloads:
+            controller.deletions.record_download(controller.state.time)
+        deleted_ids.append(list_deleted_ids(controller, released_blobs))
         controller.advance(controller.state.time + 100)
-        deleted_ids += list_deleted_ids(controller, released_blobs)
-    assert deleted_ids == [blob.id]
+    assert deleted_ids == [[], [], [blob.id]]
+
+
+@pytest.mark.parametrize("has_snapshot_time", [True, False])
+async def test_download_holds_only_the_blobs_released_after_its_snapshot(
+    api_cluster, has_snapshot_time
+):
+    earlier, later = api_cluster.store_blob(b"earlier"), api_cluster.store_blob(b"later")
+    controller = api_cluster.drivers[api_cluster.leader].controller
+    snapshot_time = controller.state.time + 60
+    query = {"digest": later.digest, "size": later.size}
+    if has_snapshot_time:
+        query["snapshot_time"] = int(snapshot_time)
+    assert (await api_cluster.call(routes.DOWNLOAD_BLOB, query, blob=later.id)).code == "ok"
+
+    deleted_ids = list_deleted_ids(controller, [earlier])
+    controller.advance(snapshot_time)
+    deleted_ids += list_deleted_ids(controller, [later]) + list_deleted_ids(controller, [])
+
+    assert deleted_ids == ([earlier.id] if has_snapshot_time else [])
+
+
+@pytest.mark.parametrize("has_snapshot_time", [True, False])
+async def test_slow_backup_keeps_its_blobs_beside_frequent_ones(api_cluster, has_snapshot_time):
+    """This leader has not seen the slow backup's snapshot request, as after an election."""
+    blob = api_cluster.store_blob(b"sum")
+    controller = api_cluster.drivers[api_cluster.leader].controller
+    snapshot_time = controller.state.time if has_snapshot_time else 0.0
+    for released_blobs in ([blob], [], [], []):
+        controller.deletions.record_download(snapshot_time)
+        assert list_deleted_ids(controller, released_blobs) == []
+        controller.advance(controller.state.time + 100)
+        controller.deletions.record_snapshot_request()
+        controller.deletions.record_download(controller.state.time)
+
+    controller.advance(controller.state.time + 21)
+    assert list_deleted_ids(controller, []) == [blob.id]
 
 
 async def test_concurrent_download_does_not_bound_a_delayed_snapshot(api_cluster, monkeypatch):

@@ -4,21 +4,23 @@ import threading
 from pathlib import Path
 from unittest import mock
 
+import msgspec
 import pytest
 
 from lomara.core.state import ClusterState, StoredBlob
 from lomara.deployment import backup
 from lomara.leadership.formats import encode_snapshot
-from lomara.protocol import routes
+from lomara.protocol import api, routes
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tensors import compute_digest
 
 
+@pytest.mark.parametrize(("format_version", "suffix"), [(2, ""), (3, "&snapshot_time=70")])
 def test_backup_renews_the_hold_during_a_download(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, format_version: int, suffix: str
 ) -> None:
     monkeypatch.setattr(backup, "HOLD_RENEWAL_SECONDS", 0.01)
-    content, state = b"model", ClusterState(copy_count=2)
+    content, state = b"model", ClusterState(copy_count=2, time=70.9, format_version=format_version)
     state.blobs["1-a"] = StoredBlob("1-a", compute_digest(content), len(content), {}, 1)
     renewals = threading.Semaphore(0)
 
@@ -26,6 +28,7 @@ def test_backup_renews_the_hold_during_a_download(
         if path == routes.CREATE_SNAPSHOT.path:
             return encode_snapshot(state, b"")
         assert path.startswith(routes.DOWNLOAD_BLOB.format_path(blob="1-a"))
+        assert path.endswith(f"&size={len(content)}{suffix}")
         if not is_transfer:
             renewals.release()
             raise LomaraError("unavailable", "a failed renewal must not end the backup")
@@ -35,3 +38,7 @@ def test_backup_renews_the_hold_during_a_download(
     backup.create_backup(mock.Mock(**{"session.send": send_request}), tmp_path)
 
     assert (tmp_path / "blobs" / "1-a").read_bytes().startswith(content)
+
+
+def test_forwarded_download_has_no_field_that_an_earlier_leader_refuses() -> None:
+    assert msgspec.to_builtins(api.BlobQuery("0" * 32, 1)).keys() == {"digest", "size"}

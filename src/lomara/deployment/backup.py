@@ -99,7 +99,7 @@ def _download_blobs(client: Client, state: ClusterState, blob_store: BlobStore) 
     def try_download(blob: StoredBlob) -> None:
         try:
             # One timeout covers a node's restart. One for each lost blob could take days.
-            _download_blob(client, blob_store, blob, should_retry=not errors)
+            _download_blob(client, state, blob_store, blob, should_retry=not errors)
         except LomaraError as error:
             if error.code not in (*RETRYABLE_CODES, "not_found", "corrupt"):
                 raise
@@ -116,26 +116,33 @@ def _download_blobs(client: Client, state: ClusterState, blob_store: BlobStore) 
             for download in finished:
                 download.result()
             if pending:
-                _renew_hold(client, min(missing, key=lambda blob: blob.size))
+                _renew_hold(client, state, min(missing, key=lambda blob: blob.size))
     finally:
         executor.shutdown(cancel_futures=True)
     return errors
 
 
-def _renew_hold(client: Client, blob: StoredBlob) -> None:
+def _renew_hold(client: Client, state: ClusterState, blob: StoredBlob) -> None:
     """Request a blob without reading it, because the running downloads can outlast the hold."""
-    method, path = routes.DOWNLOAD_BLOB.method, _format_blob_path(blob)
+    method, path = routes.DOWNLOAD_BLOB.method, _format_blob_path(state, blob)
     with contextlib.suppress(LomaraError):
         client.session.send(method, path, lambda _: None, should_retry=False)
 
 
-def _format_blob_path(blob: StoredBlob) -> str:
+def _format_blob_path(state: ClusterState, blob: StoredBlob) -> str:
     path = routes.DOWNLOAD_BLOB.format_path(blob=blob.id)
-    return f"{path}?digest={blob.digest}&size={blob.size}"
+    path += f"?digest={blob.digest}&size={blob.size}"
+    # A coordinator of an earlier release refuses snapshot_time.
+    return f"{path}&snapshot_time={int(state.time)}" if state.format_version >= 3 else path
 
 
 def _download_blob(
-    client: Client, blob_store: BlobStore, blob: StoredBlob, *, should_retry: bool
+    client: Client,
+    state: ClusterState,
+    blob_store: BlobStore,
+    blob: StoredBlob,
+    *,
+    should_retry: bool,
 ) -> None:
     def read_blob(reply: Response) -> bytes:
         data = reply.read()
@@ -143,7 +150,7 @@ def _download_blob(
             raise LomaraError("corrupt", f"blob {blob.id} does not match its digest")
         return data
 
-    method, path = routes.DOWNLOAD_BLOB.method, _format_blob_path(blob)
+    method, path = routes.DOWNLOAD_BLOB.method, _format_blob_path(state, blob)
     data = client.session.send(method, path, read_blob, is_transfer=True, should_retry=should_retry)
     blob_store.write(Blob(blob.id, blob.digest, blob.size, []), memoryview(data))
 

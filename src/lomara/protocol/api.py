@@ -504,11 +504,12 @@ class RevocationList(Struct):
     revoked: dict[str, list[str]]  # Names, by kind.
 
 
-class BlobQuery(Request):
+class BlobQuery(Request, omit_defaults=True):  # An earlier leader refuses snapshot_time.
     """A blob's digest and size, from the snapshot that references it."""
 
     digest: Digest
     size: NonNegativeInt
+    snapshot_time: NonNegativeInt = 0  # The snapshot's cluster time, rounded down.
 
 
 class AuditQuery(Request):

@@ -76,8 +76,8 @@ def get_manifest(call: Call) -> BlobLocation:
 
 
 def download_blob(call: Call) -> BlobLocation:
-    call.controller.deletions.record_download()
     blob_id, query = call.parameters["blob"], call.decode_body(api.BlobQuery)
+    call.controller.deletions.record_download(query.snapshot_time)
     if blob_id in call.state.blobs:
         return locate_blob(call, get_blob(call.state, blob_id))
     # Released since the snapshot: its copies remain, but the state no longer says where.
