@@ -6,3 +6,4 @@
 - **Fix:** A residual that is not finite is ignored. After a failed lease, the bundle's files are compared with its digest, and the differing ones are fetched again.
 - **Test:** `tests/agent/test_damaged_state.py`.
 - **Limit:** A change to a cached bundle that fails no lease is not detected.
+- **Expected failure:** `agent/test_damaged_state.py::test_changed_bundle_is_repaired_before_a_new_process_runs_it`.

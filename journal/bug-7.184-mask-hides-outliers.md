@@ -7,3 +7,4 @@
 - **Rejected:** omitting every unchanged tensor, which would lower the limits of a task with a frozen trunk.
 - **Limit:** a constant table of smaller values still raises the limit by half of its norm.
 - **Test:** `tests/aggregation/test_optimizers.py::test_model_norm_omits_a_constant_mask`, which failed before.
+- **Expected failure:** `aggregation/test_optimizers.py::test_model_norm_omits_a_constant_mask_of_smaller_values`.

@@ -6,3 +6,4 @@
 - **Fix:** For a training lease, the count leaves out the boxes whose pool is still too small, and those whose last evaluation lacked a result (format 3). One such box does not replace another, so an `evaluate` that fails everywhere runs in at most twice the requested number of concurrent leases. It costs up to `min_sum_size` - 1 unused evaluations at each site for each version. Asking only the first evaluator's site to fill its pool was rejected on paper, because that site may have no further box.
 - **Test:** `tests/core/test_doubtful_evaluators.py`.
 - **Limit:** The version on which a box first fails can still lack that result, if every other box already has its lease.
+- **Expected failure:** `core/test_doubtful_evaluators.py::test_version_on_which_a_box_first_fails_has_a_result`.

@@ -8,3 +8,4 @@
 - **Cost:** With a model that records no order, a box trains once more after an upgrade, a change of the code or an exception. Code that rewrites its own modules at import does so in each process.
 - **Limit:** If only `config` or a late import changes the order, evaluations use the old one until the box has trained.
 - **Follow-up tester:** The script passes on real processes, and fails on 92ef98a. A stateful app continued from the state directories of both releases.
+- **Expected failure:** `agent/test_flower_order.py::test_order_that_changes_with_the_config_applies_to_the_next_evaluation`.

@@ -8,3 +8,4 @@
 - **Cost:** As on 92ef98a, the random order of `load` reaches trainers and changes the digest, so a repeated submission can get `conflict`, and a copy of such a pulled dictionary can record its order. Earlier agents ignore the entry and sort the names.
 - **Open:** A `NumPyClient` still fails on these dictionaries, with the reason (7.297).
 - **Review** (the fifth tester of the client fixes, a model): later versions, FedAdam, and merged and split families were right on real processes with a gateway. The review found 7.305 to 7.308, and 7.306 changed the entry's format.
+- **Expected failure:** `agent/test_model_naming.py::test_numpy_client_takes_loaded_tensors_with_a_new_head`.

@@ -12,3 +12,4 @@
 - **Cost.** In a round of over 100 boxes, or as one of a pair, a box may have 100 times the reference instead of 30.
 - **Limit.** A rule sees only reports, and an honest box can send those of any faulty one. So every rule that stops some
   divergence discounts some honest input, here a pair beyond 100 times or a box beyond 20,000 times. `max_update_norm` admits them.
+- **Expected failure.** `core/test_outliers.py::test_honest_pair_beyond_the_default_limits_keeps_its_weight`.

@@ -23,7 +23,6 @@ The testers, all models, had no time for these. None was repeated with a control
 - `replace --host` keeps the old `listen_host`. A restore with a clock that is behind writes a seed that counts as used.
 - Repeated site pauses are repaid from other tasks' shares. A task's outlook omits its siblings' limits.
 - `lomara verify` assumes that updates with the same site, tasks and base may share a sum.
+- An upload after a hung `evaluate` may expire (7.135), and a lost grant may leave a pool too small (7.238).
 
-## Known issues without a test of their own
-
-The limit of 7.200, and some clauses of the README's lines that list several cases.
+[open-bugs.md](open-bugs.md) lists the confirmed bugs.

@@ -2,6 +2,7 @@
 
 import json
 import shutil
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -83,3 +84,29 @@ async def test_bundle_is_repaired_after_a_failed_lease(worker, tmp_path, state_d
             assert await run_bundle(3) == ("uploaded", 2)
             assert await run_bundle(4, model_digest="0" * 32) == ("failed", 2)
             assert await run_bundle(5) == ("uploaded", 2)
+
+
+class WrongUpdateError(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=WrongUpdateError, reason="7.169: no lease has failed")
+async def test_changed_bundle_is_repaired_before_a_new_process_runs_it(
+    worker, tmp_path, state_directory
+):
+    source = "from lomara.trainer import TrainResult\n"
+    source += "def train(model, context): return TrainResult({'weight': model['weight'] + 1}, 5)"
+    digest = compute_bundle_digest(archive := pack_bundle({"trainer.py": source.encode()}))
+    path = install_trainer(tmp_path, bundles={"sandbox": False})
+    for lease in ("box:1", "box:2"):
+        async with open_checked_site(path) as site, worker.create_connector() as connector:
+            box = site.create_box("box", "site", connector)
+            site._programs.bundle_cache.download = mock.AsyncMock(return_value=archive)
+            async with worker.run_box(box):
+                await run_lease(worker, lease, trainer=f"bundle:{digest}")
+        cached_path = state_directory / "bundles" / digest / "trainer.py"
+        cached_path.unlink()
+        cached_path.write_text(source.replace("+ 1", "+ 9"))
+
+    if (delta := get_delta(worker, "box:2")["weight"].tolist()) != [1, 1]:
+        raise WrongUpdateError(delta)

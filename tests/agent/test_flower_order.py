@@ -112,6 +112,14 @@ def test_order_that_changes_with_the_config_is_learned_again(tmp_path, install_a
     assert train_model(trainer, tmp_path, names=["a", "b"]) == EXPECTED_VALUES
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.255: only training checks it")
+def test_order_that_changes_with_the_config_applies_to_the_next_evaluation(tmp_path, install_app):
+    trainer = install_app("ba")
+    train_model(trainer, tmp_path)
+
+    assert call_trainer(trainer.evaluate, tmp_path, names=["a", "b"]).scalars == {"loss": 10.0}
+
+
 def test_order_that_a_mod_starts_to_refuse_costs_one_lease(tmp_path, install_app):
     trainer = install_app("ba", has_mod=True)
     train_model(trainer, tmp_path)

@@ -111,6 +111,17 @@ def test_app_that_echoes_the_keys_confirms_no_guessed_order(tmp_path):
         run_lease(tmp_path, "echoing_app", model)
 
 
+ECHOED_ORDER = pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.200: the shapes fit")
+
+
+@pytest.mark.parametrize("source", ["state_dict", pytest.param("save_file", marks=ECHOED_ORDER)])
+def test_app_that_echoes_the_keys_of_equal_shapes_updates_the_right_tensor(tmp_path, source):
+    model = encode_network(torch_apps.SquareNetwork(), source, tmp_path)
+    _, deltas = run_lease(tmp_path, "echoing_square_app", model)
+
+    assert [name for name, delta in deltas.items() if delta.any()] == ["stem"]
+
+
 def test_first_evaluation_of_a_file_gets_the_order_of_the_app(tmp_path):
     model = encode_network(torch_apps.SquareNetwork(), "save_file", tmp_path)
     reply, _ = run_lease(tmp_path, "zipping_app", model, evaluate=True)
@@ -414,3 +425,34 @@ def test_merged_file_trains_in_its_stored_order(tmp_path):
     _, deltas = run_lease(tmp_path, "train_by_position", model, members, names=list("ba"))
 
     assert_doubled(model, deltas)
+
+
+@pytest.mark.xfail(strict=True, raises=LomaraError, reason="7.304: like a converted file")
+def test_numpy_client_takes_loaded_tensors_with_a_new_head(tmp_path):
+    model = encode_model(load_in_order("bc") | {"a": torch.ones(2)})
+
+    assert_doubled(model, run_lease(tmp_path, "DoublingClient", model)[1])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.356: like a chosen order")
+def test_new_head_does_not_confirm_the_random_order_of_a_loader():
+    model = encode_model(load_in_order("bca") | {"head": torch.ones(2)})
+
+    assert not read_naming(parse_layout(model)).is_ordered
+
+
+@pytest.mark.xfail(strict=True, raises=LomaraError, reason="7.336: a writer may have chosen it")
+def test_numpy_client_takes_the_pull_of_a_file_stored_in_network_order(tmp_path):
+    model = encode_model(Model("task", 0, "", create_file_in_order("bca")).to_state_dict())
+
+    assert_doubled(model, run_lease(tmp_path, "DoublingClient", model)[1])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.336: a pull sorts these files")
+@pytest.mark.parametrize(("dtype", "ties"), [(np.float64, {}), (np.float32, {"head": "embed"})])
+def test_pull_of_a_library_file_has_the_order_that_trainers_get(dtype, ties):
+    arrays = {"embed": np.ones(1, np.float32), "mid": np.ones(1, dtype)}
+    model = encode_model(safetensors.numpy.save(arrays, ties or None))
+    expected_names = ["embed", "mid", "head"] if ties else ["mid", "embed"]
+
+    assert list(Model("task", 0, "", model).to_numpy()) == expected_names

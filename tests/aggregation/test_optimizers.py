@@ -230,3 +230,11 @@ def test_model_norm_omits_a_constant_mask(dtype, value):
 
     assert compute_model_norm(model) == 5
     assert run_round(model, [trained]).model_norm == pytest.approx(3e5)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.184: like a frozen trunk")
+def test_model_norm_omits_a_constant_mask_of_smaller_values():
+    mask = np.triu(np.full((4, 4), -1000, np.float32), 1)
+    model = serialize_tensors({"mask": mask, "weight": np.float32([3])})
+
+    assert run_round(model, [{"mask": mask, "weight": np.float32([4])}]).model_norm == 4

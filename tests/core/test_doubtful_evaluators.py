@@ -109,3 +109,12 @@ def test_box_that_goes_offline_without_its_result_has_a_replacement(has_result):
     scenario.report(link.BoxLeft("a", 1, 0.0))
 
     assert grant_leases(scenario, "bc")[1] == ("" if has_result else "b")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.188: the others have their leases")
+def test_version_on_which_a_box_first_fails_has_a_result():
+    scenario = Scenario()
+    scenario.submit(evaluation_box_count=1)
+    run_round(scenario, "a")
+
+    assert scenario.state.tasks["task"].versions[0].evaluation_count == 1

@@ -189,3 +189,22 @@ def test_submission_can_be_repeated_if_version_0_was_dropped_before_the_upgrade(
     scenario.apply(commands.SubmitTask(task.spec, task.info, model))
 
     assert task.versions[-1].number == 3
+
+
+WEIGHT_IS_DROPPED = pytest.mark.xfail(strict=True, raises=LomaraError, reason="7.186")
+
+
+@pytest.mark.parametrize("format_version", [3, pytest.param(2, marks=WEIGHT_IS_DROPPED)])
+def test_submission_can_be_repeated_after_either_release_changed_its_weight(
+    scenario, format_version
+):
+    scenario.submit()
+    task = scenario.state.tasks["task"]
+    spec, model = task.spec, replace(scenario.create_blob(), digest=task.initial_digest)
+    scenario.state.format_version = format_version
+    scenario.apply(commands.SetWeight("task", "task", 5.0))
+    upgrade_state(scenario.context, 3)
+
+    scenario.apply(commands.SubmitTask(spec, task.info, model))
+
+    assert task.spec.weight == 5.0

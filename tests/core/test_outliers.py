@@ -243,6 +243,16 @@ def test_sample_count_that_is_always_false_is_an_outlier():
     assert OutlierScenario().run_round([(1, 1), (2, 1), (50_000_000, 2)]) == [2]
 
 
+LIKE_DIVERGENCE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="K5")
+
+
+@pytest.mark.parametrize("max_update_norm", [1000.0, pytest.param(None, marks=LIKE_DIVERGENCE)])
+def test_honest_pair_beyond_the_default_limits_keeps_its_weight(max_update_norm):
+    scenario = OutlierScenario(10, max_update_norm=max_update_norm)
+
+    assert scenario.run_round([1.0] * 8 + [200.0] * 2) == []
+
+
 @pytest.mark.parametrize("size", [1e9, (10**15, 1)])
 @pytest.mark.parametrize("is_site_rule", [False, True])
 def test_outlier_does_not_count_toward_the_minimum(size, is_site_rule):

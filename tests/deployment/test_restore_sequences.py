@@ -522,3 +522,25 @@ async def test_restore_accepts_current_records_after_a_downgrade(deployment, is_
     await deployment.restore_backup(backup)
 
     assert deployment.state.revoked["user"] == ["maya"]
+
+
+async def test_records_of_an_unmerged_history_before_the_last_restore_are_refused(deployment):
+    """The previous test's histories in reverse order, with the nodes' clock 1 h ahead (7.325)."""
+    await deployment.execute(SetWallTime(deployment.state.wall_time + 3600))
+    first_backup = await deployment.create_backup()
+    deployment.copy_records(deployment.names)
+    deployment.controller.start_epoch(get_first_epoch(1, 1), "node0")
+    await deployment.synchronize_nodes()
+    backup = await deployment.create_backup()
+    paths = {name: deployment.get_machine(name) / "access.json" for name in deployment.names}
+    outdated_records = {name: path.read_bytes() for name, path in paths.items()}
+    await deployment.restore_backup(first_backup, [])
+    await deployment.execute(SetRevoked("user", "maya", True))
+    for name, content in outdated_records.items():
+        (deployment.directory.get_node_directory(name) / "access.json").write_bytes(content)
+
+    with pytest.raises(LomaraError, match="missing or outdated"):
+        await deployment.restore_backup(backup, [])
+    await deployment.restore_backup(backup)
+
+    assert deployment.state.revoked["user"] == ["maya"]

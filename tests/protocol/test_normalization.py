@@ -145,3 +145,8 @@ def test_member_is_warned_of_a_buffer_pattern_that_matches_none_of_its_tensors()
 @pytest.mark.xfail(strict=True, reason="a new Keras BatchNorm has exactly the same tensors")
 def test_layer_norm_zero_vector_and_rms_norm_have_no_statistics():
     assert describe_arrays([KERNEL, ONES, ZEROS, ZEROS, ONES]) == ((), ())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K6: like a bias and a LayerNorm")
+def test_statistics_without_scale_are_found_before_a_prelu():
+    assert describe_arrays([KERNEL, ZEROS, ONES, ZEROS, KERNEL]) == (("1",), ("2",))

@@ -97,6 +97,17 @@ def train_and_echo_keys(message: Message, context: Context) -> Message:
     return Message(RecordDict({"arrays": arrays, "metrics": metrics}), reply_to=message)
 
 
+echoing_square_app = ClientApp()
+
+
+@echoing_square_app.train()
+def train_stem_and_echo_keys(message: Message, context: Context) -> Message:
+    record = message.content["arrays"]
+    state = load_arrays(SquareNetwork(), record.to_numpy_ndarrays()).state_dict()
+    state["stem"] += 1
+    return create_reply(message, dict(zip(record, state.values(), strict=True)))
+
+
 checking_app = ClientApp()
 
 

@@ -1,0 +1,82 @@
+# Open bugs
+
+`bug-ID-*.md` has each bug's details. Tests are under `tests/`, and are strict xfails in at least one case.
+"Yes" means that a fix of the open part was built and failed. "On paper" means that designs were rejected by reasoning,
+and "Proof" that the journal shows two cases that no rule can tell apart, or a bound.
+
+| ID | Symptom | xfail test | Fix tried |
+| --- | --- | --- | --- |
+| K1 | Generated workloads miss the share | `scheduling/test_known_misses.py::test_workload_keeps_the_share` | Yes |
+| K2 | Synchronous tasks miss the share | `scheduling/test_known_misses.py::test_synchronous_consortium_keeps_no_task_far_behind`, `test_workload_keeps_the_share` | Yes |
+| K3 | Slow boxes cost the share | `scheduling/test_known_misses.py::test_workload_keeps_the_share` | Yes |
+| K4 | Boxes without suspension cost the share | `scheduling/test_known_misses.py::test_workload_keeps_the_share` | Yes |
+| K5 | An honest update is discounted | `core/test_outliers.py::test_honest_pair_beyond_the_default_limits_keeps_its_weight` | Proof |
+| K6 | Positional statistics are misread | `protocol/test_normalization.py::test_layer_norm_zero_vector_and_rms_norm_have_no_statistics`, `test_statistics_without_scale_are_found_before_a_prelu` | Proof |
+| K7 | A false sample count dominates | `core/test_outliers.py::test_sample_count_that_is_always_false_is_an_outlier` | Proof |
+| K13 | A saturated leader costs the share, on 68 machines | None | No |
+| K15 | Short leases at `max_leases` miss the share | `scheduling/test_known_misses.py::test_workload_keeps_the_share` | Proof |
+| K18 | Transfers cost the quorum | `faults/test_queued_links.py::test_equal_queues_on_all_links_start_no_election` | Yes |
+| K19 | Slow receipts add sums | `leadership/test_pools.py::test_slow_receipts_add_no_sums_to_a_congested_link` | Yes |
+| K24 | An integer table is clipped or corrupted | `gateway/test_equivalence.py::test_correct_change_of_a_table_by_one_box_enters_the_mean`, `test_constant_table_is_protected_while_training_changes_another` | Proof |
+| K28 | A gateway's restart discards partial uploads | `gateway/test_power_loss.py::test_partial_upload_resumes_after_a_restart` | On paper |
+| K34 | An earlier coordinator exits | `compatibility/test_mixed_cluster.py::test_earlier_release_can_follow_an_upgraded_leader` | Proof |
+| K38 | Memory grows for an hour; no leak is established | None | No |
+| 1.1 | An unlogged version cannot be pulled | `compatibility/test_stored_incomplete_logs.py::test_unlogged_version_keeps_its_model` | On paper |
+| 1.16 | A cold start needs all five coordinators | `consensus/test_cold_start.py::test_four_of_five_restart_during_growth_with_a_disk_from_three_voters` | On paper |
+| 2.7 | A corrupt etcd record is copied | `consensus/test_scrub.py::test_corrupt_one_of_two_members_is_identified_without_a_checksum` | On paper |
+| 2.10 | Pooling changes outlier verdicts | `gateway/test_equivalence.py::test_outlier_in_a_pooled_sum_gets_its_own_verdict`, `gateway/test_pooled_verdicts.py::test_limit_does_not_depend_on_the_pooling_of_another_site` | Proof |
+| 2.14 | A late box's evaluation cannot count | `core/test_min_sum_size.py::test_late_box_completes_an_evaluation` | Proof |
+| 2.25 | An old task refuses its resubmission | `core/test_lease_identity.py::test_submission_can_be_repeated_if_version_0_was_dropped_before_the_upgrade` | Proof |
+| 2.29 | Earlier merged uploads count twice | `api/test_status_text.py::test_merged_upload_from_before_the_upgrade_counts_once` | No: the data was not stored |
+| 4.4 | One aggregation exceeds the memory budget | `aggregator/test_rounds.py::test_one_aggregation_fits_the_memory_budget` | Yes |
+| 4.11 | A late box has no partners | `core/test_min_sum_size.py::test_last_box_has_partners_after_a_slow_box_of_another_site_vanishes` | Proof |
+| 7.22 | One task ends a shared lease | `core/test_families.py::test_limit_of_one_group_revokes_no_lease_of_the_other`, `test_joining_member_revokes_no_lease_of_a_paused_one` | Yes |
+| 7.64 | A hung import delays a lease | `agent/test_process_limits.py::test_lease_does_not_wait_for_a_hung_check` | On paper |
+| 7.89 | Rounds exceed `target_updates` | `scheduling/test_share.py::test_max_leases_keeps_rounds_near_target_updates` | Yes |
+| 7.92 | Two slow senders block copies | `storage/test_slow_senders.py::test_copy_overtakes_those_of_two_slow_senders` | No |
+| 7.122 | A hung dataset stops bundles | `agent/test_file_faults.py::test_bundle_trains_while_another_dataset_hangs` | On paper |
+| 7.126 | A removal misses a certificate | `deployment/test_outdated_directory.py::test_removal_revokes_a_reissued_certificate_that_no_node_has_used` | On paper |
+| 7.127 | A restore undoes lifted site rules | `deployment/test_restore_sequences.py::test_restore_after_an_earlier_releases_recovery_keeps_later_site_rules` | Proof |
+| 7.133 | `target_updates` costs a share | `scheduling/test_early_seals.py::test_surplus_of_a_task_with_target_updates_yields_to_another_share` | Yes |
+| 7.169 | A changed cached bundle runs | `agent/test_damaged_state.py::test_changed_bundle_is_repaired_before_a_new_process_runs_it` | No |
+| 7.174 | A `ClientApp` fails on unequal shapes | `agent/test_model_naming.py::test_app_that_checks_unequal_shapes_itself_trains_on_a_file` | On paper |
+| 7.175 | Usage omits an outage | `core/test_usage.py::test_lease_that_trains_through_a_loss_of_the_quorum_is_counted_in_full` | Yes |
+| 7.184 | A constant mask raises the outlier limit | `aggregation/test_optimizers.py::test_model_norm_omits_a_constant_mask_of_smaller_values` | On paper |
+| 7.186 | An earlier change of weight blocks a resubmission | `core/test_lease_identity.py::test_submission_can_be_repeated_after_either_release_changed_its_weight` | No: the data was not stored |
+| 7.188 | A box's first failed evaluation is not replaced | `core/test_doubtful_evaluators.py::test_version_on_which_a_box_first_fails_has_a_result` | No |
+| 7.200 | A `ClientApp` that repeats the keys swaps tensors | `agent/test_model_naming.py::test_app_that_echoes_the_keys_of_equal_shapes_updates_the_right_tensor` | No |
+| 7.254 | An evaluation trains once | `agent/test_flower_order.py::test_app_that_reports_a_duration_is_evaluated_without_training` | No |
+| 7.255 | An evaluation uses an outdated order | `agent/test_flower_order.py::test_order_that_changes_with_the_config_applies_to_the_next_evaluation` | No |
+| 7.261 | A task stalls after a recovery | `core/test_lost_inputs.py::test_round_with_a_deleted_sum_and_a_later_receipt_can_publish`, `test_task_whose_latest_model_was_deleted_has_a_model_to_train` | No |
+| 7.262 | `abort_seconds` costs versions or the share | `scheduling/test_aborts.py::test_box_without_suspension_waits_for_the_start_of_an_aborted_round`, `test_task_whose_leases_nearly_fill_abort_seconds_keeps_its_share` | Yes, for the share |
+| 7.274 | Suspensions cost the share at `max_leases` | `scheduling/test_known_misses.py::test_workload_keeps_the_share` | Yes |
+| 7.275 | A gateway's crash loses evaluations | `gateway/test_evaluation_forwarding.py::test_crash_keeps_an_evaluation_that_has_just_been_forwarded` | On paper |
+| 7.279 | An oversized family is accepted | `api/test_merged_limits.py::test_family_just_over_the_header_limit_is_refused` | No |
+| 7.283 | Equal metrics hide a wrong order | `agent/test_flower_order.py::test_app_that_reads_by_key_and_by_position_gets_its_own_order` | On paper |
+| 7.286 | A converted file's order is trusted | `client/test_inputs.py::test_converted_tensors_of_a_mixed_precision_file_record_no_order`, `test_copied_tensors_of_a_mixed_precision_file_record_no_order` | Yes |
+| 7.287 | A saved slice becomes the whole tensor | `client/test_inputs.py::test_slice_that_save_model_omits_does_not_become_the_whole_tensor` | Proof |
+| 7.291 | Changes of a task cost its share | `scheduling/test_aborts.py::test_changes_that_discard_little_of_the_fleets_time_are_repaid` | Yes |
+| 7.297 | Reordered tensors are misjudged | `client/test_inputs.py::test_loaded_tensors_in_the_order_of_their_network_record_it`, `test_loaded_tensors_in_reverse_record_no_order` | Proof |
+| 7.298, 7.313 | A worker's stop loses an evaluation | `aggregator/test_stop.py::test_stop_without_a_leader_keeps_an_evaluation` | No |
+| 7.299 | An uncommitted mean is lost | `gateway/test_evaluation_forwarding.py::test_uncommitted_mean_is_repeated_when_its_pool_is_due_again` | No |
+| 7.301 | A slow submission times out | `client/test_stalled_transfers.py::test_upload_waits_for_a_replication_at_150_kb_per_second` | No |
+| 7.304 | A `NumPyClient` fails on extended tensors | `agent/test_model_naming.py::test_numpy_client_takes_loaded_tensors_with_a_new_head` | No: it is the cost of 7.286 |
+| 7.305 | An earlier submission is pulled sorted | `agent/test_model_naming.py::test_earlier_submission_in_layout_order_is_pulled_in_that_order` | Proof |
+| 7.306 | Earlier releases trust a random order | `agent/test_model_naming.py::test_order_stays_unconfirmed_in_the_entries_that_earlier_releases_keep` | Yes |
+| 7.307 | Copies confirm a random order | `agent/test_model_naming.py::test_copies_of_pulled_tensors_confirm_no_order` | Proof |
+| 7.308 | A random order reaches trainers and the digest | `agent/test_model_naming.py::test_random_order_of_a_loader_does_not_reach_a_trainer`, `test_random_order_of_a_loader_does_not_change_the_digest` | Proof |
+| 7.309 | Tied names come last | `agent/test_model_naming.py::test_file_whose_middle_layer_is_tied_trains_in_network_order` | Proof |
+| 7.310 | Pulled tensors confirm no order | `agent/test_model_naming.py::test_pulled_tensors_in_a_dictionary_of_the_network_record_its_order` | Yes |
+| 7.311 | An earlier SDK's submission is not repeatable | `agent/test_model_naming.py::test_digest_equals_that_of_an_earlier_sdk` | On paper |
+| 7.325 | A restore is refused after a downgrade | `deployment/test_restore_sequences.py::test_restore_accepts_current_records_after_a_downgrade` | Yes |
+| 7.327 | A spawned worker keeps a replaced module | `agent/test_process_reuse.py::test_replaced_module_outside_sys_modules_is_reloaded` | No |
+| 7.336 | A file's pull is sorted or unconfirmed | `agent/test_model_naming.py::test_pull_of_a_library_file_has_the_order_that_trainers_get`, `test_numpy_client_takes_the_pull_of_a_file_stored_in_network_order` | On paper |
+| 7.337 | A merge sorts a file's names | `agent/test_model_naming.py::test_merged_file_trains_in_its_stored_order` | Yes |
+| 7.340 | A lost connection loses an evaluation | `agent/test_repeated_evaluation.py::test_lease_that_ends_without_a_connection_repeats_its_evaluation`, `gateway/test_lost_evaluation.py::test_evaluation_counts_after_its_connection_ends` | No |
+| 7.345 | A moved box's lease waits | `gateway/test_held_updates.py::test_grant_of_a_later_version_releases_the_boxs_rejected_update` | No |
+| 7.346 | A slow import starves a task | `agent/test_import_starvation.py::test_each_of_two_alternating_tasks_gets_a_loaded_process` | No |
+| 7.348 | Unleased evaluations take shares | `scheduling/test_evaluation_leases.py::test_evaluations_of_the_last_version_leave_another_task_its_share` | No |
+| 7.351 | A revoked box's evaluation counts | `core/test_revocations.py::test_mean_omits_the_cancelled_evaluation_of_a_readmitted_box`, `core/test_earlier_gateway_means.py::test_mean_that_includes_a_revoked_box_does_not_count` | No |
+| 7.352 | A last evaluation is restarted | `scheduling/test_evaluation_leases.py::test_last_version_is_evaluated_beside_long_leases` | Yes |
+| 7.353 | A raised `min_boxes` misses a reserved update | `core/test_raised_min_boxes.py::test_raised_min_boxes_covers_a_reserved_update_with_min_sum_size` | Yes |
+| 7.356 | A new tensor confirms a random order | `agent/test_model_naming.py::test_new_head_does_not_confirm_the_random_order_of_a_loader` | Yes, under 7.286 |
