@@ -6,11 +6,13 @@ from decimal import Decimal
 
 import numpy as np
 import pytest
+from client.test_failover import create_spec
 
 from lomara.client.bundles import Bundles
 from lomara.client.models import Model, encode_model
-from lomara.client.specs import convert_changes
+from lomara.client.specs import convert_changes, load_spec
 from lomara.protocol.errors import LomaraError
+from lomara.protocol.tasks import PrivacySpec
 from lomara.protocol.tensors.layout import parse_layout
 from lomara.protocol.tensors.naming import TensorNaming, drop_tied_tensors, read_naming
 
@@ -54,6 +56,14 @@ def test_uninitialized_parameter_is_refused_by_name():
 def test_value_that_would_become_a_string_is_refused(value):
     with pytest.raises(LomaraError, match="expected a number"):
         convert_changes({"config": {"learning_rate": value}})
+
+
+def test_privacy_dictionary_is_converted_and_validated():
+    privacy = {"clip_norm": 1, "max_epsilon": 4}
+
+    assert load_spec(create_spec(max_versions=2, privacy=privacy)).privacy == PrivacySpec(1, 4)
+    with pytest.raises(LomaraError, match="key `evaluation_box_count`"):
+        load_spec(create_spec(max_versions=2, privacy=privacy, evaluation_box_count=1))
 
 
 def test_bundle_that_cannot_be_written_raises_the_error_of_the_sdk(tmp_path, monkeypatch):

@@ -72,3 +72,12 @@ def test_repetition_has_the_start_time_of_the_first_request(coordinators):
     start_times = [float(text) for text in coordinators.start_times if text]
     assert start_times[0] == start_times[1] < start_times[2] == start_times[3]
     assert len({key for key, _ in coordinators.requests if key}) == 4
+
+
+def test_submissions_may_be_an_iterator(coordinators):
+    stored_model = serialize_tensors(ARRAYS)
+    client = start_coordinator(coordinators, stored_model)
+
+    (response,) = client.submit_tasks(zip([create_spec()], [stored_model], strict=True))
+
+    assert response.digest == compute_digest(stored_model)

@@ -5,7 +5,7 @@ import logging
 import os
 import time
 from collections import Counter
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Literal, Self
 
@@ -153,12 +153,13 @@ class Client:
         )
 
     def submit_tasks(
-        self, submissions: Sequence[tuple[SpecSource, "ModelSource"]]
+        self, submissions: Iterable[tuple[SpecSource, "ModelSource"]]
     ) -> list[api.SubmitResponse]:
         """Submit (spec, model) pairs. The members of a merge family start training together."""
         from lomara.client.models import encode_model
         from lomara.protocol.tensors.description import check_family_patterns
 
+        submissions = list(submissions)
         specs = [load_spec(spec) for spec, _ in submissions]
         # A malformed model is refused before any member of its family waits for it.
         models = [encode_model(model) for _, model in submissions]

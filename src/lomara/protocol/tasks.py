@@ -99,7 +99,9 @@ class TaskSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
         if self.trainer is not None and self.bundle is not None:
             raise ValueError("keys `trainer` and `bundle`: expected only one of them")
         if self.privacy is not None:
-            self._check_privacy(self.privacy)
+            # The constructor converts no dictionary. The SDK does, which calls this method again.
+            if isinstance(self.privacy, PrivacySpec):
+                self._check_privacy(self.privacy)
         elif self.max_versions == 0 and (self.evaluation_box_count == 0 or self.merge_family):
             raise ValueError(
                 "key `max_versions`: 0 makes a task that only evaluates; expected an "
