@@ -2,9 +2,10 @@
 
 import pytest
 from core.test_min_sum_size import Site
-from core.test_state_machine import Scenario
+from core.test_state_machine import FAMILY, Scenario
 from msgspec.structs import replace
 
+from lomara.core.commands import ChangeTask
 from lomara.core.leases import find_lease, get_answer
 from lomara.protocol import link
 from lomara.protocol.box import Hello, PrivacyRules, Rejection, Release
@@ -51,32 +52,56 @@ def test_reservation_excludes_the_update_so_that_its_partners_count():
     assert scenario.store_sum(*partners).acknowledged == partners
 
 
+def declare_min_boxes(site, box, min_boxes, uploaded=()):
+    capacity = replace(site.state.boxes[box].capacity, privacy=PrivacyRules(min_boxes=min_boxes))
+    site.report(link.BoxJoined(2, Hello(1, box, "site", capacity, [], list(uploaded))))
+
+
 @pytest.mark.parametrize("is_reservation_repeated", [False, True])
-def test_reserved_sum_with_min_sum_size_counts_under_the_rule_of_its_grant(is_reservation_repeated):
+def test_reserved_sum_with_min_sum_size_counts_under_the_raised_rule(is_reservation_repeated):
     """The partners' next sum would differ from a dropped one by exactly the box's update."""
-    site = Site(2, "abcd")
+    site = Site(2, "abcde")
     site.submit(min_updates=4)
     leases = site.hold_updates("abc")
     site.report(link.ReserveMembers("sum", leases, True))
-    capacity = replace(site.state.boxes["a"].capacity, privacy=PrivacyRules(min_boxes=20))
-    site.report(link.BoxJoined(2, Hello(1, "a", "site", capacity, [], leases[:1])))
+    declare_min_boxes(site, "a", 5, leases[:1])
     if is_reservation_repeated:
         site.report(link.ReserveMembers("sum", leases, True))
 
     assert site.store_sum(*leases).acknowledged == leases
-    assert site.state.jobs[site.task.job].open_round.min_box_count == 4
+    assert site.get_job().open_round.min_box_count == 5
     site.upload(site.grant("d"))
-    assert len(site.publish()) == 4
+    site.advance(60)
+    assert site.get_job().sealed_round is None
+    site.upload(site.grant("e"))
+    assert len(site.publish()) == 5
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.353: a reserved update stays")
-def test_raised_min_boxes_covers_a_reserved_update_with_min_sum_size():
-    site = Site(2, "ab")
-    site.submit(min_updates=3)
+def test_min_boxes_outlives_the_deletion_of_the_member_that_met_it():
+    site = Site(2, "abc")
+    declare_min_boxes(site, "a", 3)
+    site.submit("x", min_updates=3, **FAMILY)
+    site.submit("y", min_updates=1, **FAMILY)
+    site.compose("x")
+    leases = [site.grant(box, "x") for box in "ab"]
+    site.report(link.ReserveMembers("sum", leases, True))
+    for action in ("cancel", "delete"):
+        site.apply(ChangeTask("x", action))
+
+    assert site.store_sum(*leases).acknowledged == leases
+    assert site.get_job("y").open_round.min_box_count == 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.318: a reserved update stays")
+def test_other_boxes_publish_after_a_reserved_update_gets_an_unreachable_min_boxes():
+    site = Site(2, "abcd")
+    site.submit(min_updates=2)
     leases = site.hold_updates("ab")
     site.report(link.ReserveMembers("sum", leases, True))
-    capacity = replace(site.state.boxes["a"].capacity, privacy=PrivacyRules(min_boxes=20))
-    site.report(link.BoxJoined(2, Hello(1, "a", "site", capacity, [], leases[:1])))
+    declare_min_boxes(site, "a", 20, leases[:1])
+    site.store_sum(*leases)
 
-    current = site.state.jobs[site.task.job].open_round
-    assert not site.store_sum(*leases).acknowledged or current.min_box_count == 20
+    site.store_sum(*site.hold_updates("cd"))
+    site.advance(60)
+
+    assert site.get_job().sealed_round is not None

@@ -170,10 +170,7 @@ def _add_sum(state: ClusterState, job: Job, report: SumStored, leases: list[Leas
     for update, lease, box_name in zip(report.updates, leases, box_names, strict=True):
         if rules := state.boxes[box_name].capacity.privacy:
             # The task may have lowered min_updates since the grant.
-            min_boxes = rules.min_boxes
-            if state.format_version >= 3:  # The box may have raised it since the reservation.
-                min_boxes = min(min_boxes, _get_granted_min_updates(state, lease))
-            current.min_box_count = max(current.min_box_count, min_boxes)
+            current.min_box_count = max(current.min_box_count, rules.min_boxes)
         sample_count = 1 if job.spec.privacy else update.sample_count
         entry = ManifestEntry(update.lease, sample_count, staleness, update.weight * scale)
         entry.bundle = get_lease_record(state, lease, first_task).spec.bundle
