@@ -68,6 +68,7 @@ and "Proof" that the journal shows two cases that no rule can tell apart, or a b
 | 7.309 | Tied names come last | `agent/test_model_naming.py::test_file_whose_middle_layer_is_tied_trains_in_network_order` | Proof |
 | 7.310 | Pulled tensors confirm no order | `agent/test_model_naming.py::test_pulled_tensors_in_a_dictionary_of_the_network_record_its_order` | Yes |
 | 7.311 | An earlier SDK's submission is not repeatable | `agent/test_model_naming.py::test_digest_equals_that_of_an_earlier_sdk` | On paper |
+| 7.318 | A raised `min_boxes` stalls a reserved sum's round | `core/test_raised_min_boxes.py::test_other_boxes_publish_after_a_reserved_update_gets_an_unreachable_min_boxes` | Yes |
 | 7.325 | A restore is refused after a downgrade | `deployment/test_restore_sequences.py::test_restore_accepts_current_records_after_a_downgrade` | Yes |
 | 7.327 | A spawned worker keeps a replaced module | `agent/test_process_reuse.py::test_replaced_module_outside_sys_modules_is_reloaded` | No |
 | 7.336 | A file's pull is sorted or unconfirmed | `agent/test_model_naming.py::test_pull_of_a_library_file_has_the_order_that_trainers_get`, `test_numpy_client_takes_the_pull_of_a_file_stored_in_network_order` | On paper |
@@ -78,5 +79,8 @@ and "Proof" that the journal shows two cases that no rule can tell apart, or a b
 | 7.348 | Unleased evaluations take shares | `scheduling/test_evaluation_leases.py::test_evaluations_of_the_last_version_leave_another_task_its_share` | No |
 | 7.351 | A revoked box's evaluation counts | `core/test_revocations.py::test_mean_omits_the_cancelled_evaluation_of_a_readmitted_box`, `core/test_earlier_gateway_means.py::test_mean_that_includes_a_revoked_box_does_not_count` | No |
 | 7.352 | A last evaluation is restarted | `scheduling/test_evaluation_leases.py::test_last_version_is_evaluated_beside_long_leases` | Yes |
-| 7.353 | A raised `min_boxes` misses a reserved update | `core/test_raised_min_boxes.py::test_raised_min_boxes_covers_a_reserved_update_with_min_sum_size` | Yes |
 | 7.356 | A new tensor confirms a random order | `agent/test_model_naming.py::test_new_head_does_not_confirm_the_random_order_of_a_loader` | Yes, under 7.286 |
+| 7.361 | A split divides a sum's boxes | `core/test_merged_site_rules.py::test_inherited_updates_do_not_wait_for_a_box_that_cannot_join_their_sum` | On paper |
+| 7.362 | An inherited `min_boxes` stalls a group | `core/test_merged_site_rules.py::test_group_has_enough_eligible_boxes_for_its_inherited_min_boxes` | No |
+| 7.363 | A withdrawal covers another tenant's task | `core/test_merged_site_rules.py::test_withdrawal_spares_a_merged_task_of_another_tenant_with_that_name` | No |
+| 7.364 | A split drops residuals | `agent/test_late_answers.py::test_next_update_of_a_merged_task_carries_its_residual` | No |

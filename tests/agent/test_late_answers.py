@@ -9,6 +9,7 @@ from support.scripted_worker import wait_until
 from support.sites import get_delta, run_lease, run_site
 
 from lomara.protocol.box import Receipt, Release, Resolve, Revoke
+from lomara.protocol.tasks import Member
 from lomara.protocol.tensors import serialize_tensors
 from lomara.transport.box_client import BoxTransferClient
 
@@ -51,3 +52,24 @@ async def test_lease_revoked_after_its_last_byte_asks_for_its_answer(worker, tmp
         assert await worker.receive_message(Resolve) == Resolve("box:1")
         await worker.send_message(Receipt("box:1"))
         await wait_until(lambda: list(state_directory.glob("residuals/*")))
+
+
+_SPLIT_JOB = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="7.364: a residual's key has the job's members"
+)
+
+
+@pytest.mark.parametrize("next_tasks", ["ab", pytest.param("a", marks=_SPLIT_JOB)])
+async def test_next_update_of_a_merged_task_carries_its_residual(worker, tmp_path, next_tasks):
+    async with run_site(worker, write_policy(tmp_path)):
+        for version, tasks in enumerate(("ab", next_tasks)):
+            await run_lease(
+                worker,
+                f"box:{version + 1}",
+                members=[Member(task, ("head",)) for task in tasks],
+                base_versions=[version] * len(tasks),
+                **FIELDS | {"configs": FIELDS["configs"] * len(tasks)},
+            )
+            await worker.send_message(Receipt(f"box:{version + 1}"))
+
+    assert get_delta(worker, "box:2")["weight"][1] == 1

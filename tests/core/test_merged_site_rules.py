@@ -1,0 +1,74 @@
+"""Merged tasks that a site's rule stops although its boxes could train them."""
+
+import pytest
+from core.test_evaluations import send_release
+from core.test_min_sum_size import Site
+from core.test_raised_min_boxes import declare_min_boxes
+from core.test_state_machine import FAMILY, Scenario
+
+from lomara.core.commands import SetSiteRules, SplitJob
+from lomara.core.leases import find_lease, get_answer
+from lomara.protocol.eligibility import is_job_offered
+from lomara.protocol.site_api import SiteRules
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.361: they wait until they expire")
+def test_inherited_updates_do_not_wait_for_a_box_that_cannot_join_their_sum():
+    site = Site(2, "abc")
+    for name in "xy":
+        site.submit(name, min_updates=3, **FAMILY)
+    site.compose("x")
+    leases = [site.grant(box, "x") for box in "ab"]
+    for lease in leases:
+        send_release(site, lease, "uploaded")
+
+    site.apply(SplitJob([["x"], ["y"]]))
+    send_release(site, site.grant("c", "x"), "uploaded")
+    site.advance(60)
+
+    assert not site.is_deferred(leases)
+    assert all(get_answer(site.state, lease) for lease in leases)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.362: the boxes are ineligible")
+def test_group_has_enough_eligible_boxes_for_its_inherited_min_boxes():
+    scenario = Scenario()
+    for box in "abc":
+        declare_min_boxes(scenario, box, 3)
+    scenario.submit("x", min_updates=3, **FAMILY)
+    scenario.submit("y", min_updates=1, **FAMILY)
+    scenario.compose("x")
+    scenario.upload(scenario.grant("a", "x"))
+    scenario.join("d")
+
+    scenario.apply(SplitJob([["x"], ["y"]]))
+    scenario.compose("y")
+    job = scenario.get_job("y")
+    for box in "bcd":
+        if is_job_offered(scenario.state.boxes[box].capacity, job.spec, job.tenants, job.tasks):
+            scenario.upload(scenario.grant(box, "y"))
+    scenario.advance(60)
+
+    assert job.sealed_round is not None
+
+
+@pytest.mark.parametrize(
+    "withdrawal",
+    [
+        "other/y",
+        pytest.param(
+            "north/y",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.363"),
+        ),
+    ],
+)
+def test_withdrawal_spares_a_merged_task_of_another_tenant_with_that_name(withdrawal):
+    scenario = Scenario()
+    scenario.submit("x", tenant="north", merge_tenants=("south",), **FAMILY)
+    scenario.submit("y", tenant="south", merge_tenants=("north",), **FAMILY)
+    scenario.compose("x")
+    lease = find_lease(scenario.state, scenario.grant("a", "x"))
+
+    scenario.apply(SetSiteRules("site", SiteRules(withdrawals=(withdrawal,))))
+
+    assert lease.running
