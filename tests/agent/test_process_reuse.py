@@ -24,6 +24,25 @@ spec = importlib.util.spec_from_file_location("library", "library.py")
 spec.loader.exec_module(library := importlib.util.module_from_spec(spec))
 """
 POOL_STEP = "pool.apply(workers.load_step)"
+FORKSERVER_POOL = "pool = multiprocessing.get_context('forkserver').Pool(1)"
+PRELOAD = """
+import os
+os.environ["PYTHONPATH"] = os.pathsep.join([os.getcwd(), os.environ.get("PYTHONPATH", "")])
+multiprocessing.set_forkserver_preload(["library"])
+"""
+# count_leases also returns 1 after a restart of the trainer.
+SPAWN_IN_LEASE = """
+import itertools, os
+counter = itertools.count(1)
+{setup}
+
+def count_leases():
+    process = multiprocessing.get_context("spawn").Process(target=workers.load_step)
+    process.start()
+    process.join()
+    assert process.exitcode == 0
+    return next(counter)
+"""
 
 
 @pytest.fixture(autouse=True)
@@ -67,14 +86,9 @@ async def test_cached_data_serves_only_its_dataset_and_path(worker, tmp_path):
     [
         pytest.param(LOAD_BY_PATH, "library.STEP", id="path"),
         pytest.param("pool = multiprocessing.get_context('fork').Pool(1)", POOL_STEP, id="fork"),
-        pytest.param(
-            "pool = multiprocessing.get_context('spawn').Pool(1)",
-            POOL_STEP,
-            id="spawn",
-            marks=pytest.mark.xfail(
-                strict=True, reason="7.327: a spawned worker reports no import"
-            ),
-        ),
+        pytest.param("pool = multiprocessing.get_context('spawn').Pool(1)", POOL_STEP, id="spawn"),
+        pytest.param(FORKSERVER_POOL, POOL_STEP, id="forkserver"),
+        pytest.param(PRELOAD + FORKSERVER_POOL, POOL_STEP, id="preload"),
     ],
 )
 async def test_replaced_module_outside_sys_modules_is_reloaded(worker, tmp_path, setup, step):
@@ -85,3 +99,14 @@ async def test_replaced_module_outside_sys_modules_is_reloaded(worker, tmp_path,
         await run_lease(worker, "box:2")
 
     assert list_steps(worker) == [1, 20]
+
+
+@pytest.mark.parametrize("setup", ["", "os.environ['PYTHONPATH'] = os.path.abspath('../broken')"])
+async def test_spawning_trainer_is_reused_also_if_its_worker_lacks_lomara(worker, tmp_path, setup):
+    write_directory_atomically(tmp_path / "broken", {"lomara.py": b"raise ImportError"})
+    write_trainer(tmp_path, SPAWN_IN_LEASE.format(setup=setup), "count_leases()")
+    async with run_site(worker, write_policy(tmp_path, trainers=TRAINERS)):
+        for index in range(3):
+            await run_lease(worker, f"box:{index + 1}")
+
+    assert list_steps(worker) == [1, 2, 3]

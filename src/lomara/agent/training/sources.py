@@ -7,12 +7,23 @@ import os
 import sys
 from collections.abc import Sequence
 from importlib.machinery import ModuleSpec, PathFinder, SourceFileLoader
+from multiprocessing import spawn
 from types import CodeType, ModuleType
+from typing import Any
 
 from lomara.runtime.files import create_memory_file
 
 # Device, inode, size and the time of the last change, which no copying tool can preserve.
 Signature = tuple[int, int, int, int]
+
+# A worker must also start if its interpreter lacks lomara, or cannot open the log.
+_JOIN_LOG_SOURCE = """
+try:
+    from lomara.agent.training.sources import join_load_log
+    join_load_log(path, file_id)
+except Exception:
+    pass
+"""
 
 
 def read_signature(path: str) -> Signature | None:
@@ -31,24 +42,31 @@ def list_module_paths() -> set[str]:
 
 
 class _LoadLog:
-    """The source files that this process and its forks load, also outside sys.modules."""
+    """The source files that this process and its workers load, also outside sys.modules."""
 
-    def __init__(self) -> None:
-        self._descriptor = create_memory_file("loaded-sources")
+    def __init__(self, descriptor: int, shared_path: str) -> None:
+        self._descriptor = descriptor
+        self._shared_path = shared_path  # For a spawned worker, which inherits no descriptor.
         fcntl.fcntl(self._descriptor, fcntl.F_SETFL, os.O_APPEND)
         self._status = os.fstat(self._descriptor)
         self._offset = 0
         self._known_paths: set[str] = set()
-        get_code = SourceFileLoader.get_code
+        get_code, get_preparation_data = SourceFileLoader.get_code, spawn.get_preparation_data
 
         def get_recorded_code(loader: SourceFileLoader, fullname: str) -> CodeType | None:
             with contextlib.suppress(OSError):
-                self._append_path(os.path.join(os.getcwd(), loader.path))
+                self.append_path(os.path.join(os.getcwd(), loader.path))
             return get_code(loader, fullname)
 
         SourceFileLoader.get_code = get_recorded_code  # type: ignore[method-assign,assignment]
+        spawn.get_preparation_data = lambda name: {**get_preparation_data(name), __name__: self}
 
-    def _append_path(self, path: str) -> None:
+    def __reduce__(self) -> tuple[Any, ...]:
+        """A spawned worker unpickles its preparation data before it imports the trainer's code."""
+        file_id = (self._status.st_dev, self._status.st_ino)
+        return exec, (_JOIN_LOG_SOURCE, {"path": self._shared_path, "file_id": file_id})
+
+    def append_path(self, path: str) -> None:
         # A fork may have closed the descriptor, and reused its number.
         is_open = os.path.samestat(self._status, os.fstat(self._descriptor))
         if is_open and path.isprintable() and path not in self._known_paths:
@@ -66,13 +84,24 @@ class _LoadLog:
         return entries
 
 
+def join_load_log(path: str, file_id: tuple[int, int]) -> None:
+    """Record a spawned worker's modules in the log at `path`, if it has that device and inode."""
+    status = os.stat(path)
+    if (status.st_dev, status.st_ino) == file_id:
+        log = _LoadLog(os.open(path, os.O_RDWR), path)
+        log.take_new_entries()  # Known paths are not appended again, which bounds the log.
+        for module_path in list_module_paths():  # A fork server may have preloaded modules.
+            log.append_path(module_path)
+
+
 class ImportRecorder:
     """A finder that reads each module's signature just before its import."""
 
     def __init__(self) -> None:
         self._signatures: dict[str, Signature | None] = {}
         self._reported_paths: set[str] = set()
-        self._load_log = _LoadLog()
+        descriptor = create_memory_file("loaded-sources")
+        self._load_log = _LoadLog(descriptor, f"/proc/{os.getpid()}/fd/{descriptor}")
         sys.meta_path.insert(sys.meta_path.index(PathFinder), self)
 
     def find_spec(
