@@ -1,37 +1,80 @@
-"""A box has more datasets than trainer processes, and an import outlasts a lease."""
+"""The agent tells the scheduler when an import has taken a lease's time."""
 
-import dataclasses
+from unittest import mock
 
+import numpy as np
 import pytest
+from support.policies import write_policy
+from support.scripted_worker import wait_until
+from support.sites import run_lease, run_site
 
-from lomara.agent.site.policy import TrainerPolicy
-from lomara.agent.site.pool import TrainerPool
-from lomara.agent.site.programs import Program
+from lomara.agent.lease import Lease
+from lomara.agent.site.processes import TrainerProcess
+from lomara.protocol.box import Release
+from lomara.protocol.tensors import serialize_tensors
+from lomara.runtime.files import write_directory_atomically
+
+DIGEST = "ab" * 32
+TRAINER = """
+import pathlib, time
+from lomara.trainer import TrainResult
+
+def hang_on_request(phase):
+    while pathlib.Path({directory!r}, phase).exists():
+        pathlib.Path({directory!r}, "hung-" + phase).touch()
+        time.sleep(0.01)
+
+def train(model, context):
+    hang_on_request("train")
+    return TrainResult(model, 1)
+
+hang_on_request("import")
+"""
+
+
+@pytest.fixture
+def policy_path(worker, tmp_path):
+    worker.model = bytes(serialize_tensors({"weight": np.zeros(1, np.float32)}))
+    files = {"trainer.py": TRAINER.format(directory=str(tmp_path)).encode()}
+    (tmp_path / "lomara-agent/bundles").mkdir(parents=True)
+    for name in ("code", f"lomara-agent/bundles/{DIGEST}"):
+        write_directory_atomically(tmp_path / name, files)
+    return write_policy(
+        tmp_path,
+        trainers={"trainer": {"entry": "trainer", "directory": "code"}},
+        datasets={"data": {}, "other": {}},
+        bundles={"sandbox": False},
+    )
 
 
 @pytest.mark.parametrize(
-    "datasets",
+    ("phase", "fields", "expected_error"),
     [
-        "aa",
-        pytest.param(
-            "ab", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 7.346")
-        ),
+        ("import", {"dataset": "other", "train_seconds": 600.0}, "slow_import"),
+        ("train", {"dataset": "other", "train_seconds": 600.0}, "slow_import"),
+        ("train", {"dataset": "other"}, None),  # The import left enough time.
+        ("train", {"train_seconds": 600.0}, None),  # The process was reused.
+        ("import", {"trainer": f"bundle:{DIGEST}", "train_seconds": 600.0}, None),  # Never loaded.
     ],
 )
-async def test_each_of_two_alternating_tasks_gets_a_loaded_process(tmp_path, datasets):
-    (tmp_path / "trainer.py").write_text("def train(model, context): ...\n")
-    program = Program("trainer", TrainerPolicy(entry="trainer", directory=str(tmp_path)))
-    pool, trained_indexes = TrainerPool(tmp_path / "logs"), set()  # Its limit is one process.
-    try:
-        for task_index in (0, 1) * 3:
-            task_program = dataclasses.replace(program, dataset_settings=datasets[task_index])
-            process = await pool.acquire_process(task_program, 1.0, frozenset({"tenant"}))
-            if process.is_loaded:  # Otherwise the lease expires during the import.
-                process.request_count += 1
-                trained_indexes.add(task_index)
-            pool.release_process(process)
-            await process.wait_until_loaded()
-    finally:
-        await pool.close()
+async def test_expired_lease_reports_a_slow_import(
+    worker, tmp_path, policy_path, monkeypatch, phase, fields, expected_error
+):
+    schedule_expiry = mock.create_autospec(Lease._schedule_expiry)
+    monkeypatch.setattr(Lease, "_schedule_expiry", schedule_expiry)
+    method = TrainerProcess.wait_until_loaded
+    wait_until_loaded = mock.Mock(side_effect=method)
+    async with run_site(worker, policy_path):
+        assert (await run_lease(worker, "box:1")).outcome == "uploaded"
+        monkeypatch.setattr(TrainerProcess, "wait_until_loaded", lambda x: wait_until_loaded(x))
+        (tmp_path / "import").touch()
+        (tmp_path / "train").touch()
+        await worker.send_grant("box:2", timeout_seconds=600.0, **fields)
+        await wait_until(lambda: wait_until_loaded.called)
+        if phase == "train":
+            (tmp_path / "import").unlink()
+        await wait_until((tmp_path / f"hung-{phase}").exists)
+        schedule_expiry.call_args.args[0].stop("expired")
+        release = await worker.receive_message(Release)
 
-    assert trained_indexes == {0, 1}
+    assert (release.outcome, release.error_type) == ("expired", expected_error)

@@ -41,18 +41,21 @@ class ScheduledScenario(Scenario):
     def list_leases(self):
         return [lease for box in self.state.boxes.values() for lease in box.leases.values()]
 
+    def advance_lease(self, lease):
+        self.run_seconds[lease.id] += not lease.suspended
+        train_seconds = self.state.jobs[lease.job].spec.train_seconds
+        if not lease.running:
+            self.report(link.BoxSent(Release(lease.id, "revoked")))
+        elif lease.train and self.run_seconds[lease.id] >= train_seconds:
+            self.upload(lease.id)
+        elif self.run_seconds[lease.id] >= self.evaluation_seconds:
+            self.report(link.BoxSent(Evaluation(lease.id, 10, {"task": {"loss": 1.0}})))
+            self.report(link.BoxSent(Release(lease.id, "evaluated")))
+
     def run_second(self):
         self.advance(1)
         for lease in self.list_leases():
-            self.run_seconds[lease.id] += not lease.suspended
-            train_seconds = self.state.jobs[lease.job].spec.train_seconds
-            if not lease.running:
-                self.report(link.BoxSent(Release(lease.id, "revoked")))
-            elif lease.train and self.run_seconds[lease.id] >= train_seconds:
-                self.upload(lease.id)
-            elif self.run_seconds[lease.id] >= self.evaluation_seconds:
-                self.report(link.BoxSent(Evaluation(lease.id, 10, {"task": {"loss": 1.0}})))
-                self.report(link.BoxSent(Release(lease.id, "evaluated")))
+            self.advance_lease(lease)
         for name in self.state.tasks:
             if self.get_job(name).sealed_round:
                 self.report(self.create_aggregation_report(name))

@@ -15,6 +15,8 @@ BundleDigest = Annotated[
 
 BYTES_PER_MEGABIT = 125_000
 MAX_SCALAR_MAGNITUDE = 1e30
+# The error_type of a lease that ran out of time because it waited for its trainer's import.
+SLOW_IMPORT_ERROR = "slow_import"
 
 # The upper bounds also refuse infinity and NaN.
 PositiveFloat = Annotated[float, Meta(ge=1e-15, le=1e15)]

@@ -71,6 +71,11 @@ def record_release(box: BoxState, held: HeldLease, release: Release, now: float)
         box.uplink_limit, box.slow_upload_count = math.inf, 0
 
 
+def record_slow_import(job: JobState, box_name: str, run_seconds: float) -> None:
+    """A lease expired after run_seconds because it waited for its trainer's import."""
+    job.slow_import_seconds[box_name] = max(job.slow_import_seconds.get(box_name, 0.0), run_seconds)
+
+
 def expire_estimates(box: BoxState, now: float) -> None:
     if box.limit_expiry_time < now:
         box.uplink_limit = box.limit_expiry_time = math.inf

@@ -71,6 +71,7 @@ class JobState:
         self.grant_count = self.measurement_count = 0
         self.failure_count = 0  # Since the last acknowledged update.
         self.failed_boxes: set[str] = set()  # Those of failure_count.
+        self.slow_import_seconds: dict[str, float] = {}  # By box. See record_slow_import.
 
         # From the plan.
         self.supply = Supply()

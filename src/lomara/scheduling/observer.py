@@ -6,7 +6,7 @@ from collections.abc import Callable
 from lomara.core.observer import StateObserver, StopReason
 from lomara.core.state import Box, ClusterState, Job, Lease
 from lomara.protocol.box import Release
-from lomara.protocol.values import parse_lease_id
+from lomara.protocol.values import SLOW_IMPORT_ERROR, parse_lease_id
 from lomara.scheduling import estimates, policy
 from lomara.scheduling.dispatch import Dispatcher
 from lomara.scheduling.fleet import BoxState, Fleet, HeldLease
@@ -139,6 +139,8 @@ class SchedulingObserver(StateObserver):
         record_participation(held, -1)
         self._set_slice(held, 0.0, max(time, held.change_time))
         seconds, job = held.run_seconds * lease.slot_count, held.job
+        if reason == "expired" and release and release.error_type == SLOW_IMPORT_ERROR:
+            estimates.record_slow_import(job, lease.box, held.run_seconds)
         was_suspended = lease.suspended or lease.suspended_seconds
         is_void = reason == "revoked" or (reason == "expired" and was_suspended)
         if lease.start_time >= job.open_time:

@@ -89,6 +89,15 @@ def create_offer(box: BoxState, job: JobState, now: float) -> Work | None:
 
 
 def compute_grant_deadline(box: BoxState, offer: Work, uplink_mbps: float, now: float) -> float:
+    """Leave time for a slow import if the job depends on the lease."""
+    job, deadline = offer.job, _add_grace_period(box, offer, uplink_mbps, now)
+    seconds = job.slow_import_seconds.get(box.box.name)
+    if seconds and (job.job.demand == "evaluate" or job.is_round_late(now)):
+        return max(deadline, now + policy.SAFE_MARGIN * seconds)
+    return deadline
+
+
+def _add_grace_period(box: BoxState, offer: Work, uplink_mbps: float, now: float) -> float:
     """Add the job's grace period if the lease is too long to be suspended safely without it."""
     job = offer.job
     if job.job.demand == "evaluate" and job.has_rounds:

@@ -6,6 +6,7 @@ import time
 from pathlib import Path
 
 from lomara.agent.site.cpus import CpuDemand, assign_cpus, count_cpus
+from lomara.agent.site.policy import TrainerPolicy
 from lomara.agent.site.processes import TrainerProcess
 from lomara.agent.site.programs import Program
 from lomara.agent.site.sources import SourceFiles
@@ -50,6 +51,7 @@ class TrainerPool:
         self._checking: dict[TrainerProcess, float] = {}  # The end of each one's time slice.
         self._idle: list[TrainerProcess] = []  # Least recently used first.
         self._newest: dict[str, TrainerProcess] = {}  # Of each unsandboxed program, by log name.
+        self._loaded_trainers: list[TrainerPolicy] = []  # An import of each has succeeded.
         self._exempt_checks: dict[TrainerProcess, int] = {}  # Each one's last memory_bytes.
         self._oversized_log_names: set[str] = set()  # Of the checks that outgrew their exemption.
         self._throttle = CpuThrottle()
@@ -80,6 +82,10 @@ class TrainerPool:
         """Return the duration of the newest import, or 0 if it has not ended or never started."""
         process = self._newest.get(program.log_name)
         return process.load_seconds if process else 0.0
+
+    def has_loaded(self, program: Program) -> bool:
+        """Return whether any import of the program's code has succeeded."""
+        return program.trainer in self._loaded_trainers
 
     def is_load_outdated(self, program: Program) -> bool:
         """Return whether find_load_error may now give another answer. It reads the disk."""
@@ -255,10 +261,15 @@ class TrainerPool:
         self, program: Program, thread_count: int, log_path: Path, sources: SourceFiles
     ) -> TrainerProcess:
         process = TrainerProcess(program, thread_count, log_path, sources)
-        process.add_load_callback(self._update_cpus)
+        process.add_load_callback(lambda: self._finish_load(process))
         if program.sandbox is None:
             self._newest[program.log_name] = process
         return process
+
+    def _finish_load(self, process: TrainerProcess) -> None:
+        if process.is_alive and not self.has_loaded(process.program):
+            self._loaded_trainers.append(process.program.trainer)
+        self._update_cpus()
 
     def _discard_dead_processes(self) -> None:
         for process in [process for process in self._idle if not process.is_alive]:

@@ -32,7 +32,8 @@ from lomara.protocol.tensors import (
     serialize_tensors,
 )
 from lomara.protocol.tensors.clipping import clip_update
-from lomara.protocol.values import BYTES_PER_MEGABIT
+from lomara.protocol.uplink import MIN_UPDATE_FRACTIONS
+from lomara.protocol.values import BYTES_PER_MEGABIT, SLOW_IMPORT_ERROR
 from lomara.runtime.files import map_file, write_file_atomically
 
 logger = logging.getLogger(__name__)
@@ -73,6 +74,7 @@ class TrainerWork:
         self._files = state.create_lease_files(grant)
         self._model_path = self._files.directory / MODEL_FILE_NAME
         self._has_process = False
+        self._has_slow_import = False
         # Fetching and importing the code overlap the model's download.
         self._acquisition = asyncio.create_task(self._acquire_process())
 
@@ -83,6 +85,11 @@ class TrainerWork:
     async def compute_result(self) -> WorkResult:
         try:
             return await self._compute_result()
+        except asyncio.CancelledError:
+            # A bundle may choose its import's duration from the data.
+            if self._has_slow_import and not (self._grant.privacy and self._grant.bundle):
+                raise WorkError(SLOW_IMPORT_ERROR) from None  # The lease keeps its outcome.
+            raise
         except (WorkError, LomaraError) as error:
             if self._grant.privacy is None:
                 raise
@@ -94,7 +101,7 @@ class TrainerWork:
         result = WorkResult()
         try:
             await self._acquisition
-            await self._run_step(self.process.wait_until_loaded())
+            await self._wait_for_import()
             if not self._grant.train:
                 result.metrics = await self._evaluate_model()
                 if result.metrics is None:
@@ -144,6 +151,23 @@ class TrainerWork:
         )
         self._has_process = True
         self._update_compute_units()
+
+    async def _wait_for_import(self) -> None:
+        start_time, was_loaded = self._timer.get_time(), self.process.is_loaded
+        try:
+            await self._run_step(self.process.wait_until_loaded())
+        finally:
+            # A slow import gets longer leases, which one that never ends must not.
+            if not was_loaded and self._pool.has_loaded(self.process.program):
+                self._has_slow_import = self._is_import_slow(self._timer.get_time() - start_time)
+
+    def _is_import_slow(self, wait_seconds: float) -> bool:
+        """Return whether less time is left to train than wait_seconds or grant.train_seconds."""
+        grant, clock = self._grant, self._clock
+        upload_rate = clock.to_real_rate(self._get_upload_mbps(grant) * BYTES_PER_MEGABIT)
+        upload_bytes = grant.model_size * MIN_UPDATE_FRACTIONS[grant.encoding] * grant.train
+        seconds = self._deadline - time.monotonic() - upload_bytes / upload_rate
+        return seconds < max(wait_seconds, clock.to_real_seconds(grant.train_seconds))
 
     def _update_compute_units(self) -> None:
         if self._has_process:
