@@ -1,8 +1,12 @@
-# 7.346 A slow import can starve one dataset's task (open)
+# 7.346 A slow import can starve one dataset's task (open in part)
 
 - **Found by:** the reviewer of 7.320, a model, on real processes.
 - **Symptom:** A box had one trainer process, withheld `timings`, and served two datasets' tasks with 5 s rounds. With a 15 s import, they published 20 and 0 versions in 150 s. In five runs of 90 s, with imports of 15 or 22 s, most leases expired and each task published 2 to 7. With one dataset, or the agent of 92ef98a, each published 17.
 - **With `timings`:** Few leases expired, and no task starved in five runs. Four datasets on two processes published 4 versions each in 150 s, against 23 or 24 with one dataset.
 - **Cause:** Since 7.320, another dataset needs another process. A lease expires during its import, and the other task's lease takes that unused process.
-- **Open:** No fix was tried, for lack of time. Reserving the process does not suffice, because the other lease would evict it. The scheduler would have to repeat the task's lease, or lengthen it after an expiry. The fix of 7.320 stays, because training on the wrong dataset is worse.
-- **Test:** `tests/agent/test_import_starvation.py`, whose case with two datasets is expected to fail.
+- **Fix:** A lease whose import left it less time than the import took, or than `train_seconds`, ends with the error `slow_import`. While the job's round is late, or the job evaluates, its leases on that box then get 3 times the duration of the longest such lease that expired. The pool's rules and limits are unchanged. In a model of the pool, a buffered task and an evaluation-only task also starved with `timings`, and no longer do.
+- **Real run:** With the second task submitted 12 s later, the tasks published 7 and 7 versions in about 190 s, instead of 27 and 0 (one run each).
+- **Cost:** Each change of dataset still takes an import, now within a lease, so the task that had the process publishes less. A changed task, or a leader that starts from a snapshot, learns the time again from an expiry. A revoked lease can carry the error too, and the scheduler ignores it there.
+- **Failed attempt:** Learning the training time from every expired lease without timings left the buffered task starving, and extended 7.369 to those boxes.
+- **Open:** Code whose import has never succeeded on the box is not reported, because a hung import would get leases of 15 minutes. Neither is a private task's bundle, which could choose the error from the data. In the model, a sandboxed bundle's first import is then evicted for ever in 1 of 12 cases without `timings`. Sandboxed bundles never shared a process, so 7.320 did not cause that.
+- **Test:** `tests/scheduling/test_slow_imports.py`, whose sandboxed case is expected to fail, and `tests/agent/test_import_starvation.py`. The latter's expected failure was replaced: it gave the pool leases of no duration, which only waiting or sharing a process could pass.

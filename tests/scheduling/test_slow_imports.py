@@ -128,3 +128,21 @@ def test_sandboxed_bundle_finishes_its_first_import_beside_another():
     submit_second_task(scenario, max_staleness=2)
 
     assert min(scenario.count_new_versions(1200)) > 0
+
+
+@pytest.mark.parametrize(
+    "has_timings",
+    [
+        False,
+        pytest.param(
+            True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.369")
+        ),
+    ],
+)
+def test_task_publishes_in_every_window_beside_a_hung_trainer(has_timings):
+    scenario = ImportScenario(0, has_timings)
+    scenario.hung_datasets.add("y")
+    scenario.submit_tasks("xy")
+
+    for _ in range(5):
+        assert scenario.count_new_versions(600)[0] > 0
