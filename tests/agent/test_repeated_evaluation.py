@@ -7,8 +7,10 @@ from agent.test_box import CAPACITY, EchoHost
 from support.scripted_worker import wait_until
 
 from lomara.agent.box import Box
+from lomara.agent.evaluations import MAX_REPETITION_COUNT
 from lomara.agent.lease import Lease
-from lomara.protocol.box import Evaluation, Hello, Message, SiteGateways
+from lomara.protocol.box import Evaluation, EvaluationReceipt, Hello, Message, Release, SiteGateways
+from lomara.protocol.evaluation_scopes import CLUSTER_SCOPE
 
 
 @pytest.fixture
@@ -25,7 +27,8 @@ def upload_event(monkeypatch):
 
 
 @pytest.fixture
-async def box(worker, upload_event):
+async def box(worker, upload_event, monkeypatch):
+    monkeypatch.setattr("lomara.agent.box._MAX_RETRY_SECONDS", 0.05)
     async with worker.create_connector() as connector:
         running_box = Box("box", "site", CAPACITY, EchoHost(), connector)
         async with worker.run_box(running_box):
@@ -96,14 +99,83 @@ async def test_min_sum_size_forbids_a_repetition(worker, box, first_size, second
     assert await receive_evaluations(worker) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.340: the Hello ends the lease")
-async def test_lease_that_ends_without_a_connection_repeats_its_evaluation(
-    worker, box, upload_event
-):
-    evaluation = await disconnect_after_evaluation(worker, box)
-    upload_event.set()
-    await wait_until(lambda: not box._leases)
+async def reconnect_box(worker, scope):
+    """Return the messages that precede the next Hello."""
+    worker.evaluation_scope = scope
     worker.drop_control_connection()
-    await worker.welcome_box()
+    messages = []
+    while not isinstance(message := await worker.receive_message(Message), Hello):
+        messages.append(message)
+    return messages
 
-    assert await receive_evaluations(worker) == [evaluation]
+
+async def finish_lease(worker, box, scope):
+    """Return the unacknowledged evaluation of a lease that has ended at a worker of `scope`."""
+    await reconnect_box(worker, scope)
+    await worker.send_welcome()
+    await worker.send_grant("box:1", evaluate=True)
+    (await box._host.wait_for_work()).may_finish.set()
+    evaluation = await worker.receive_message(Evaluation)
+    await worker.receive_message(Release)
+    await box.wait_for_answers()
+    return evaluation
+
+
+@pytest.mark.parametrize(
+    ("first_scope", "second_scope"),
+    [
+        (CLUSTER_SCOPE, CLUSTER_SCOPE),
+        ("", CLUSTER_SCOPE),
+        ("process", "process"),
+        pytest.param(
+            "", "", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.340")
+        ),
+    ],
+)
+async def test_ended_lease_repeats_its_evaluation_until_a_welcome(
+    worker, box, upload_event, first_scope, second_scope
+):
+    upload_event.set()
+    evaluation = await finish_lease(worker, box, first_scope)
+
+    for _ in range(2):
+        assert await reconnect_box(worker, second_scope) == [evaluation]
+    await worker.send_welcome()
+    assert await receive_evaluations(worker) == []
+    assert await reconnect_box(worker, second_scope) == []
+
+
+@pytest.mark.parametrize(
+    ("first_scope", "second_scope"),
+    [("process", "other"), ("process", CLUSTER_SCOPE), ("process", ""), (CLUSTER_SCOPE, "process")],
+)
+async def test_running_lease_repeats_no_evaluation_in_another_scope(
+    worker, box, first_scope, second_scope
+):
+    await reconnect_box(worker, first_scope)
+    await worker.send_welcome()
+    worker.evaluation_scope = second_scope
+    await disconnect_after_evaluation(worker, box)
+    await worker.send_welcome()
+
+    assert await receive_evaluations(worker) == []
+
+
+@pytest.mark.parametrize("reason", ["receipt", "policy", "min_sum_size", "refusals"])
+async def test_ended_lease_stops_repeating_its_evaluation(worker, box, upload_event, reason):
+    upload_event.set()
+    evaluation = await finish_lease(worker, box, CLUSTER_SCOPE)
+    if reason == "receipt":
+        await worker.send_message(EvaluationReceipt(evaluation.lease))
+        await receive_evaluations(worker)
+    elif reason == "policy":
+        box.abandon_leases(lambda grant: True)
+    elif reason == "min_sum_size":
+        box._selector._is_address_allowed = lambda address: True
+        box._connector.gateways.update("site", SiteGateways((), 2), is_from_gateway=True)
+        box.require_gateway(True)
+    else:
+        for _ in range(MAX_REPETITION_COUNT):
+            assert await reconnect_box(worker, CLUSTER_SCOPE) == [evaluation]
+
+    assert await reconnect_box(worker, CLUSTER_SCOPE) == []

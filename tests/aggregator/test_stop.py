@@ -6,11 +6,30 @@ import psutil
 import pytest
 from gateway.test_held_evaluations import CLOCK_INJECTOR
 from gateway.test_held_updates import wait_in_thread
+from support.agents import run_agent
 from support.gateways import ScriptedBox, submit_task
+from support.policies import write_policy
 from support.waiting import wait_until
 
 from lomara.config import get_control_offset
-from lomara.protocol.box import Evaluation
+from lomara.protocol.box import Evaluation, EvaluationReceipt
+
+# The loss is the number of calls so far. Each returns once the file `resume` exists.
+BLOCKING_TRAINER = """
+import time
+from lomara.trainer import EvaluationResult
+
+def train(model, context):
+    raise NotImplementedError
+
+def evaluate(model, context):
+    with context.data_path.with_name("calls").open("a") as file:
+        file.write("x")
+        call_count = file.tell()
+    while not context.data_path.with_name("resume").exists():
+        time.sleep(0.01)
+    return EvaluationResult(4, {"loss": call_count})
+"""
 
 
 class EvaluationLostError(Exception):
@@ -45,7 +64,54 @@ async def test_stop_keeps_an_evaluation_in_transit(start_cluster, tmp_path, monk
         assert client.get_version("task").evaluation == {"loss": 2.0}
 
 
-@pytest.mark.xfail(strict=True, raises=EvaluationLostError, reason="7.298: no leader commits it")
+def test_agent_repeats_the_evaluation_of_an_ended_lease_after_a_crash(start_cluster, tmp_path):
+    cluster = start_cluster(coordinator_count=1).cluster
+    worker = find_process(cluster, cluster.config.nodes[0], "lomara.aggregator.worker")
+    directory = tmp_path / "box"
+    trainers = {"trainer": {"entry": "blocking_trainer", "directory": str(directory)}}
+    path = write_policy(directory, trainers=trainers, state_directory="state")
+    (directory / "blocking_trainer.py").write_text(BLOCKING_TRAINER)
+    with (
+        cluster.create_client() as client,
+        run_agent(path, client.admin.create_site_token("site").token),
+    ):
+        submit_task(client, "task", dataset="data", evaluation_box_count=1, max_versions=0)
+        wait_until((directory / "calls").exists)
+
+        worker.suspend()
+        wait_until(lambda: worker.status() == psutil.STATUS_STOPPED)
+        (directory / "resume").touch()
+        wait_until(lambda: '"evaluated"' in (directory / "state" / "egress.jsonl").read_text())
+        worker.kill()
+
+        wait_until(lambda: client.get_task("task").status == "finished")
+        version = client.get_version("task")
+        assert (version.evaluation_count, version.evaluation) == (1, {"loss": 1.0})
+
+
+async def test_evaluation_before_a_hello_needs_the_certificate_of_its_box(start_cluster, tmp_path):
+    cluster = start_cluster(coordinator_count=1).cluster
+    address = cluster.config.nodes[0].get_public_address(get_control_offset(0))
+    with cluster.create_client() as client:
+        submit_task(client, "task", evaluation_box_count=1)
+        async with (
+            ScriptedBox(client, tmp_path / "box", "site", dataset="task") as box,
+            ScriptedBox(client, tmp_path / "other", "site", dataset="task") as other,
+        ):
+            await box.connect(address)
+            await box.start_lease()
+
+            other.control = await other.connector.open_control_connection(address, 10)
+            other.send(Evaluation(box.grant.lease, 10, {"task": {"loss": 100.0}}))
+            with pytest.raises(ConnectionError, match="not that of box box"):
+                await other.control.receive_message()
+            box.send(Evaluation(box.grant.lease, 10, {"task": {"loss": 2.0}}))
+            assert await box.receive(EvaluationReceipt) == EvaluationReceipt(box.grant.lease)
+
+        assert client.get_version("task").evaluation == {"loss": 2.0}
+
+
+@pytest.mark.xfail(strict=True, raises=EvaluationLostError, reason="7.298: no box repeats it")
 async def test_stop_without_a_leader_keeps_an_evaluation(start_cluster, tmp_path):
     cluster = start_cluster(coordinator_count=1).cluster
     (node,) = cluster.config.nodes

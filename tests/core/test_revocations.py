@@ -74,7 +74,6 @@ def test_mean_omits_an_evaluation_that_follows_a_revocation():
     assert get_result(site.task.versions[0]) == (2, 2)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.351: a due pool names no leases")
 def test_mean_omits_the_cancelled_evaluation_of_a_readmitted_box():
     site = Site(2, "abc")
     site.submit(evaluation_box_count=3)
@@ -89,3 +88,23 @@ def test_mean_omits_the_cancelled_evaluation_of_a_readmitted_box():
     site.deliver_orders(INCOMPLETE_SECONDS + 1)
 
     assert get_result(site.task.versions[0]) == (2, 2)
+
+
+@pytest.mark.parametrize(("new_loss", "expected_result"), [(None, (2, 2)), (5, (3, 3))])
+def test_cancellation_outlasts_the_deletion_of_its_empty_pool(new_loss, expected_result):
+    site = Site(2, "abc")
+    site.submit(evaluation_box_count=3)
+    revoked_lease = site.grant("a")
+    site.apply(SetRevoked("box", "a", True))
+    site.evaluate(revoked_lease, 100)
+    assert not site.state.evaluation_pools
+
+    site.apply(SetRevoked("box", "a", False))
+    for lease, loss in zip(list(map(site.grant, "abc")), (new_loss, 1, 3), strict=True):
+        if loss is None:
+            send_release(site, lease, "uploaded")
+        else:
+            site.evaluate(lease, loss)
+    site.deliver_orders(INCOMPLETE_SECONDS + 1)
+
+    assert get_result(site.task.versions[0]) == expected_result

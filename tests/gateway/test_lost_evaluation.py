@@ -5,10 +5,14 @@ import os
 
 import numpy as np
 import pytest
+from gateway.test_held_updates import wait_in_thread
 from support.agents import run_agent
 from support.gateways import submit_task
 from support.policies import write_policy
 from support.waiting import wait_until
+
+from lomara.protocol.box import Evaluation, EvaluationReceipt, Grant, Release
+from lomara.protocol.evaluation_scopes import CLUSTER_SCOPE
 
 # Ends the connection instead of sending the first evaluation. Its lease runs until the next one.
 LOSS_INJECTOR = """
@@ -36,12 +40,9 @@ async def lose_first_evaluation(box, evaluation):
 
 Box._send_evaluation = lose_first_evaluation
 """
-NO_REPETITION = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="7.340: min_sum_size forbids a repetition"
-)
 
 
-@pytest.mark.parametrize("min_sum_size", [1, pytest.param(2, marks=NO_REPETITION)])
+@pytest.mark.parametrize("min_sum_size", [1, 2])
 def test_evaluation_counts_after_its_connection_ends(
     client, start_gateway, tmp_path, monkeypatch, min_sum_size
 ):
@@ -67,3 +68,30 @@ def test_evaluation_counts_after_its_connection_ends(
         )
 
         assert client.get_version(name, 0).evaluation_count == 2
+
+
+async def test_worker_process_pools_one_evaluation_of_each_lease(client, start_gateway, create_box):
+    gateway = start_gateway("repeated", min_sum_size=2)
+    submit_task(client, "repeated", evaluation_box_count=2, max_versions=0)
+    boxes = [await create_box("repeated", index) for index in range(2)]
+    for box in boxes:
+        await box.connect()
+        await box.start_lease()
+        box.send(Evaluation(box.grant.lease, 10, {"repeated": {"loss": 1.0}}))
+        assert await box.receive(EvaluationReceipt) == EvaluationReceipt(box.grant.lease)
+
+    for box in boxes:
+        box.control.socket.abort()
+        await box.connect(running=(box.grant.lease,))
+        await box.receive(Grant)
+        box.send(Evaluation(box.grant.lease, 10, {"repeated": {"loss": 100.0}}))
+        box.send(Release(box.grant.lease, "evaluated"))
+    await wait_in_thread(lambda: client.get_version("repeated").evaluation_count == 2)
+    assert client.get_version("repeated").evaluation == {"loss": 1.0}
+
+    previous_scope = box.control.evaluation_scope
+    gateway.kill()
+    await wait_in_thread(lambda: not gateway.count_workers())
+    gateway.start()
+    await box.connect()
+    assert box.control.evaluation_scope not in ("", CLUSTER_SCOPE, previous_scope)

@@ -77,14 +77,21 @@ class ControlConnection:
         "_timers",
         "_waiter",
         "address",
+        "evaluation_scope",
         "multiplexer",
         "socket",
     )
 
     def __init__(
-        self, address: str, stream: SocketStream, received_bytes: bytes, timers: HeartbeatTimers
+        self,
+        address: str,
+        stream: SocketStream,
+        received_bytes: bytes,
+        timers: HeartbeatTimers,
+        evaluation_scope: str = "",
     ) -> None:
         self.address = address
+        self.evaluation_scope = evaluation_scope  # Empty if the worker acknowledges no evaluation.
         self._timers = timers
         self._schedule: _Schedule | None = None
         self._interval_tick_count = self._timeout_tick_count = self._ticks_until_heartbeat = 0

@@ -81,7 +81,6 @@ class Lease:
         self.outcome: Outcome = "failed"
         self.error_type: str | None = None
         self.work: Work | None = None
-        self.repeatable_evaluation: Evaluation | None = None  # Sent, and possibly lost.
         self._upload: tuple[Upload, Update, CompletedUpload] | None = None
         self._bulk_address = grant.bulk_address
         self._resume_address = ""  # A worker that the lease has left, and its upload has not.
@@ -106,8 +105,6 @@ class Lease:
         self.task.add_done_callback(self._finish)
 
     def stop(self, outcome: Outcome) -> None:
-        if outcome == "revoked":
-            self.repeatable_evaluation = None
         # A second cancellation would interrupt the wait for the trainer's exit.
         if not self.is_stopping and self.task.cancel():
             self.is_stopping = True
@@ -264,8 +261,6 @@ class Lease:
             evaluation = Evaluation(self.grant.lease, metrics.sample_count, scalars)
             evaluation.member_sample_counts = metrics.member_sample_counts
             await self._context.send_evaluation(evaluation)
-            if not self._context.has_min_sum_size:  # Two means with it could reveal it.
-                self.repeatable_evaluation = evaluation
 
     def _get_bulk_addresses(self) -> list[str]:
         context = self._context

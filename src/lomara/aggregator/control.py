@@ -20,6 +20,8 @@ from lomara.aggregator.recent_answers import convert_to_control_message
 from lomara.protocol.box import (
     PROTOCOL_VERSION,
     BoxMessage,
+    Evaluation,
+    EvaluationReceipt,
     Heartbeat,
     Hello,
     NoAnswer,
@@ -34,6 +36,7 @@ from lomara.protocol.box import (
 )
 from lomara.protocol.duplicates import DUPLICATE_NAME_MESSAGE, STANDBY_HEADER
 from lomara.protocol.errors import RETRYABLE_CODES, LomaraError
+from lomara.protocol.evaluation_scopes import CLUSTER_SCOPE, EVALUATION_SCOPE_HEADER
 from lomara.protocol.gateways import group_gateways
 from lomara.protocol.link import (
     BoxJoined,
@@ -72,6 +75,7 @@ class _Connection:
     __slots__ = (
         "_service",
         "box",
+        "evaluation_scope",
         "id",
         "is_standby",
         "last_message_time",
@@ -91,10 +95,12 @@ class _Connection:
         request: Request,
         peer: Peer,
         now: float,
+        evaluation_scope: str,
     ) -> None:
         self._service = service
         self.id = connection_id
         self.peer = peer
+        self.evaluation_scope = evaluation_scope  # Empty if the upgrade's response named none.
         self.is_standby = STANDBY_HEADER in request.headers
         self.last_message_time = now  # On the responsive clock.
         self.timeout_seconds = HELLO_TIMEOUT_SECONDS
@@ -152,6 +158,7 @@ class ControlService:
         self._bulk_addresses: dict[str, str] = {}  # By worker name.
         self._control_addresses: list[str] = []
         self._gateways: dict[str, SiteGateways] = {}  # By site.
+        context.link.acknowledge_evaluation = self._acknowledge_evaluation
 
     @property
     def box_count(self) -> int:
@@ -166,11 +173,26 @@ class ControlService:
         context = self._context
         context.access.check_role(peer, "box", "fleet")
         self._check_admission()
-        accept_upgrade(stream, request)
+        scope = self._select_evaluation_scope(request, peer)
+        accept_upgrade(stream, request, {EVALUATION_SCOPE_HEADER: scope} if scope else None)
         now = context.clock.get_time()
-        connection = _Connection(self, next(self._connection_ids), stream, request, peer, now)
+        connection = _Connection(
+            self, next(self._connection_ids), stream, request, peer, now, scope
+        )
         self._connections[connection.id] = connection
         self._joining.add(connection)
+
+    def _select_evaluation_scope(self, request: Request, peer: Peer) -> str:
+        """A box that has missed its site's new min_sum_size must not repeat to the cluster."""
+        scope = self._context.evaluation_scope
+        gateways = self._gateways.get(self._context.access.get_box_site(peer))
+        is_forbidden = scope == CLUSTER_SCOPE and gateways and gateways.min_sum_size > 1
+        return "" if is_forbidden or EVALUATION_SCOPE_HEADER not in request.headers else scope
+
+    def _acknowledge_evaluation(self, lease_id: str) -> None:
+        connection = self._by_box.get(parse_lease_id(lease_id)[0])
+        if connection and connection.evaluation_scope:
+            connection.send(EvaluationReceipt(lease_id))
 
     # Orders.
 
@@ -252,7 +274,7 @@ class ControlService:
         """Make the boxes rejoin whose Welcome may be lost, or all if the leader forgot them."""
         error = LomaraError("unavailable", "the worker's link to the leader was reset")
         for connection in list(self._connections.values() if is_new_session else self._joining):
-            if connection.box:
+            if connection.box or connection.evaluation_scope:  # It may have caused reports.
                 connection.close(error)
 
     def close_revoked_connections(self) -> None:
@@ -352,6 +374,11 @@ class ControlService:
             message = _decoder.decode(payload)
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
             raise LomaraError("invalid", f"malformed message: {error}") from None
+        if isinstance(message, Evaluation) and connection.evaluation_scope and not connection.box:
+            access, peer = self._context.access, connection.peer
+            access.check_box(peer, parse_lease_id(message.lease)[0], access.get_box_site(peer))
+            self._context.send_report(BoxSent(message))
+            return
         if isinstance(message, Hello) == bool(connection.box):
             raise LomaraError("invalid", "expected a hello as the first message, and only then")
         if isinstance(message, Heartbeat):

@@ -145,6 +145,7 @@ class LeaderLink:
         self._has_output = asyncio.Event()
         self._is_collecting = False
         self.is_suspended = False
+        self.acknowledge_evaluation: Callable[[str], None] = lambda lease_id: None
         self._frame_interval = 0.0  # Not even a round's reports shorten it.
 
     @property
@@ -334,7 +335,11 @@ class LeaderLink:
         self._frame_real_time = time.monotonic()
         self._frame_clock_time = self._quorum_clock_time = self._clock.get_time()
         while self._uncommitted and self._uncommitted[0].sequence <= frame.committed_sequence:
-            self._backlog_count -= len(self._uncommitted.popleft().reports)
+            reports = self._uncommitted.popleft().reports
+            self._backlog_count -= len(reports)
+            for report in reports:
+                if isinstance(report, BoxSent) and isinstance(report.message, Evaluation):
+                    self.acknowledge_evaluation(report.message.lease)
         self._frame_interval = frame.interval
         for order in frame.orders:
             self._listener.on_order(order)

@@ -2,6 +2,7 @@
 
 from lomara.core.commands import EnrolBox
 from lomara.core.context import Context
+from lomara.core.evaluation_pools import record_cancelled_lease
 from lomara.core.leases import (
     cancel_evaluation,
     decide_lease,
@@ -50,6 +51,7 @@ def reject_revoked_updates(context: Context, kind: str, name: str) -> None:
                 ("serial", lease.serial),
             )
             if is_revoked:
+                record_cancelled_lease(context.state, lease)
                 cancel_evaluation(context, lease)
             if is_revoked and lease.decision == "open" and (kind == "site" or not lease.sum_id):
                 revoke_lease(context, lease)

@@ -94,6 +94,18 @@ def remove_pooled_box(context: Context, lease: Lease) -> None:
             _update_versions(context, pool)
 
 
+def record_cancelled_lease(state: ClusterState, lease: Lease) -> None:
+    """Keep its evaluation out of every mean, also if a later lease returns its box to the pool."""
+    for task_key in lease.task_keys if lease.evaluate else ():
+        if pool := state.evaluation_pools.get(_get_lease_pool_id(state, lease, task_key)):
+            for _, version in _find_versions(state, pool):
+                version.cancelled_leases[pool.id] = (*_get_cancelled_leases(state, pool), lease.id)
+
+
+def _get_cancelled_leases(state: ClusterState, pool: EvaluationPool) -> tuple[str, ...]:
+    return next((x.cancelled_leases.get(pool.id, ()) for _, x in _find_versions(state, pool)), ())
+
+
 def list_latest_pools(state: ClusterState, task: Task) -> list[EvaluationPool]:
     return [
         pool
@@ -246,7 +258,8 @@ def list_due_evaluations(state: ClusterState) -> tuple[DueEvaluations, ...]:
         if pool.due_time is not None:
             is_partial = pool.is_incomplete and _is_overdue(state, pool, INCOMPLETE_SECONDS)
             required = [] if is_partial else _list_boxes(pool, "reported")
-            due.append(DueEvaluations(pool.id, pool.site, list(pool.boxes), required))
+            cancelled = _get_cancelled_leases(state, pool)
+            due.append(DueEvaluations(pool.id, pool.site, list(pool.boxes), required, cancelled))
     return tuple(due)
 
 

@@ -53,6 +53,7 @@ def forget_evaluated_boxes(task: Task, version: Version) -> None:
     if is_final(task, version):
         version.evaluated_boxes.clear()
         version.min_sequences.clear()
+        version.cancelled_leases.clear()
 
 
 def start_evaluation(state: ClusterState, lease: Lease, job: Job) -> None:

@@ -292,6 +292,8 @@ class Version(Struct):
     ignored_boxes: set[str] = set()
     # By pool ID and box. A lease with a lower sequence had other settings, and does not count.
     min_sequences: dict[str, dict[str, int]] = {}
+    # By pool ID: the leases of revoked boxes, whose evaluations a gateway may still hold.
+    cancelled_leases: dict[str, tuple[str, ...]] = {}
 
     @property
     def pending_count(self) -> int:

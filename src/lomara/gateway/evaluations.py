@@ -144,7 +144,11 @@ class HeldEvaluations:
     def _report_pool(self, due: DueEvaluations) -> None:
         if (pool := self._pools.get(due.pool_id)) is None:
             return
-        box_names = pool.evaluations.keys() & due.boxes
+        box_names = {
+            name
+            for name in pool.evaluations.keys() & due.boxes
+            if pool.evaluations[name].lease not in due.cancelled_leases
+        }
         if len(box_names) < self.min_sum_size or not box_names.issuperset(due.required_boxes):
             return
         if due.pool_id in self.saved_ids:

@@ -22,7 +22,7 @@ from lomara.protocol import link, routes
 from lomara.protocol.addresses import format_address
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.gateway_api import GatewaySettings
-from lomara.protocol.gateways import MAX_HOLD_SECONDS, format_gateway_address
+from lomara.protocol.gateways import format_gateway_address
 from lomara.protocol.tensors.layout import parse_header
 from lomara.runtime.files import write_file_if_changed
 from lomara.runtime.process import run_process
@@ -163,7 +163,7 @@ class GatewayWorker(IngestWorker[GatewayContext, GatewaySumWriter]):
 
     async def maintain(self) -> None:
         context = self._context
-        context.forget_expired_tickets(context.link.get_cluster_time() - MAX_HOLD_SECONDS)
+        context.forget_expired_tickets()
         if context.link.has_quorum:
             self._sums.review_updates()
             try:

@@ -238,5 +238,21 @@ class NoAnswer(Message, tag="no_answer", omit_defaults=True):
     is_forgotten: bool = False  # The lease is decided, but its answer is no longer known.
 
 
+class EvaluationReceipt(Message, tag="evaluation_receipt"):
+    """The evaluation needs no repetition. Sent only on a connection with an evaluation scope."""
+
+    lease: str
+
+
 BoxMessage = Hello | Heartbeat | Release | Evaluation | Resolve
-WorkerMessage = Welcome | Heartbeat | Grant | SetSlices | Revoke | Receipt | Rejection | NoAnswer
+WorkerMessage = (
+    Welcome
+    | Heartbeat
+    | Grant
+    | SetSlices
+    | Revoke
+    | Receipt
+    | Rejection
+    | NoAnswer
+    | EvaluationReceipt
+)

@@ -433,6 +433,7 @@ class DueEvaluations(Record):
     site: str
     boxes: list[str]
     required_boxes: list[str]
+    cancelled_leases: tuple[str, ...] = ()  # Their evaluations enter no mean.
 
 
 class RoundDeadline(Record):
