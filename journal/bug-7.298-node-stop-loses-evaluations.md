@@ -8,3 +8,11 @@
 - **Cost:** A node's stop takes up to 2 s longer.
 - **Limit:** An evaluation in transit is still lost in a crash, or if no leader commits it within those 2 s.
 - **Follow-up:** A new tester, a model, lost one in a real stop of a whole cluster and of a single-node cluster. Every stop ended within 2.9 s, also without a quorum. `test_stop_without_a_leader_keeps_an_evaluation` is expected to fail. No fix was attempted: the box protocol needs an acknowledgement, and stopping the workers before the coordinator covers neither a crash nor a lost quorum.
+
+## Acknowledged evaluations
+
+- **Fix:** A worker sends `evaluation_receipt` once the report is committed. Until then the box keeps the evaluation, and repeats it *before* its next Hello, which would end the lease. For the leader a repetition equals a delayed message, so no rule or log format changed. A header of the WebSocket upgrade negotiates both, so earlier releases see neither.
+- **Rejected by reasoning:** Listing an ended lease as running needs no protocol change, but restarts it in the usage and under `max_leases`, and a rejected lease would still lose its evaluation.
+- **Tests:** `test_agent_repeats_the_evaluation_of_an_ended_lease_after_a_crash`, with a real agent and node, fails without the repetition. `tests/agent/test_repeated_evaluation.py` has each reason to stop repeating.
+- **Cost:** One message for each evaluation. A box keeps one for each job, at most 128, and repeats each at most 8 times, since a worker that refuses it closes the connection. A box that was offline during its site's pause or withdrawal still repeats what it had sent before.
+- **Still open:** The evaluation is lost if the agent restarts too, or returns after the lease's deadline, or if the agent or the next worker is of an earlier release. The two expected failures in those files show a box that does not return, and an earlier worker. Accepting it after the deadline would keep a version from becoming final. Storing it on the box was not attempted.

@@ -8,3 +8,10 @@
 - **Real runs:** With eight agents, 6 gateway stops had 4 such errors before the fix, and 15 had none after it. Errors remained during the gateway's starts. The four that were traced each followed a revoked lease on an unchanged connection, which fits the documented omission after a lease that ends inside `evaluate`. The earlier 4 were not traced.
 - **Limit:** The evaluation is still lost with `min_sum_size`, or if its lease ends before the next Hello. The file's last test shows the second with a scripted worker, as an expected failure. No fix was attempted: both need the acknowledgement of [7.298](bug-7.298-node-stop-loses-evaluations.md).
 - **Follow-up:** A new tester, a model, added `tests/gateway/test_lost_evaluation.py`, which shows the loss with `min_sum_size` as an expected failure, and found [7.350](bug-7.350-repetition-after-policy-change.md). In ten real runs with three agents and two gateway crashes during the uploads, no evaluation counted twice, and none left alone with `min_sum_size`. They included a raised and a lowered `min_sum_size`, and the last release's gateway, nodes or both.
+
+## Acknowledged evaluations
+
+- **Fix:** The acknowledgement of [7.298](bug-7.298-node-stop-loses-evaluations.md) covers a lease that has ended. With `min_sum_size`, a box repeats an evaluation only to the worker process that it first sent it to, which pools one for each lease.
+- **Tests:** `tests/gateway/test_lost_evaluation.py`, whose expected failure now passes. Its second test repeats an evaluation after a second grant, and checks that a restart changes the scope.
+- **Cost:** That worker remembers each evaluated lease's ID until 600 s after its deadline.
+- **Still open:** With `min_sum_size`, it is lost if the box reconnects to another worker. `test_running_lease_repeats_no_evaluation_in_another_scope` requires that: two workers that cannot reach each other could each put a copy into a mean, and the difference could reveal a box.
