@@ -57,7 +57,7 @@ and "Proof" that the journal shows two cases that no rule can tell apart, or a b
 | 7.287 | A saved slice becomes the whole tensor | `client/test_inputs.py::test_slice_that_save_model_omits_does_not_become_the_whole_tensor` | Proof |
 | 7.291 | Changes of a task cost its share | `scheduling/test_aborts.py::test_changes_that_discard_little_of_the_fleets_time_are_repaid` | Yes |
 | 7.297 | Reordered tensors are misjudged | `client/test_inputs.py::test_loaded_tensors_in_the_order_of_their_network_record_it`, `test_loaded_tensors_in_reverse_record_no_order` | Proof |
-| 7.298, 7.313 | A worker's stop loses an evaluation | `aggregator/test_stop.py::test_stop_without_a_leader_keeps_an_evaluation` | No |
+| 7.298, 7.313 | A worker's stop loses an evaluation that no box repeats | `aggregator/test_stop.py::test_stop_without_a_leader_keeps_an_evaluation` | No |
 | 7.299 | An uncommitted mean is lost | `gateway/test_evaluation_forwarding.py::test_uncommitted_mean_is_repeated_when_its_pool_is_due_again` | No |
 | 7.301 | A slow submission times out | `client/test_stalled_transfers.py::test_upload_waits_for_a_replication_at_150_kb_per_second` | No |
 | 7.304 | A `NumPyClient` fails on extended tensors | `agent/test_model_naming.py::test_numpy_client_takes_loaded_tensors_with_a_new_head` | No: it is the cost of 7.286 |
@@ -73,11 +73,11 @@ and "Proof" that the journal shows two cases that no rule can tell apart, or a b
 | 7.327 | A spawned worker keeps a replaced module | `agent/test_process_reuse.py::test_replaced_module_outside_sys_modules_is_reloaded` | No |
 | 7.336 | A file's pull is sorted or unconfirmed | `agent/test_model_naming.py::test_pull_of_a_library_file_has_the_order_that_trainers_get`, `test_numpy_client_takes_the_pull_of_a_file_stored_in_network_order` | On paper |
 | 7.337 | A merge sorts a file's names | `agent/test_model_naming.py::test_merged_file_trains_in_its_stored_order` | Yes |
-| 7.340 | A lost connection loses an evaluation | `agent/test_repeated_evaluation.py::test_lease_that_ends_without_a_connection_repeats_its_evaluation`, `gateway/test_lost_evaluation.py::test_evaluation_counts_after_its_connection_ends` | No |
+| 7.340 | A move to an earlier release's worker, or to another with `min_sum_size`, loses an evaluation | `agent/test_repeated_evaluation.py::test_ended_lease_repeats_its_evaluation_until_a_welcome` | On paper |
 | 7.345 | A moved box's lease waits | `gateway/test_held_updates.py::test_grant_of_a_later_version_releases_the_boxs_rejected_update` | No |
 | 7.346 | A slow import starves a task | `agent/test_import_starvation.py::test_each_of_two_alternating_tasks_gets_a_loaded_process` | No |
 | 7.348 | Unleased evaluations take shares | `scheduling/test_evaluation_leases.py::test_evaluations_of_the_last_version_leave_another_task_its_share` | No |
-| 7.351 | A revoked box's evaluation counts | `core/test_revocations.py::test_mean_omits_the_cancelled_evaluation_of_a_readmitted_box`, `core/test_earlier_gateway_means.py::test_mean_that_includes_a_revoked_box_does_not_count` | No |
+| 7.351 | An earlier gateway counts a revoked box's evaluation | `core/test_earlier_gateway_means.py::test_mean_that_includes_a_revoked_box_does_not_count` | No |
 | 7.352 | A last evaluation is restarted | `scheduling/test_evaluation_leases.py::test_last_version_is_evaluated_beside_long_leases` | Yes |
 | 7.356 | A new tensor confirms a random order | `agent/test_model_naming.py::test_new_head_does_not_confirm_the_random_order_of_a_loader` | Yes, under 7.286 |
 | 7.361 | A split divides a sum's boxes | `core/test_merged_site_rules.py::test_inherited_updates_do_not_wait_for_a_box_that_cannot_join_their_sum` | On paper |

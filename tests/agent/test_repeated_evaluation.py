@@ -12,6 +12,8 @@ from lomara.agent.lease import Lease
 from lomara.protocol.box import Evaluation, EvaluationReceipt, Hello, Message, Release, SiteGateways
 from lomara.protocol.evaluation_scopes import CLUSTER_SCOPE
 
+NO_REPETITION = pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.340")
+
 
 @pytest.fixture
 def upload_event(monkeypatch):
@@ -127,9 +129,8 @@ async def finish_lease(worker, box, scope):
         (CLUSTER_SCOPE, CLUSTER_SCOPE),
         ("", CLUSTER_SCOPE),
         ("process", "process"),
-        pytest.param(
-            "", "", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.340")
-        ),
+        pytest.param("", "", marks=NO_REPETITION),
+        pytest.param("process", "other", marks=NO_REPETITION),
     ],
 )
 async def test_ended_lease_repeats_its_evaluation_until_a_welcome(
