@@ -70,13 +70,12 @@ and "Proof" that the journal shows two cases that no rule can tell apart, or a b
 | 7.311 | An earlier SDK's submission is not repeatable | `agent/test_model_naming.py::test_digest_equals_that_of_an_earlier_sdk` | On paper |
 | 7.318 | A raised `min_boxes` stalls a reserved sum's round | `core/test_raised_min_boxes.py::test_other_boxes_publish_after_a_reserved_update_gets_an_unreachable_min_boxes` | Yes |
 | 7.325 | A restore is refused after a downgrade | `deployment/test_restore_sequences.py::test_restore_accepts_current_records_after_a_downgrade` | Yes |
-| 7.327 | A spawned worker keeps a replaced module | `agent/test_process_reuse.py::test_replaced_module_outside_sys_modules_is_reloaded` | No |
 | 7.336 | A file's pull is sorted or unconfirmed | `agent/test_model_naming.py::test_pull_of_a_library_file_has_the_order_that_trainers_get`, `test_numpy_client_takes_the_pull_of_a_file_stored_in_network_order` | On paper |
 | 7.337 | A merge sorts a file's names | `agent/test_model_naming.py::test_merged_file_trains_in_its_stored_order` | Yes |
 | 7.340 | A move to an earlier release's worker, or to another with `min_sum_size`, loses an evaluation | `agent/test_repeated_evaluation.py::test_ended_lease_repeats_its_evaluation_until_a_welcome` | On paper |
 | 7.345 | A moved box's lease waits | `gateway/test_held_updates.py::test_grant_of_a_later_version_releases_the_boxs_rejected_update` | No |
-| 7.346 | A slow import starves a task | `agent/test_import_starvation.py::test_each_of_two_alternating_tasks_gets_a_loaded_process` | No |
-| 7.348 | Unleased evaluations take shares | `scheduling/test_evaluation_leases.py::test_evaluations_of_the_last_version_leave_another_task_its_share` | No |
+| 7.346 | A bundle's slow first import starves its task | `scheduling/test_slow_imports.py::test_sandboxed_bundle_finishes_its_first_import_beside_another` | On paper |
+| 7.348 | Unleased evaluations take shares | `scheduling/test_evaluation_leases.py::test_evaluations_of_the_last_version_leave_another_task_its_share` | Yes |
 | 7.351 | An earlier gateway counts a revoked box's evaluation | `core/test_earlier_gateway_means.py::test_mean_that_includes_a_revoked_box_does_not_count` | No |
 | 7.352 | A last evaluation is restarted | `scheduling/test_evaluation_leases.py::test_last_version_is_evaluated_beside_long_leases` | Yes |
 | 7.356 | A new tensor confirms a random order | `agent/test_model_naming.py::test_new_head_does_not_confirm_the_random_order_of_a_loader` | Yes, under 7.286 |
@@ -84,3 +83,4 @@ and "Proof" that the journal shows two cases that no rule can tell apart, or a b
 | 7.362 | An inherited `min_boxes` stalls a group | `core/test_merged_site_rules.py::test_group_has_enough_eligible_boxes_for_its_inherited_min_boxes` | No |
 | 7.363 | A withdrawal covers another tenant's task | `core/test_merged_site_rules.py::test_withdrawal_spares_a_merged_task_of_another_tenant_with_that_name` | No |
 | 7.364 | A split drops residuals | `agent/test_late_answers.py::test_next_update_of_a_merged_task_carries_its_residual` | No |
+| 7.369 | A hung trainer gets ever longer leases | `scheduling/test_slow_imports.py::test_task_publishes_in_every_window_beside_a_hung_trainer` | No |
