@@ -7,4 +7,15 @@
 - **Rejected:** omitting every unchanged tensor, which would lower the limits of a task with a frozen trunk.
 - **Limit:** a constant table of smaller values still raises the limit by half of its norm.
 - **Test:** `tests/aggregation/test_optimizers.py::test_model_norm_omits_a_constant_mask`, which failed before.
-- **Expected failure:** `aggregation/test_optimizers.py::test_model_norm_omits_a_constant_mask_of_smaller_values`.
+
+## Masks of smaller values
+
+- **Symptom:** With four real agents and a 49 × 49 triangular mask of -100, one box's step of 1,000 beside steps of 1 gave version 3 a weight of 753.25, not 4.
+- **Fix:** In a tensor that has only zeros and one negative value, constant values count as a mask from magnitude 16. The same run gave 4.001. The rule ends if a box changes the mask.
+- **Cost:** For a tensor of 100 MB, 4 µs if it is random, 0.2 ms if it starts with zeros, and 8 ms if it has only zeros.
+- **Tests:** `test_model_norm_omits_a_constant_mask_of_smaller_values`, which failed before, and `test_model_norm_includes_a_frozen_tensor_that_resembles_a_mask`.
+
+## Open: other constant tables
+
+- **Failed attempt:** A build omitted every unchanged value. The norm of a model with a frozen trunk fell from 99.8 to 1.01, and an honest step of 1 beside steps of 0.01 became an outlier in the state machine. The values do not say whether a constant tensor is a table or a frozen layer.
+- **Expected failure:** `aggregation/test_optimizers.py::test_model_norm_omits_a_constant_table`.

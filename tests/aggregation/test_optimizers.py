@@ -232,9 +232,32 @@ def test_model_norm_omits_a_constant_mask(dtype, value):
     assert run_round(model, [trained]).model_norm == pytest.approx(3e5)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.184: like a frozen trunk")
-def test_model_norm_omits_a_constant_mask_of_smaller_values():
-    mask = np.triu(np.full((4, 4), -1000, np.float32), 1)
+@pytest.mark.parametrize(
+    ("dtype", "value", "size"),
+    [("F32", -1000, 4), ("BF16", -100, 600), ("F16", -16, 4), ("F64", -100, 4)],
+)
+def test_model_norm_omits_a_constant_mask_of_smaller_values(dtype, value, size):
+    mask = np.triu(np.full((size, size), value, np.float32), 1).astype(DTYPES[dtype])
     model = serialize_tensors({"mask": mask, "weight": np.float32([3])})
 
+    assert compute_model_norm(model) == 3
     assert run_round(model, [{"mask": mask, "weight": np.float32([4])}]).model_norm == 4
+
+
+@pytest.mark.parametrize(
+    "values", [[], [0, -1], [0, 100], [-100, -100], [0, -100, -99], [0] * 300_000 + [-100, -1]]
+)
+def test_model_norm_includes_a_frozen_tensor_that_resembles_a_mask(values):
+    model = serialize_tensors(tensors := {"frozen": np.float32(values), "weight": np.float32([1])})
+    expected_norm = pytest.approx(np.linalg.norm([*values, 1]))
+
+    assert compute_model_norm(model) == expected_norm
+    assert run_round(model, [tensors]).model_norm == expected_norm
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.184: like a frozen trunk")
+def test_model_norm_omits_a_constant_table():
+    positions = np.arange(1000, dtype=np.float32)
+    model = serialize_tensors({"positions": positions, "weight": np.float32([3])})
+
+    assert run_round(model, [{"positions": positions, "weight": np.float32([4])}]).model_norm == 4

@@ -29,7 +29,7 @@ from lomara.protocol.tensors.members import matches_any
 from lomara.protocol.tensors.normalization import VARIANCE_TENSORS, is_statistic
 from lomara.protocol.tensors.norms import (
     BLOCK_SIZE,
-    MIN_MASK_MAGNITUDE,
+    choose_min_mask_magnitude,
     sum_block_squares,
     sum_unmasked_squares,
 )
@@ -60,6 +60,7 @@ class _TensorStep(NamedTuple):
     optimizer: OptimizerSpec | None  # None for an integer tensor.
     is_variance: bool
     max_integer_change: float
+    min_mask_magnitude: float
 
 
 def aggregate_round(
@@ -111,8 +112,9 @@ def aggregate_round(
         state_name = project_name(name, members, optimizer_members or members)
         moment_names = _get_moment_names(optimizers[name])
         variance_patterns = rules[name].variance_tensors + VARIANCE_TENSORS
+        current = view_components(model, entry)
         step = _TensorStep(
-            current=view_components(model, entry),
+            current=current,
             total=view_components(total, total_layout.tensors[name]),
             total_weight=rules[name].total_weight,
             output=view_components(output, entry),
@@ -123,6 +125,7 @@ def aggregate_round(
             max_integer_change=_get_integer_limit(
                 rules[name].integer_limits or integer_limits, entry.element_count
             ),
+            min_mask_magnitude=choose_min_mask_magnitude(current) if optimizers[name] else math.inf,
         )
         starts = range(0, step.current.size, BLOCK_SIZE)
         blocks.extend((step, slice(start, start + BLOCK_SIZE)) for start in starts)
@@ -193,8 +196,8 @@ def _aggregate_blocks(
                 [moment[indices] for moment in step.output_moments],
             )
             block_squares = _add_saturating(current, change, output, step.is_variance)
-            if block_squares >= MIN_MASK_MAGNITUDE**2:
-                block_squares = sum_unmasked_squares(output, current)
+            if block_squares >= step.min_mask_magnitude**2:
+                block_squares = sum_unmasked_squares(output, current, step.min_mask_magnitude)
             squares += block_squares
     return squares
 

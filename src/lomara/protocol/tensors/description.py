@@ -29,7 +29,7 @@ from lomara.protocol.tensors.normalization import (
 )
 from lomara.protocol.tensors.norms import (
     BLOCK_SIZE,
-    MIN_MASK_MAGNITUDE,
+    choose_min_mask_magnitude,
     sum_squares,
     sum_unmasked_squares,
 )
@@ -144,9 +144,9 @@ def compute_model_norm(model: Buffer) -> float:
                 raise LomaraError(
                     "invalid", f"tensor {name!r} has NaN, infinity or a magnitude above 1e150"
                 )
-            if squares >= MIN_MASK_MAGNITUDE**2:
+            if squares >= (magnitude := choose_min_mask_magnitude(values)) ** 2:
                 blocks = (values[x : x + BLOCK_SIZE] for x in range(0, values.size, BLOCK_SIZE))
-                squares = sum(sum_unmasked_squares(block, block) for block in blocks)
+                squares = sum(sum_unmasked_squares(block, block, magnitude) for block in blocks)
             unmasked_total += squares
     return math.sqrt(unmasked_total)
 
