@@ -10,7 +10,7 @@ import pytest
 from support import scripted_worker
 from support.hospitals import MODEL, open_hospital
 from support.policies import write_policy
-from support.sites import has_exited, run_lease, run_site
+from support.sites import compute_source_digest, has_exited, run_lease, run_site
 from support.waiting import wait_until
 
 from lomara.deployment.backup import create_backup
@@ -205,7 +205,7 @@ def test_changed_bundle_needs_its_own_approval(hospital):
 async def test_sandbox_is_suspended_and_killed_whole(worker, tmp_path):
     worker.model = bytes(serialize_tensors(MODEL))
     body = "    os.fork() or os.setsid(); print('started'); time.sleep(600)"
-    digest, state = "a" * 64, tmp_path / "lomara-agent"
+    digest, state = compute_source_digest(TRAINER.format(body=body)), tmp_path / "lomara-agent"
     write_directory_atomically(
         state / "bundles" / digest, {"trainer.py": TRAINER.format(body=body).encode()}
     )

@@ -1,6 +1,7 @@
 """Files that a site moves, deletes or damages while its agent runs."""
 
 import json
+import os
 import shutil
 from unittest import mock
 
@@ -10,10 +11,12 @@ from agent.test_failures import TRAINER, install_trainer
 from support.scripted_worker import wait_until
 from support.sites import get_delta, open_checked_site, run_lease, run_site
 
+from lomara.agent.site.bundles import BundleCache
 from lomara.agent.site.egress import EgressLog
 from lomara.agent.site.storage import LeaseFiles
 from lomara.agent.training.messages import RESIDUAL_FILE_NAME
 from lomara.protocol.bundles import compute_bundle_digest, pack_bundle
+from lomara.protocol.errors import LomaraError
 from lomara.protocol.tensors import serialize_tensors
 
 
@@ -57,7 +60,7 @@ def test_receipt_after_the_residuals_were_deleted(tmp_path):
     assert not directory.exists()
 
 
-async def test_bundle_is_repaired_after_a_failed_lease(worker, tmp_path, state_directory):
+async def test_incomplete_bundle_is_repaired_before_a_lease(worker, tmp_path, state_directory):
     files = {
         "trainer.py": b"from code_package.main import train",
         "code_package/main.py": TRAINER.encode(),
@@ -80,17 +83,12 @@ async def test_bundle_is_repaired_after_a_failed_lease(worker, tmp_path, state_d
         async with worker.run_box(box):
             assert await run_bundle(1) == ("uploaded", 1)
             shutil.rmtree(state_directory / "bundles" / digest / "code_package")
-            assert await run_bundle(2) == ("failed", 1)
+            assert await run_bundle(2) == ("uploaded", 2)
             assert await run_bundle(3) == ("uploaded", 2)
             assert await run_bundle(4, model_digest="0" * 32) == ("failed", 2)
             assert await run_bundle(5) == ("uploaded", 2)
 
 
-class WrongUpdateError(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=WrongUpdateError, reason="7.169: no lease has failed")
 async def test_changed_bundle_is_repaired_before_a_new_process_runs_it(
     worker, tmp_path, state_directory
 ):
@@ -108,5 +106,41 @@ async def test_changed_bundle_is_repaired_before_a_new_process_runs_it(
         cached_path.unlink()
         cached_path.write_text(source.replace("+ 1", "+ 9"))
 
-    if (delta := get_delta(worker, "box:2")["weight"].tolist()) != [1, 1]:
-        raise WrongUpdateError(delta)
+    assert get_delta(worker, "box:2")["weight"].tolist() == [1, 1]
+
+
+ARCHIVE = pack_bundle({"trainer.py": b"", "package/rate.py": b"RATE = 1"})
+DIGEST = compute_bundle_digest(ARCHIVE)
+
+
+def create_cache(root):
+    cache = BundleCache(root)
+    cache.download = mock.AsyncMock(return_value=ARCHIVE)
+    return cache
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+async def test_changed_bundle_is_not_used_until_it_is_repaired(tmp_path, is_restarted):
+    directory, _ = await (cache := create_cache(tmp_path)).fetch_bundle(DIGEST)
+    (directory / "package/rate.py").write_bytes(b"RATE = 9")
+    os.utime(directory, (0, 0))  # The repair must not delete it as unused.
+    cache = create_cache(tmp_path) if is_restarted else cache
+    cache.download.side_effect = [LomaraError("unavailable", "no leader"), ARCHIVE]
+
+    with pytest.raises(LomaraError, match="no leader"):
+        await cache.fetch_bundle(DIGEST)
+    await cache.fetch_bundle(DIGEST)
+
+    assert (directory / "package/rate.py").read_bytes() == b"RATE = 1"
+
+
+@pytest.mark.parametrize("has_output", [False, True])
+async def test_intact_bundle_is_not_downloaded_for_each_lease(tmp_path, has_output):
+    """After a restart, only a download tells the bundle's files from a trainer's output."""
+    for expected_count in (1, int(has_output)):
+        cache = create_cache(tmp_path)
+        for index in range(3):
+            directory, _ = await cache.fetch_bundle(DIGEST)
+            if has_output:
+                (directory / f"output-{index}.csv").touch()
+        assert cache.download.call_count == expected_count

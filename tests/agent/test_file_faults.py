@@ -13,7 +13,7 @@ import numpy as np
 import pytest
 from agent.test_failures import TRAINER, install_trainer
 from support.scripted_worker import wait_until
-from support.sites import get_delta, open_checked_site, run_lease, run_site
+from support.sites import compute_source_digest, get_delta, open_checked_site, run_lease, run_site
 
 from lomara.agent.site import availability
 from lomara.protocol.box import Release, Revoke
@@ -21,7 +21,7 @@ from lomara.protocol.tasks import PrivacySpec
 from lomara.protocol.tensors import serialize_tensors
 from lomara.runtime.files import write_directory_atomically
 
-DIGEST = "a" * 64
+DIGEST = compute_source_digest(TRAINER)
 BUNDLE = f"bundle:{DIGEST}"
 NEEDS_SANDBOX = pytest.mark.skipif(not shutil.which("bwrap"), reason="needs bubblewrap")
 

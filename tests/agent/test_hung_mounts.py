@@ -7,16 +7,15 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
-from agent.test_reloading import DIGEST, change_policy, run_reloading_site, write_trainer
+from agent.test_reloading import change_policy, run_reloading_site, write_trainer
 from support.policies import write_policy
 from support.scripted_worker import wait_until
-from support.sites import run_lease
+from support.sites import compute_source_digest, run_lease
 
 from lomara.agent.site import reloading
 from lomara.protocol.box import Release, Revoke
 from lomara.protocol.tensors import serialize_tensors
 
-BUNDLE = f"bundle:{DIGEST}"
 NEEDS_SANDBOX = pytest.mark.skipif(not shutil.which("bwrap"), reason="needs bubblewrap")
 BUNDLE_SOURCE = """
 import time
@@ -28,6 +27,8 @@ def train(model, context):
         time.sleep(0.01)
     return TrainResult(model, 1)
 """
+DIGEST = compute_source_digest(BUNDLE_SOURCE)
+BUNDLE = f"bundle:{DIGEST}"
 
 
 @pytest.fixture

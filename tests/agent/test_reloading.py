@@ -13,7 +13,7 @@ import numpy as np
 import pytest
 from support.policies import write_policy
 from support.scripted_worker import wait_until
-from support.sites import get_delta, open_checked_site, run_lease, run_site
+from support.sites import compute_source_digest, get_delta, open_checked_site, run_lease, run_site
 
 from lomara.agent import redelivery
 from lomara.agent.site import availability, reloading
@@ -23,7 +23,6 @@ from lomara.protocol.tensors import serialize_tensors
 from lomara.runtime.files import write_directory_atomically
 from lomara.transport.box_client import BoxTransferClient
 
-DIGEST = "a" * 64
 TRAINERS = {"trainer": {"entry": "trainer", "directory": "code"}}
 # Adds `step` once the file `proceed` exists beside its dataset.
 TRAINER = """
@@ -40,6 +39,7 @@ def train(model, context):
         time.sleep(0.01)
     return TrainResult({{"weight": model["weight"] + step}}, 1, {{"loss": 1}})
 """
+DIGEST = compute_source_digest(TRAINER.format(step="1"))
 
 
 @pytest.fixture(autouse=True)

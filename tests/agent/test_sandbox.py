@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 from support.policies import write_policy
 from support.scripted_worker import wait_until
-from support.sites import run_site
+from support.sites import compute_source_digest, run_site
 
 from lomara.agent.site.mounts import MAX_REBUILT_ENTRY_COUNT
 from lomara.protocol.box import Release
@@ -16,7 +16,6 @@ from lomara.protocol.tensors import serialize_tensors
 
 pytestmark = pytest.mark.skipif(not shutil.which("bwrap"), reason="needs bubblewrap")
 
-DIGEST = "a" * 64
 # Once `proceed` exists, it records the content of each file that it can read.
 TRAINER = """
 import contextlib, os, time
@@ -35,6 +34,7 @@ def train(model, context):
     (context.state_directory / "contents").write_text(" ".join(contents))
     return TrainResult(model, 1)
 """
+DIGEST = compute_source_digest(TRAINER)
 
 
 def write_files(directory, files):
@@ -138,15 +138,16 @@ def train(model, context):
 
 async def test_trainer_cannot_read_another_tenants_output(worker, tmp_path):
     worker.model = bytes(serialize_tensors({"weight": np.zeros(1, np.float32)}))
-    write_files(tmp_path, {f"state/bundles/{DIGEST}/trainer.py": LOG_READING_TRAINER, "data/a": ""})
+    digest = compute_source_digest(LOG_READING_TRAINER)
+    write_files(tmp_path, {f"state/bundles/{digest}/trainer.py": LOG_READING_TRAINER, "data/a": ""})
     async with run_site(worker, write_bundle_policy(tmp_path, {"data": tmp_path / "data"})):
         for index, name in enumerate(["first", "second"], start=1):
             fields = {"tenants": [name], "members": [Member(name)], "configs": [{"marker": name}]}
-            await worker.send_grant(f"box:{index}", trainer=f"bundle:{DIGEST}", **fields)
+            await worker.send_grant(f"box:{index}", trainer=f"bundle:{digest}", **fields)
             assert (await worker.receive_message(Release)).outcome == "uploaded"
 
     assert (tmp_path / "state/tasks/second/bundle/contents").stat().st_size == 0
-    log_path = tmp_path / f"state/trainer-logs/bundle-{DIGEST[:12]}-data.log"
+    log_path = tmp_path / f"state/trainer-logs/bundle-{digest[:12]}-data.log"
     assert log_path.read_text().split()[1::2] == ["first", "second"]
 
 
@@ -206,8 +207,9 @@ def train(model, context):
 
 @pytest.mark.usefixtures("read_files")
 async def test_system_library_is_found_by_name(worker, tmp_path):
-    write_files(tmp_path, {f"state/bundles/{DIGEST}/trainer.py": LIBRARY_FINDING_TRAINER})
+    digest = compute_source_digest(LIBRARY_FINDING_TRAINER)
+    write_files(tmp_path, {f"state/bundles/{digest}/trainer.py": LIBRARY_FINDING_TRAINER})
 
     async with run_site(worker, write_bundle_policy(tmp_path, {"data": "."})):
-        await worker.send_grant("box:1", trainer=f"bundle:{DIGEST}")
+        await worker.send_grant("box:1", trainer=f"bundle:{digest}")
         assert (await worker.receive_message(Release)).outcome == "uploaded"

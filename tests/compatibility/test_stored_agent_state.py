@@ -7,8 +7,9 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from compatibility.record_agent_state import DIGEST, TRAINER
 from support.scripted_worker import ScriptedWorker, wait_until
-from support.sites import get_delta, run_lease, run_site
+from support.sites import compute_source_digest, get_delta, run_lease, run_site
 
 from lomara.agent.site.policy import load_policy
 from lomara.agent.site.service import open_site
@@ -17,7 +18,7 @@ from lomara.protocol.identifiers import create_task_id
 from lomara.protocol.tasks import Member
 from lomara.protocol.tensors import serialize_tensors
 
-BUNDLE = "bundle:" + "a" * 64
+BUNDLE = f"bundle:{compute_source_digest(TRAINER)}"
 TASK_IDS = {"d384105": "", "92ef98a": "1000-a"}
 
 
@@ -62,7 +63,10 @@ async def test_stored_files_reach_only_their_task(worker, tmp_path, commit, is_s
 @pytest.mark.skipif(not shutil.which("bwrap"), reason="needs bubblewrap")
 @pytest.mark.parametrize("trainers", [("trainer", BUNDLE), (BUNDLE, "trainer")])
 async def test_files_last_through_changes_between_trainer_and_bundle(worker, tmp_path, trainers):
-    async with run_site(worker, extract_state("92ef98a", tmp_path)):
+    path, cache_directory = extract_state("92ef98a", tmp_path), tmp_path / "lomara-agent/bundles"
+    # The recording has a placeholder for the digest, which the agent now verifies.
+    (cache_directory / DIGEST).rename(cache_directory / compute_source_digest(TRAINER))
+    async with run_site(worker, path):
         await acknowledge_stored_update(worker, tmp_path)
         for task, first_count in (("installed", 3), ("bundled", 3), ("new", 1)):
             counts = [await count_leases(worker, task, "1000-a", trainer=x) for x in 2 * trainers]

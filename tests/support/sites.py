@@ -13,7 +13,13 @@ from lomara.agent.site.host import SiteHost
 from lomara.agent.site.policy import load_policy
 from lomara.agent.site.service import open_site
 from lomara.protocol.box import Hello, Release
+from lomara.protocol.bundles import compute_bundle_digest, pack_bundle
 from lomara.protocol.tensors import view_tensors
+
+
+def compute_source_digest(source: str) -> str:
+    """Return the digest of a bundle whose only file, trainer.py, contains `source`."""
+    return compute_bundle_digest(pack_bundle({"trainer.py": source.encode()}))
 
 
 @contextlib.asynccontextmanager

@@ -1,11 +1,12 @@
 """A box's copies of the bundles that its site has approved."""
 
 import asyncio
+import hashlib
 import logging
 import os
 import tempfile
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable
 from pathlib import Path
 
 from lomara.protocol import bundles, routes
@@ -20,6 +21,8 @@ logger = logging.getLogger(__name__)
 
 _MAX_UNUSED_SECONDS = 30 * 86400
 
+_FileDigests = dict[str, bytes]  # SHA-256 by relative path.
+
 
 class BundleCache:
     def __init__(self, root: Path) -> None:
@@ -27,20 +30,15 @@ class BundleCache:
         self.download: Callable[[str], Awaitable[bytes]] | None = None
         self._root = root
         self._downloads: dict[str, asyncio.Task[LomaraError | None]] = {}
-        self._unverified_digests: set[str] = set()
-
-    def request_verification(self, digest: str) -> None:
-        """Compare the files with the digest before their next use, and repair them."""
-        self._unverified_digests.add(digest)
+        self._file_digests: dict[str, _FileDigests] = {}  # By the bundle's digest.
 
     async def fetch_bundle(self, digest: str) -> tuple[Path, str]:
-        """Return the bundle's directory and entry. A download outlives the lease that began it."""
+        """Return the bundle's directory and entry, after repairing the files that have changed.
+
+        A download outlives the lease that began it.
+        """
         directory = self._root / digest
-        is_damaged = False
-        if digest in self._unverified_digests:
-            is_damaged = await asyncio.to_thread(_compute_directory_digest, directory) != digest
-            self._unverified_digests.discard(digest)
-        if is_damaged or not directory.exists():
+        if not await asyncio.to_thread(self._is_intact, digest):
             if digest not in self._downloads:
                 self._downloads[digest] = asyncio.create_task(self._download_bundle(digest))
             if error := await asyncio.shield(self._downloads[digest]):
@@ -54,6 +52,21 @@ class BundleCache:
     def close(self) -> None:
         for download in self._downloads.values():
             download.cancel()
+
+    def _is_intact(self, digest: str) -> bool:
+        """Once the bundle's files are known, those that an unsandboxed trainer adds are ignored."""
+        directory = self._root / digest
+        try:
+            if expected_digests := self._file_digests.get(digest):
+                return _hash_files(_read_files(directory, expected_digests)) == expected_digests
+            names = (path.relative_to(directory).as_posix() for path in directory.rglob("*"))
+            files = _read_files(directory, (x for x in names if not bundles.is_ignored(x)))
+            if bundles.compute_bundle_digest(bundles.pack_bundle(files)) != digest:
+                return False
+        except (OSError, LomaraError):
+            return False
+        self._file_digests[digest] = _hash_files(files)
+        return True
 
     async def _download_bundle(self, digest: str) -> LomaraError | None:
         assert self.download is not None
@@ -71,8 +84,10 @@ class BundleCache:
 
     def _store_bundle(self, digest: str, archive: bytes) -> None:
         files = bundles.unpack_verified_bundle(archive, digest)
+        self._file_digests[digest] = _hash_files(files)
         if (self._root / digest).exists():
             _repair_files(self._root / digest, files)
+            os.utime(self._root / digest)
         else:
             write_directory_atomically(self._root / digest, files)
         for directory in list(self._root.iterdir()):
@@ -83,18 +98,15 @@ class BundleCache:
                 )
 
 
-def _compute_directory_digest(directory: Path) -> str | None:
-    """Return None if the files are unreadable or no valid bundle."""
-    try:
-        paths = {x.relative_to(directory).as_posix(): x for x in directory.rglob("*")}
-        paths = {
-            name: x for name, x in paths.items() if x.is_file() and not bundles.is_ignored(name)
-        }
-        bundles.check_bundle_size(len(paths), sum(x.stat().st_size for x in paths.values()))
-        archive = bundles.pack_bundle({name: x.read_bytes() for name, x in paths.items()})
-    except (OSError, LomaraError):
-        return None
-    return bundles.compute_bundle_digest(archive)
+def _read_files(directory: Path, names: Iterable[str]) -> bundles.BundleFiles:
+    """Return the regular files among `names`. Raises `too_large` beyond a bundle's limits."""
+    paths = {name: path for name in names if (path := directory / name).is_file()}
+    bundles.check_bundle_size(len(paths), sum(x.stat().st_size for x in paths.values()))
+    return {name: path.read_bytes() for name, path in paths.items()}
+
+
+def _hash_files(files: bundles.BundleFiles) -> _FileDigests:
+    return {name: hashlib.sha256(content).digest() for name, content in files.items()}
 
 
 def _repair_files(directory: Path, files: bundles.BundleFiles) -> None:

@@ -148,8 +148,6 @@ class SiteHost(BoxHost):
 
     def record_lease_end(self, grant: Grant, outcome: Outcome, error_type: str | None) -> None:
         del self._slices[grant.lease]
-        if grant.bundle is not None and outcome == "failed":
-            self._programs.bundle_cache.request_verification(grant.bundle)
         fields = {"lease": grant.lease, "outcome": outcome, "error_type": error_type}
         logger.info("lease ended", extra=fields)
 
