@@ -38,12 +38,11 @@ and "Proof" that the journal shows two cases that no rule can tell apart, or a b
 | 7.126 | A removal misses a certificate | `deployment/test_outdated_directory.py::test_removal_revokes_a_reissued_certificate_that_no_node_has_used` | On paper |
 | 7.127 | A restore undoes lifted site rules | `deployment/test_restore_sequences.py::test_restore_after_an_earlier_releases_recovery_keeps_later_site_rules` | Proof |
 | 7.133 | `target_updates` costs a share | `scheduling/test_early_seals.py::test_surplus_of_a_task_with_target_updates_yields_to_another_share` | Yes |
-| 7.169 | A changed cached bundle runs | `agent/test_damaged_state.py::test_changed_bundle_is_repaired_before_a_new_process_runs_it` | No |
 | 7.174 | A `ClientApp` fails on unequal shapes | `agent/test_model_naming.py::test_app_that_checks_unequal_shapes_itself_trains_on_a_file` | On paper |
 | 7.175 | Usage omits an outage | `core/test_usage.py::test_lease_that_trains_through_a_loss_of_the_quorum_is_counted_in_full` | Yes |
-| 7.184 | A constant mask raises the outlier limit | `aggregation/test_optimizers.py::test_model_norm_omits_a_constant_mask_of_smaller_values` | On paper |
+| 7.184 | A constant table raises the outlier limit | `aggregation/test_optimizers.py::test_model_norm_omits_a_constant_table` | Yes |
 | 7.186 | An earlier change of weight blocks a resubmission | `core/test_lease_identity.py::test_submission_can_be_repeated_after_either_release_changed_its_weight` | No: the data was not stored |
-| 7.188 | A box's first failed evaluation is not replaced | `core/test_doubtful_evaluators.py::test_version_on_which_a_box_first_fails_has_a_result` | No |
+| 7.188 | A box's first failed evaluation is not replaced | `core/test_doubtful_evaluators.py::test_version_on_which_a_box_first_fails_has_a_result` | Yes |
 | 7.200 | A `ClientApp` that repeats the keys swaps tensors | `agent/test_model_naming.py::test_app_that_echoes_the_keys_of_equal_shapes_updates_the_right_tensor` | No |
 | 7.254 | An evaluation trains once | `agent/test_flower_order.py::test_app_that_reports_a_duration_is_evaluated_without_training` | No |
 | 7.255 | An evaluation uses an outdated order | `agent/test_flower_order.py::test_order_that_changes_with_the_config_applies_to_the_next_evaluation` | No |
