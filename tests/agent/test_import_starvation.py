@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from support.policies import write_policy
 from support.scripted_worker import wait_until
-from support.sites import run_lease, run_site
+from support.sites import compute_source_digest, run_lease, run_site
 
 from lomara.agent.lease import Lease
 from lomara.agent.site.processes import TrainerProcess
@@ -14,14 +14,13 @@ from lomara.protocol.box import Release
 from lomara.protocol.tensors import serialize_tensors
 from lomara.runtime.files import write_directory_atomically
 
-DIGEST = "ab" * 32
 TRAINER = """
-import pathlib, time
+import os, pathlib, time
 from lomara.trainer import TrainResult
 
 def hang_on_request(phase):
-    while pathlib.Path({directory!r}, phase).exists():
-        pathlib.Path({directory!r}, "hung-" + phase).touch()
+    while pathlib.Path(os.environ["MARKER_DIRECTORY"], phase).exists():
+        pathlib.Path(os.environ["MARKER_DIRECTORY"], "hung-" + phase).touch()
         time.sleep(0.01)
 
 def train(model, context):
@@ -30,12 +29,14 @@ def train(model, context):
 
 hang_on_request("import")
 """
+DIGEST = compute_source_digest(TRAINER)
 
 
 @pytest.fixture
-def policy_path(worker, tmp_path):
+def policy_path(worker, tmp_path, monkeypatch):
+    monkeypatch.setenv("MARKER_DIRECTORY", str(tmp_path))
     worker.model = bytes(serialize_tensors({"weight": np.zeros(1, np.float32)}))
-    files = {"trainer.py": TRAINER.format(directory=str(tmp_path)).encode()}
+    files = {"trainer.py": TRAINER.encode()}
     (tmp_path / "lomara-agent/bundles").mkdir(parents=True)
     for name in ("code", f"lomara-agent/bundles/{DIGEST}"):
         write_directory_atomically(tmp_path / name, files)
