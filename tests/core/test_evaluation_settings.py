@@ -107,3 +107,39 @@ def test_later_change_keeps_the_pool_of_the_changed_member():
     site.deliver_orders()
 
     assert [get_result(x.versions[0]) for x in site.state.tasks.values()] == [(1, 2), (2, 3)]
+
+
+@pytest.mark.parametrize(("initial_limit", "expected_loss"), [(None, 4), (10, 3)])
+def test_late_evaluation_keeps_the_max_sample_count_of_its_version(initial_limit, expected_loss):
+    scenario = Scenario()
+    scenario.submit(evaluation_box_count=2, max_sample_count=initial_limit)
+    late_lease = scenario.grant("c")
+    run_round(scenario, 1.0)
+    for limit in (20, 1):
+        scenario.apply(UpdateTask("task", {"max_sample_count": limit}, None))
+    send_evaluation(scenario, late_lease, 5.0, sample_count=30)
+    run_round(scenario, 1.0, 5.0, sample_counts=(10, 30))
+
+    versions = scenario.state.tasks["task"].versions
+    assert [get_result(version) for version in versions[:2]] == [(expected_loss, 2), (3, 2)]
+
+
+def test_latest_version_without_evaluations_takes_the_new_max_sample_count():
+    scenario = Scenario()
+    scenario.submit(evaluation_box_count=2, max_sample_count=10)
+    scenario.grant("c")
+    scenario.apply(UpdateTask("task", {"max_sample_count": None}, None))
+    run_round(scenario, 1.0, 5.0, sample_counts=(10, 30))
+
+    assert get_result(scenario.state.tasks["task"].versions[0]) == (4, 2)
+
+
+def test_kept_pool_is_weighted_with_the_previous_max_sample_count():
+    site = Site(2, "abc")
+    site.submit(evaluation_box_count=3)
+    for box in "ab":
+        site.evaluate(site.grant(box), 1)
+    site.apply(UpdateTask("task", {"max_sample_count": 1}, None))
+    site.deliver_orders()
+
+    assert site.task.versions[0].evaluation["loss"].weight == 20

@@ -274,6 +274,9 @@ def apply_due_changes(context: Context, job: Job) -> None:
             and _is_lease_changed(spec, task.spec, state.format_version, _EVALUATION_KEYS)
         ]
         _retire_previous_settings(context, job, changed_tasks)
+        for previous, task in zip(previous_specs, tasks, strict=True):
+            if task in changed_tasks:
+                _record_max_sample_count(task, previous)
     revoke_unusable_leases(context, job)
     # An observer derives what it knows of a job from the spec that the job had at first.
     context.observer.on_job_removed(job)
@@ -287,6 +290,15 @@ def _update_rankings(task: Task, previous: TaskSpec) -> None:
         record_ranking(task, previous)
     else:
         task.rankings = []
+
+
+def _record_max_sample_count(task: Task, previous: TaskSpec) -> None:
+    """An evaluation that was leased before a change can arrive after it."""
+    for version in task.versions:
+        if version is task.versions[-1] and not is_evaluation_closed(task, version):
+            version.max_sample_count = None
+        elif version.max_sample_count is None:
+            version.max_sample_count = previous.max_sample_count or 0
 
 
 def _retire_previous_settings(context: Context, job: Job, changed_tasks: list[Task]) -> None:

@@ -121,7 +121,9 @@ def count_evaluation(
             job.evaluators.add(box.name)
         if box.name in version.evaluated_boxes or (version.number == 0 and task.has_replaced_trunk):
             continue
-        weight = min(weight, spec.max_sample_count or weight)
+        if (max_sample_count := version.max_sample_count) is None:
+            max_sample_count = spec.max_sample_count
+        weight = min(weight, max_sample_count or weight)
         add_evaluation_ranges(job, version, scalars)
         add_scalars(job, version.evaluation, scalars, weight)
         if count_non_finite(job.scalars, version.evaluation, scalars):

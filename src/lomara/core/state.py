@@ -294,6 +294,8 @@ class Version(Struct):
     min_sequences: dict[str, dict[str, int]] = {}
     # By pool ID: the leases of revoked boxes, whose evaluations a gateway may still hold.
     cancelled_leases: dict[str, tuple[str, ...]] = {}
+    # Of its evaluations, if the task's settings have changed since. 0: no limit. None: the task's.
+    max_sample_count: int | None = None
 
     @property
     def pending_count(self) -> int:
