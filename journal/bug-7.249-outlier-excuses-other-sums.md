@@ -8,3 +8,4 @@
 - **Tests:** `tests/verification/test_outlier_claims.py`, of which nine cases failed first. Two runs on a real cluster, one with gateways and `min_sum_size = 2`, had 40 published and 10 pending outliers, and no claim was refuted.
 - **Cost:** None.
 - **Follow-up (a new tester, a model):** Read the change and its tests, and found no error.
+- **Real follow-up (a new tester, a model):** `lomara verify` passed two real versions with an outlier, and refused both with another site's update discounted too. No pooled outlier occurred.

@@ -7,3 +7,4 @@
 - **Test:** `tests/gateway/test_egress_failure.py::test_gateway_restarts_on_a_full_disk`, which failed first. In the real run the gateway now restarts and serves its boxes.
 - **Limit:** A start with a changed policy still needs space.
 - **Follow-up (a new tester, a model):** Read the change, and reran its test after [7.275](bug-7.275-crash-loses-held-evaluations.md), whose files a start only reads.
+- **Real follow-up (a new tester, a model):** With a file size limit of 0, a gateway restarted with held updates and evaluations, which all counted once the limit was lifted. With three workers, two of three runs published nothing within 100 and 200 s. The one inspected had the wait that 7.277 describes.

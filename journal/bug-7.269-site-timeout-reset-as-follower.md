@@ -9,3 +9,4 @@ Fixed. No release has it: it came with the fix of 7.227.
 - **Test.** `test_site_timeout_resets_only_after_an_hour_as_the_leader`, which failed first.
 - **Cost.** A coordinator keeps a doubled timeout until it has led for an hour.
 - **Follow-up.** A new tester, a model, read it, and made the timeouts and their resets per site (7.288). Its test still passes.
+- **Real follow-up (a new tester, a model):** With a site that never reached the leader, 13 real terms grew from about 25 s to 244 s. The reset after an hour was not run.

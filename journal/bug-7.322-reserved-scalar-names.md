@@ -7,3 +7,4 @@
 - **Test:** `test_affinity_and_timings_admit_no_metric_of_those_names` in `tests/agent/test_policy_enforcement.py`.
 - **Real run:** The version has no metric.
 - **Cost:** A trainer must rename such a metric.
+- **Real follow-up (a new tester, a model):** It held on real processes in a merged job, also for evaluations and non-finite values.

@@ -6,3 +6,4 @@
 - **Fix:** Each gets a copy.
 - **Test:** `test_each_merged_member_gets_the_datasets_options` in `tests/agent/test_policy_enforcement.py`.
 - **Real run:** The head is 2.
+- **Real follow-up (a new tester, a model):** It held on real processes for three members that mutate list options in `train` and `evaluate`.

@@ -6,3 +6,4 @@
 - **Fix:** The agent stops the newest leases that exceed the new capacity.
 - **Test:** `test_lower_capacity_applies_without_a_welcome` in `tests/agent/test_policy_enforcement.py`.
 - **Real run:** One trainer runs.
+- **Real follow-up (a new tester, a model):** Disconnected real boxes obeyed lower slots, compute and uplink, and two other edits stopped nothing.

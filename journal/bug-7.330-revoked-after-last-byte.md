@@ -6,3 +6,4 @@
 - **Fix:** Every lease whose last byte was sent asks for its answer. Its Release keeps its outcome.
 - **Test:** `test_lease_revoked_after_its_last_byte_asks_for_its_answer` in `tests/agent/test_late_answers.py`.
 - **Real run:** The box gets its answer.
+- **Real follow-up (a new tester, a model):** Under stalled links, policy edits and kills, 126 published updates had their receipts and residuals. The leases of 65 had been revoked.

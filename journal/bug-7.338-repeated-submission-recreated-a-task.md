@@ -6,3 +6,4 @@
 - **Fix:** Both requests carry the first one's start time, and each has its own idempotency key. In the real rerun, no deletion after the first read of that time was undone. A deletion before that read can still count as earlier than the call, as for any submission.
 - **Test:** `test_repetition_has_the_start_time_of_the_first_request` in `tests/client/test_resubmission.py`, which failed first.
 - **Cost:** None. Like every retry, it is protected only by upgraded coordinators, because earlier releases have no start time.
+- **Real follow-up (a new tester, a model):** A proxy held or dropped one message of a real repetition while its task was deleted. None of 28 deletions was undone.

@@ -5,3 +5,4 @@
 - **Cause:** `abandon_leases` covered the running and the unanswered leases, but not the Hello's list.
 - **Fix:** It covers that list too.
 - **Test:** `test_policy_change_covers_a_lease_that_ended_after_the_hello` in `tests/agent/test_repeated_evaluation.py`, which failed first.
+- **Real follow-up (a new tester, a model):** A real box repeated the evaluation without the policy edit, and not with it. That run preceded acknowledged evaluations (7.298).

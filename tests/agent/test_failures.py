@@ -155,6 +155,31 @@ async def test_lease_after_a_hung_evaluation_trains(worker, tmp_path):
         assert (await run_lease(worker, "box:2", evaluate=True)).outcome == "uploaded"
 
 
+_SAME_CONFIG = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="7.360: a Revoke does not state its cause"
+)
+
+
+@pytest.mark.parametrize("config", [{"step": 2}, pytest.param({}, marks=_SAME_CONFIG)])
+async def test_lease_after_a_change_of_the_task_evaluates(worker, tmp_path, config):
+    source = """
+    def evaluate(model, context):
+        if not Path("started").exists():
+            Path("started").touch()
+            time.sleep(600)
+        return EvaluationResult(3, {"loss": 0.5})
+    """
+    async with run_site(worker, install_trainer(tmp_path, source)):
+        await worker.send_grant("box:1", evaluate=True)
+        await wait_until((tmp_path / "code/started").exists)
+        await worker.send_message(Revoke("box:1"))
+        await worker.receive_message(Release)
+        await worker.send_grant("box:2", evaluate=True, configs=[config])
+        await wait_until(lambda: b'"outcome":"uploaded"' in worker.received_bytes)
+
+    assert b'"loss":0.5' in worker.received_bytes
+
+
 async def test_box_offers_the_trainers_and_datasets_that_work(worker, tmp_path, caplog):
     trainers = {
         "import": {"entry": "missing"},

@@ -168,6 +168,16 @@ def test_described_update_size_is_the_encoded_size(encoding):
     assert (info.parameter_count, info.norm) == (5001, pytest.approx(2 * 5000**0.5))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.368: only stored names match")
+def test_head_tensor_that_is_tied_to_the_trunk_is_not_shared_silently():
+    tensors = {name: np.zeros(2, np.float32) for name in ("embedding", "head.bias")}
+    model = serialize_tensors(tensors, {"head.weight": "embedding"})
+
+    info = describe_model(model, create_spec(merge_family="f", head_tensors=("head.*",)))
+
+    assert any("head.weight" in warning for warning in info.warnings)
+
+
 def test_trunk_signature_depends_only_on_the_trunk():
     spec = create_spec(merge_family="f", head_tensors=("head*",))
     first, other_head, other_trunk = (

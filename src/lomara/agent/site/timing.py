@@ -6,6 +6,8 @@ import time
 from collections.abc import AsyncIterator
 from dataclasses import dataclass
 
+from lomara.protocol.tasks import TrainerConfig
+
 # Of the time that the training and the upload are not expected to need.
 _SPARE_TIME_FRACTION = 0.75
 # Of the lease's remaining time, because the expected durations may be far too long.
@@ -17,7 +19,8 @@ class TaskHistory:
     """What the box's earlier leases of one task measured."""
 
     train_seconds: float | None = None  # Real seconds, at a work_fraction of 1.
-    is_evaluation_unfinished: bool = False  # The last lease ended inside `evaluate`.
+    # Those of the last lease, if it ended inside `evaluate`.
+    unfinished_evaluation_configs: list[TrainerConfig] | None = None
     has_member_failed: bool = False  # In the last merged training that returned an update.
 
 

@@ -181,10 +181,11 @@ class TrainerWork:
 
     async def _evaluate_before_training(self, result: WorkResult) -> None:
         """Neither an exception, a crash nor a hang in `evaluate` may stop the task's training."""
-        if self._history.is_evaluation_unfinished:
-            self._history.is_evaluation_unfinished = False
+        # A change of config revokes the lease, which does not indicate a hang.
+        if self._history.unfinished_evaluation_configs == self._grant.configs:
+            self._history.unfinished_evaluation_configs = None
             return
-        self._history.is_evaluation_unfinished = True
+        self._history.unfinished_evaluation_configs = self._grant.configs
         timeout_seconds = self._compute_evaluation_timeout()
         try:
             async with self._timer.apply_timeout(timeout_seconds):
@@ -195,7 +196,7 @@ class TrainerWork:
             result.error_type = "evaluate.timeout"
         except WorkError as error:
             result.error_type = f"evaluate.{error.error_type.removeprefix('evaluate.')}"[:64]
-        self._history.is_evaluation_unfinished = False
+        self._history.unfinished_evaluation_configs = None
         if not self.process.is_alive:
             self._release_process()
             await self._acquire_process()
