@@ -1,6 +1,8 @@
 """Estimates of each job's real training time, and of each box's real speed and uplink."""
 
 import math
+from collections.abc import Sequence
+from statistics import median_low
 
 from lomara.protocol.box import Release
 from lomara.scheduling import policy
@@ -13,6 +15,18 @@ def estimate_fixed_seconds(box: BoxState, job: JobState, work_fraction: float) -
     """Return the time of the download and the training, which no uplink slice changes."""
     download_seconds = job.download_megabits / box.capacity.downlink_mbps
     return download_seconds + job.train_seconds * box.slowdown * work_fraction
+
+
+def correct_common_slowdown(job: JobState, boxes: Sequence[BoxState]) -> None:
+    """Make a new job's estimate for its median box equal its declared train_seconds.
+
+    If most boxes appear slow, the tasks that measured them have understated their train_seconds.
+    """
+    groups = {box.group for box in boxes}
+    groups = {group for group in groups if job.requirements.is_offered_by(group.capacity)}
+    slowdown = median_low([x.slowdown for x in boxes if x.is_online and x.group in groups] or [1.0])
+    if slowdown > policy.UNMEASURED_MARGIN:
+        job.train_seconds /= slowdown
 
 
 def count_megabits(held: HeldLease, start: float, end: float, max_rate: float) -> float:

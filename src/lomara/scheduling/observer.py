@@ -3,6 +3,7 @@
 import math
 from collections.abc import Callable
 
+from lomara.core.demand import is_waiting_for_members
 from lomara.core.observer import StateObserver, StopReason
 from lomara.core.state import Box, ClusterState, Job, Lease
 from lomara.protocol.box import Release
@@ -16,6 +17,11 @@ from lomara.scheduling.ledger import WINDOW_SECONDS
 from lomara.scheduling.planner import Planner, compute_task_weights
 from lomara.scheduling.preferences import record_participation
 from lomara.scheduling.queue import BoxQueue
+
+
+def _get_declared_seconds(job: JobState) -> float:
+    """A merged job's train_seconds are the greatest of its members'."""
+    return job.job.spec.train_seconds
 
 
 class SchedulingObserver(StateObserver):
@@ -81,7 +87,7 @@ class SchedulingObserver(StateObserver):
         charges = job.charges if job else self._find_charges(lease)
         if not charges:
             return
-        job = charges[0][0]
+        job = job or max((group for group, _ in charges), key=_get_declared_seconds)
         seconds = estimates.estimate_fixed_seconds(box, job, lease.work_fraction)
         if lease.train:
             seconds += job.upload_megabits / min(lease.uplink_mbps, box.uplink_limit)
@@ -200,6 +206,7 @@ class SchedulingObserver(StateObserver):
         state = self.jobs.get(job.name)
         if state is None:
             state = self.jobs[job.name] = JobState(job, now)
+            estimates.correct_common_slowdown(state, self.fleet.indexed_boxes)
             self._inherit(state)
         is_pending = all(tasks[name].status == "running" for name in job.tasks)
         if is_pending != state.is_pending:
@@ -211,6 +218,8 @@ class SchedulingObserver(StateObserver):
             self._are_jobs_changed = True
         if (is_pending or job.demand != "none") != (state.index >= 0):
             self._are_jobs_changed = True
+        if (is_waiting := is_waiting_for_members(job)) != state.is_waiting:
+            state.is_waiting, self._are_jobs_changed = is_waiting, True
         self._are_delays_due |= job.open_round.open_time != state.open_time
         state.update_times(self.state)
         state.search_count = -1
@@ -242,7 +251,10 @@ class SchedulingObserver(StateObserver):
                 parts = self._divide_lease(held.lease)
                 fraction = sum(parts[name] for name in tasks)
                 record_participation(held, -1)
-                held.job, held.charges = job, [*held.charges, (job, fraction)]
+                held.charges = [*held.charges, (job, fraction)]
+                # The slowest group's estimates describe a lease from before the split.
+                groups = [job, held.job] if self.jobs.get(held.job.job.name) is held.job else [job]
+                held.job = max(groups, key=_get_declared_seconds)
                 record_participation(held, 1)
                 job.lease_count += 1
                 job.uplink_mbps += held.uplink_mbps * fraction
@@ -253,6 +265,8 @@ class SchedulingObserver(StateObserver):
             job.ledger.load(parent.ledger.save(now, sum(parts[name] for name in tasks)))
             job.is_pending, job.pending_since = True, parent.pending_since
             job.train_seconds, job.lag_seconds = parent.train_seconds, parent.lag_seconds
+            if _get_declared_seconds(job) < _get_declared_seconds(parent):
+                job.train_seconds *= _get_declared_seconds(job) / _get_declared_seconds(parent)
             job.totals, job.discard_times = job.ledger.get_totals(now), parent.discard_times
         if parent and parent.job is job.job:
             self._reset_estimates(parent, job)

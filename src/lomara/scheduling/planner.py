@@ -119,6 +119,7 @@ class Planner:
         indices = [job.index for job in tasks.values()]
         fractions = weights / np.bincount(indices, weights)[indices] if tasks else weights
         maximums = fractions * [job.supply.slot_count * job.is_pending for job in tasks.values()]
+        maximums *= [not job.is_waiting for job in tasks.values()]
         estimates = estimate_entitlements(self.capacity[0], claims, maximums)
         if is_urgent:
             corrections = [self._corrections.get(name, 1.0) for name in tasks]

@@ -1,0 +1,19 @@
+# 7.367 An understated `train_seconds` cost another tenant's new task its share
+
+**Finder.** The core tester, a model.
+
+**How it showed.** On a real cluster at `time_scale = 12`, a task declared `train_seconds = 30` and took 200 s. After 800 s
+another tenant submitted a task with a correct 200. It got almost no lease for its first round, although slots were idle,
+and 0.75 and 0.76 in its first window. With a correct first task it got 0.95.
+
+**Cause.** `_record_training` explains a training time as the job's time multiplied by the box's slowdown, which all jobs
+share. Part of the first task's error stayed in every slowdown, so no lease of the new task seemed to meet its deadline.
+
+**Fix.** `train_seconds` is defined for a box of median speed. If the median slowdown of a new job's online boxes exceeds 1.5,
+the job's first estimate is divided by it. Below that, nothing changes. A new job whose boxes really are that slow starts
+from its declared time, as on boxes that were never measured.
+
+**Not tried.** Renormalizing all slowdowns continuously would change every schedule. In 11 simulated combinations of error,
+`max_staleness` and arrival time, the least share rose from 0.54 to 0.99 without it.
+
+**Test.** `tests/scheduling/test_understated_training.py`.
