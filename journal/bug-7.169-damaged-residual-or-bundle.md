@@ -13,4 +13,4 @@
 - **Fix:** Each lease starts with it. The same run gave 8, with one more download. The agent remembers each file's SHA-256, because the digest of the whole directory would make an unsandboxed trainer's output files cost a download in every lease.
 - **Cost:** For each lease, 1 ms with 11 files and 100 kB, and 0.15 s with 2,000 files and 32 MB. A directory with added files costs one download after each start of the agent. An unsandboxed trainer that rewrites a file of its bundle costs one in each lease.
 - **Not covered:** Added files stay, also modules, since they may be an unsandboxed trainer's. A change during a lease is found by the next one. Both need the agent's own access.
-- **Tests:** `tests/agent/test_damaged_state.py`. A deleted file now fails no lease. Six test files cached their code under the digest `aaa…`, and now use the real one, with the same assertions.
+- **Tests:** `tests/agent/test_damaged_state.py`. A deleted file now fails no lease. Seven test files cached their code under a placeholder digest, and now use the real one, with the same assertions.

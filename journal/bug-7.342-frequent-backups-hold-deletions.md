@@ -11,3 +11,6 @@
 - **Cost.** One optional query parameter.
 - **Tests.** `tests/api/test_backup_deletions.py` and `tests/deployment/test_slow_backup.py`. The former expected failure,
   `test_later_backups_do_not_hold_a_blob_that_was_released_before_them`, now passes the snapshot's time, and also asserts when the blob is deleted.
+- **Review.** A new tester, a model, restored nine backups whole on real processes. They overlapped others, were paused for up to 330 s, or spanned a leader's kill, its pause
+  or clock steps of 1 h. With a backup every 20 s, the number of blob files levelled off after 120 s. In one run on overloaded CPUs it still rose after 180 s.
+  An election may have left orphans there, but the logs were not kept, and a run with a killed leader was too short to settle it.
