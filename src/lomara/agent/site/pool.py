@@ -5,8 +5,9 @@ import os
 import time
 from pathlib import Path
 
+from msgspec.structs import astuple
+
 from lomara.agent.site.cpus import CpuDemand, assign_cpus, count_cpus
-from lomara.agent.site.policy import TrainerPolicy
 from lomara.agent.site.processes import TrainerProcess
 from lomara.agent.site.programs import Program
 from lomara.agent.site.sources import SourceFiles
@@ -51,7 +52,7 @@ class TrainerPool:
         self._checking: dict[TrainerProcess, float] = {}  # The end of each one's time slice.
         self._idle: list[TrainerProcess] = []  # Least recently used first.
         self._newest: dict[str, TrainerProcess] = {}  # Of each unsandboxed program, by log name.
-        self._loaded_trainers: list[TrainerPolicy] = []  # An import of each has succeeded.
+        self._max_load_seconds: dict[tuple[str, ...], float] = {}  # By TrainerPolicy.
         self._exempt_checks: dict[TrainerProcess, int] = {}  # Each one's last memory_bytes.
         self._oversized_log_names: set[str] = set()  # Of the checks that outgrew their exemption.
         self._throttle = CpuThrottle()
@@ -83,9 +84,10 @@ class TrainerPool:
         process = self._newest.get(program.log_name)
         return process.load_seconds if process else 0.0
 
-    def has_loaded(self, program: Program) -> bool:
-        """Return whether any import of the program's code has succeeded."""
-        return program.trainer in self._loaded_trainers
+    def has_loaded(self, program: Program, min_seconds: float) -> bool:
+        """Return whether an import of the program's code succeeded after at least min_seconds."""
+        seconds = self._max_load_seconds.get(astuple(program.trainer))
+        return seconds is not None and seconds >= min_seconds
 
     def is_load_outdated(self, program: Program) -> bool:
         """Return whether find_load_error may now give another answer. It reads the disk."""
@@ -267,8 +269,8 @@ class TrainerPool:
         return process
 
     def _finish_load(self, process: TrainerProcess) -> None:
-        if process.is_alive and not self.has_loaded(process.program):
-            self._loaded_trainers.append(process.program.trainer)
+        if process.is_alive and not self.has_loaded(process.program, process.load_seconds):
+            self._max_load_seconds[astuple(process.program.trainer)] = process.load_seconds
         self._update_cpus()
 
     def _discard_dead_processes(self) -> None:

@@ -39,6 +39,8 @@ from lomara.runtime.files import map_file, write_file_atomically
 logger = logging.getLogger(__name__)
 
 _Result = TypeVar("_Result")
+# An import counts as hung once it outlasts the longest successful one by this much.
+_MAX_IMPORT_OVERRUN_SECONDS = 30.0
 
 
 class TrainerWork:
@@ -158,8 +160,10 @@ class TrainerWork:
             await self._run_step(self.process.wait_until_loaded())
         finally:
             # A slow import gets longer leases, which one that never ends must not.
-            if not was_loaded and self._pool.has_loaded(self.process.program):
-                self._has_slow_import = self._is_import_slow(self._timer.get_time() - start_time)
+            wait_seconds = self._timer.get_time() - start_time
+            min_seconds = wait_seconds - _MAX_IMPORT_OVERRUN_SECONDS
+            if not was_loaded and self._pool.has_loaded(self.process.program, min_seconds):
+                self._has_slow_import = self._is_import_slow(wait_seconds)
 
     def _is_import_slow(self, wait_seconds: float) -> bool:
         """Return whether less time is left to train than wait_seconds or grant.train_seconds."""
