@@ -1,5 +1,7 @@
 """A reused trainer process must have neither another dataset's cache nor replaced code."""
 
+import os
+
 import numpy as np
 import pytest
 from support.policies import write_policy
@@ -25,6 +27,10 @@ spec.loader.exec_module(library := importlib.util.module_from_spec(spec))
 """
 POOL_STEP = "pool.apply(workers.load_step)"
 FORKSERVER_POOL = "pool = multiprocessing.get_context('forkserver').Pool(1)"
+LOKY_POOL = """
+from joblib.externals.loky import get_reusable_executor
+(executor := get_reusable_executor(1, timeout=600)).submit(int).result()
+"""
 PRELOAD = """
 import os
 os.environ["PYTHONPATH"] = os.pathsep.join([os.getcwd(), os.environ.get("PYTHONPATH", "")])
@@ -89,6 +95,12 @@ async def test_cached_data_serves_only_its_dataset_and_path(worker, tmp_path):
         pytest.param("pool = multiprocessing.get_context('spawn').Pool(1)", POOL_STEP, id="spawn"),
         pytest.param(FORKSERVER_POOL, POOL_STEP, id="forkserver"),
         pytest.param(PRELOAD + FORKSERVER_POOL, POOL_STEP, id="preload"),
+        pytest.param(
+            LOKY_POOL,
+            "executor.submit(workers.load_step).result()",
+            id="joblib",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.375"),
+        ),
     ],
 )
 async def test_replaced_module_outside_sys_modules_is_reloaded(worker, tmp_path, setup, step):
@@ -110,3 +122,18 @@ async def test_spawning_trainer_is_reused_also_if_its_worker_lacks_lomara(worker
             await run_lease(worker, f"box:{index + 1}")
 
     assert list_steps(worker) == [1, 2, 3]
+
+
+async def test_spawned_worker_caches_no_bytecode_of_the_trainer(worker, tmp_path, monkeypatch):
+    monkeypatch.delenv("PYTHONDONTWRITEBYTECODE", raising=False)
+    monkeypatch.setenv("PYTHONPYCACHEPREFIX", str(tmp_path / "bytecode"))
+    write_trainer(tmp_path, "pool = multiprocessing.get_context('spawn').Pool(1)", POOL_STEP)
+    path = tmp_path / "code/library.py"
+    async with run_site(worker, write_policy(tmp_path, trainers=TRAINERS)):
+        for step in (1, 2):
+            path.write_text(f"import psutil\nSTEP = {step}")
+            os.utime(path, (1e9, 1e9))
+            await run_lease(worker, f"box:{step}")
+
+    assert list_steps(worker) == [1, 2]
+    assert list(tmp_path.glob("bytecode/**/psutil/*.pyc"))  # Installed packages are still cached.

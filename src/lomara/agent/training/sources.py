@@ -84,8 +84,24 @@ class _LoadLog:
         return entries
 
 
+def _limit_bytecode_caching() -> None:
+    """Cache only installed packages, which each new worker would otherwise compile again.
+
+    Cached bytecode would hide a replacement that keeps a file's size and modification second.
+    """
+    set_data, library_directory = SourceFileLoader.set_data, os.path.dirname(os.__file__) + os.sep
+
+    def write_bytecode(loader: SourceFileLoader, *arguments: Any, **keywords: Any) -> None:
+        path = str(loader.path)
+        if path.startswith(library_directory) or "-packages/" in path:
+            set_data(loader, *arguments, **keywords)
+
+    SourceFileLoader.set_data = write_bytecode  # type: ignore[method-assign,assignment]
+
+
 def join_load_log(path: str, file_id: tuple[int, int]) -> None:
     """Record a spawned worker's modules in the log at `path`, if it has that device and inode."""
+    _limit_bytecode_caching()
     status = os.stat(path)
     if (status.st_dev, status.st_ino) == file_id:
         log = _LoadLog(os.open(path, os.O_RDWR), path)
