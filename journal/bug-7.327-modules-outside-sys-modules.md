@@ -8,3 +8,4 @@
 - **Real run:** Both replaced modules run in the next lease.
 - **Spawned workers:** `spawn` and `forkserver` workers inherit no descriptor. Unpickling their preparation data opens the memory file through `/proc`, and records the modules that a fork server preloaded. A worker that cannot do so starts without a recorder. In a real run, the lease after the replacement ran the new module.
 - **Not covered:** Programs that a trainer starts without `multiprocessing`, such as with `subprocess`, record nothing.
+- **Follow-up, by a model that did not write the fix:** Eleven trainers ran on real boxes, both installed and as sandboxed bundles: `DataLoader` workers of each start method, pools, a manager, `concurrent.futures`, nested workers and `joblib`. All trained. All ran a replaced module in the next lease, except lasting `joblib` workers (7.375). Cached bytecode could still hide a replacement (7.374).

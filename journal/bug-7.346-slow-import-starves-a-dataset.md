@@ -10,3 +10,5 @@
 - **Failed attempt:** Learning the training time from every expired lease without timings left the buffered task starving, and extended 7.369 to those boxes.
 - **Open:** Code whose import has never succeeded on the box is not reported, because a hung import would get leases of 15 minutes. Neither is a private task's bundle, which could choose the error from the data. In the model, a sandboxed bundle's first import is then evicted for ever in 1 of 12 cases without `timings`. Sandboxed bundles never shared a process, so 7.320 did not cause that.
 - **Test:** `tests/scheduling/test_slow_imports.py`, whose sandboxed case is expected to fail, and `tests/agent/test_import_starvation.py`. The latter's expected failure was replaced: it gave the pool leases of no duration, which only waiting or sharing a process could pass.
+- **Follow-up, by a model that did not write the fix:** On a real box behind a gateway, with a 15 s import and no `timings`, two tasks, and three with suspension, all published before and after a failover and a cancellation. The nodes and gateway of 92ef98a accept and count `slow_import`, and the second task starves there, so the upgrade order in CHANGELOG.md matters. No timing left the box. The error tells the cluster, which sees each lease's duration anyway, that the lease waited for an import; docs/hospital.md now says so. The fix caused 7.373.
+- **Review of the tests:** Eight scheduler cases fail without `record_slow_import`. They use a model of the pool, so no test joins the real pool and the scheduler. The replacement dropped the passing case of one dataset on the real pool, which is restored. The rule for private bundles had no test, and now has one.

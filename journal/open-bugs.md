@@ -84,4 +84,5 @@ and "Proof" that the journal shows two cases that no rule can tell apart, or a b
 | 7.363 | A withdrawal covers another tenant's task | `core/test_merged_site_rules.py::test_withdrawal_spares_a_merged_task_of_another_tenant_with_that_name` | No |
 | 7.364 | A split drops residuals | `agent/test_late_answers.py::test_next_update_of_a_merged_task_carries_its_residual` | No |
 | 7.368 | A tied head tensor is shared | `protocol/test_tensor_layout.py::test_head_tensor_that_is_tied_to_the_trunk_is_not_shared_silently` | No |
-| 7.369 | A hung trainer gets ever longer leases | `scheduling/test_slow_imports.py::test_task_publishes_in_every_window_beside_a_hung_trainer` | No |
+| 7.369 | A hung trainer gets ever longer leases | `scheduling/test_slow_imports.py::test_task_publishes_in_every_window_beside_a_hung_trainer` | Yes |
+| 7.375 | A `joblib` worker keeps a replaced module | `agent/test_process_reuse.py::test_replaced_module_outside_sys_modules_is_reloaded` | On paper |

@@ -130,7 +130,7 @@ async def test_private_bundle_reports_no_slow_import(
 ):
     schedule_expiry = mock.create_autospec(Lease._schedule_expiry)
     monkeypatch.setattr(Lease, "_schedule_expiry", schedule_expiry)
-    privacy = PrivacySpec(clip_norm=1.0, noise_multiplier=1.0) if is_private else None
+    privacy = PrivacySpec(clip_norm=1.0, max_epsilon=1.0) if is_private else None
     fields = {"trainer": f"bundle:{DIGEST}", "timeout_seconds": 600, "train_seconds": 600}
     async with run_site(worker, policy_path):
         assert (await run_lease(worker, "box:1", **fields)).outcome == "uploaded"
