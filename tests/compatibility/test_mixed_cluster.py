@@ -6,10 +6,14 @@ from types import SimpleNamespace
 from unittest import mock
 
 import msgspec
+import numpy as np
 import pytest
+import safetensors.numpy
 
 from lomara.consensus.log import LogTail
 from lomara.coordinator import driver
+from lomara.coordinator.api import transfers
+from lomara.coordinator.api.blob_operations import StorageTargets
 from lomara.coordinator.snapshots import SNAPSHOT_INTERVAL_SECONDS
 from lomara.core.commands import AdvanceTime
 from lomara.core.state import FORMAT_VERSION
@@ -97,3 +101,18 @@ def test_spec_has_a_later_key_only_if_it_is_set():
     assert "bundle" not in convert_to_table(TaskSpec(trainer="trainer", **keys))
     spec = TaskSpec(bundle="0" * 64, **keys)
     assert msgspec.json.decode(msgspec.json.encode(convert_to_table(spec)), type=TaskSpec) == spec
+
+
+async def test_follower_sends_the_spec_that_the_first_release_needs_for_storage(monkeypatch):
+    keys = {"name": "task", "tenant": "tenant", "dataset": "data", "trainer": "trainer"}
+    spec = TaskSpec(**keys, min_updates=1, train_seconds=1, round_seconds=1)
+    forwarder = mock.AsyncMock()
+    forwarder.call_leader.return_value = msgspec.json.encode(StorageTargets(1.0, 2, []))
+    monkeypatch.setattr(transfers, "BlobPeers", lambda _: mock.Mock(store=mock.AsyncMock()))
+    handlers = transfers.BlobTransfers(forwarder=forwarder, node=None, check_download=None)
+
+    await handlers._store_model(None, spec, safetensors.numpy.save({"weight": np.ones(4)}))
+    handlers.close()
+
+    (envelope,) = forwarder.call_leader.call_args.args
+    assert msgspec.json.decode(envelope.body, type=TaskSpec) == spec

@@ -132,3 +132,11 @@ def test_corrupt_blob_can_be_accepted_as_missing(
             restore_backup(damaged_path, cluster.directory)
         state = restore_backup(damaged_path, cluster.directory, accept_missing_blobs=True)
     assert [blob.id for blob in state.blobs.values() if not blob.copies] == [blob_path.name]
+
+
+def test_backup_that_got_no_snapshot_can_be_repeated_in_its_directory(tmp_path: Path) -> None:
+    client = mock.Mock()
+    client.session.send.side_effect = LomaraError("no_quorum", "no leader answers")
+    for _ in range(2):
+        with pytest.raises(LomaraError, match="no leader answers"):
+            create_backup(client, tmp_path / "monday")

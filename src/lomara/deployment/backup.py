@@ -62,7 +62,6 @@ def create_backup(client: Client, output_directory: Path) -> ClusterState:
     if output_directory.exists() and any(output_directory.iterdir()):
         raise LomaraError("conflict", f"{output_directory} is not empty")
     output_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-    blob_store = BlobStore(output_directory / BLOB_DIRECTORY_NAME)
     route = routes.CREATE_SNAPSHOT
     failed_ids: set[str] = set()
     for attempt_count in range(1, MAX_ATTEMPT_COUNT + 1):
@@ -70,6 +69,8 @@ def create_backup(client: Client, output_directory: Path) -> ClusterState:
             route.method, route.format_path(), lambda reply: reply.read(), is_transfer=True
         )
         state, _ = decode_snapshot(snapshot)
+        # Until a snapshot arrives, output_directory stays empty, so the command can be repeated.
+        blob_store = BlobStore(output_directory / BLOB_DIRECTORY_NAME)
         errors = _download_blobs(client, state, blob_store)
         # A leader postpones deletions during a backup, but its successor does not know of it.
         # So a blob is unreadable only if a later snapshot also references it.

@@ -11,7 +11,7 @@ import tempfile
 from collections.abc import AsyncGenerator, Awaitable, Callable, Iterator
 from contextlib import aclosing, contextmanager, suppress
 from pathlib import Path
-from typing import IO
+from typing import IO, Any
 
 import msgspec
 from aiohttp import web
@@ -122,7 +122,7 @@ class BlobTransfers:
         if spec.privacy is not None:
             info.privacy = await asyncio.to_thread(plan_budget, spec.privacy, spec.max_versions)
         with memoryview(model) as view:
-            blob = await self._store_blob(identity, spec.tenant, view, spec.name)
+            blob = await self._store_blob(identity, convert_to_table(spec), view, spec.name)
         return SubmitTask(spec, info, blob)
 
     async def push_bundle(self, request: web.Request, identity: Identity | None) -> bytes:
@@ -136,7 +136,7 @@ class BlobTransfers:
             files = await asyncio.to_thread(bundles.unpack_bundle, bytes(content))
             archive = await asyncio.to_thread(bundles.pack_bundle, files)
             digest = await asyncio.to_thread(bundles.compute_bundle_digest, archive)
-            blob = await self._store_blob(identity, tenant, memoryview(archive), digest)
+            blob = await self._store_blob(identity, {"tenant": tenant}, memoryview(archive), digest)
         command = AddBundle(tenant, digest, blob, len(files), bundles.read_entry(files))
         body, start_time = msgspec.json.encode(command), parse_start_time(request)
         request_id = compute_request_id(request, identity, PUSH_BUNDLE.name, tenant, digest)
@@ -144,11 +144,17 @@ class BlobTransfers:
         return await self._forwarder.call_leader(envelope, request[ARRIVAL_TIME_KEY])
 
     async def _store_blob(
-        self, identity: Identity | None, tenant: str, content: memoryview, placement_key: str
+        self,
+        identity: Identity | None,
+        owner: dict[str, Any],
+        content: memoryview,
+        placement_key: str,
     ) -> Blob:
+        """A model's `owner` is its whole spec, which a leader of the first release requires."""
+        tenant = owner["tenant"]
         digest = await asyncio.to_thread(compute_digest, content)
         # A blob's ID must be recent, so the time is read again after the upload.
-        targets = await self._list_targets(identity, {"tenant": tenant})
+        targets = await self._list_targets(identity, owner)
         blob = create_blob(targets.cluster_time, digest, len(content))
         holder = asyncio.create_task(self._hold_horizon(identity, tenant, targets.cluster_time))
         try:
