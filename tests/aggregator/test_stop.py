@@ -133,3 +133,19 @@ async def test_stop_without_a_leader_keeps_an_evaluation(start_cluster, tmp_path
         cluster.wait_until_ready()
         if client.get_version("task").evaluation != {"loss": 2.0}:
             raise EvaluationLostError
+
+
+async def test_revoked_box_gets_no_evaluation_scope(start_cluster, tmp_path):
+    cluster = start_cluster(coordinator_count=1).cluster
+    address = cluster.config.nodes[0].get_public_address(get_control_offset(0))
+    with cluster.create_client() as client:
+        async with ScriptedBox(client, tmp_path / "box", "site", dataset="task") as box:
+            await box.connect(address)
+            assert box.control.evaluation_scope
+
+            client.admin.set_revocation("box", box.name)
+            with pytest.raises(ConnectionError, match="revoked"):
+                await box.control.receive_message()
+            box.control = await box.connector.open_control_connection(address, 10)
+
+            assert not box.control.evaluation_scope

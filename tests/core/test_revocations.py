@@ -6,10 +6,11 @@ from core.test_lease_states import ACKNOWLEDGED, LEASE_STATES, create_lease
 from core.test_min_sum_size import Site
 from core.test_state_machine import Scenario
 
-from lomara.core.commands import SetRevoked
-from lomara.core.evaluation_pools import INCOMPLETE_SECONDS, RECONNECT_SECONDS
+from lomara.core.commands import SetRevoked, SetSiteRules
+from lomara.core.evaluation_pools import INCOMPLETE_SECONDS, LOST_SECONDS, RECONNECT_SECONDS
 from lomara.protocol.box import Hello
 from lomara.protocol.link import BoxJoined, BoxLeft
+from lomara.protocol.site_api import SiteRules
 
 
 @pytest.mark.parametrize("lease_state", LEASE_STATES)
@@ -108,3 +109,47 @@ def test_cancellation_outlasts_the_deletion_of_its_empty_pool(new_loss, expected
     site.deliver_orders(INCOMPLETE_SECONDS + 1)
 
     assert get_result(site.task.versions[0]) == expected_result
+
+
+def test_cancellation_outlasts_the_publication_of_the_next_version():
+    site = Site(2, "abcd")
+    site.submit(evaluation_box_count=2, min_updates=2, target_updates=2)
+    revoked_lease, lease = map(site.grant, "ab")
+    training_leases = site.hold_updates("cd")
+    site.apply(SetRevoked("box", "a", True))
+    site.evaluate(revoked_lease, 100)
+    site.apply(SetRevoked("box", "a", False))
+    send_release(site, site.grant("a"), "failed")
+    site.evaluate(lease, 1)
+
+    site.store_sum(*training_leases)
+    site.publish()
+    site.deliver_orders()
+
+    assert (len(site.task.versions), site.task.versions[0].evaluation_count) == (2, 0)
+    site.deliver_orders(LOST_SECONDS + 1)
+    assert not site.task.versions[0].cancelled_leases
+
+
+@pytest.mark.parametrize("min_sum_size", [1, 2])
+@pytest.mark.parametrize(
+    ("rules", "expected_count"),
+    [
+        (SiteRules(is_paused=True), 0),
+        (SiteRules(is_outside_hours=True), 0),
+        (SiteRules(withdrawals=("tenant/task",)), 0),
+        (SiteRules(withdrawals=("tenant/other",)), 2),
+    ],
+)
+def test_evaluation_does_not_count_after_its_site_forbids_it(min_sum_size, rules, expected_count):
+    site = Site(min_sum_size, "ab")
+    site.submit(evaluation_box_count=2)
+    leases = list(map(site.grant, "ab"))
+
+    site.apply(SetSiteRules("site", rules))
+    for lease in leases:
+        (send_evaluation if min_sum_size == 1 else Site.evaluate)(site, lease, 1.0)
+    site.deliver_orders()
+
+    version = site.task.versions[0]
+    assert (version.evaluation_count, version.pending_count) == (expected_count, 0)

@@ -183,9 +183,15 @@ class ControlService:
         self._joining.add(connection)
 
     def _select_evaluation_scope(self, request: Request, peer: Peer) -> str:
-        """A box that has missed its site's new min_sum_size must not repeat to the cluster."""
-        scope = self._context.evaluation_scope
-        gateways = self._gateways.get(self._context.access.get_box_site(peer))
+        """A box that has missed its revocation or its site's new min_sum_size must not repeat."""
+        access, scope = self._context.access, self._context.evaluation_scope
+        site = access.get_box_site(peer)
+        if peer.identity and peer.identity.role == "box":
+            try:
+                access.check_box(peer, peer.identity.name, site)
+            except LomaraError:
+                return ""  # Its Hello gets the error.
+        gateways = self._gateways.get(site)
         is_forbidden = scope == CLUSTER_SCOPE and gateways and gateways.min_sum_size > 1
         return "" if is_forbidden or EVALUATION_SCOPE_HEADER not in request.headers else scope
 

@@ -3,7 +3,8 @@
 from msgspec.structs import replace
 
 from lomara.core.context import Context
-from lomara.core.leases import get_lease_jobs, revoke_lease
+from lomara.core.evaluation_pools import record_cancelled_lease
+from lomara.core.leases import cancel_evaluation, get_lease_jobs, revoke_lease
 from lomara.core.state import Box, ClusterState, Lease
 from lomara.core.task_records import get_lease_record
 from lomara.protocol.box import Capacity
@@ -44,6 +45,9 @@ def set_site_rules(context: Context, site: str, rules: SiteRules) -> None:
             set_declared_capacity(state, box, get_declared_capacity(box))
             for lease in list(box.leases.values()):
                 if lease.is_interruptible and _is_forbidden(state, box, lease):
+                    if state.format_version >= 3:
+                        record_cancelled_lease(state, lease)
+                        cancel_evaluation(context, lease)
                     revoke_lease(context, lease)
             context.observer.on_box_changed(box)
 
