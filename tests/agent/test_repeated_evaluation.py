@@ -101,6 +101,19 @@ async def test_min_sum_size_forbids_a_repetition(worker, box, first_size, second
     assert await receive_evaluations(worker) == []
 
 
+@NO_REPETITION
+async def test_lease_that_ends_without_a_connection_repeats_its_evaluation(
+    worker, box, upload_event
+):
+    evaluation = await disconnect_after_evaluation(worker, box)
+    upload_event.set()
+    await wait_until(lambda: not box._leases)
+    worker.drop_control_connection()
+    await worker.welcome_box()
+
+    assert await receive_evaluations(worker) == [evaluation]
+
+
 async def reconnect_box(worker, scope):
     """Return the messages that precede the next Hello."""
     worker.evaluation_scope = scope

@@ -149,3 +149,16 @@ async def test_revoked_box_gets_no_evaluation_scope(start_cluster, tmp_path):
             box.control = await box.connector.open_control_connection(address, 10)
 
             assert not box.control.evaluation_scope
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.370: workers lack the site rules")
+async def test_box_of_a_paused_site_gets_no_evaluation_scope(start_cluster, tmp_path):
+    cluster = start_cluster(coordinator_count=1).cluster
+    with cluster.create_client() as client:
+        async with ScriptedBox(client, tmp_path / "box", "site", dataset="task") as box:
+            client.get_site("site").pause()
+            for _ in range(2):  # The first Welcome shows that the worker has the leader's state.
+                await box.connect(cluster.config.nodes[0].get_public_address(get_control_offset(0)))
+                box.control.socket.abort()
+
+            assert not box.control.evaluation_scope

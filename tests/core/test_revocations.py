@@ -1,6 +1,7 @@
 """What the revocation of a box, a site or a serial does to uncommitted updates and evaluations."""
 
 import pytest
+from core.test_changes import change_task
 from core.test_evaluations import get_result, send_evaluation, send_release
 from core.test_lease_states import ACKNOWLEDGED, LEASE_STATES, create_lease
 from core.test_min_sum_size import Site
@@ -153,3 +154,21 @@ def test_evaluation_does_not_count_after_its_site_forbids_it(min_sum_size, rules
 
     version = site.task.versions[0]
     assert (version.evaluation_count, version.pending_count) == (expected_count, 0)
+
+
+def test_result_of_a_previous_config_does_not_count_after_the_next_publication():
+    site = Site(2, "abcd")
+    site.submit(evaluation_box_count=2, min_updates=2, target_updates=2)
+    revoked_lease = site.grant("a")
+    change_task(site, config={"threshold": 1})
+    site.evaluate(revoked_lease, 100)
+    next_lease, lease = map(site.grant, "ab")
+    training_leases = site.hold_updates("cd")
+    send_release(site, next_lease, "uploaded")
+    site.evaluate(lease, 1, outcome="failed")
+
+    site.store_sum(*training_leases)
+    site.publish()
+    site.deliver_orders()
+
+    assert (len(site.task.versions), site.task.versions[0].evaluation_count) == (2, 0)

@@ -146,7 +146,7 @@ def _update_versions(context: Context, pool: EvaluationPool) -> None:
             version.pooled_counts[pool.id] = len(pool.boxes) - len(leased_boxes)
         else:
             version.pooled_counts.pop(pool.id, None)
-            forget_evaluated_boxes(task, version)
+            forget_evaluated_boxes(state, task, version)
     for job in _list_current_jobs(state, pool):
         refresh_demand(context, job)
 

@@ -49,11 +49,13 @@ def mark_if_fully_evaluated(job: Job, version: Version) -> None:
         version.is_fully_evaluated = True
 
 
-def forget_evaluated_boxes(task: Task, version: Version) -> None:
+def forget_evaluated_boxes(state: ClusterState, task: Task, version: Version) -> None:
     if is_final(task, version):
         version.evaluated_boxes.clear()
-        version.min_sequences.clear()
-        version.cancelled_leases.clear()
+        # A remaining pool can still become due, for the results of its failed leases.
+        for exclusions in (version.min_sequences, version.cancelled_leases):
+            for pool_id in [x for x in exclusions if x not in state.evaluation_pools]:
+                del exclusions[pool_id]
 
 
 def start_evaluation(state: ClusterState, lease: Lease, job: Job) -> None:
@@ -73,7 +75,7 @@ def end_evaluation(context: Context, lease: Lease, jobs: list[Job]) -> None:
             version.evaluating_boxes.discard(lease.box)
             version.undersized_pool_boxes.discard(lease.box)
             version.ignored_boxes.discard(lease.box)
-            forget_evaluated_boxes(task, version)
+            forget_evaluated_boxes(context.state, task, version)
         refresh_demand(context, job)
 
 

@@ -63,7 +63,7 @@ def publish_round(context: Context, report: RoundAggregated) -> None:
             publish_wall_time=state.find_wall_time(),
         )
         task.versions.append(version)
-        forget_evaluated_boxes(task, task.versions[-2])
+        forget_evaluated_boxes(state, task, task.versions[-2])
         for site, means in sealed.site_metrics.get(name, {}).items():
             means.version, task.site_metrics[site] = version.number, means
         apply_retention(context, task)

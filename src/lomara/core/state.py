@@ -292,7 +292,7 @@ class Version(Struct):
     ignored_boxes: set[str] = set()
     # By pool ID and box. A lease with a lower sequence had other settings, and does not count.
     min_sequences: dict[str, dict[str, int]] = {}
-    # By pool ID: the leases of revoked boxes, whose evaluations a gateway may still hold.
+    # By pool ID: leases ended by a revocation or a site rule. A gateway may hold their results.
     cancelled_leases: dict[str, tuple[str, ...]] = {}
     # Of its evaluations, if the task's settings have changed since. 0: no limit. None: the task's.
     max_sample_count: int | None = None
