@@ -14,3 +14,4 @@
 - **Cost:** For each lease, 1 ms with 11 files and 100 kB, and 0.15 s with 2,000 files and 32 MB. A directory with added files costs one download after each start of the agent. An unsandboxed trainer that rewrites a file of its bundle costs one in each lease.
 - **Not covered:** Added files stay, also modules, since they may be an unsandboxed trainer's. A change during a lease is found by the next one. Both need the agent's own access.
 - **Tests:** `tests/agent/test_damaged_state.py`. A deleted file now fails no lease. Seven test files cached their code under a placeholder digest, and now use the real one, with the same assertions.
+- **Follow-up (a new tester, a model):** On real processes, a sandboxed bundle and one that adds files each served two tasks without an error. One that changes its own files did not ([7.378](bug-7.378-repair-undoes-trainers-writes.md)). The changed tests are as strict.

@@ -19,3 +19,4 @@
 
 - **Failed attempt:** A build omitted every unchanged value. The norm of a model with a frozen trunk fell from 99.8 to 1.01, and an honest step of 1 beside steps of 0.01 became an outlier in the state machine. The values do not say whether a constant tensor is a table or a frozen layer.
 - **Expected failure:** `aggregation/test_optimizers.py::test_model_norm_omits_a_constant_table`.
+- **Follow-up (a new tester, a model):** On real processes, a model with a mask of -100 had the same outliers as one without. So a step of 1 beside steps of 0.01 is now an outlier if the rest of the model has norm 1. A trainable bias was taken for a mask ([7.379](bug-7.379-initial-bias-taken-for-mask.md)). The changed test is stricter.

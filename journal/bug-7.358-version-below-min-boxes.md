@@ -7,3 +7,4 @@
 - **Tests:** `test_min_boxes_outlives_the_deletion_of_the_member_that_met_it` and `test_reserved_sum_with_min_sum_size_counts_under_the_raised_rule` in `tests/core/test_raised_min_boxes.py`, which failed first. The second replaces both tests of 7.353, one of which asserted the exception.
 - **Real run:** One sum leaves, and neither case publishes.
 - **Cost:** The stall of [7.318](bug-7.318-raised-min-boxes-stalls-task.md) remains for a `min_sum_size` sum that is reserved and not yet committed.
+- **Follow-up (a new tester, a model):** The new tests are stricter for a reachable `min_boxes`, but none kept the removed assertion for an unreachable one. `test_unreachable_min_boxes_covers_a_reserved_update` restores it, and passes.

@@ -5,5 +5,7 @@
 - **Cause:** After a lease that ends inside `evaluate`, a box skips the next lease's evaluation, in case it hangs ([K16](bug-K16-hanging-evaluate.md)). It has then trained that version, and gets no further lease of it.
 - **Fix:** The box skips it only if the `config` is the same. In the real rerun, that case has both evaluations.
 - **Cost:** After a change of `config`, a hanging `evaluate` delays one more lease.
-- **Open:** The other two cases, for which no fix was built. A Revoke has no cause, so the box cannot tell them from an `abort_seconds` that ends a hang.
+- **Open:** The other two cases. A Revoke has no cause, so the box cannot tell them from an `abort_seconds` that ends a hang.
 - **Test:** `test_lease_after_a_change_of_the_task_evaluates` in `tests/agent/test_failures.py`. Its first case failed first, and its second is an expected failure.
+- **Follow-up (a new tester, a model):** On real processes, the change of `config` kept both evaluations, and the other two cases still had none.
+- **Failed attempt:** A build skipped only after two unfinished evaluations in a row. The expected failure passed, but a hang then cost a second lease, and `test_lease_after_a_hung_evaluation_trains` timed out. Both tests send the same messages. A cause in the Revoke was not built.

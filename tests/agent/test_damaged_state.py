@@ -109,6 +109,49 @@ async def test_changed_bundle_is_repaired_before_a_new_process_runs_it(
     assert get_delta(worker, "box:2")["weight"].tolist() == [1, 1]
 
 
+REWRITING_TRAINER = b"""
+from pathlib import Path
+from lomara.trainer import TrainResult
+
+def train(model, context):
+    path = Path(__file__).with_name("count.txt")
+    path.write_text(str(count := int(path.read_text()) + 1))
+    return TrainResult({"weight": model["weight"] + count}, 5)
+"""
+
+
+async def test_unsandboxed_trainer_keeps_its_changes_to_a_data_file(
+    worker, tmp_path, state_directory
+):
+    """Also across the repair of a missing file, and a restart of the agent."""
+    archive = pack_bundle({"trainer.py": REWRITING_TRAINER, "count.txt": b"0", "other.txt": b""})
+    digest = compute_bundle_digest(archive)
+    path = install_trainer(tmp_path, bundles={"sandbox": False})
+    for leases in (("box:1", "box:2"), ("box:3",)):
+        async with open_checked_site(path) as site, worker.create_connector() as connector:
+            box = site.create_box("box", "site", connector)
+            site._programs.bundle_cache.download = mock.AsyncMock(return_value=archive)
+            async with worker.run_box(box):
+                for lease in leases:
+                    await run_lease(worker, lease, trainer=f"bundle:{digest}")
+                    (state_directory / "bundles" / digest / "other.txt").unlink()
+
+    assert [get_delta(worker, f"box:{x}")["weight"][0] for x in (1, 2, 3)] == [1, 2, 3]
+
+
+@pytest.mark.parametrize(("name", "is_writable"), [("rate.txt", False), ("bundle.toml", True)])
+async def test_changed_file_that_is_no_trainers_output_is_restored(tmp_path, name, is_writable):
+    digest = compute_bundle_digest(archive := pack_bundle({"trainer.py": b"", name: b""}))
+    cache = BundleCache(tmp_path)
+    cache.download = mock.AsyncMock(return_value=archive)
+    directory, _ = await cache.fetch_bundle(digest, is_writable)
+    (directory / name).write_bytes(b"9")
+
+    await cache.fetch_bundle(digest, is_writable)
+
+    assert (directory / name).read_bytes() == b""
+
+
 ARCHIVE = pack_bundle({"trainer.py": b"", "package/rate.py": b"RATE = 1"})
 DIGEST = compute_bundle_digest(ARCHIVE)
 

@@ -255,6 +255,13 @@ def test_model_norm_includes_a_frozen_tensor_that_resembles_a_mask(values):
     assert run_round(model, [tensors]).model_norm == expected_norm
 
 
+def test_vector_is_an_additive_mask_only_after_a_round_leaves_it_unchanged():
+    model = serialize_tensors(tensors := {"bias": np.float32([0, -20]), "weight": np.float32([15])})
+
+    assert compute_model_norm(model) == 25
+    assert run_round(model, [tensors]).model_norm == 15
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.184: like a frozen trunk")
 def test_model_norm_omits_a_constant_table():
     positions = np.arange(1000, dtype=np.float32)

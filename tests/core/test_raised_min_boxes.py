@@ -92,6 +92,16 @@ def test_min_boxes_outlives_the_deletion_of_the_member_that_met_it():
     assert site.get_job("y").open_round.min_box_count == 3
 
 
+def test_unreachable_min_boxes_covers_a_reserved_update():
+    site = Site(2, "ab")
+    site.submit(min_updates=3)
+    leases = site.hold_updates("ab")
+    site.report(link.ReserveMembers("sum", leases, True))
+    declare_min_boxes(site, "a", 20, leases[:1])
+
+    assert not site.store_sum(*leases).acknowledged or site.get_job().open_round.min_box_count == 20
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.318: a reserved update stays")
 def test_other_boxes_publish_after_a_reserved_update_gets_an_unreachable_min_boxes():
     site = Site(2, "abcd")

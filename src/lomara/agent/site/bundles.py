@@ -32,15 +32,17 @@ class BundleCache:
         self._downloads: dict[str, asyncio.Task[LomaraError | None]] = {}
         self._file_digests: dict[str, _FileDigests] = {}  # By the bundle's digest.
 
-    async def fetch_bundle(self, digest: str) -> tuple[Path, str]:
+    async def fetch_bundle(self, digest: str, is_writable: bool = False) -> tuple[Path, str]:
         """Return the bundle's directory and entry, after repairing the files that have changed.
 
+        If is_writable, the trainer may have changed a data file, so only missing ones are restored.
         A download outlives the lease that began it.
         """
         directory = self._root / digest
-        if not await asyncio.to_thread(self._is_intact, digest):
+        if not await asyncio.to_thread(self._is_intact, digest, is_writable):
             if digest not in self._downloads:
-                self._downloads[digest] = asyncio.create_task(self._download_bundle(digest))
+                download = self._download_bundle(digest, is_writable)
+                self._downloads[digest] = asyncio.create_task(download)
             if error := await asyncio.shield(self._downloads[digest]):
                 raise error
         os.utime(directory)
@@ -53,11 +55,12 @@ class BundleCache:
         for download in self._downloads.values():
             download.cancel()
 
-    def _is_intact(self, digest: str) -> bool:
+    def _is_intact(self, digest: str, is_writable: bool) -> bool:
         """Once the bundle's files are known, those that an unsandboxed trainer adds are ignored."""
         directory = self._root / digest
         try:
             if expected_digests := self._file_digests.get(digest):
+                expected_digests = _select_restorable(directory, expected_digests, is_writable)
                 return _hash_files(_read_files(directory, expected_digests)) == expected_digests
             names = (path.relative_to(directory).as_posix() for path in directory.rglob("*"))
             files = _read_files(directory, (x for x in names if not bundles.is_ignored(x)))
@@ -68,11 +71,11 @@ class BundleCache:
         self._file_digests[digest] = _hash_files(files)
         return True
 
-    async def _download_bundle(self, digest: str) -> LomaraError | None:
+    async def _download_bundle(self, digest: str, is_writable: bool) -> LomaraError | None:
         assert self.download is not None
         try:
             archive = await self.download(routes.PULL_BUNDLE.format_path(bundle=digest))
-            await asyncio.to_thread(self._store_bundle, digest, archive)
+            await asyncio.to_thread(self._store_bundle, digest, archive, is_writable)
         except LomaraError as error:
             return error
         except OSError as error:
@@ -82,10 +85,11 @@ class BundleCache:
         logger.info("fetched a bundle", extra={"bundle": digest})
         return None
 
-    def _store_bundle(self, digest: str, archive: bytes) -> None:
+    def _store_bundle(self, digest: str, archive: bytes, is_writable: bool) -> None:
         files = bundles.unpack_verified_bundle(archive, digest)
         self._file_digests[digest] = _hash_files(files)
         if (self._root / digest).exists():
+            files = _select_restorable(self._root / digest, files, is_writable)
             _repair_files(self._root / digest, files)
             os.utime(self._root / digest)
         else:
@@ -96,6 +100,20 @@ class BundleCache:
                 delete_directory(
                     directory.replace(tempfile.mkdtemp(dir=self._root, prefix=".old-"))
                 )
+
+
+def _select_restorable(
+    directory: Path, files: dict[str, bytes], is_writable: bool
+) -> dict[str, bytes]:
+    """If is_writable, omit the files that exist in `directory`, except modules and settings."""
+    return {
+        name: value
+        for name, value in files.items()
+        if not is_writable
+        or name.endswith((".py", ".so"))
+        or name == bundles.SETTINGS_FILE_NAME
+        or not (directory / name).exists()
+    }
 
 
 def _read_files(directory: Path, names: Iterable[str]) -> bundles.BundleFiles:

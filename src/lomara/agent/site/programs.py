@@ -84,7 +84,7 @@ class Programs:
             return Program(grant.trainer, trainer, None, by_task, settings), directories
         rules = policy.bundles
         assert rules is not None
-        code_directory, entry = await self.bundle_cache.fetch_bundle(digest)
+        code_directory, entry = await self.bundle_cache.fetch_bundle(digest, not rules.sandbox)
         directories = [directory.resolve() for directory in directories]
         trainer = TrainerPolicy(
             entry=entry, directory=str(code_directory.resolve()), python=rules.python

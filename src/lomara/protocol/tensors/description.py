@@ -21,6 +21,7 @@ from lomara.protocol.tensors.layout import (
     view_components,
 )
 from lomara.protocol.tensors.members import matches_any
+from lomara.protocol.tensors.naming import read_naming
 from lomara.protocol.tensors.normalization import (
     AmbiguousModelError,
     find_unnamed_statistics,
@@ -29,6 +30,7 @@ from lomara.protocol.tensors.normalization import (
 )
 from lomara.protocol.tensors.norms import (
     BLOCK_SIZE,
+    MIN_MASK_MAGNITUDE,
     choose_min_mask_magnitude,
     sum_squares,
     sum_unmasked_squares,
@@ -65,6 +67,7 @@ def describe_model(model: Buffer, spec: TaskSpec) -> ModelInfo:
             f"{spec.name!r}; it has no effect unless another member's head has one"
             for pattern in _list_unmatched_patterns(buffer_tensors, layout.tensors)
         )
+        warnings += _list_tie_warnings(layout, spec)
     _check_patterns("variance_tensors", spec.variance_tensors or (), layout)
     info = ModelInfo(
         update_bytes=get_update_layout(layout, spec.encoding).size,
@@ -95,6 +98,22 @@ def describe_model(model: Buffer, spec: TaskSpec) -> ModelInfo:
         info.trunk_header_bytes = _measure_headers(trunk, "", patterns)
         info.head_header_bytes = _measure_headers(head, f"{spec.name}/", patterns)
     return info
+
+
+def _list_tie_warnings(layout: Layout, spec: TaskSpec) -> list[str]:
+    """A tensor that is tied between head and trunk belongs to the part of its stored name."""
+    ties = read_naming(layout).ties
+    matched = {name for name in ties if matches_any(name, spec.head_tensors)}
+    in_head = {name for name in ties if matches_any(ties[name], spec.head_tensors)}
+    return [
+        f"task {spec.name!r} ties {format_names(names)} to its {effect}, whatever head_tensors "
+        "says of the tied name; match both names or neither, or submit separate tensors"
+        for names, effect in (
+            (matched - in_head, "trunk, which the family shares"),
+            (in_head - matched, "head, which the family does not share"),
+        )
+        if names
+    ]
 
 
 def _measure_headers(
@@ -144,7 +163,10 @@ def compute_model_norm(model: Buffer) -> float:
                 raise LomaraError(
                     "invalid", f"tensor {name!r} has NaN, infinity or a magnitude above 1e150"
                 )
-            if squares >= (magnitude := choose_min_mask_magnitude(values)) ** 2:
+            # Before the first round, a trainable bias can have the values of an additive mask.
+            is_vector = len(entry.shape) < 2
+            magnitude = MIN_MASK_MAGNITUDE if is_vector else choose_min_mask_magnitude(values)
+            if squares >= magnitude**2:
                 blocks = (values[x : x + BLOCK_SIZE] for x in range(0, values.size, BLOCK_SIZE))
                 squares = sum(sum_unmasked_squares(block, block, magnitude) for block in blocks)
             unmasked_total += squares
