@@ -16,3 +16,8 @@ status therefore shows 0 entitled slots and no window share.
 an entitlement, and it needs leases, because boxes that are online at different times can complete its round.
 
 **Test.** `tests/scheduling/test_family_shares.py::test_waiting_member_passes_its_entitlement_to_its_tenant`.
+
+**Follow-up.** Another tester, a model, added dropouts and killed the leader of a real cluster at `time_scale = 8`. The running task got 0.98,
+and 1.01 once the family was complete. The fix does not weaken the promise: a waiting task can take no lease, so it has no pending work,
+and the checker, its limits and the workloads are unchanged. The checker does not know `merge_size`, but a workload's family never waits,
+because its `merge_size` counts only the tasks that start together. The fix left the forecast behind, which is 7.381.

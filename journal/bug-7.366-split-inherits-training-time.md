@@ -14,3 +14,6 @@ planned and measured as one of the slowest group, also after a snapshot is loade
 group's estimate again. Families with equal `train_seconds` are scheduled as before.
 
 **Test.** `tests/scheduling/test_family_shares.py::test_member_with_short_leases_keeps_its_share_after_a_split`.
+
+**Follow-up.** Another tester, a model, added dropouts and killed the leader 20 s after the split, on a real cluster at `time_scale = 8`.
+The short task got at least 1.01 in every window.

@@ -17,3 +17,6 @@ from its declared time, as on boxes that were never measured.
 `max_staleness` and arrival time, the least share rose from 0.54 to 0.99 without it.
 
 **Test.** `tests/scheduling/test_understated_training.py`.
+
+**Follow-up.** Another tester, a model, added dropouts and killed the leader 20 s after the submission, on a real cluster at `time_scale = 8`.
+The new task got 0.97. The bug remains if the understated task has under half of the new task's boxes, which is 7.380.

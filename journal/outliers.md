@@ -72,3 +72,9 @@ the box's weight.
 
 Later changes to these rules are in `bug-2.9-*` to `bug-2.12-*`, `bug-2.30-*`, `bug-K5-*`, `bug-K7-*`
 and `bug-K24-*`. `core/format_2_outliers.py` keeps the rule above for stored logs.
+
+## Unmarked outliers among 7 boxes
+
+The core tester, a model, saw 7 of 74 injected outliers without `is_outlier` on a real cluster with 7 boxes. Another tester repeated the run with 4% of the
+updates multiplied by 10⁵, and 10 of 45 manifest entries were unmarked. All 10 came in pairs: two boxes sent one in the same round. With 6 other boxes,
+the reference is the largest other norm, so each admits the other. `docs/security.md` says so: the second largest serves from 7 other boxes on.

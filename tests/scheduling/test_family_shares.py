@@ -6,6 +6,7 @@ from support.scheduling import create_boxes, create_task, create_workload, start
 
 from lomara.core.commands import SplitJob, SubmitTask
 from lomara.leadership.controller import Controller
+from lomara.leadership.outlook import forecast_outlook
 from lomara.protocol.tasks import ModelInfo
 from lomara.protocol.values import Blob, create_blob_id
 
@@ -40,6 +41,16 @@ def test_waiting_member_passes_its_entitlement_to_its_tenant():
     for name in "abcd":
         share = simulator.controller.explain_share(name)
         assert share.window_device_seconds >= 0.9 * tenant_seconds
+
+
+@pytest.mark.parametrize(("template", "expected_slot_count"), [("a", 10 / 2), ("first", 10 / 3)])
+def test_forecast_counts_a_waiting_member_only_for_its_own_family(template, expected_slot_count):
+    controller = start_waiting_family().controller
+    spec = replace(controller.state.tasks[template].spec, name="second")
+
+    outlook = forecast_outlook(controller.scheduler, spec, 1000, 1000)
+
+    assert outlook.entitled_slot_count == pytest.approx(expected_slot_count, rel=0.01)
 
 
 @pytest.mark.parametrize("is_split", [False, True])

@@ -43,6 +43,10 @@ def forecast_outlook(
     jobs = [scheduler.jobs[task.job] for task in tasks]
     # A task that is not planned yet is taken to be able to use any slot.
     maximums = [job.supply.slot_count if job.index >= 0 else slot_count for job in jobs]
+    for index, job in enumerate(jobs):
+        # A waiting job has no entitlement, but the task's own family starts with it.
+        if job.is_waiting and job.job.spec.merge_family != spec.merge_family:
+            maximums[index] = 0.0
     claims = [
         Claim(index, item.tenant, state.tenant_weights.get(item.tenant, 1.0), item.weight)
         for index, item in enumerate(specs)
