@@ -6,3 +6,4 @@
 - **Fix.** The follower sends the spec again, as 92ef98a does. The real run passes with a leader of either release.
   The periodic hold of 7.292 still sends only the tenant: d384105 has no such hold, and the follower ignores the error.
 - **Test.** `tests/compatibility/test_mixed_cluster.py`: `test_follower_sends_the_spec_that_the_first_release_needs_for_storage`.
+- **Follow-up** (a new tester, a model). The real run passed again with both releases. Bundle tasks that were submitted at each stage of a rolling upgrade from 92ef98a published the right values.

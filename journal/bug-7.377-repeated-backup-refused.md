@@ -5,3 +5,4 @@
 - **Cause.** `create_backup` created `blobs/` before it requested the snapshot.
 - **Fix.** It creates `blobs/` afterwards. The real run passes. A backup that fails later still needs a new directory.
 - **Test.** `tests/deployment/test_backup.py`: `test_backup_that_got_no_snapshot_can_be_repeated_in_its_directory`.
+- **Follow-up** (a new tester, a model). On real processes, the repetition succeeded, and a directory with a backup or other files was refused unchanged, also through a link. The fix caused [7.383](bug-7.383-delayed-backup-overwrites-another.md).

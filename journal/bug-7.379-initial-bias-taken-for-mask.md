@@ -5,4 +5,5 @@
 - **Cause:** At submission no round has shown which tensors are constant, so the vector counted as an additive mask, and the model's norm was 0.
 - **Fix:** At submission, an additive mask needs at least two dimensions. The real rerun gave 0.2575, and a matrix mask still hid no outlier.
 - **Cost:** As in 92ef98a, a vector mask raises the first round's limit. A trainable matrix that starts with only zeros and one value of -16 or less still counts as a mask in that round.
-- **Test:** `test_vector_is_an_additive_mask_only_after_a_round_leaves_it_unchanged` in `tests/aggregation/test_optimizers.py`, which failed first. No other tester has checked the fix.
+- **Test:** `test_vector_is_an_additive_mask_only_after_a_round_leaves_it_unchanged` in `tests/aggregation/test_optimizers.py`, which failed first.
+- **Follow-up (a new tester, a model):** On real processes, the bias moved as on 92ef98a. A vector mask of -100 hid an outlier only in the first round, and one of -1e9 in none. On 92ef98a, both hid it in all three.

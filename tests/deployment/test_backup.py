@@ -10,8 +10,10 @@ import pytest
 from support.training import TASK_NAME, run_training, wait_for_new_version
 from support.waiting import wait_until
 
+from lomara.core.state import ClusterState
 from lomara.deployment.backup import create_backup, restore_backup
 from lomara.deployment.local import LocalCluster
+from lomara.leadership.formats import encode_snapshot
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tasks import TaskSpec
 
@@ -140,3 +142,19 @@ def test_backup_that_got_no_snapshot_can_be_repeated_in_its_directory(tmp_path: 
     for _ in range(2):
         with pytest.raises(LomaraError, match="no leader answers"):
             create_backup(client, tmp_path / "monday")
+
+
+def test_delayed_backup_keeps_another_that_has_filled_its_directory(backup, tmp_path: Path) -> None:
+    def read_files(directory: Path) -> dict[str, bytes]:
+        return {path.name: path.read_bytes() for path in directory.rglob("*") if path.is_file()}
+
+    def send_after_other_backup(*_, **__) -> bytes:
+        shutil.copytree(backup[0], tmp_path / "monday", dirs_exist_ok=True)
+        return encode_snapshot(ClusterState(copy_count=1), b"")
+
+    client = mock.Mock()
+    client.session.send.side_effect = send_after_other_backup
+    with pytest.raises(LomaraError, match="another backup"):
+        create_backup(client, tmp_path / "monday")
+
+    assert read_files(tmp_path / "monday") == read_files(backup[0])

@@ -45,6 +45,13 @@ async def test_replaced_coordinator_that_has_not_exited_is_no_part_of_a_quorum(e
             await operator.replace_node("node1", worker_count=2)
 
 
+async def test_refused_change_of_a_sole_coordinator_names_the_cause(tmp_path: Path) -> None:
+    with LocalCluster.create(tmp_path / "cluster", 1) as cluster:
+        async with connect_operator(cluster.directory) as operator:
+            with pytest.raises(LomaraError, match="node0 is the only known coordinator"):
+                await operator.replace_node("node0", worker_count=2)
+
+
 @pytest.mark.parametrize("host", ["a..test", "a" * 64 + ".test", "1::2::3"])
 def test_malformed_host_of_a_new_cluster_or_a_gateway_is_refused(host: str) -> None:
     with pytest.raises(LomaraError, match="Expected a DNS name"):

@@ -70,7 +70,8 @@ def create_backup(client: Client, output_directory: Path) -> ClusterState:
         )
         state, _ = decode_snapshot(snapshot)
         # Until a snapshot arrives, output_directory stays empty, so the command can be repeated.
-        blob_store = BlobStore(output_directory / BLOB_DIRECTORY_NAME)
+        if attempt_count == 1:
+            blob_store = _create_blob_store(output_directory)
         errors = _download_blobs(client, state, blob_store)
         # A leader postpones deletions during a backup, but its successor does not know of it.
         # So a blob is unreadable only if a later snapshot also references it.
@@ -89,6 +90,18 @@ def create_backup(client: Client, output_directory: Path) -> ClusterState:
             f"bundles makes later ones complete. The first error: {next(iter(errors.values()))}",
         )
     return state
+
+
+def _create_blob_store(output_directory: Path) -> BlobStore:
+    """Of concurrent backups that found output_directory empty, only the first gets a store."""
+    directory = output_directory / BLOB_DIRECTORY_NAME
+    try:
+        directory.mkdir()
+    except FileExistsError:
+        raise LomaraError(
+            "conflict", f"{output_directory} is not empty: another backup has written to it"
+        ) from None
+    return BlobStore(directory)
 
 
 def _download_blobs(client: Client, state: ClusterState, blob_store: BlobStore) -> dict[str, str]:

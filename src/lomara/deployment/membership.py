@@ -460,6 +460,13 @@ class ClusterOperator:
                 if initial_cluster := await self._fetch_initial_cluster(cluster):
                     return dataclasses.replace(membership, cluster=initial_cluster)
             await asyncio.sleep(0.3)
+        if not endpoints:
+            raise LomaraError(
+                "conflict",
+                f"{excluded_name} is the only known coordinator, and replacing or removing it "
+                "needs a quorum of others. First add coordinators with `lomara cluster add`, or "
+                "restore a backup into a new cluster",
+            )
         raise LomaraError("no_quorum", "no quorum; see `lomara cluster members`")
 
     async def _fetch_initial_cluster(self, own: ClusterConfig) -> ClusterConfig | None:
