@@ -18,3 +18,4 @@
 - **Still open:** The evaluation is lost if the agent restarts too, or returns after the lease's deadline, or if the agent or the next worker is of an earlier release. The two expected failures in those files show a box that does not return, and an earlier worker. Accepting it after the deadline would keep a version from becoming final. Storing it on the box was not attempted.
 - **Real runs:** Six agents used nodes, a gateway and a gateway with `min_sum_size = 2`, while workers were paused and, except the last, killed. After 16 faults, all 46 versions had each box exactly once. With agents of the earlier releases, 2 of 42 versions lacked evaluations after 15 faults. The new agents also published 46 versions through 10 faults with the last release's nodes and gateways, where an evaluation was still lost.
 - **Follow-up:** A new tester, a model, found [7.370](bug-7.370-evaluation-counts-after-site-pause.md) and [7.371](bug-7.371-revoked-box-repeats-evaluation.md). With real agents, a repetition counted once after a crash of a worker, a gateway or a whole single-node cluster. It did not count after a revocation, a readmission, a change of `config`, a deletion with a reused name or a restore. It was not sent after a change of the policy or of `min_sum_size`. It counts after its task's cancellation, as any late evaluation does. With two workers in each gateway, all 20 versions were exact after 12 faults. In runs with earlier releases, evaluations were missing only with their agents or nodes.
+- **Second follow-up:** A new tester, a model, used five real agents, three of them with `min_sum_size = 2`. Every version had each box exactly once: 43 after 7 crashes and 8 stops of a whole three-node cluster, 14 of each merged task after 9 worker faults, and 16 after 10 faults with two gateways at each site. In two runs that traced the gateways, none of 68 means had fewer than two boxes, and no box was in two means of one version.

@@ -16,4 +16,5 @@
 - **Cost:** That worker remembers each evaluated lease's ID until 600 s after its deadline.
 - **Still open:** With `min_sum_size`, it is lost if the box reconnects to another worker. `test_running_lease_repeats_no_evaluation_in_another_scope` requires that: two workers that cannot reach each other could each put a copy into a mean, and the difference could reveal a box.
 - **Follow-up:** A new tester, a model, restored `test_lease_that_ends_without_a_connection_repeats_its_evaluation`. Its replacement expects an evaluation before the Hello, which an earlier worker refuses, so no fix could pass it. The expected failure for two processes likewise only records the loss.
-- **Limit:** A node does not know the site of a `fleet` certificate before the Hello. A simulated box's repetition to a node therefore counted after its site had gained a `min_sum_size`. Real boxes are unaffected. This has no test.
+- **Limit:** A node does not know the site of a `fleet` certificate before the Hello. A simulated box's repetition to a node therefore counted after its site had gained a `min_sum_size`. Real boxes are unaffected. `test_fleet_box_gets_no_cluster_scope_with_min_sum_size` in `tests/gateway/test_lost_evaluation.py` is expected to fail. No fix was built: withholding the scope from a fleet would lose the evaluations of its other sites.
+- **Second follow-up:** A new tester, a model, repeated that case and added its test. It deleted the expected failure for two earlier workers, because both releases refuse any message before the Hello. The restored test covers the same loss.

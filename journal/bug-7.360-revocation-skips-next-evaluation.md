@@ -9,3 +9,4 @@
 - **Test:** `test_lease_after_a_change_of_the_task_evaluates` in `tests/agent/test_failures.py`. Its first case failed first, and its second is an expected failure.
 - **Follow-up (a new tester, a model):** On real processes, the change of `config` kept both evaluations, and the other two cases still had none.
 - **Failed attempt:** A build skipped only after two unfinished evaluations in a row. The expected failure passed, but a hang then cost a second lease, and `test_lease_after_a_hung_evaluation_trains` timed out. Both tests send the same messages. A cause in the Revoke was not built.
+- **Second follow-up:** A new tester, a model, saw the open case after a site's pause or withdrawal too. After 16 pauses, 7 of 31 versions lacked all three evaluations of the site, whose boxes had skipped them.

@@ -7,3 +7,4 @@
 - **Test:** `test_evaluation_does_not_count_after_its_site_forbids_it` in `tests/core/test_revocations.py`, which failed first.
 - **Cost:** With `min_sum_size`, an evaluation that a gateway already held is dropped too, if its lease was still running.
 - **Still open:** The box still transmits the repetition, and the leader ignores it. Only the leader knows the site's rules, so a fix needs a change of the worker protocol. None was attempted. `test_box_of_a_paused_site_gets_no_evaluation_scope` in `tests/aggregator/test_stop.py` is expected to fail.
+- **Follow-up:** A new tester, a model, repeatedly paused and withdrew a site with `min_sum_size = 2` and real agents, also during uploads, with two gateways and with a merged job. No evaluation counted twice or alone, and the box's next lease replaced a cancelled one, except in [7.382](bug-7.382-site-pause-drops-last-evaluation.md).

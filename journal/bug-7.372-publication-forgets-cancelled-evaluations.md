@@ -5,3 +5,4 @@
 - **Cause:** The publication found no pending evaluation, and cleared `cancelled_leases` and `min_sequences`. The pool then became due for the results of its failed leases. A result of the previous `config` counted in the same way, which only a unit test showed.
 - **Fix:** A version keeps both while the pool exists. The real case then had 3 from one box.
 - **Tests:** `test_cancellation_outlasts_the_publication_of_the_next_version` and `test_result_of_a_previous_config_does_not_count_after_the_next_publication` in `tests/core/test_revocations.py`, which failed first.
+- **Follow-up:** A new tester, a model, reran the real case and its control. Both had 3 from one box.

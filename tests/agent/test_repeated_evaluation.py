@@ -142,7 +142,6 @@ async def finish_lease(worker, box, scope):
         (CLUSTER_SCOPE, CLUSTER_SCOPE),
         ("", CLUSTER_SCOPE),
         ("process", "process"),
-        pytest.param("", "", marks=NO_REPETITION),
         pytest.param("process", "other", marks=NO_REPETITION),
     ],
 )

@@ -142,6 +142,30 @@ def test_late_box_completes_an_evaluation(known_boxes, delay_seconds):
     assert (get_result(site.task.versions[0]), site.task.status) == ((1, 3), "finished")
 
 
+@pytest.mark.parametrize("rules", [SiteRules(is_paused=True), SiteRules(is_outside_hours=True)])
+@pytest.mark.parametrize(
+    ("max_versions", "pause_seconds", "expected_result"),
+    [(0, 2 * MAX_HOLD_SECONDS, (1, 3)), (5, 1, (1, 3)), (5, MAX_HOLD_SECONDS, (0.5, 2))],
+)
+def test_pool_waits_for_the_last_box_of_a_paused_site(
+    rules, max_versions, pause_seconds, expected_result
+):
+    site = Site(2, "abc")
+    site.submit(max_versions=max_versions, evaluation_box_count=3)
+    *leases, revoked_lease = map(site.grant, "abc")
+    for loss, lease in enumerate(leases):
+        site.evaluate(lease, loss)
+    site.apply(commands.SetSiteRules("site", rules))
+    send_release(site, revoked_lease, "revoked")
+    site.deliver_orders(pause_seconds)
+    site.apply(commands.SetSiteRules("site", SiteRules()))
+    site.evaluate(site.grant("c"), 2)
+    site.deliver_orders()
+
+    assert get_result(site.task.versions[0]) == expected_result
+    assert site.task.status == ("running" if max_versions else "finished")
+
+
 @pytest.mark.parametrize(("other_boxes", "box_count"), [("", 4), ("d", 3)])
 def test_pool_stops_waiting_for_a_box_that_does_not_decide_the_task(other_boxes, box_count):
     site = Site(2, "abc" + other_boxes)

@@ -11,8 +11,11 @@ from support.gateways import submit_task
 from support.policies import write_policy
 from support.waiting import wait_until
 
+from lomara.agent.connector import Connector
 from lomara.protocol.box import Evaluation, EvaluationReceipt, Grant, Release
 from lomara.protocol.evaluation_scopes import CLUSTER_SCOPE
+from lomara.security.identity import Identity
+from lomara.security.profile import load_profile
 
 # Ends the connection instead of sending the first evaluation. Its lease runs until the next one.
 LOSS_INJECTOR = """
@@ -95,3 +98,19 @@ async def test_worker_process_pools_one_evaluation_of_each_lease(client, start_g
     gateway.start()
     await box.connect()
     assert box.control.evaluation_scope not in ("", CLUSTER_SCOPE, previous_scope)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.340: a fleet's site is unknown")
+async def test_fleet_box_gets_no_cluster_scope_with_min_sum_size(
+    cluster, client, start_gateway, tmp_path
+):
+    start_gateway("simulated", min_sum_size=2)
+    cluster.directory.create_profile(tmp_path / "fleet", Identity("fleet", "simulated"))
+    profile = load_profile(tmp_path / "fleet")
+    connector = Connector(profile.coordinators, profile.credentials.create_client_context())
+    async with connector:
+        await connector.refresh_control_addresses()
+        control = await connector.open_control_connection(connector.control_addresses[0], 10)
+        control.socket.abort()
+
+    assert control.evaluation_scope != CLUSTER_SCOPE

@@ -7,11 +7,14 @@ marks a pool as due, and the gateway that holds its evaluations reports them wit
 from collections import Counter
 from collections.abc import Iterator
 
+from msgspec.structs import replace
+
 from lomara.core.context import Context
 from lomara.core.demand import needs_evaluation, refresh_demand
 from lomara.core.error_counts import record_error
 from lomara.core.evaluations import count_evaluation, find_version, forget_evaluated_boxes
 from lomara.core.state import (
+    Box,
     ClusterState,
     EvaluationPool,
     Job,
@@ -21,6 +24,7 @@ from lomara.core.state import (
     TaskKey,
     Version,
 )
+from lomara.protocol.box import Capacity
 from lomara.protocol.eligibility import is_job_offered
 from lomara.protocol.gateways import MAX_HOLD_SECONDS, get_pool_id, get_task_key
 from lomara.protocol.link import DueEvaluations, EvaluationsPooled
@@ -191,6 +195,12 @@ def _is_overdue(state: ClusterState, pool: EvaluationPool, real_seconds: float) 
     return pool.due_time is not None and pool.due_time <= state.get_time_after(-real_seconds)
 
 
+def _get_resumed_capacity(box: Box) -> Capacity:
+    """Return box.capacity as it will be once its site is neither paused nor outside its hours."""
+    declared = box.declared_capacity
+    return replace(box.capacity, datasets=declared.datasets) if declared else box.capacity
+
+
 def _is_remainder_expected(state: ClusterState, pool: EvaluationPool, job: Job) -> bool:
     """Whether the job may yet lease boxes of the site that are too few for another pool."""
     if job.demand == "none" or not needs_evaluation(state, job):
@@ -208,7 +218,7 @@ def _is_remainder_expected(state: ClusterState, pool: EvaluationPool, job: Job) 
         )
         and box.name not in job.evaluators
         and box.name not in job.excluded_boxes
-        and is_job_offered(box.capacity, job.spec, job.tenants, job.tasks)
+        and is_job_offered(_get_resumed_capacity(box), job.spec, job.tenants, job.tasks)
     )
     if state.time >= pool.report_time + MAX_HOLD_SECONDS:
         candidate_sites = (box.site for box in candidates)
