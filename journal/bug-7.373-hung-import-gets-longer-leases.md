@@ -7,3 +7,4 @@
 - **Real run:** The leases stayed at about 51 s, and the other task published in every minute, 43 versions in 7 minutes.
 - **Cost:** Such a task still gets up to 3 times that bound after each backoff, where 92ef98a gave it 5 s. An import that becomes over 30 s slower gets no longer lease until it has finished once.
 - **Test:** `test_import_that_hangs_after_a_successful_one_is_not_slow` in `tests/agent/test_import_starvation.py`.
+- **Follow-up:** A new tester, a model, ran a healthy import of 35 s for two datasets on a real box with one slot and no `timings`. Both tasks published, after three expired leases. It did not rerun the hang.

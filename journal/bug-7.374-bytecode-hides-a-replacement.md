@@ -7,3 +7,4 @@
 - **Real run:** A pool and a `DataLoader` both ran the new code.
 - **Not covered:** Bytecode that another program, or a fork server's preload, has written.
 - **Test:** `test_spawned_worker_caches_no_bytecode_of_the_trainer` in `tests/agent/test_process_reuse.py`.
+- **Follow-up:** A new tester, a model, repeated the replacement with a lasting pool, a nested pool and one created in each lease. All three ran the new code.

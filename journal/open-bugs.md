@@ -71,7 +71,7 @@ and "Proof" that the journal shows two cases that no rule can tell apart, or a b
 | 7.325 | A restore is refused after a downgrade | `deployment/test_restore_sequences.py::test_restore_accepts_current_records_after_a_downgrade` | Yes |
 | 7.336 | A file's pull is sorted or unconfirmed | `agent/test_model_naming.py::test_pull_of_a_library_file_has_the_order_that_trainers_get`, `test_numpy_client_takes_the_pull_of_a_file_stored_in_network_order` | On paper |
 | 7.337 | A merge sorts a file's names | `agent/test_model_naming.py::test_merged_file_trains_in_its_stored_order` | Yes |
-| 7.340 | A move to an earlier release's worker, or to another with `min_sum_size`, loses an evaluation | `agent/test_repeated_evaluation.py::test_ended_lease_repeats_its_evaluation_until_a_welcome`, `test_lease_that_ends_without_a_connection_repeats_its_evaluation` | On paper |
+| 7.340 | A move to an earlier release's worker, or to another with `min_sum_size`, loses an evaluation; a simulated box repeats one despite a new `min_sum_size` | `agent/test_repeated_evaluation.py::test_ended_lease_repeats_its_evaluation_until_a_welcome`, `test_lease_that_ends_without_a_connection_repeats_its_evaluation`, `gateway/test_lost_evaluation.py::test_fleet_box_gets_no_cluster_scope_with_min_sum_size` | On paper |
 | 7.345 | A moved box's lease waits | `gateway/test_held_updates.py::test_grant_of_a_later_version_releases_the_boxs_rejected_update` | No |
 | 7.346 | A bundle's slow first import starves its task | `scheduling/test_slow_imports.py::test_sandboxed_bundle_finishes_its_first_import_beside_another` | On paper |
 | 7.348 | Unleased evaluations take shares | `scheduling/test_evaluation_leases.py::test_evaluations_of_the_last_version_leave_another_task_its_share` | Yes |
