@@ -20,3 +20,6 @@ from its declared time, as on boxes that were never measured.
 
 **Follow-up.** Another tester, a model, added dropouts and killed the leader 20 s after the submission, on a real cluster at `time_scale = 8`.
 The new task got 0.97. The bug remains if the understated task has under half of the new task's boxes, which is 7.380.
+
+The simulated sweeps after 7.365 to 7.367 kept the share on 400 of 400 plain workloads, 16 of 16 hard ones, 98 of 100 generated ones, 83 of those
+without suspension, and 35 of 100 extreme ones. All 85 misses, with `unreliable-declarations`, have the same figures at `7e2f9ce`.
