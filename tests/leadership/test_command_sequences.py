@@ -63,7 +63,7 @@ class CheckedSequence(CommandSequence):
                 self.expected_terms[lease.id] = {
                     "task_ids": tuple(task.id for task in tasks),
                     "configs": [task.spec.config for task in tasks],
-                    "tenants": list(job.tenants),
+                    "tenants": list(dict.fromkeys(job.tenants)),
                     "trainer": job.spec.trainer_id,
                     "scalars": (*job.scalars, *markers),
                     "train_seconds": job.spec.train_seconds,

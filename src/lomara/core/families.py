@@ -74,7 +74,7 @@ def record_affinity(state: ClusterState, job: Job, affinity: list[list[float]]) 
     assert job.spec.merge_family is not None
     key = job.spec.merge_family
     if state.format_version >= 3:
-        key = "/".join([key, *sorted(job.tenants)])
+        key = "/".join([key, *sorted(set(job.tenants))])
         state.families.pop(key, None)  # The latest measurement is the last item.
     state.families[key] = Family(list(job.tasks), affinity)
 

@@ -81,11 +81,12 @@ def create_job(state: ClusterState, task_names: Sequence[str]) -> Job:
     shared_bytes = (len(tasks) - 1) * tasks[0].info.trunk_update_bytes
     upload_bytes = sum(task.info.update_bytes for task in tasks) - shared_bytes
     model_bytes_per_update_byte = tasks[0].versions[-1].size / tasks[0].info.update_bytes
+    tenants = tuple(task.spec.tenant for task in tasks)
     job = Job(
         name="+".join(task_names),
         members=[Member(task.spec.name, task.spec.head_tensors) for task in tasks],
         tasks=tuple(task_names),
-        tenants=tuple(dict.fromkeys(task.spec.tenant for task in tasks)),
+        tenants=tenants if state.format_version >= 3 else tuple(dict.fromkeys(tenants)),
         spec=spec,
         scalars=list_scalars([task.spec for task in tasks]),
         download_bytes=round(upload_bytes * model_bytes_per_update_byte),

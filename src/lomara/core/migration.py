@@ -38,11 +38,15 @@ def upgrade_state(context: Context, format_version: int) -> None:
         _clear_times_without_origin(state)
         _record_initial_digests(state)
         for job in state.jobs.values():
+            job.tenants = tuple(state.tasks[name].spec.tenant for name in job.tasks)
             _record_evaluators(state, job)
         for job in state.jobs.values():
             revoke_unusable_leases(context, job)
             is_finished = finish_if_complete(state, state.tasks[job.tasks[0]], job)
-            refresh_demand(context, job, changed=is_finished)
+            # An observer keeps the job's first `tenants`, which may not have had one per task.
+            if had_ambiguous_tenants := 1 < len(set(job.tenants)) < len(job.tasks):
+                context.observer.on_job_removed(job)
+            refresh_demand(context, job, changed=is_finished or had_ambiguous_tenants)
         if state.log_gap:
             state.log_gap = None
             release_placeholders(context)

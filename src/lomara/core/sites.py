@@ -5,7 +5,8 @@ from msgspec.structs import replace
 from lomara.core.context import Context
 from lomara.core.evaluation_pools import record_cancelled_lease
 from lomara.core.leases import cancel_evaluation, get_lease_jobs, revoke_lease
-from lomara.core.state import Box, ClusterState, Lease
+from lomara.core.site_state import get_record_key
+from lomara.core.state import Box, ClusterState, Job, Lease
 from lomara.core.task_records import get_lease_record
 from lomara.protocol.box import Capacity
 from lomara.protocol.eligibility import get_bundle_key, is_withdrawn
@@ -52,12 +53,23 @@ def set_site_rules(context: Context, site: str, rules: SiteRules) -> None:
             context.observer.on_box_changed(box)
 
 
+def _is_lease_withdrawn(state: ClusterState, capacity: Capacity, lease: Lease, job: Job) -> bool:
+    """After a split or a deletion, the lease has tasks that `job` lacks. Their records remain."""
+    if state.format_version < 3:
+        return any(is_withdrawn(capacity, [tenant], lease.tasks) for tenant in job.tenants)
+    return any(
+        is_withdrawn(capacity, [records[-1].spec.tenant], [name])
+        for name, task_id in lease.task_keys
+        if (records := state.task_records.get(get_record_key(name, task_id)))
+    )
+
+
 def _is_forbidden(state: ClusterState, box: Box, lease: Lease) -> bool:
     rules = get_site_rules(state, box.site)
     if rules.is_paused or rules.is_outside_hours:
         return True
     for job in get_lease_jobs(state, lease):
-        if is_withdrawn(box.capacity, job.tenants, lease.tasks):
+        if _is_lease_withdrawn(state, box.capacity, lease, job):
             return True
         if lease.decision == "open":
             bundle = get_lease_record(state, lease, state.tasks[job.tasks[0]]).spec.bundle

@@ -223,7 +223,7 @@ class Job(Struct):
     name: str
     members: list[Member]
     tasks: tuple[str, ...]
-    tenants: tuple[str, ...]
+    tenants: tuple[str, ...]  # One per task. Formats 1 and 2 omit repetitions.
     spec: TaskSpec  # The strictest combination of the members' specs.
     scalars: tuple[str, ...]  # The names that boxes may report.
     download_bytes: int

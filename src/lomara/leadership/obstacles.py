@@ -39,7 +39,7 @@ def find_merged_obstacle(
     """Like check_feasibility, for the job that merges specs[0] with the other specs."""
     if len(specs) == 1:
         return None
-    tenants, names = tuple(dict.fromkeys(x.tenant for x in specs)), tuple(x.name for x in specs)
+    tenants, names = tuple(x.tenant for x in specs), tuple(x.name for x in specs)
     job = Requirements(combine_specs(specs), tenants, names, download_bytes, upload_bytes)
     if (obstacle := _find_lasting_obstacle(scheduler, job)) is None:
         return None

@@ -1,6 +1,7 @@
 """Whether a box may run a job, by its capacity after its site's rules have been applied."""
 
 from collections.abc import Sequence
+from itertools import product
 
 from lomara.protocol.box import CLIPPING_FEATURE, CONFIG_LISTS_FEATURE, Capacity
 from lomara.protocol.tasks import TaskSpec
@@ -50,5 +51,7 @@ def find_unmet_condition(capacity: Capacity, spec: TaskSpec) -> str | None:
 
 
 def is_withdrawn(capacity: Capacity, tenants: Sequence[str], tasks: Sequence[str]) -> bool:
-    keys = (get_withdrawal_key(tenant, task) for tenant in tenants for task in tasks)
-    return any(key in capacity.withdrawals for key in keys)
+    """Unless `tenants` has one item per task, each task may belong to any of them."""
+    is_paired = len(tenants) == len(tasks)
+    pairs = zip(tenants, tasks, strict=True) if is_paired else product(tenants, tasks)
+    return any(get_withdrawal_key(*pair) in capacity.withdrawals for pair in pairs)
