@@ -81,7 +81,6 @@ and "Proof" that the journal shows two cases that no rule can tell apart, or a b
 | 7.360 | A revocation skips the next evaluation | `agent/test_failures.py::test_lease_after_a_change_of_the_task_evaluates` | Yes |
 | 7.361 | A split divides a sum's boxes | `core/test_merged_site_rules.py::test_inherited_updates_do_not_wait_for_a_box_that_cannot_join_their_sum` | On paper |
 | 7.362 | An inherited `min_boxes` stalls a group | `core/test_merged_site_rules.py::test_group_has_enough_eligible_boxes_for_its_inherited_min_boxes` | No |
-| 7.364 | A split drops residuals | `agent/test_late_answers.py::test_next_update_of_a_merged_task_carries_its_residual` | No |
 | 7.368 | A tied head tensor is shared | `protocol/test_tensor_layout.py::test_trunk_does_not_depend_on_which_tied_name_is_stored` | Yes |
 | 7.369 | A hung trainer gets ever longer leases | `scheduling/test_slow_imports.py::test_task_publishes_in_every_window_beside_a_hung_trainer` | Yes |
 | 7.370 | A paused site's box repeats an evaluation, which does not count | `aggregator/test_stop.py::test_box_of_a_paused_site_gets_no_evaluation_scope` | No |

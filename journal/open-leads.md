@@ -23,7 +23,7 @@ The testers, all models, had no time for these. None was repeated with a control
 
 ## Resolved leads
 
-- Reproduced and open: an inherited `min_boxes` (7.362), withdrawals across tenants (7.363), residuals at a split (7.364) and tied head tensors (7.368).
+- Reproduced and open: an inherited `min_boxes` (7.362) and tied head tensors (7.368).
 - Reproduced and fixed: `submit_tasks(zip(...))` (7.359).
 - Reproduced, but no promise covers them: a pulled `Model` cannot be pickled, though its `to_numpy()` can. A first enrolment without a quorum exits; its error names the cause, and needlessly advises a proxy.
 - Documented in `docs/deployment.md`, and not run: a task cannot continue from a backup that lacks its latest model.

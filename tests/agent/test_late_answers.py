@@ -54,12 +54,7 @@ async def test_lease_revoked_after_its_last_byte_asks_for_its_answer(worker, tmp
         await wait_until(lambda: list(state_directory.glob("residuals/*")))
 
 
-_SPLIT_JOB = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="7.364: a residual's key has the job's members"
-)
-
-
-@pytest.mark.parametrize("next_tasks", ["ab", pytest.param("a", marks=_SPLIT_JOB)])
+@pytest.mark.parametrize("next_tasks", ["ab", "a"])
 async def test_next_update_of_a_merged_task_carries_its_residual(worker, tmp_path, next_tasks):
     async with run_site(worker, write_policy(tmp_path)):
         for version, tasks in enumerate(("ab", next_tasks)):

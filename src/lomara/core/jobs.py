@@ -228,6 +228,7 @@ def _create_child(state: ClusterState, parent: Job, group: list[str]) -> Job:
     child.empty_members = dict(parent.empty_members)
     child.evaluators = set(parent.evaluators)
     child.failed_evaluators = set(parent.failed_evaluators)
+    child.discounted_boxes = set(parent.discounted_boxes if state.format_version >= 3 else ())
     child.abort_count = parent.abort_count if state.format_version >= 3 else 0
     child.evaluation_count = parent.evaluation_count
     child.model_norm = parent.model_norm

@@ -12,10 +12,10 @@ from typing import Literal
 import msgspec
 
 from lomara.agent.site.egress import list_log_paths
+from lomara.agent.site.residuals import get_residual_name
 from lomara.agent.site.task_directories import TaskDirectories
 from lomara.agent.training.messages import MODEL_FILE_NAME, RESIDUAL_FILE_NAME
 from lomara.protocol.box import Grant
-from lomara.protocol.tensors import compute_digest
 from lomara.protocol.values import parse_lease_id
 from lomara.runtime.files import (
     create_state_directory,
@@ -91,10 +91,7 @@ class StateDirectory:
         return [self.identity_directory, *list_log_paths(self.egress_log_path), *roots]
 
     def create_lease_files(self, grant: Grant) -> LeaseFiles:
-        # No path is built from the cluster's text without hashing or checking it.
-        # With a lossy encoding, the members' patterns name the task's ID and the history's.
-        job = (grant.tenants, grant.members, grant.dataset, grant.encoding)
-        residual_path = self._residual_root / compute_digest(msgspec.json.encode(job))
+        residual_path = self._residual_root / get_residual_name(grant)
         for root in (self._lease_root, self._residual_root):
             root.mkdir(mode=0o700, exist_ok=True)
         directory = Path(tempfile.mkdtemp(dir=self._lease_root))

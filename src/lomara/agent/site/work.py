@@ -10,6 +10,7 @@ from lomara.agent.lease import add_non_finite_markers, select_scalars
 from lomara.agent.site.policy import AFFINITY_SCALAR, TIMINGS_SCALAR, Policy
 from lomara.agent.site.pool import TrainerPool
 from lomara.agent.site.programs import Programs
+from lomara.agent.site.residuals import load_inherited_residual, record_merged_job
 from lomara.agent.site.storage import StateDirectory
 from lomara.agent.site.timing import LeaseTimer, TaskHistory, compute_evaluation_timeout
 from lomara.agent.training.messages import (
@@ -74,6 +75,7 @@ class TrainerWork:
         self._measure_affinity = grant.measure_affinity and AFFINITY_SCALAR in policy.scalars
         self._is_suspended = False
         self._files = state.create_lease_files(grant)
+        self._residual_path = self._files.residual_path  # The one that the update carries.
         self._model_path = self._files.directory / MODEL_FILE_NAME
         self._has_process = False
         self._has_slow_import = False
@@ -113,6 +115,8 @@ class TrainerWork:
                 await self._evaluate_before_training(result)
                 if self._grant.privacy is None:
                     self.finished_metrics = result.metrics
+            if self._grant.encoding != "native":
+                await self._prepare_residual()
             start_time = self._timer.get_time()
             reply = await self._run_trainer(train=True)
             summary, result.member_error_type = reply.update, reply.member_error_type
@@ -241,10 +245,17 @@ class TrainerWork:
             )
             raise
 
+    async def _prepare_residual(self) -> None:
+        path = self._files.residual_path
+        record_merged_job(self._grant, path)
+        if content := await asyncio.to_thread(load_inherited_residual, self._grant, path):
+            self._residual_path = self._files.directory / "inherited-residual.safetensors"
+            self._residual_path.write_bytes(content)
+
     def _create_request(self, train: bool) -> WorkRequest:
         grant = self._grant
         dataset = self._policy.datasets[grant.dataset]
-        residual_path = self._files.residual_path
+        residual_path = self._residual_path
         if grant.discard_residual:  # A late receipt could restore a file that is deleted now.
             residual_path = self._files.directory / "nonexistent-residual"
         return WorkRequest(
