@@ -18,3 +18,4 @@
 - **Follow-up:** A new tester, a model, restored `test_lease_that_ends_without_a_connection_repeats_its_evaluation`. Its replacement expects an evaluation before the Hello, which an earlier worker refuses, so no fix could pass it. The expected failure for two processes likewise only records the loss.
 - **Limit:** A node does not know the site of a `fleet` certificate before the Hello. A simulated box's repetition to a node therefore counted after its site had gained a `min_sum_size`. Real boxes are unaffected. `test_fleet_box_gets_no_cluster_scope_with_min_sum_size` in `tests/gateway/test_lost_evaluation.py` is expected to fail. No fix was built: withholding the scope from a fleet would lose the evaluations of its other sites.
 - **Second follow-up:** A new tester, a model, repeated that case and added its test. It deleted the expected failure for two earlier workers, because both releases refuse any message before the Hello. The restored test covers the same loss.
+- **Check of the deletion:** Another tester, a model, made the agent repeat evaluations before an earlier worker's Hello. The deleted case detected that, and so did six remaining ones.

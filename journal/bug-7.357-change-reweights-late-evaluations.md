@@ -6,3 +6,4 @@
 - **Fix:** In format 3, a change records the previous limit in each version that gets no further lease with `evaluate`. The lease's own record would not do, because a pooled evaluation arrives after its lease has ended. It costs one field in each version's record.
 - **Not reproduced:** a gateway averages a pool with the limit in its latest ticket, which another member's later lease could replace in a merged job. In a real run, the pool's mean was correct.
 - **Test:** the three tests of `max_sample_count` in `tests/core/test_evaluation_settings.py`.
+- **Follow-up:** A new tester, a model, reran both real cases, which gave 3. A pooled evaluation that arrived after two changes of the limit and a killed leader also kept its version's limit.

@@ -8,3 +8,4 @@
 - **Real run:** One sum leaves, and neither case publishes.
 - **Cost:** The stall of [7.318](bug-7.318-raised-min-boxes-stalls-task.md) remains for a `min_sum_size` sum that is reserved and not yet committed.
 - **Follow-up (a new tester, a model):** The new tests are stricter for a reachable `min_boxes`, but none kept the removed assertion for an unreachable one. `test_unreachable_min_boxes_covers_a_reserved_update` restores it, and passes.
+- **Second follow-up:** A new tester, a model, reran both real cases. Neither published.

@@ -11,3 +11,6 @@
 No schedule depends on the forecast.
 
 **Test.** `tests/scheduling/test_family_shares.py::test_forecast_counts_a_waiting_member_only_for_its_own_family`.
+
+**Follow-up.** Another tester, a model, used four real boxes. The forecast matched the entitlement for a task beside a waiting family,
+and for the member that completed it. A member that still waits gets the forecast of its started family, and no entitlement until then.

@@ -7,3 +7,4 @@
 - **Test:** `test_pool_waits_for_the_last_box_of_a_paused_site` in `tests/core/test_min_sum_size.py`, which failed first.
 - **Cost:** The other boxes' results appear up to 600 s later, or after the resumption if a task that only evaluates needs the box.
 - **Limit:** A withdrawal is taken to be permanent, so the mean leaves. After a `rejoin`, the last box is a late box of [2.14](bug-2.14-pooled-evaluation-counts-as-one.md).
+- **Follow-up:** A new tester, a model, left a site paused, or outside its hours, for over 800 cluster seconds, with a real node, real gateways and scripted boxes. A training task's mean had left by then. A task that only evaluates and needs the paused box waits without a limit, and its status names the paused site. It could not finish before the fix either, but it now shows none of the site's results meanwhile. The mean left within 5 real seconds of a lower `evaluation_box_count`, a withdrawal, a cancellation, another site's evaluation, or the last box's evaluation once the hours began.

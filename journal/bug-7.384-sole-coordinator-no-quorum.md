@@ -4,4 +4,5 @@
 - **Symptom.** `cluster replace` and `cluster remove` of a healthy sole coordinator were rightly refused, but with "no quorum".
 - **Cause.** They look for a quorum among the other coordinators, and there were none.
 - **Fix.** The error names that cause. In a real run, `replace --workers` succeeded after two coordinators were added, as it advises.
-- **Test.** `tests/deployment/test_node_change_checks.py`: `test_refused_change_of_a_sole_coordinator_names_the_cause`, which failed first. No other tester has checked the fix.
+- **Test.** `tests/deployment/test_node_change_checks.py`: `test_refused_change_of_a_sole_coordinator_names_the_cause`, which failed first.
+- **Follow-up:** A new tester, a model, got the new error from `replace` and `remove` on a real node. With two of three coordinators killed, `replace` still said "no quorum".
