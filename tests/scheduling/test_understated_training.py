@@ -4,12 +4,15 @@ import pytest
 from msgspec.structs import replace
 from support.scheduling import create_boxes, create_task, create_workload
 
+from lomara.leadership.controller import Controller
 from lomara.protocol.link import GrantLeases
+from lomara.scheduling.estimates import expire_estimates
 from lomara.simulation.virtual.simulator import Simulator
 from lomara.simulation.workload import Dataset
+from lomara.verification.report import create_report
 
 TRAIN_SECONDS = 200
-MINORITY_MISS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.380")
+TWO_BOX_MISS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.380")
 
 
 class FixedDurationSimulator(Simulator):
@@ -34,7 +37,7 @@ def test_new_task_keeps_its_share_beside_an_understated_task(declared_seconds):
     assert simulator.controller.explain_share("task").window_share >= 0.9
 
 
-@pytest.mark.parametrize("declared_seconds", [TRAIN_SECONDS, pytest.param(30, marks=MINORITY_MISS)])
+@pytest.mark.parametrize("declared_seconds", [TRAIN_SECONDS, 30])
 def test_new_task_keeps_its_share_if_an_understated_task_has_a_minority_of_boxes(declared_seconds):
     keys = {"round_seconds": 300, "min_updates": 3}
     tasks = [
@@ -47,3 +50,73 @@ def test_new_task_keeps_its_share_if_an_understated_task_has_a_minority_of_boxes
     simulator.run_until(1400)
 
     assert simulator.controller.explain_share("task").window_share >= 0.9
+
+
+@pytest.mark.parametrize("box_fraction", [0.4, 1.0])
+@pytest.mark.parametrize("declared_seconds", [30, 100])
+@pytest.mark.parametrize(("task_count", "stop_seconds"), [(1, 700), (2, None)])
+def test_synchronous_task_keeps_its_share_after_cancelled_or_several_understated_tasks(
+    task_count, stop_seconds, declared_seconds, box_fraction
+):
+    keys = {"round_seconds": 300, "min_updates": 3}
+    other = {"dataset": "part", "train_seconds": declared_seconds, "stop_seconds": stop_seconds}
+    tasks = [
+        *(create_task(f"other-{index}", **other, **keys) for index in range(task_count)),
+        create_task(
+            "task", train_seconds=TRAIN_SECONDS, start_seconds=800, max_staleness=0, **keys
+        ),
+    ]
+    workload = create_workload([create_boxes(60)], tasks, 1500, speed_sigma=0.15)
+    datasets = (*workload.datasets, Dataset("part", box_fraction=box_fraction))
+    simulator = FixedDurationSimulator(replace(workload, datasets=datasets))
+    simulator.run_until(1400)
+
+    assert simulator.controller.explain_share("task").window_share >= 0.9
+
+
+@pytest.mark.parametrize("declared_seconds", [TRAIN_SECONDS, 30])
+def test_only_an_understated_job_has_its_own_slowdowns_which_are_saved_and_expire(declared_seconds):
+    task = create_task("task", train_seconds=declared_seconds, round_seconds=300, min_updates=3)
+    workload = create_workload([create_boxes(20)], [task], 1500, speed_sigma=0.15)
+    simulator = FixedDurationSimulator(workload)
+    simulator.run_until(800)
+    boxes = simulator.controller.scheduler.fleet.boxes
+
+    for name, box in Controller.load(simulator.controller.save()).scheduler.fleet.boxes.items():
+        assert box.job_slowdowns == boxes[name].job_slowdowns
+        assert bool(box.job_slowdowns) == (declared_seconds < TRAIN_SECONDS)
+        box.leases.clear()
+        expire_estimates(box, box.speed_expiry_time + 1)
+        assert not box.job_slowdowns
+
+
+def test_synchronous_task_keeps_its_share_if_it_arrives_before_an_understated_task_reports():
+    keys = {"round_seconds": 300, "min_updates": 3}
+    later = {"train_seconds": TRAIN_SECONDS, "start_seconds": 100, "max_staleness": 0}
+    tasks = [
+        create_task("other", dataset="part", train_seconds=30, **keys),
+        create_task("task", **later, **keys),
+    ]
+    workload = create_workload(
+        [create_boxes(60)], tasks, 1700, dropout_probability=0.1, speed_sigma=0.15
+    )
+    datasets = (*workload.datasets, Dataset("part", box_fraction=0.4))
+    events = FixedDurationSimulator(replace(workload, seed=2, datasets=datasets)).run()
+
+    assert create_report(events, include_bound=False).tasks["task"].worst_share >= 0.9
+
+
+@pytest.mark.parametrize("box_count", [8, pytest.param(5, marks=TWO_BOX_MISS)])
+def test_new_task_keeps_its_share_of_a_small_fleet_beside_an_understated_task(box_count):
+    """The understated task has 3 of 8 boxes, or 2 of 5."""
+    keys = {"round_seconds": 300, "min_updates": 1}
+    later = {"train_seconds": TRAIN_SECONDS, "start_seconds": 800, "max_staleness": 0}
+    tasks = [
+        create_task("other", dataset="part", train_seconds=30, **keys),
+        create_task("task", **later, **keys),
+    ]
+    workload = create_workload([create_boxes(box_count)], tasks, 2000)
+    datasets = (*workload.datasets, Dataset("part", box_fraction=0.4))
+    events = FixedDurationSimulator(replace(workload, datasets=datasets)).run()
+
+    assert create_report(events, include_bound=False).tasks["task"].worst_share >= 0.9
