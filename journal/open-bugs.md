@@ -86,4 +86,3 @@ and "Proof" that the journal shows two cases that no rule can tell apart, or a b
 | 7.370 | A paused site's box repeats an evaluation, which does not count | `aggregator/test_stop.py::test_box_of_a_paused_site_gets_no_evaluation_scope` | No |
 | 7.375 | A `joblib` worker keeps a replaced module | `agent/test_process_reuse.py::test_replaced_module_outside_sys_modules_is_reloaded` | On paper |
 | 7.380 | An understated task on one or two boxes keeps a later one off them | `scheduling/test_understated_training.py::test_new_task_keeps_its_share_of_a_small_fleet_beside_an_understated_task` | On paper |
-| 7.385 | A site's mean includes an uncounted box | `core/test_pooled_site_metrics.py::test_report_count_covers_every_box_in_the_site_mean` | No |

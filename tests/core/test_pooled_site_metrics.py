@@ -5,11 +5,10 @@ from core.test_min_sum_size import Site
 from core.test_raised_min_boxes import declare_min_boxes
 
 from lomara.core.metrics import compute_means
+from lomara.protocol import link
 
-WRONG_COUNT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.385")
 
-
-@pytest.mark.parametrize("min_boxes", [1, pytest.param(3, marks=WRONG_COUNT)])
+@pytest.mark.parametrize("min_boxes", [1, 3])
 def test_report_count_covers_every_box_in_the_site_mean(min_boxes):
     site = Site(2, "abc")
     declare_min_boxes(site, "a", min_boxes)
@@ -23,3 +22,22 @@ def test_report_count_covers_every_box_in_the_site_mean(min_boxes):
     expected_results = [[(3, {"loss": 4})]] if min_boxes == 1 else [[(3, {"loss": 4})], []]
     assert version.evaluation_count == 3
     assert results in expected_results
+
+
+@pytest.mark.parametrize(
+    ("min_sum_size", "min_boxes", "expected_counts"), [(2, 1, [3]), (2, 3, []), (1, 3, [2])]
+)
+def test_pooled_training_mean_of_a_box_with_min_boxes_is_omitted(
+    min_sum_size, min_boxes, expected_counts
+):
+    site = Site(min_sum_size, "abc")
+    declare_min_boxes(site, "a", min_boxes)
+    site.submit(min_updates=3)
+    leases = site.hold_updates("abc")
+    site.report(link.ReserveMembers("sum", leases, min_sum_size > 1))
+    updates = [link.Update(lease, 10, 10, 1.0, {"task": {"loss": 4.0}}) for lease in leases]
+    site.report(link.SumStored(site.create_blob(), updates))
+
+    job = site.get_job()
+    sites = (job.sealed_round or job.open_round).site_metrics["task"]
+    assert [means.report_count for means in sites.values()] == expected_counts

@@ -13,6 +13,7 @@ from lomara.core.context import Context
 from lomara.core.demand import needs_evaluation, refresh_demand
 from lomara.core.error_counts import record_error
 from lomara.core.evaluations import count_evaluation, find_version, forget_evaluated_boxes
+from lomara.core.metrics import allows_site_mean
 from lomara.core.state import (
     Box,
     ClusterState,
@@ -279,13 +280,15 @@ def add_pooled_evaluations(context: Context, report: EvaluationsPooled) -> None:
         return
     versions = list(_find_versions(state, pool))
     min_sequences = _get_min_sequences(state, pool)
-    lease_keys = (parse_lease_id(evaluation.lease) for evaluation in report.evaluations)
+    lease_keys = [parse_lease_id(evaluation.lease) for evaluation in report.evaluations]
     is_mixed = any(sequence < min_sequences.get(name, 0) for name, sequence in lease_keys)
+    # Every evaluation has the mean of all of them.
+    has_site_mean = all(allows_site_mean(state.boxes[x]) for x, _ in lease_keys if x in state.boxes)
     for evaluation in () if is_mixed else report.evaluations:
         box = state.boxes.get(parse_lease_id(evaluation.lease)[0])
         if box is None or box.name not in pool.boxes:
             continue
-        if count_evaluation(context, box, versions, evaluation):
+        if count_evaluation(context, box, versions, evaluation, has_site_mean=has_site_mean):
             del pool.boxes[box.name]
             continue
         for task, _ in versions:

@@ -100,7 +100,12 @@ def add_evaluation(context: Context, lease: Lease, jobs: list[Job], evaluation: 
 
 
 def count_evaluation(
-    context: Context, box: Box, versions: list[tuple[Task, Version]], evaluation: Evaluation
+    context: Context,
+    box: Box,
+    versions: list[tuple[Task, Version]],
+    evaluation: Evaluation,
+    *,
+    has_site_mean: bool = True,
 ) -> bool:
     """Add it to the versions without the box's result. Return whether it has a declared scalar."""
     state, is_usable, incomplete_tasks = context.state, False, []
@@ -130,7 +135,7 @@ def count_evaluation(
         add_scalars(job, version.evaluation, scalars, weight)
         if count_non_finite(job.scalars, version.evaluation, scalars):
             record_error(task, box, "evaluate.not_finite", state.time)
-        if version.model_id is not None:
+        if has_site_mean and version.model_id is not None:
             add_site_scalars(job, version.site_evaluations, box, scalars, weight)
         version.evaluated_boxes.add(box.name)
         version.evaluation_count += 1

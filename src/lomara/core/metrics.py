@@ -61,12 +61,16 @@ def add_evaluation_ranges(job: Job, version: Version, scalars: dict[str, float])
         )
 
 
+def allows_site_mean(box: Box) -> bool:
+    """A site that requires min_boxes in a version gets no mean, which could be of fewer boxes."""
+    rules = box.capacity.privacy
+    return rules is None or rules.min_boxes == 1
+
+
 def add_site_scalars(
     job: Job, sites: dict[str, SiteMeans], box: Box, scalars: dict[str, float], weight: float
 ) -> None:
-    """A site that requires min_boxes in a version gets no mean, which could be of fewer boxes."""
-    rules = box.capacity.privacy
-    if job.scalars and (rules is None or rules.min_boxes == 1):
+    if job.scalars and allows_site_mean(box):
         site = sites.get(box.site) or sites.setdefault(box.site, SiteMeans({}))
         site.report_count += 1
         add_scalars(job, site.means, scalars, weight)

@@ -22,6 +22,7 @@ from lomara.core.members import STALENESS_EXPONENT, record_empty_members
 from lomara.core.metrics import (
     add_scalars,
     add_site_scalars,
+    allows_site_mean,
     count_non_finite,
     is_non_finite,
     select_declared_scalars,
@@ -182,6 +183,7 @@ def _add_sum(state: ClusterState, job: Job, report: SumStored, leases: list[Leas
         if has_affinity:
             _add_affinity(current, update, len(job.tasks))
     sites = [state.boxes[name].site for name in box_names]
+    omitted_sites = _find_sites_without_mean(state, box_names)
     earlier_tenants: set[str] = set()
     for name in job.tasks:
         task = state.tasks[name]
@@ -206,7 +208,16 @@ def _add_sum(state: ClusterState, job: Job, report: SumStored, leases: list[Leas
                 if best_metric and is_non_finite(scalars, best_metric):
                     record_error(task, state.boxes[box_name], "not_finite", state.time)
                 by_site = current.site_metrics.setdefault(name, {})
-                add_site_scalars(job, by_site, state.boxes[box_name], scalars, weight)
+                if state.boxes[box_name].site not in omitted_sites:
+                    add_site_scalars(job, by_site, state.boxes[box_name], scalars, weight)
+
+
+def _find_sites_without_mean(state: ClusterState, box_names: list[str]) -> set[str]:
+    """With min_sum_size, each update of a sum has the mean of all, so one min_boxes covers all."""
+    if state.format_version < 3:
+        return set()
+    sites = {box.site for name in box_names if not allows_site_mean(box := state.boxes[name])}
+    return {site for site in sites if state.gateway_sites.get(site, 1) > 1}
 
 
 def _get_source_members(job: Job, lease: Lease) -> list[Member]:
