@@ -1,4 +1,4 @@
-# 7.370 A repeated evaluation counted after its site's pause or withdrawal
+# 7.370 A repeated evaluation counted after its site's pause or withdrawal (partly open)
 
 - **Found by:** the follow-up tester of the acknowledged evaluations of [7.298](bug-7.298-node-stop-loses-evaluations.md), a model.
 - **Symptom:** A real agent sent an evaluation to a paused worker, which was then killed. Its site paused or withdrew, in one case before `evaluate` returned. The agent repeated the evaluation, it counted, and the task finished. Before the acknowledgement existed, both pause cases had no repetition and no result.

@@ -1,4 +1,4 @@
-# 7.380 An understated task on a minority of the boxes keeps a later task off them (open for one or two boxes)
+# 7.380 An understated task on a minority of the boxes keeps a later task off them (open for one or two boxes, and for an overstated task)
 
 **Finder.** The follow-up tester of 7.367, a model.
 
@@ -42,3 +42,8 @@ workloads. The overstated first task (0.88) is not addressed.
 
 **Test.** `tests/scheduling/test_understated_training.py`. The case of 5 boxes in
 `test_new_task_keeps_its_share_of_a_small_fleet_beside_an_understated_task` is a strict expected failure.
+
+**The overstated task.** A later tester, a model, simulated a first task that takes 200 s on 40% of 60 boxes. With a declared 850 s,
+the later synchronous task got 0.40, and 0.84 with dropouts and unequal speeds. It kept its share with 400 or 600 s, or if the first task had all boxes.
+The overstated task itself got 0.67 to 0.71. 7e2f9ce and 92ef98a give the same 0.40 and 0.67. The cause was not examined, no real cluster was run, and no fix was attempted.
+`test_tasks_keep_their_shares_with_an_overstated_task` has both strict expected failures, and passes with a correct declaration.

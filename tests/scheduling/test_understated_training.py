@@ -13,6 +13,7 @@ from lomara.verification.report import create_report
 
 TRAIN_SECONDS = 200
 TWO_BOX_MISS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.380")
+OVERSTATED_MISS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.380: overstated")
 
 
 class FixedDurationSimulator(Simulator):
@@ -120,3 +121,21 @@ def test_new_task_keeps_its_share_of_a_small_fleet_beside_an_understated_task(bo
     events = FixedDurationSimulator(replace(workload, datasets=datasets)).run()
 
     assert create_report(events, include_bound=False).tasks["task"].worst_share >= 0.9
+
+
+@pytest.mark.parametrize("task_name", ["other", "task"])
+@pytest.mark.parametrize(
+    "declared_seconds", [TRAIN_SECONDS, pytest.param(850, marks=OVERSTATED_MISS)]
+)
+def test_tasks_keep_their_shares_with_an_overstated_task(declared_seconds, task_name):
+    keys = {"round_seconds": 300, "min_updates": 3}
+    later = {"train_seconds": TRAIN_SECONDS, "start_seconds": 800, "max_staleness": 0}
+    tasks = [
+        create_task("other", dataset="part", train_seconds=declared_seconds, **keys),
+        create_task("task", **later, **keys),
+    ]
+    workload = create_workload([create_boxes(60)], tasks, 2000)
+    datasets = (*workload.datasets, Dataset("part", box_fraction=0.4))
+    events = FixedDurationSimulator(replace(workload, datasets=datasets)).run()
+
+    assert create_report(events, include_bound=False).tasks[task_name].worst_share >= 0.9
