@@ -14,7 +14,7 @@ from lomara.scheduling.ledger import WINDOW_SECONDS
 def estimate_fixed_seconds(box: BoxState, job: JobState, work_fraction: float) -> float:
     """Return the time of the download and the training, which no uplink slice changes."""
     download_seconds = job.download_megabits / box.capacity.downlink_mbps
-    return download_seconds + job.train_seconds * box.get_slowdown(job) * work_fraction
+    return download_seconds + job.train_seconds * box.slowdown * work_fraction
 
 
 def correct_common_slowdown(job: JobState, boxes: Sequence[BoxState]) -> None:
@@ -24,8 +24,7 @@ def correct_common_slowdown(job: JobState, boxes: Sequence[BoxState]) -> None:
     """
     groups = {box.group for box in boxes}
     groups = {group for group in groups if job.requirements.is_offered_by(group.capacity)}
-    slowdowns = [box.get_slowdown(job) for box in boxes if box.is_online and box.group in groups]
-    slowdown = median_low(slowdowns or [1.0])
+    slowdown = median_low([x.slowdown for x in boxes if x.is_online and x.group in groups] or [1.0])
     if slowdown > policy.UNMEASURED_MARGIN:
         job.train_seconds /= slowdown
 
@@ -66,7 +65,7 @@ def record_release(box: BoxState, held: HeldLease, release: Release, now: float)
             train_seconds -= estimate_fixed_seconds(box, job, 0.0)
     train_seconds /= lease.work_fraction
     if train_seconds >= policy.MIN_MEASURED_SECONDS and (
-        is_complete or upload_seconds or train_seconds > job.train_seconds * box.get_slowdown(job)
+        is_complete or upload_seconds or train_seconds > job.train_seconds * box.slowdown
     ):
         _record_training(box, job, train_seconds)
         box.speed_expiry_time = now + run_seconds * policy.ESTIMATE_GROWTH**2
@@ -94,14 +93,12 @@ def record_slow_import(job: JobState, box_name: str, run_seconds: float) -> None
 def expire_estimates(box: BoxState, now: float) -> None:
     if box.limit_expiry_time < now:
         box.uplink_limit = box.limit_expiry_time = math.inf
-    is_expired = box.speed_expiry_time < now and not box.leases
-    if is_expired and max([box.slowdown, *box.job_slowdowns.values()]) > 1:
+    if box.speed_expiry_time < now and box.slowdown > 1 and not box.leases:
         forget_speed(box)
 
 
 def forget_speed(box: BoxState) -> None:
     box.slowdown, box.is_speed_measured = 1.0, False
-    box.job_slowdowns, box.first_job_name = {}, None
 
 
 def record_failure(box: BoxState, job_name: str, now: float) -> None:
@@ -119,50 +116,11 @@ def _record_training(box: BoxState, job: JobState, seconds: float) -> None:
     """
     if job.train_seconds < policy.MIN_MEASURED_SECONDS:
         job.train_seconds = policy.MIN_MEASURED_SECONDS
-    name, slowdown = job.job.name, box.get_slowdown(job)
-    ratio = seconds / (job.train_seconds * slowdown)
-    # After _isolate_common_slowdown, a slower report changes only this job's estimate.
-    is_isolated = bool(box.job_slowdowns) or job.common_slowdown > 1
-    is_new_entry = is_isolated and name not in box.job_slowdowns
-    if not box.is_speed_measured:
-        box.first_job_name, box.is_speed_measured = name, True
-    elif not (is_new_entry and ratio > policy.ESTIMATE_TOLERANCE):
+    ratio = seconds / (job.train_seconds * box.slowdown)
+    if box.is_speed_measured:
         job.measurement_count += 1
         step = 1 / min(job.measurement_count + 2, policy.HISTORY_LENGTH)
         job.train_seconds *= min(max(ratio, 0.25), 4.0) ** step
         ratio = math.sqrt(ratio)
-    slowdown = min(max(slowdown * ratio, 0.01), 100.0)
-    if is_isolated and slowdown > box.slowdown * policy.ESTIMATE_TOLERANCE:
-        box.job_slowdowns[name] = slowdown
-    else:
-        box.job_slowdowns.pop(name, None)
-        box.slowdown = slowdown
-    if box.first_job_name == name:
-        _isolate_common_slowdown(box, job)
-
-
-def _isolate_common_slowdown(box: BoxState, job: JobState) -> None:
-    """If most boxes that `job` measured first appear slow, apply their median to `job` only.
-
-    It may have understated train_seconds. Its own estimates do not change. If the boxes really
-    are slow, another job learns that from its next lease on each.
-    """
-    boxes, sample = [box], job.sampled_boxes
-    # Only slow boxes' estimates expire, so those boxes would bias the sample.
-    if box.speed_expiry_time == math.inf or box.box.name in sample:
-        sample[box.box.name] = box
-        job.unchecked_report_count += 1
-    count = len(sample)
-    # The interval between sorts grows with the sample, which bounds the mean cost of a report.
-    if count >= policy.MIN_SAMPLED_BOX_COUNT and job.unchecked_report_count > count // 16:
-        job.unchecked_report_count, job.common_slowdown = 0, 1.0
-        slowdowns = sorted(x.get_slowdown(job) for x in sample.values())
-        # The median's lower confidence bound, at two standard deviations of its rank.
-        if slowdowns[max(int(count / 2 - math.sqrt(count)), 0)] > policy.UNMEASURED_MARGIN:
-            job.common_slowdown = median_low(slowdowns)
-            boxes += sample.values()
-    if job.common_slowdown > 1:
-        for x in boxes:
-            if x.first_job_name == job.job.name:
-                x.job_slowdowns[job.job.name] = slowdown = x.get_slowdown(job)
-                x.slowdown = slowdown / job.common_slowdown
+    box.slowdown = min(max(box.slowdown * ratio, 0.01), 100.0)
+    box.is_speed_measured = True

@@ -75,8 +75,6 @@ class BoxState(Struct, eq=False):
     failures: dict[str, tuple[int, float]] = {}  # By job name: the streak, and when to retry.
     slowdown: float = 1.0  # Its training time over that of the median box.
     is_speed_measured: bool = False
-    first_job_name: str | None = None  # The job that measured its speed first.
-    job_slowdowns: dict[str, float] = {}  # By job name. Each replaces slowdown for that job.
     uplink_limit: float = math.inf  # The measured rate of an upload that was below its slice.
     speed_expiry_time: float = math.inf
     slow_upload_count: int = 0  # In a row.
@@ -86,9 +84,6 @@ class BoxState(Struct, eq=False):
     retry_time: float = 0.0  # After an empty decision, only a starving job asks before this.
     is_revoking: bool = False  # It must confirm revocations before its next decision.
     is_idle: bool = False  # It is in the queue's list of boxes with a free slot.
-
-    def get_slowdown(self, job: JobState) -> float:
-        return self.job_slowdowns.get(job.job.name, self.slowdown)
 
     def is_available(self, job: JobState) -> bool:
         is_used = self.box.name in job.job.excluded_boxes or self.box.name in job.job.leases

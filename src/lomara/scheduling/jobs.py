@@ -2,7 +2,6 @@
 
 import math
 from collections import Counter
-from typing import TYPE_CHECKING
 
 from lomara.core.demand import get_open_version
 from lomara.core.rounds import MAX_ROUND_FACTOR, get_end_time
@@ -12,9 +11,6 @@ from lomara.scheduling import policy
 from lomara.scheduling.ledger import WINDOW_SECONDS, Ledger
 from lomara.scheduling.requirements import MEGABITS_PER_BYTE, Requirements
 from lomara.scheduling.supply import Supply
-
-if TYPE_CHECKING:
-    from lomara.scheduling.fleet import BoxState
 
 
 class JobState:
@@ -74,9 +70,6 @@ class JobState:
         self.squared_seconds = 0.0  # The mean of their squares.
         self.duration_factor = 1.0  # The time that its leases took, over the planned time.
         self.grant_count = self.measurement_count = 0
-        self.sampled_boxes: dict[str, BoxState] = {}  # By name. See _isolate_common_slowdown.
-        self.unchecked_report_count = 0  # From sampled_boxes, since common_slowdown was computed.
-        self.common_slowdown = 1.0
         self.failure_count = 0  # Since the last acknowledged update.
         self.failed_boxes: set[str] = set()  # Those of failure_count.
         self.slow_import_seconds: dict[str, float] = {}  # By box. See record_slow_import.

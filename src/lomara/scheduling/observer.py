@@ -235,11 +235,8 @@ class SchedulingObserver(StateObserver):
             removed.index = -1
             self._removed_job = removed
         # Its backoffs describe neither a changed spec nor the next job of this name.
-        is_replaced = self.state.jobs.get(job.name) is job  # Only its spec has changed.
         for box in self.fleet.indexed_boxes:
             box.failures.pop(job.name, None)
-            if not is_replaced:
-                box.job_slowdowns.pop(job.name, None)
         self._are_jobs_changed = True
 
     def on_weights_changed(self) -> None:
@@ -281,4 +278,3 @@ class SchedulingObserver(StateObserver):
             for box in self.fleet.indexed_boxes:
                 if box.is_speed_measured and job.requirements.is_offered_by(box.capacity):
                     estimates.forget_speed(box)
-                    box.speed_expiry_time = math.inf

@@ -114,8 +114,6 @@ SLICE_TOLERANCE = 0.03
 HISTORY_LENGTH = 200
 # Shorter phases are mostly latency, and say little about speed.
 MIN_MEASURED_SECONDS = 2.0
-# Fewer slow boxes than this do not suggest that a job understates train_seconds.
-MIN_SAMPLED_BOX_COUNT = 3
 # An estimate that a box is slow lasts this many times as long with each lease that confirms it.
 ESTIMATE_GROWTH = 4.0
 # After a failure, a box gets the job again after a delay that doubles with each further failure.

@@ -174,7 +174,7 @@ def _may_displace(box: BoxState, jobs: Sequence[JobState], now: float) -> bool:
             if job.projected_lag <= policy.FLOOR_LAG_SECONDS or job.priority <= starving_limit:
                 return False
         elif job.is_open and box.is_available(job):
-            seconds = job.train_seconds * box.get_slowdown(job) * job.job.spec.min_work_fraction
+            seconds = job.train_seconds * box.slowdown * job.job.spec.min_work_fraction
             if now + seconds < job.finish_time or job.is_round_late(now):
                 return True
         elif (own := box.leases.get(job.job.leases.get(box.box.name, ""))) and not own.uplink_mbps:

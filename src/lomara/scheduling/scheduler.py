@@ -41,7 +41,6 @@ class SavedScheduler(msgspec.Struct):
     lags: dict[str, tuple[float, float]] = {}  # Each job's lag_seconds and started_seconds.
     slowdowns: list[float] = []  # In the order of the state's boxes. 0: not measured.
     speed_expiry_times: list[float] = []  # In the same order.
-    job_slowdowns: dict[str, dict[str, float]] = {}  # By box name, then by job name.
 
 
 class Scheduler(SchedulingObserver):
@@ -73,8 +72,6 @@ class Scheduler(SchedulingObserver):
             saved.lags[name] = (job.lag_seconds, job.started_seconds)
         saved.slowdowns = [b.slowdown * b.is_speed_measured for b in self.fleet.boxes.values()]
         saved.speed_expiry_times = [box.speed_expiry_time for box in self.fleet.boxes.values()]
-        boxes = self.fleet.boxes.items()
-        saved.job_slowdowns = {name: box.job_slowdowns for name, box in boxes if box.job_slowdowns}
         return msgspec.msgpack.encode(saved)
 
     def _load(self, saved: SavedScheduler) -> None:
@@ -85,7 +82,6 @@ class Scheduler(SchedulingObserver):
         for box, slowdown, expiry_time in zip(boxes, saved.slowdowns, times, strict=False):
             box.slowdown, box.is_speed_measured = slowdown or 1.0, slowdown > 0
             box.speed_expiry_time = expiry_time
-            box.job_slowdowns = saved.job_slowdowns.get(box.box.name, {})
         for name, item in saved.jobs.items():
             job = self.jobs[name]
             job.ledger.load(item.ledger)

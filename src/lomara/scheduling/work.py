@@ -161,7 +161,7 @@ def _fit_work(box: BoxState, job: JobState, uplink_mbps: float, seconds: float) 
     margin = policy.TIME_MARGIN if box.is_speed_measured else policy.UNMEASURED_MARGIN
     seconds = seconds / policy.TIME_MARGIN - estimate_fixed_seconds(box, job, 0.0)
     seconds -= job.upload_megabits / uplink_mbps
-    return seconds / (job.train_seconds * box.get_slowdown(job) * margin + 1e-9)
+    return seconds / (job.train_seconds * box.slowdown * margin + 1e-9)
 
 
 def estimate_shared_seconds(box: BoxState, job: JobState) -> float:
