@@ -7,7 +7,6 @@ from msgspec.structs import replace
 
 from api.cluster import CAPACITY, MEMBER, OPERATOR, OTHER_MEMBER, create_spec, wait_until
 from lomara.coordinator.api.site_operations import _describe_box
-from lomara.coordinator.dashboard.fleet import FleetTotals, list_sites
 from lomara.core.commands import ChangeSlices
 from lomara.protocol import link, routes
 from lomara.protocol.box import Release
@@ -113,22 +112,6 @@ async def test_failures_on_some_boxes_are_no_stall_while_others_train(api_cluste
     api_cluster.report(*(link.BoxSent(Release(leases[box], "failed")) for box in "abc"))
     await wait_until(lambda: "leases failed" in get_share(api_cluster).reason)
     assert (await api_cluster.call(routes.GET_TASK, task="xray")).json["stall"] == ""
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="log format 2 does not store which were shared"
-)
-def test_merged_upload_from_before_the_upgrade_counts_once():
-    scenario, totals = Scenario(), FleetTotals()
-    state = scenario.state
-    state.format_version = 2
-    for name in ("task", "other"):
-        scenario.submit(name, **FAMILY)
-    scenario.compose("task")
-    scenario.upload(scenario.grant("a"))
-    totals.add_box(state.boxes["a"])
-    records = [record for items in state.task_records.values() for record in items]
-    assert list_sites(state, totals, records, is_one_tenant=False)[0].update_count == 1
 
 
 def test_suspended_lease_is_not_running_on_its_box():

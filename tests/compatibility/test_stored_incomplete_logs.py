@@ -11,8 +11,7 @@ import msgspec
 import pytest
 from deterministic.invariants import validate_state
 
-from lomara.core.lost_versions import LOST_DIGEST
-from lomara.core.state import ClusterState
+from lomara.core.state import LOST_DIGEST, ClusterState
 from lomara.leadership.controller import Controller
 from lomara.leadership.formats import decode_batch, decode_snapshot
 from lomara.protocol.link import Inventory

@@ -85,7 +85,6 @@ def test_loading_a_snapshot_adds_no_task_record():
 
 def test_stored_record_without_sites_does_not_keep_a_bundle():
     scenario = create_unleased_member()
-    scenario.state.format_version = 2
     scenario.state.task_records["y/"] = [TaskRecord(scenario.state.tasks["y"].spec)]
     for name in "yx":
         for action in ("cancel", "delete"):

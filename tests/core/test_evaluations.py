@@ -13,7 +13,6 @@ from core.test_state_machine import FAMILY, Scenario
 from lomara.core import commands
 from lomara.core.leases import find_lease
 from lomara.core.metrics import compute_means
-from lomara.core.migration import upgrade_state
 from lomara.core.retention import find_best_version
 from lomara.leadership.formats import decode_snapshot, encode_snapshot
 from lomara.leadership.grants import GrantWriter
@@ -113,17 +112,14 @@ def test_change_of_the_ranking_keeps_the_best_model(scenario, patch):
     assert [x.number for x in scenario.state.tasks["task"].versions if x.model_id] == [5]
 
 
-@pytest.mark.parametrize("format_version", [2, 3])
 @pytest.mark.parametrize(("first_count", "last_count"), [(3, 1), (1, 3)])
 @pytest.mark.parametrize("improved_number", [1, 3])
 def test_change_of_evaluation_box_count_makes_no_result_missing(
-    scenario, format_version, first_count, last_count, improved_number
+    scenario, first_count, last_count, improved_number
 ):
-    upgrade_state(scenario.context, format_version)
     scenario.submit(evaluation_box_count=first_count, **RANKED)
     for number in range(7):
         if number == 2:
-            upgrade_state(scenario.context, 3)
             change_task(scenario, evaluation_box_count=last_count)
         losses = [0.5 if number == improved_number else 1.0, 1.0, 4.0]
         run_round(scenario, *losses[: first_count if number < 2 else last_count])
@@ -323,20 +319,6 @@ def test_max_sample_count_of_one_member_leaves_the_other_mean_alone(scenario):
         scenario.report(link.BoxSent(Evaluation(scenario.grant(box, "x"), sample_count, scalars)))
 
     assert [get_result(x.versions[0]) for x in scenario.state.tasks.values()] == [(3, 2), (4, 2)]
-
-
-def test_upgrade_keeps_the_evaluations_and_frees_the_boxes_to_train(scenario):
-    upgrade_state(scenario.context, 2)
-    scenario.submit(max_versions=0, evaluation_box_count=3)
-    run_evaluation_lease(scenario, "a", 1.0)
-    running = scenario.grant("b")
-    change_task(scenario, max_versions=5)
-    upgrade_state(scenario.context, 3)
-    leases = [scenario.grant("a"), running, scenario.grant("c")]
-    for lease, loss in zip(leases, (1.0, 3.0, 8.0), strict=True):
-        send_evaluation(scenario, lease, loss)
-
-    assert get_result(scenario.state.tasks["task"].versions[0]) == (4.0, 3)
 
 
 class EvaluationOracle:

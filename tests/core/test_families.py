@@ -8,8 +8,7 @@ from core.test_state_machine import FAMILY, Scenario
 
 from lomara.core import commands
 from lomara.core.changes import plan_change
-from lomara.core.migration import upgrade_state
-from lomara.core.state import FORMAT_VERSION, RoundSummary
+from lomara.core.state import RoundSummary
 from lomara.leadership.controller import Controller
 from lomara.protocol.errors import LomaraError
 
@@ -72,17 +71,14 @@ def test_abort_spares_a_lease_that_another_group_awaits(other_seconds, is_runnin
     assert (scenario.get_job("x").abort_count, lease.running) == (1, is_running)
 
 
-@pytest.mark.parametrize("format_version", [2, FORMAT_VERSION])
 @pytest.mark.parametrize(
     "command", [commands.SplitJob([["x"], ["y"]]), commands.ChangeTask("x", "pause")]
 )
-def test_change_after_a_split_during_an_aggregation_stays_in_its_group(command, format_version):
+def test_change_after_a_split_during_an_aggregation_stays_in_its_group(command):
     scenario = create_trained_family()
     scenario.upload(lease := scenario.grant("a", "x"))
     scenario.advance(60)
-    scenario.state.format_version = format_version
     scenario.apply(command)
-    upgrade_state(scenario.context, FORMAT_VERSION)
     change_task(scenario, "x", max_versions=2, optimizer={"learning_rate": 0.1})
 
     assert [scenario.publish(name) for name in "xy"] == [[lease], [lease]]

@@ -6,8 +6,6 @@ from core.test_state_machine import FAMILY, WORKER, Scenario
 from msgspec.structs import replace
 
 from lomara.core import commands, retention
-from lomara.core.migration import upgrade_state
-from lomara.core.state import AuditEntry
 from lomara.core.task_records import get_records
 from lomara.leadership.grants import GrantWriter
 from lomara.protocol import link
@@ -149,61 +147,11 @@ def test_submission_can_be_repeated_after_a_change_of_the_weight(scenario):
         scenario.apply(commands.SubmitTask(replace(spec, weight=5.0), task.info, model))
 
 
-def create_format_2_task(scenario, monkeypatch):
-    """Return the initial models of a deleted task, and of its successor that lost version 0."""
-    monkeypatch.setattr(retention, "MAX_VERSION_RECORD_COUNT", 2)
-    scenario.state.format_version, models = 2, []
-    for actions in (("cancel", "delete"), ()):
-        scenario.submit(retain_versions=1)
-        digest = scenario.state.tasks["task"].versions[0].digest
-        models.append(replace(scenario.create_blob(), digest=digest))
-        entry = AuditEntry(
-            "", "operator:a", "submit_task", "task", f"tenant=tenant digest={digest}"
-        )
-        scenario.apply(commands.RecordAudit(entry))
-        for action in actions:
-            scenario.apply(commands.ChangeTask("task", action))
-    for _ in range(3):
-        scenario.upload(scenario.grant("a"))
-        scenario.publish()
-    return models
-
-
-AUDIT_ENTRY_IS_DROPPED = pytest.mark.xfail(
-    strict=True, raises=LomaraError, reason="log format 2 dropped both copies of the digest"
-)
-
-
-@pytest.mark.parametrize("is_audited", [True, pytest.param(False, marks=AUDIT_ENTRY_IS_DROPPED)])
-def test_submission_can_be_repeated_if_version_0_was_dropped_before_the_upgrade(
-    scenario, monkeypatch, is_audited
-):
-    deleted_model, model = create_format_2_task(scenario, monkeypatch)
-    if not is_audited:
-        scenario.state.audit_log.clear()
-    upgrade_state(scenario.context, 3)
-    task = scenario.state.tasks["task"]
-
-    with pytest.raises(LomaraError, match="exists and is running"):
-        scenario.apply(commands.SubmitTask(task.spec, task.info, deleted_model))
-    scenario.apply(commands.SubmitTask(task.spec, task.info, model))
-
-    assert task.versions[-1].number == 3
-
-
-WEIGHT_IS_DROPPED = pytest.mark.xfail(strict=True, raises=LomaraError, reason="7.186")
-
-
-@pytest.mark.parametrize("format_version", [3, pytest.param(2, marks=WEIGHT_IS_DROPPED)])
-def test_submission_can_be_repeated_after_either_release_changed_its_weight(
-    scenario, format_version
-):
+def test_submission_can_be_repeated_after_a_change_of_its_weight(scenario):
     scenario.submit()
     task = scenario.state.tasks["task"]
     spec, model = task.spec, replace(scenario.create_blob(), digest=task.initial_digest)
-    scenario.state.format_version = format_version
     scenario.apply(commands.SetWeight("task", "task", 5.0))
-    upgrade_state(scenario.context, 3)
 
     scenario.apply(commands.SubmitTask(spec, task.info, model))
 

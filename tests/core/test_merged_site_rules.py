@@ -8,9 +8,6 @@ from core.test_state_machine import FAMILY, Scenario
 
 from lomara.core.commands import ChangeTask, SetSiteRules, SplitJob
 from lomara.core.leases import find_lease, get_answer
-from lomara.core.migration import upgrade_state
-from lomara.leadership.controller import Controller
-from lomara.leadership.formats import encode_snapshot
 from lomara.protocol.eligibility import is_job_offered
 from lomara.protocol.site_api import SiteRules
 
@@ -55,10 +52,9 @@ def test_group_has_enough_eligible_boxes_for_its_inherited_min_boxes():
     assert job.sealed_round is not None
 
 
-def merge_tenants(format_version):
+def merge_tenants():
     """Merge north/x, north/z and south/y, so that the distinct tenants do not match the tasks."""
     scenario = Scenario()
-    upgrade_state(scenario.context, format_version)
     for name in "xz":
         scenario.submit(name, tenant="north", merge_tenants=("south",), **FAMILY)
     scenario.submit("y", tenant="south", merge_tenants=("north",), **FAMILY)
@@ -66,15 +62,11 @@ def merge_tenants(format_version):
     return scenario, find_lease(scenario.state, scenario.grant("a", "x"))
 
 
-@pytest.mark.parametrize("format_version", [2, 3])
 @pytest.mark.parametrize("groups", [None, [["x"], ["z", "y"]]])
 @pytest.mark.parametrize("tenant", ["north", "south", "other"])
 @pytest.mark.parametrize("task", "xyz")
-def test_withdrawal_spares_a_merged_task_of_another_tenant_with_that_name(
-    task, tenant, groups, format_version
-):
-    scenario, lease = merge_tenants(format_version)
-    upgrade_state(scenario.context, 3)
+def test_withdrawal_spares_a_merged_task_of_another_tenant_with_that_name(task, tenant, groups):
+    scenario, lease = merge_tenants()
     if groups:
         scenario.apply(SplitJob(groups))
 
@@ -88,7 +80,7 @@ def test_withdrawal_spares_a_merged_task_of_another_tenant_with_that_name(
 
 @pytest.mark.parametrize("tenant", ["north", "south"])
 def test_withdrawal_matches_the_tenant_of_a_deleted_member_of_a_lease(tenant):
-    scenario, lease = merge_tenants(3)
+    scenario, lease = merge_tenants()
     scenario.upload(scenario.grant("b", "x"))
     for action in ("cancel", "delete"):
         scenario.apply(ChangeTask("y", action))
@@ -96,27 +88,3 @@ def test_withdrawal_matches_the_tenant_of_a_deleted_member_of_a_lease(tenant):
     scenario.apply(SetSiteRules("site", SiteRules(withdrawals=(f"{tenant}/y",))))
 
     assert lease.running == (tenant == "north")
-
-
-@pytest.mark.parametrize("withdrawal", ["north/y", "south/y", "north/z"])
-def test_format_2_pairs_every_tenant_with_every_task(withdrawal):
-    scenario, lease = merge_tenants(2)
-
-    scenario.apply(SetSiteRules("site", SiteRules(withdrawals=(withdrawal,))))
-
-    job, capacity = scenario.get_job("x"), scenario.state.boxes["b"].capacity
-    assert not lease.running
-    assert not is_job_offered(capacity, job.spec, job.tenants, job.tasks)
-
-
-@pytest.mark.parametrize("tenant", ["north", "south"])
-def test_upgrade_gives_the_scheduler_the_tenant_of_each_task(tenant):
-    scenario, _ = merge_tenants(2)
-    scenario.apply(SetSiteRules("site", SiteRules(withdrawals=(f"{tenant}/y",))))
-    controller = Controller.load(encode_snapshot(scenario.state, b""))
-
-    controller.replay([])
-
-    (job,) = controller.scheduler.jobs.values()
-    capacity = controller.state.boxes["b"].capacity
-    assert job.requirements.is_offered_by(capacity) == (tenant == "north")

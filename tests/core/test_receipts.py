@@ -8,7 +8,6 @@ from core.test_state_machine import WORKER, Scenario
 from lomara.core import commands, receipts
 from lomara.core.history import start_history
 from lomara.core.leases import get_answer
-from lomara.core.migration import upgrade_state
 from lomara.leadership.formats import decode_snapshot, encode_snapshot
 from lomara.protocol import link
 from lomara.protocol.box import Receipt, Rejection, Release
@@ -87,16 +86,6 @@ def test_no_answer_is_wrong_once_the_bounded_record_is_full(scenario):
     assert len(state.receipt_archives["a"].ranges) == 16
 
 
-def test_answer_that_format_2_dropped_is_no_rejection(scenario):
-    scenario.state.format_version = 2
-    lease = publish_lease(scenario)
-    fail_leases(scenario, 65)
-
-    upgrade_state(scenario.context, 3)
-
-    assert not is_rejected(scenario.state, lease)
-
-
 @pytest.mark.parametrize("history_ids", [(2_000_000, 3_000_000), (3_000_000, 2_000_000)])
 def test_later_history_turns_no_forgotten_receipt_into_a_rejection(
     scenario, history_ids, monkeypatch
@@ -115,17 +104,3 @@ def test_later_history_turns_no_forgotten_receipt_into_a_rejection(
     state, _ = decode_snapshot(encode_snapshot(scenario.state, b""))
 
     assert not any(is_rejected(state, lease) for lease in published)
-
-
-@pytest.mark.parametrize("has_returned", [False, True])
-def test_receipt_of_a_box_that_format_2_removed_becomes_no_rejection(scenario, has_returned):
-    scenario.state.format_version = 2
-    lease = publish_lease(scenario)
-    scenario.report(link.BoxLeft("a", 1, 0.0))
-    scenario.apply(commands.RemoveBoxes(["a"]))
-    if has_returned:
-        scenario.join("a")
-
-    upgrade_state(scenario.context, 3)
-
-    assert not is_rejected(scenario.state, lease)

@@ -8,7 +8,6 @@ from msgspec.structs import replace
 from lomara.coordinator.api import blob_operations, task_operations
 from lomara.coordinator.api.calls import Call, Envelope
 from lomara.core.commands import SubmitTask
-from lomara.core.migration import upgrade_state
 from lomara.leadership.controller import Controller
 from lomara.protocol.api import UpdateRequest
 from lomara.protocol.errors import LomaraError
@@ -67,20 +66,3 @@ def test_pending_changes_of_every_member_count_toward_the_grant(scenario):
     update_task(scenario, "x", from_version=5, config=config)
     with pytest.raises(LomaraError, match="the limit is 3500000"):
         update_task(scenario, "y", from_version=9, config=config)
-
-
-def test_upgrade_pauses_the_tasks_whose_grants_are_too_large(scenario):
-    scenario.submit("w", config={"first": MEGABYTE_TEXT}, **FAMILY)
-    scenario.submit("single", config=dict.fromkeys("abcde", MEGABYTE_TEXT))
-    scenario.state.format_version = 2
-
-    upgrade_state(scenario.context, 3)
-
-    tasks = scenario.state.tasks
-    assert [name for name in tasks if tasks[name].status == "paused"] == ["x", "single"]
-    run_action(scenario, task_operations.resume_task, "x")
-    for key in "ab":
-        with pytest.raises(LomaraError, match="the limit is 3500000"):
-            run_action(scenario, task_operations.resume_task, "single")
-        update_task(scenario, "single", config={key: None})
-    run_action(scenario, task_operations.resume_task, "single")

@@ -15,12 +15,11 @@ from lomara.protocol.errors import LomaraError
 from lomara.protocol.tensors import compute_digest
 
 
-@pytest.mark.parametrize(("format_version", "suffix"), [(2, ""), (3, "&snapshot_time=70")])
 def test_backup_renews_the_hold_during_a_download(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, format_version: int, suffix: str
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     monkeypatch.setattr(backup, "HOLD_RENEWAL_SECONDS", 0.01)
-    content, state = b"model", ClusterState(copy_count=2, time=70.9, format_version=format_version)
+    content, state = b"model", ClusterState(copy_count=2, time=70.9)
     state.blobs["1-a"] = StoredBlob("1-a", compute_digest(content), len(content), {}, 1)
     renewals = threading.Semaphore(0)
 
@@ -28,7 +27,7 @@ def test_backup_renews_the_hold_during_a_download(
         if path == routes.CREATE_SNAPSHOT.path:
             return encode_snapshot(state, b"")
         assert path.startswith(routes.DOWNLOAD_BLOB.format_path(blob="1-a"))
-        assert path.endswith(f"&size={len(content)}{suffix}")
+        assert path.endswith(f"&size={len(content)}&snapshot_time=70")
         if not is_transfer:
             renewals.release()
             raise LomaraError("unavailable", "a failed renewal must not end the backup")

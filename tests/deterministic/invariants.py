@@ -53,7 +53,7 @@ def _validate_jobs(state: ClusterState) -> None:
         for name in job.tasks:
             assert state.tasks[name].job == job.name
             assert state.tasks[name].running_count == sum(lease.running for lease in leases)
-            for version in state.tasks[name].versions if state.format_version >= 3 else ():
+            for version in state.tasks[name].versions:
                 expected = {
                     x.box for x in leases if x.evaluate and x.base_versions[0] == version.number
                 }

@@ -15,9 +15,9 @@ from lomara.coordinator.snapshots import SnapshotWriter
 from lomara.coordinator.takeover import MAX_TAKEOVER_SECONDS, TakeoverTimeout
 from lomara.coordinator.term import Term
 from lomara.core.commands import Command, RecordResignation
-from lomara.core.state import FORMAT_VERSION, ClusterState
+from lomara.core.state import ClusterState
 from lomara.leadership.controller import Controller
-from lomara.leadership.formats import decode_batch, get_format_version
+from lomara.leadership.formats import decode_batch
 from lomara.protocol.errors import LomaraError
 
 # Real seconds.
@@ -30,11 +30,6 @@ QUORUM_RECOVERY_SECONDS = 0.2
 # for this many takeover timeouts afterwards, in which the workers link to the new leader.
 STALLED_LOG_SECONDS = 0.4
 FAILOVER_TIMEOUT_COUNT = 2
-# Coordinators of an earlier release cannot read this one's batches or snapshots. While one of them
-# leads, they get this long to take over first.
-UPGRADE_TAKEOVER_DELAY_SECONDS = 1.5
-# They get this much longer if one of them answers, or if no majority is known to be upgraded.
-UPGRADE_TAKEOVER_TIMEOUT_SECONDS = 15.0
 # A coordinator that has resigned lets the others take over first, whatever their timeouts.
 RESIGNED_TAKEOVER_DELAY_SECONDS = MAX_TAKEOVER_SECONDS + 1
 # Its delay if the leader has failed instead of resigning. It may be the only possible successor.
@@ -88,11 +83,6 @@ class Driver:
     @property
     def is_failover_in_progress(self) -> bool:
         return asyncio.get_running_loop().time() < self._failover_end_time
-
-    @property
-    def _is_log_outdated(self) -> bool:
-        """Whether an earlier release wrote the last applied batch."""
-        return self.controller.state.format_version < FORMAT_VERSION
 
     def get_term(self) -> Term:
         if self._term is None or not self._term.is_active:
@@ -214,8 +204,6 @@ class Driver:
                 self.is_current_follower = 0 < tail.epoch == self.controller.state.epoch
                 timeout = self._takeover.get_seconds(time.monotonic())
                 takeover_time = max(progress_time + timeout, quorum_time + QUORUM_RECOVERY_SECONDS)
-                if self._is_log_outdated:
-                    takeover_time += UPGRADE_TAKEOVER_DELAY_SECONDS
                 takeover_time += self._get_resignation_delay_seconds(tail.epoch)
                 if read_time > progress_time + STALLED_LOG_SECONDS:
                     self._failover_end_time = read_time + FAILOVER_TIMEOUT_COUNT * timeout
@@ -223,9 +211,7 @@ class Driver:
                     delay_seconds = PROGRESS_POLL_INTERVAL_SECONDS
                 elif read_time <= takeover_time:
                     delay_seconds = min(delay_seconds, takeover_time - get_time())
-                elif await self._may_take_over(
-                    read_time - takeover_time
-                ) and await self._log.acquire(tail.epoch, tail.head_index):
+                elif await self._log.acquire(tail.epoch, tail.head_index):
                     return tail.epoch + 1, progress_time
             except (LogCompacted, LogCorrupt):
                 raise
@@ -244,18 +230,6 @@ class Driver:
             return RESIGNED_FAILOVER_DELAY_SECONDS
         return 0.0
 
-    async def _may_take_over(self, overdue_seconds: float) -> bool:
-        """The first batch in this release's format excludes every earlier one from leading."""
-        if (
-            not self._is_log_outdated
-            or self.list_format_versions is None
-            or overdue_seconds > UPGRADE_TAKEOVER_TIMEOUT_SECONDS
-        ):
-            return True
-        versions = await self.list_format_versions()
-        is_majority = 2 * len(versions) > len(self._config.cluster.coordinators)
-        return is_majority and min(versions) >= FORMAT_VERSION
-
     async def _apply_tail(self, tail: LogTail) -> None:
         state = self.controller.state
         for batch in tail.batches:
@@ -265,7 +239,7 @@ class Driver:
             except LomaraError as error:
                 raise LogCorrupt(f"batch {self._index + 1}: {error}") from error
             try:
-                self.controller.replay(commands, get_format_version(batch))
+                self.controller.replay(commands)
             except LomaraError as error:
                 raise RuntimeError(f"cannot replay batch {self._index + 1}: {error}") from error
             if commands == [RecordResignation()]:
@@ -274,7 +248,7 @@ class Driver:
             self._takeover.record_interval(interval_seconds, time.monotonic())
             self._index += 1
             await asyncio.sleep(0)
-        if tail.batches and self._index == tail.head_index and not self._is_log_outdated:
+        if tail.batches and self._index == tail.head_index:
             start_cpu_seconds = time.thread_time()
             snapshot = self._snapshots.encode_if_due(self.controller)
             if snapshot:

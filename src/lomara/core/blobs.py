@@ -75,7 +75,7 @@ def reconcile_copies(state: ClusterState, node: str, lost: list[str], found: lis
     for blob_id in lost:
         if (stored := state.blobs.get(blob_id)) and node in stored.copies:
             del stored.copies[node]
-            if state.format_version >= 3 and node not in stored.former_holders:
+            if node not in stored.former_holders:
                 stored.former_holders += (node,)
     for blob_id in found:
         if stored := state.blobs.get(blob_id):

@@ -78,8 +78,7 @@ def end_session(context: Context, worker_name: str) -> None:
             _set_offline(context, state.boxes[box_name], state.time)
         state.offline_reserved_bytes[worker_name] = worker.reserved_bytes
         del state.workers[worker_name]
-        if state.format_version >= 3:
-            _update_min_sum_size(state, worker.info.site)
+        _update_min_sum_size(state, worker.info.site)
 
 
 def join_box(context: Context, worker: Worker, report: BoxJoined) -> None:
@@ -104,11 +103,11 @@ def join_box(context: Context, worker: Worker, report: BoxJoined) -> None:
     resumed = []
     for lease in list(box.leases.values()):
         if lease.id in hello.uploaded:
-            if lease.holding and state.format_version >= 3:
+            if lease.holding:
                 # A restarted agent also lists the uploads that it did not complete.
                 lease.is_upload_unconfirmed = lease.decision != "acknowledged" and not lease.sum_id
             release_lease(context, lease, Release(lease.id, "uploaded"))
-        elif not (lease.holding or lease.id in hello.running) and state.format_version >= 3:
+        elif not (lease.holding or lease.id in hello.running):
             if not lease.sum_id:  # The box has forgotten the upload, so it will send no Resolve.
                 decide_lease(context, lease, "lease_ended")
         elif (
@@ -127,7 +126,7 @@ def join_box(context: Context, worker: Worker, report: BoxJoined) -> None:
     for lease in reversed(list(box.leases.values())):
         if lease.holding and _exceeds_declaration(box, lease):
             _drop_lease(context, lease)
-    for lease in resumed if state.format_version >= 3 else ():
+    for lease in resumed:
         _enforce_max_leases(context, lease)
     box.worker, box.connection = worker.info.name, report.connection
     worker.boxes[box.name] = None
@@ -197,11 +196,10 @@ def _set_offline(context: Context, box: Box, last_seen_time: float) -> None:
     assert box.worker is not None
     del context.state.workers[box.worker].boxes[box.name]
     box.worker, box.offline_time = None, context.state.time
-    if context.state.format_version >= 3:
-        box.offline_wall_time = context.state.find_wall_time()
+    box.offline_wall_time = context.state.find_wall_time()
     for lease in box.leases.values():
         stop_lease(context, lease, "vanished", max(last_seen_time, lease.start_time))
-        if lease.evaluate and context.state.format_version >= 3:
+        if lease.evaluate:
             for job in get_lease_jobs(context.state, lease):
                 job.failed_evaluators.add(box.name)  # Its version may not last until the deadline.
     context.observer.on_box_changed(box)

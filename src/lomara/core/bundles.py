@@ -40,7 +40,7 @@ def add_bundle(context: Context, command: AddBundle) -> None:
     if bundle := state.bundles.get(digest):
         live_nodes = {info.node for info in state.list_node_workers()}
         copy_count = len(live_nodes & state.blobs[bundle.blob_id].copies.keys())
-        if copy_count < state.copy_count and state.format_version >= 3:
+        if copy_count < state.copy_count:
             previous_id, bundle.blob_id = bundle.blob_id, _add_archive(state, command.archive)
             release_blob(context, previous_id)
         else:

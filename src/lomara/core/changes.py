@@ -39,12 +39,11 @@ from lomara.core.members import count_member_boxes
 from lomara.core.ranking import record_ranking
 from lomara.core.retention import apply_retention
 from lomara.core.rounds import advance_round, revoke_unusable_leases
-from lomara.core.state import FORMAT_VERSION, ClusterState, Job, Task
+from lomara.core.state import ClusterState, Job, Task
 from lomara.protocol.api import TaskChange
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.patches import Patch, apply_change, apply_patch, create_patch
 from lomara.protocol.tasks import TaskSpec
-from lomara.protocol.values import parse_lease_id
 
 MAX_PENDING_CHANGE_COUNT = 100
 MAX_APPLIED_CHANGE_COUNT = 100
@@ -85,11 +84,11 @@ def plan_change(
     }
     is_immediate = number == open_version and job.sealed_round is None
     earlier_count = 0
-    if is_immediate and _is_lease_changed(task.spec, specs[name], state.format_version):
+    if is_immediate and _is_lease_changed(task.spec, specs[name]):
         earlier_count = sum(entry.staleness == 0 for entry in job.open_round.entries)
         earlier_count += _count_shared_leases(state, job)
     unpublished_count = 0
-    if number == open_version and state.format_version >= 3:
+    if number == open_version:
         if (max_staleness := specs[name].max_staleness) < get_open_limit(
             state, job, "max_staleness"
         ):
@@ -115,13 +114,13 @@ def count_earlier_evaluations(task: Task, spec: TaskSpec) -> int:
         return count
     is_mixed = task.spec.max_versions == 0 and count < spec.evaluation_box_count
     is_affected = is_mixed or spec.max_versions == 0
-    return count if is_affected and _is_lease_changed(task.spec, spec, FORMAT_VERSION) else 0
+    return count if is_affected and _is_lease_changed(task.spec, spec) else 0
 
 
 def ends_evaluation_early(state: ClusterState, task: Task, plan: ChangePlan) -> bool:
     """Whether the change leaves the latest version with fewer results than evaluation_box_count."""
     latest, spec = task.versions[-1], plan.spec
-    is_changed = _is_lease_changed(task.spec, spec, FORMAT_VERSION, _EVALUATION_KEYS)
+    is_changed = _is_lease_changed(task.spec, spec, _EVALUATION_KEYS)
     kept_count = latest.evaluation_count + sum(
         count
         for pool in list_latest_pools(state, task)
@@ -206,11 +205,11 @@ def insert_change(changes: list[TaskChange], added: TaskChange) -> list[TaskChan
 
 
 def _is_lease_changed(
-    previous: TaskSpec, spec: TaskSpec, format_version: int, keys: tuple[str, ...] = _LEASE_KEYS
+    previous: TaskSpec, spec: TaskSpec, keys: tuple[str, ...] = _LEASE_KEYS
 ) -> bool:
     is_changed = any(getattr(previous, key) != getattr(spec, key) for key in keys)
-    # Format 2 takes 1, 1.0 and True for the same setting.
-    return is_changed or (format_version >= 3 and bool(create_patch(previous.config, spec.config)))
+    # Unlike ==, create_patch distinguishes 1, 1.0 and True.
+    return is_changed or bool(create_patch(previous.config, spec.config))
 
 
 def update_task(context: Context, task: Task, patch: Patch, from_version: int | None) -> None:
@@ -220,12 +219,11 @@ def update_task(context: Context, task: Task, patch: Patch, from_version: int | 
         member, change = state.tasks[name], TaskChange(plan.from_version, changes, state.time)
         member.pending_changes = insert_change(member.pending_changes, change)
     job = state.jobs[task.job]
-    if state.format_version >= 3:
-        record_ranking(task, plan.spec)
+    record_ranking(task, plan.spec)
     if job.sealed_round is None:
         apply_due_changes(context, job)
         advance_round(context, job)
-    elif plan.from_version == get_open_version(state, job) and state.format_version >= 3:
+    elif plan.from_version == get_open_version(state, job):
         # No aggregation reads this key, and the sealed round may need the space that it frees.
         if plan.spec.retain_versions != task.spec.retain_versions:
             task.spec = replace(task.spec, retain_versions=plan.spec.retain_versions)
@@ -255,23 +253,21 @@ def apply_due_changes(context: Context, job: Job) -> None:
         job.open_round.minimum_time = None
     for previous, task in zip(previous_specs, tasks, strict=True):
         is_extended = job.spec.max_versions != latest_version
-        if state.format_version >= 3:
-            _update_rankings(task, previous)
-            mark_if_fully_evaluated(job, task.versions[-1])
-            is_extended = not is_complete(task, job)
+        _update_rankings(task, previous)
+        mark_if_fully_evaluated(job, task.versions[-1])
+        is_extended = not is_complete(task, job)
         apply_retention(context, task)
         if task.status == "finished" and is_extended:
             task.status = "paused" if task.was_paused else "running"
             reopen_round(state, job)
         finish_if_complete(state, task, job)
     pairs = zip(previous_specs, tasks, strict=True)
-    if any(_is_lease_changed(spec, task.spec, state.format_version) for spec, task in pairs):
+    if any(_is_lease_changed(spec, task.spec) for spec, task in pairs):
         job.empty_members = {}  # The new settings may select other samples.
         changed_tasks = [
             task
             for spec, task in zip(previous_specs, tasks, strict=True)
-            if state.format_version >= 3
-            and _is_lease_changed(spec, task.spec, state.format_version, _EVALUATION_KEYS)
+            if _is_lease_changed(spec, task.spec, _EVALUATION_KEYS)
         ]
         _retire_previous_settings(context, job, changed_tasks)
         for previous, task in zip(previous_specs, tasks, strict=True):
@@ -329,10 +325,8 @@ def _revoke_latest_leases(context: Context, job: Job) -> None:
             continue
         if list_sibling_jobs(state, lease, job):
             continue  # Its receipt holds for every group, so plan_change counts it as earlier.
-        if state.format_version >= 3:
-            cancel_evaluation(context, lease)
-        if state.format_version >= 3 or lease.holding:
-            revoke_lease(context, lease)
+        cancel_evaluation(context, lease)
+        revoke_lease(context, lease)
     readmit_failed_evaluators(state, job)
 
 
@@ -340,12 +334,3 @@ def reopen_round(state: ClusterState, job: Job) -> None:
     """Start the round's time now."""
     current = job.open_round
     current.open_time, current.due_time = state.time, None
-    if state.format_version < 3:
-        recompute_contributors(job)
-
-
-def recompute_contributors(job: Job) -> None:
-    """Remove the boxes that only evaluated the latest model, which format 2 lists too."""
-    if job.sealed_round is None:
-        fresh_entries = (entry for entry in job.open_round.entries if entry.staleness == 0)
-        job.contributors = {parse_lease_id(entry.lease)[0] for entry in fresh_entries}

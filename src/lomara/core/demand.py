@@ -30,7 +30,7 @@ def get_open_limit(
     An update that the round has acknowledged cannot be taken back when that change applies.
     """
     limits = [getattr(job.spec, key)]
-    if job.sealed_round is not None and state.format_version >= 3:
+    if job.sealed_round is not None:
         open_version = get_open_version(state, job)
         for name in job.tasks:
             for change in reversed(state.tasks[name].pending_changes):
@@ -58,7 +58,7 @@ def finish_if_complete(state: ClusterState, task: Task, job: Job) -> bool:
     """Return whether the task's status changed."""
     if task.status not in ("running", "paused") or not is_complete(task, job):
         return False
-    task.was_paused = task.status == "paused" and state.format_version >= 3
+    task.was_paused = task.status == "paused"
     task.status = "finished"
     return True
 
@@ -74,8 +74,6 @@ def needs_evaluation(state: ClusterState, job: Job, training_box: str | None = N
     training_box is about to get its only lease on that version, so it could not replace a missing
     result later. For it, the leased evaluations that may not count are left out.
     """
-    if state.format_version < 3:
-        return job.evaluation_count < job.spec.evaluation_box_count
     for name in job.tasks:
         task = state.tasks[name]
         latest = task.versions[-1]

@@ -21,7 +21,7 @@ def refuse_empty_updates(
 ) -> list[Lease]:
     """Record which members each box has samples of, and return the leases that this rejects."""
     state = context.state
-    if len(leases[0].tasks) == 1 or state.format_version < 3:
+    if len(leases[0].tasks) == 1:
         return []
     empty_members = {
         lease.box: tuple(name for name in lease.tasks if not update.get_member_weight(name))

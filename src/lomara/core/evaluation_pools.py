@@ -71,7 +71,7 @@ def set_pool_status(context: Context, lease: Lease, status: PoolStatus) -> bool:
     for task_key in lease.task_keys if site in state.gateway_sites else ():
         pool_id = _get_lease_pool_id(state, lease, task_key)
         if (pool := state.evaluation_pools.get(pool_id)) is None:
-            if state.gateway_sites[site] == 1 or state.format_version < 3:
+            if state.gateway_sites[site] == 1:
                 continue
             pool = EvaluationPool(pool_id, site, (task_key,), number)
             state.evaluation_pools[pool_id] = pool

@@ -33,7 +33,7 @@ def validate_family_member(state: ClusterState, spec: TaskSpec, info: ModelInfo)
         )
     for member in members:
         reason = _find_incompatibility(member, spec, info)
-        is_foreign = member.spec.tenant != spec.tenant and state.format_version >= 3
+        is_foreign = member.spec.tenant != spec.tenant
         if (
             not reason
             and is_foreign
@@ -72,10 +72,8 @@ def _find_incompatibility(member: Task, spec: TaskSpec, info: ModelInfo) -> str 
 def record_affinity(state: ClusterState, job: Job, affinity: list[list[float]]) -> None:
     """Unrelated tenants may use one family name, so the key also has the job's tenants."""
     assert job.spec.merge_family is not None
-    key = job.spec.merge_family
-    if state.format_version >= 3:
-        key = "/".join([key, *sorted(set(job.tenants))])
-        state.families.pop(key, None)  # The latest measurement is the last item.
+    key = "/".join([job.spec.merge_family, *sorted(set(job.tenants))])
+    state.families.pop(key, None)  # The latest measurement is the last item.
     state.families[key] = Family(list(job.tasks), affinity)
 
 
@@ -103,7 +101,7 @@ def forget_affinity(state: ClusterState, family: str, task_name: str) -> None:
     """Drop a deleted task's measurements, which a later task of that name would show as its own."""
     for key, measured in _list_affinities(state, family):
         state.families[key] = _select_affinity(measured, set(measured.tasks) - {task_name})
-        if not state.families[key].tasks and state.format_version >= 3:
+        if not state.families[key].tasks:
             del state.families[key]
 
 
@@ -158,8 +156,6 @@ def find_joinable_job(state: ClusterState, spec: TaskSpec) -> Job | None:
         return None
     for task in get_active_members(state, spec.merge_family):
         job = state.jobs[task.job]
-        # In format 2, a pending change of a shared key would not reach the new member.
-        is_changing = any(state.tasks[name].pending_changes for name in job.tasks)
-        if _is_joinable(state, task) and not (is_changing and state.format_version < 3):
+        if _is_joinable(state, task):
             return job
     return None

@@ -18,7 +18,7 @@ def start_history(context: Context, history_id: int | None) -> None:
     state = context.state
     if state.recovered_positions is None:
         state.recovered_positions = []
-    elif state.format_version >= 3:
+    else:
         state.recovered_positions.append((state.epoch, state.time))
     for worker_name in list(state.workers):
         end_session(context, worker_name)

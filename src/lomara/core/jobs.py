@@ -10,7 +10,6 @@ from msgspec.structs import replace
 from lomara.core.blobs import add_blob, discard_blobs, is_referenceable, release_blob, retain_blob
 from lomara.core.context import Context
 from lomara.core.demand import is_waiting_for_members, refresh_demand
-from lomara.core.format_1_limits import set_max_sample_count
 from lomara.core.leases import get_job_leases
 from lomara.core.rounds import advance_round, create_round, list_sum_ids, revoke_unusable_leases
 from lomara.core.state import ClusterState, Job, Round, Task
@@ -69,8 +68,6 @@ def list_scalars(specs: Sequence[TaskSpec]) -> tuple[str, ...]:
 
 def sort_by_submission(state: ClusterState, task_names: Sequence[str]) -> list[str]:
     """A job that has not started takes the trunk of its first task."""
-    if state.format_version < 3:
-        return list(task_names)
     return [name for name in state.tasks if name in task_names]
 
 
@@ -86,7 +83,7 @@ def create_job(state: ClusterState, task_names: Sequence[str]) -> Job:
         name="+".join(task_names),
         members=[Member(task.spec.name, task.spec.head_tensors) for task in tasks],
         tasks=tuple(task_names),
-        tenants=tenants if state.format_version >= 3 else tuple(dict.fromkeys(tenants)),
+        tenants=tenants,
         spec=spec,
         scalars=list_scalars([task.spec for task in tasks]),
         download_bytes=round(upload_bytes * model_bytes_per_update_byte),
@@ -94,15 +91,14 @@ def create_job(state: ClusterState, task_names: Sequence[str]) -> Job:
         model_id=tasks[0].versions[-1].model_id if len(tasks) == 1 else None,
         model_norm=max(task.info.norm for task in tasks),
         open_round=create_round(state),
-        demand_time=state.time if state.format_version >= 3 else 0.0,
+        demand_time=state.time,
         task_ids=tuple(task.id for task in tasks),
     )
-    set_max_sample_count(state, job)
     state.jobs[job.name] = job
     retain_blob(state, job.model_id)
     for task in tasks:
         task.job = job.name
-        if task.versions[-1].number == 0 and state.format_version >= 3:
+        if task.versions[-1].number == 0:
             digests = {task.info.trunk_digest, tasks[0].info.trunk_digest}
             task.has_replaced_trunk = len(digests - {""}) > 1
     return job
@@ -136,7 +132,7 @@ def set_composed_model(context: Context, report: JobComposed) -> None:
         return
     job.model_id = add_blob(context.state, report.model)
     job.download_bytes = report.model.size
-    if report.update_bytes and context.state.format_version >= 3:
+    if report.update_bytes:
         job.upload_bytes = report.update_bytes
     # Orders are identified by round ID, and the round's aggregation is a different order.
     (job.sealed_round or job.open_round).id = create_round(context.state).id
@@ -145,25 +141,17 @@ def set_composed_model(context: Context, report: JobComposed) -> None:
 
 
 def split_job(context: Context, job: Job, groups: list[list[str]]) -> None:
-    """Replace the job with one job per group. Format 2 first waits for its sealed round.
+    """Replace the job with one job per group.
 
     Each group inherits the open round and the running leases, and takes the trunk and its own
-    heads from their updates. No acknowledged update and no work in progress is lost.
+    heads from their updates. It aggregates its own copy of a sealed round. No acknowledged update
+    and no work in progress is lost.
     """
-    if job.sealed_round is not None and context.state.format_version < 3:
-        job.pending_split = groups
-        refresh_demand(context, job)
-    else:
-        replace_job(context, job, groups)
-
-
-def replace_job(context: Context, job: Job, groups: list[list[str]]) -> None:
-    """Split the job now. Each group aggregates its own copy of a sealed round."""
     replaced = {name for name in job.tasks if context.state.tasks[name].has_replaced_trunk}
     if not context.state.tasks[job.tasks[0]].acknowledged_count:
         groups = [sort_by_submission(context.state, group) for group in groups]
     children = [_create_child(context.state, job, group) for group in groups]
-    for child in children if context.state.format_version >= 3 else ():
+    for child in children:
         _inherit_trunk(context, job, child, replaced)
     remove_job(context, job)
     for child in children:
@@ -228,16 +216,14 @@ def _create_child(state: ClusterState, parent: Job, group: list[str]) -> Job:
     child.empty_members = dict(parent.empty_members)
     child.evaluators = set(parent.evaluators)
     child.failed_evaluators = set(parent.failed_evaluators)
-    child.discounted_boxes = set(parent.discounted_boxes if state.format_version >= 3 else ())
-    child.abort_count = parent.abort_count if state.format_version >= 3 else 0
-    child.evaluation_count = parent.evaluation_count
+    child.discounted_boxes = set(parent.discounted_boxes)
+    child.abort_count = parent.abort_count
     child.model_norm = parent.model_norm
-    set_max_sample_count(state, child, parent.max_sample_count)
     child.magnitudes = dict(parent.magnitudes)
     child.optimizer_state_id = parent.optimizer_state_id
     child.optimizer_members = parent.optimizer_members
     retain_blob(state, child.optimizer_state_id)
-    if state.format_version >= 3 and is_waiting_for_members(parent):
+    if is_waiting_for_members(parent):
         child.measure_affinity = True
         return child
     # A group that only lost a paused or cancelled member still has its split ahead of it.

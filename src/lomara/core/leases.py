@@ -48,8 +48,6 @@ def get_lease_jobs(state: ClusterState, lease: Lease) -> list[Job]:
 
 def list_sibling_jobs(state: ClusterState, lease: Lease, job: Job) -> list[Job]:
     """Return the other groups of a split that still expect the lease's result."""
-    if state.format_version < 3:
-        return []
     return [
         other
         for other in get_lease_jobs(state, lease)
@@ -132,11 +130,8 @@ def grant_lease(context: Context, grant: GrantLease) -> Lease:
     state.workers[lease.upload_worker].reserved_bytes += lease.upload_bytes
     start_lease(context, lease)
     if lease.evaluate:
-        if state.format_version >= 3:
-            start_evaluation(state, lease, job)
-            set_pool_status(context, lease, "leased")
-        else:
-            job.evaluation_count += 1
+        start_evaluation(state, lease, job)
+        set_pool_status(context, lease, "leased")
         refresh_demand(context, job)
     return lease
 
@@ -200,7 +195,7 @@ def stop_lease(
 def _exclude_failed_evaluator(state: ClusterState, lease: Lease) -> None:
     """A finished task cannot be stopped, so only one with max_versions=0 repeats a failed lease."""
     for job in get_lease_jobs(state, lease):
-        if state.format_version >= 3 and 0 < get_base_version(lease) == job.spec.max_versions:
+        if 0 < get_base_version(lease) == job.spec.max_versions:
             exclude_evaluators(state, lease, job)
 
 
@@ -243,7 +238,7 @@ def release_lease(
         return
     state = context.state
     box = state.boxes[lease.box]
-    if lease.evaluate and state.format_version >= 3:
+    if lease.evaluate:
         release = _report_missing_evaluation(context, lease, release, is_evaluation_held)
         if lease.evaluate and release.error_type:
             for job in get_lease_jobs(state, lease):
@@ -334,22 +329,10 @@ def _remove_lease(context: Context, lease: Lease) -> None:
     release_blob(context, lease.model_id)
     for job in jobs:
         del job.leases[lease.box]
-        if state.format_version < 3:
-            _end_format_2_evaluation(context, lease, job)
     if lease.evaluate:
         set_pool_status(context, lease, "failed")
     end_evaluation(context, lease, jobs)
     context.observer.on_box_changed(box)
-
-
-def _end_format_2_evaluation(context: Context, lease: Lease, job: Job) -> None:
-    is_repeated = job.demand == "train" or (lease.evaluate and job.spec.max_versions == 0)
-    if not lease.train and not is_repeated:
-        job.contributors.add(lease.box)
-    # lease.evaluate is still set when no evaluation arrived.
-    if lease.evaluate and get_base_version(lease) == get_latest_version(context.state, job):
-        job.evaluation_count -= 1
-        refresh_demand(context, job)
 
 
 def get_lease_tasks(state: ClusterState, lease: Lease) -> list[Task]:

@@ -22,7 +22,7 @@ logger = logging.getLogger(__name__)
 def discard_lost_inputs(context: Context) -> None:
     """Discard the inputs from before the last recovery that every holder has reported missing."""
     state = context.state
-    if state.format_version >= 3 and state.recovered_positions:
+    if state.recovered_positions:
         _discard_inputs(context, state.recovered_positions[-1][1])
 
 

@@ -94,7 +94,7 @@ def apply_command(context: Context, command: commands.Command) -> None:
             state.draining_nodes = _set_membership(state.draining_nodes, node, draining)
         case commands.SetRevoked(kind, name, revoked):
             state.revoked[kind] = _set_membership(state.revoked[kind], name, revoked)
-            if revoked and state.format_version >= 3:
+            if revoked:
                 boxes.reject_revoked_updates(context, kind, name)
         case commands.AddEnrolmentToken(token_digest, token, wall_time):
             state.enrolment_tokens = {

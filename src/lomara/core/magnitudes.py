@@ -56,9 +56,7 @@ def compute_scale_limit(state: ClusterState, job: Job) -> float:
 
 def create_outlier_terms(state: ClusterState, job: Job, box_count: int) -> OutlierTerms:
     max_update_norm = job.spec.max_update_norm
-    if state.format_version >= 3 and any(
-        state.tasks[name].spec.max_update_norm is None for name in job.tasks
-    ):
+    if any(state.tasks[name].spec.max_update_norm is None for name in job.tasks):
         max_update_norm = None  # A member without a bound relies on the comparison.
     return OutlierTerms(
         oldest_version=get_oldest_version(state, job),
@@ -109,8 +107,7 @@ def merge_magnitudes(
     for update in updates:
         box_name = parse_lease_id(update.lease)[0]
         item = merge_magnitude(magnitudes.get(box_name), base_version, update, oldest_version)
-        if state.format_version >= 3 or item.norm == update.norm:
-            magnitudes[box_name] = item
+        magnitudes[box_name] = item
     return select_magnitudes(magnitudes, oldest_version)
 
 

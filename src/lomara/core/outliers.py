@@ -12,7 +12,6 @@ from msgspec.structs import replace
 
 from lomara.core.bounds import list_integer_jump_boxes
 from lomara.core.error_counts import record_error
-from lomara.core.format_2_outliers import Format2Comparison
 from lomara.core.magnitudes import (
     BOXES_PER_SKIPPED_NORM,
     MAX_UNCHECKED_SAMPLE_COUNT,
@@ -70,21 +69,14 @@ def add_sum(
     """Add or hold the sum of `updates`, whose entries the caller then appends to the open round."""
     members = _describe_members(state, job, item, updates)
     job.discounted_boxes.difference_update(member.box for member in members)
-    if state.format_version >= 3:
-        held = max(members, key=lambda member: member.norm * member.sample_count)
-    else:
-        held = min(members, key=lambda member: member.norm)
-        may_hold = may_hold and not (job.spec.max_update_norm and job.spec.max_sample_count)
+    held = max(members, key=lambda member: member.norm * member.sample_count)
     if may_hold:
         job.magnitudes = merge_magnitudes(state, job, base_version, updates)
-        if pooled_verdict and state.format_version >= 3:
+        if pooled_verdict:
             members = _apply_pooled_verdict(job, pooled_verdict, held, members)
     comparison = _create_comparison(state, job)
     if not may_hold:
         _admit_sum(job, comparison, [held])
-    elif state.format_version < 3:
-        job.open_round.held_sums.append(held)
-        _admit_ordinary_sums(job, comparison)
     elif all(map(comparison.is_ordinary, members)):
         _admit_sum(job, comparison, members)
     else:
@@ -123,10 +115,9 @@ def _describe_members(
             norm=update.norm,
             sample_count=update.sample_count,
         )
-        if state.format_version >= 3:
-            member.previous = job.magnitudes.get(box_name)
-            member.trunk_weight, member.members = update.weight, update.members
-            member.had_other_boxes = _has_other_boxes(job, box_name)
+        member.previous = job.magnitudes.get(box_name)
+        member.trunk_weight, member.members = update.weight, update.members
+        member.had_other_boxes = _has_other_boxes(job, box_name)
         members.append(member)
     return members
 
@@ -138,9 +129,8 @@ def _has_other_boxes(job: Job, box_name: str) -> bool:
 def _create_comparison(
     state: ClusterState, job: Job, magnitudes: dict[str, BoxMagnitude] | None = None
 ) -> MagnitudeComparison:
-    comparison_type = MagnitudeComparison if state.format_version >= 3 else Format2Comparison
     magnitudes = magnitudes or job.magnitudes
-    return comparison_type(
+    return MagnitudeComparison(
         create_outlier_terms(state, job, len(job.open_round.boxes)),
         magnitudes,
         job.open_round.integer_changes,
@@ -151,7 +141,7 @@ def _create_comparison(
 def review_held_sums(state: ClusterState, job: Job) -> None:
     """Admit the corroborated sums, and record which boxes a seal would discount now."""
     current = job.open_round
-    if not current.held_sums or state.format_version < 3:
+    if not current.held_sums:
         return
     prefixes = tuple(f"{box}:" for held in current.held_sums for box in _list_boxes(current, held))
     _admit_ordinary_sums(job, _create_comparison(state, job))
@@ -187,8 +177,7 @@ def _admit_ordinary_sums(job: Job, comparison: MagnitudeComparison) -> None:
 def _judge_sums(state: ClusterState, job: Job) -> Iterator[tuple[HeldSum, float | None]]:
     """Yield each held sum with its excess, which is None unless it is an outlier."""
     comparison, held_sums = _create_comparison(state, job), job.open_round.held_sums
-    if state.format_version >= 3:
-        held_sums = sorted(held_sums, key=lambda held: -held.norm)
+    held_sums = sorted(held_sums, key=lambda held: -held.norm)
     outlier_boxes: set[str] = set()
     for held in held_sums:
         # A box that is alone in its job is the majority.
@@ -215,7 +204,7 @@ def is_witness_expected(state: ClusterState, job: Job) -> bool:
             staleness = current.entries[held.first_entry].staleness
             if _is_box_expected(state, job, staleness, max(MIN_WITNESS_COUNT, 1 + skipped_count)):
                 return True
-    if state.format_version < 3 or state.time >= (current.due_time or 0.0) + timeout_seconds:
+    if state.time >= (current.due_time or 0.0) + timeout_seconds:
         return False
     if not (jump_boxes := list_integer_jump_boxes(current, job.tasks)):
         return False
@@ -242,8 +231,7 @@ def settle_held_sums(state: ClusterState, job: Job) -> None:
     current, comparison = job.open_round, _create_comparison(state, job)
     outliers: list[tuple[HeldSum, float]] = []
     verdicts = _judge_sums(state, job)
-    # In format 2, each admission affects the later verdicts.
-    for held, excess in list(verdicts) if state.format_version >= 3 else verdicts:
+    for held, excess in list(verdicts):
         if excess is None:
             _admit_sum(job, comparison, [held])
         else:
@@ -262,7 +250,7 @@ def _discount_sum(state: ClusterState, job: Job, held: HeldSum, excess: float) -
     for index in held.entry_indexes:
         entry = current.entries[index]  # The jobs of a split share it.
         current.entries[index] = replace(entry, weight=entry.weight * factor, is_outlier=True)
-    for box_name in _list_boxes(current, held) if state.format_version >= 3 else ():
+    for box_name in _list_boxes(current, held):
         if magnitude := job.magnitudes.get(box_name):
             job.magnitudes[box_name] = replace(magnitude, is_outlier=True)
     for task in job.tasks if held.box in state.boxes else ():

@@ -6,8 +6,6 @@ from lomara.core.context import Context
 from lomara.core.demand import finish_if_complete, refresh_demand
 from lomara.core.evaluations import forget_evaluated_boxes
 from lomara.core.families import record_affinity
-from lomara.core.format_1_limits import derive_max_sample_count
-from lomara.core.jobs import split_job
 from lomara.core.members import create_head_rules
 from lomara.core.retention import apply_retention
 from lomara.core.rounds import advance_round
@@ -30,11 +28,7 @@ def publish_round(context: Context, report: RoundAggregated) -> None:
         or sealed is None
         or sealed.id != report.round_id
         or (job.spec.privacy is not None and not report.has_noise)
-        or (
-            state.format_version >= 3
-            and not report.has_head_rules
-            and create_head_rules(state, job, sealed) is not None
-        )
+        or (not report.has_head_rules and create_head_rules(state, job, sealed) is not None)
         or not all(is_referenceable(state, blob) for blob in blobs)
     ):
         discard_blobs(context, blobs)
@@ -80,17 +74,12 @@ def publish_round(context: Context, report: RoundAggregated) -> None:
     job.sealed_round = job.trunk_id = None
     job.contributors, job.evaluators = set(), set()
     job.empty_members = {name: x for name, x in job.empty_members.items() if name in state.boxes}
-    job.evaluation_count = 0
-    derive_max_sample_count(state, job, sealed)
     if job.measure_affinity and len(job.tasks) > 1:
         _record_summary(state, job, sealed)
 
     apply_due_changes(context, job)
-    if job.pending_split:
-        split_job(context, job, job.pending_split)
-    else:
-        refresh_demand(context, job, changed=True)
-        advance_round(context, job)
+    refresh_demand(context, job, changed=True)
+    advance_round(context, job)
 
 
 def _record_summary(state: ClusterState, job: Job, sealed: Round) -> None:

@@ -81,14 +81,9 @@ def _list_complete_versions(task: Task, versions: list[Version], ranking: Rankin
     return [version for version, count in zip(versions, counts, strict=True) if count >= min_count]
 
 
-def list_best_numbers(task: Task, versions: list[Version], format_version: int) -> set[int]:
+def list_best_numbers(task: Task, versions: list[Version]) -> set[int]:
     """Return the numbers of those `versions` that are the best by some ranking, or may yet be."""
     current = get_ranking(task.spec)
-    if format_version < 3:  # It compares the means as they stand.
-        if current is None:
-            return set()
-        ranked = [version for version in versions if current.get_mean(version).weight > 0]
-        return {min(ranked, key=lambda x: _compute_score(x, current)).number} if ranked else set()
     selected: list[Version | None] = []
     for ranking in filter(None, {current, *task.rankings}):
         selected.append(select_best(versions, ranking))

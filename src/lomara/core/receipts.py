@@ -66,18 +66,7 @@ def archive_receipts(state: ClusterState, box: Box, end_sequence: int) -> None:
 
 
 def _archive_range(state: ClusterState, box: Box, start: int, end: int) -> None:
-    if state.format_version < 3:
-        return
     archive = state.receipt_archives.setdefault(box.name, ReceiptArchive())
     archive.ranges.append((start, end))
     if len(archive.ranges) > MAX_ARCHIVED_RANGE_COUNT:
         _forget_answers(archive, archive.ranges.pop(0)[1] - 1)
-
-
-def mark_format_2_answers_forgotten(state: ClusterState) -> None:
-    """Format 2 archived nothing when rejections raised a receipt_floor, or a box was removed."""
-    state.unarchived_sequence_floor = state.sequence_floor
-    for box in state.boxes.values():
-        if len(box.rejections) >= REJECTION_HISTORY_LENGTH:
-            archive = state.receipt_archives[box.name] = ReceiptArchive()
-            _forget_answers(archive, box.receipt_floor)

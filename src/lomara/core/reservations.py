@@ -37,7 +37,7 @@ def reserve_members(context: Context, worker_name: str, report: ReserveMembers) 
 
 
 def _is_deferred(state: ClusterState, leases: list[Lease]) -> bool:
-    if state.format_version < 3 or not leases or leases[0].sum_id:
+    if not leases or leases[0].sum_id:
         return False
     return any(is_sum_premature(state, job, leases) for job in get_lease_jobs(state, leases[0]))
 

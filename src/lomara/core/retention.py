@@ -57,8 +57,8 @@ def release_version(context: Context, version: Version) -> None:
 
 
 def apply_retention(context: Context, task: Task) -> None:
-    spec, format_version = task.spec, context.state.format_version
-    best_numbers = list_best_numbers(task, _list_retained_versions(task), format_version)
+    spec = task.spec
+    best_numbers = list_best_numbers(task, _list_retained_versions(task))
     recent_count = spec.retain_versions
     if spec.best_metric and spec.evaluation_box_count:
         # A version's evaluations arrive with the leases on it, which outlive later versions.

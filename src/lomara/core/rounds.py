@@ -13,7 +13,6 @@ from lomara.core.held_updates import is_minimum_uploaded
 from lomara.core.leases import (
     get_base_version,
     get_job_leases,
-    get_lease_jobs,
     list_sibling_jobs,
     revoke_lease,
 )
@@ -60,9 +59,7 @@ def advance_round(context: Context, job: Job) -> None:
     ):
         if current.outlier_boxes:  # A later update can make an outlier of one that counted.
             current.minimum_time = current.due_time = None
-        if is_abort_due(state, job) and not (
-            state.format_version >= 3 and is_minimum_uploaded(state, job)
-        ):
+        if is_abort_due(state, job) and not is_minimum_uploaded(state, job):
             _abort_round(context, job)
         return
     if current.minimum_time is None:
@@ -85,10 +82,7 @@ def advance_round(context: Context, job: Job) -> None:
 def seal_round(context: Context, job: Job) -> None:
     settle_held_sums(context.state, job)
     job.sealed_round, job.open_round = job.open_round, create_round(context.state)
-    if context.state.format_version >= 3:
-        job.open_round.earlier_integer_changes = compute_accepted_changes(
-            job.sealed_round, job.tasks
-        )
+    job.open_round.earlier_integer_changes = compute_accepted_changes(job.sealed_round, job.tasks)
     revoke_unusable_leases(context, job)
     refresh_demand(context, job, changed=True)
 
@@ -170,10 +164,7 @@ def revoke_unusable_leases(context: Context, job: Job) -> None:
             return  # The leases are in grant order, so the later ones are no staler.
         if is_publishing:
             revoke_lease(context, lease, "stale")
-        # In format 2, a lease granted before a split continues while any of its tasks can use it.
-        elif state.format_version >= 3 or not any(
-            can_publish(state, other) for other in get_lease_jobs(state, lease)
-        ):
+        else:
             revoke_lease(context, lease)
 
 

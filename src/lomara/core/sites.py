@@ -46,17 +46,14 @@ def set_site_rules(context: Context, site: str, rules: SiteRules) -> None:
             set_declared_capacity(state, box, get_declared_capacity(box))
             for lease in list(box.leases.values()):
                 if lease.is_interruptible and _is_forbidden(state, box, lease):
-                    if state.format_version >= 3:
-                        record_cancelled_lease(state, lease)
-                        cancel_evaluation(context, lease)
+                    record_cancelled_lease(state, lease)
+                    cancel_evaluation(context, lease)
                     revoke_lease(context, lease)
             context.observer.on_box_changed(box)
 
 
 def _is_lease_withdrawn(state: ClusterState, capacity: Capacity, lease: Lease, job: Job) -> bool:
     """After a split or a deletion, the lease has tasks that `job` lacks. Their records remain."""
-    if state.format_version < 3:
-        return any(is_withdrawn(capacity, [tenant], lease.tasks) for tenant in job.tenants)
     return any(
         is_withdrawn(capacity, [records[-1].spec.tenant], [name])
         for name, task_id in lease.task_keys

@@ -17,9 +17,11 @@ from lomara.protocol.site_api import SiteRules
 from lomara.protocol.tasks import Member, ModelInfo, TaskSpec, TaskStatus
 from lomara.protocol.values import IntegerChanges, Record
 
-# A replica must not apply a later release's commands by its own rules, so this rises with any new
-# command or rule. A rule that changes keeps its earlier form for the batches of earlier versions.
-FORMAT_VERSION = 3
+# Of log batches and snapshots. It rises with any released change of a command or a rule, because a
+# replica must not apply another release's commands. lomara.migration reads the earlier formats.
+FORMAT_VERSION = 4
+# The digest of a version that a leader of log format 2 published without logging it.
+LOST_DIGEST = "0" * 32
 # Slices are floats, so their sum may exceed a capacity by this relative rounding error.
 CAPACITY_TOLERANCE = 1e-9
 
@@ -223,7 +225,7 @@ class Job(Struct):
     name: str
     members: list[Member]
     tasks: tuple[str, ...]
-    tenants: tuple[str, ...]  # One per task. Formats 1 and 2 omit repetitions.
+    tenants: tuple[str, ...]  # One per task.
     spec: TaskSpec  # The strictest combination of the members' specs.
     scalars: tuple[str, ...]  # The names that boxes may report.
     download_bytes: int
@@ -236,12 +238,10 @@ class Job(Struct):
     # A box may be leased unless it is in `leases` or `excluded_boxes`.
     leases: dict[str, str] = {}  # Lease ID by box name, in grant order.
     contributors: set[str] = set()  # Boxes with an update of the latest model. Never iterated.
-    evaluation_count: int = 0  # Of the latest model, leased or received. Unused since format 3.
     optimizer_state_id: str | None = None
     optimizer_members: list[Member] = []
     measure_affinity: bool = False  # True until the family's split is decided.
     summaries: list[RoundSummary] = []
-    pending_split: list[list[str]] | None = None  # Applied when the sealed round publishes.
     abort_count: int = 0
     magnitudes: dict[str, BoxMagnitude] = {}  # By box name. They are what defines an outlier.
     task_ids: tuple[str, ...] = ()  # One per task. Empty in a job stored without them.
@@ -251,7 +251,6 @@ class Job(Struct):
     trunk_id: str | None = None
     # Those whose last update is an outlier or invalid. Never iterated.
     discounted_boxes: set[str] = set()
-    max_sample_count: int = 0  # Of an evaluation. 0 after format 1.
     # By box name: the members of which its last merged update had no samples.
     empty_members: dict[str, tuple[str, ...]] = {}
     # Those whose last lease with `evaluate` lacked a member's result. Never iterated.
@@ -413,13 +412,6 @@ class EnrolmentToken(Struct):
     expiry_wall_time: float  # Unix seconds.
 
 
-class LogGap(Struct):
-    """What a replica tracks once it knows that a log of format 2 lacks a frame of reports."""
-
-    last_round_ids: dict[str, int] = {}  # By task: no later publication has this ID or a lower one.
-    sealed_round_ids: dict[str, int] = {}  # By job: the rounds that the frame may have published.
-
-
 class ClusterState(Struct):
     copy_count: int  # f+1
     time_scale: float = 1.0
@@ -456,10 +448,8 @@ class ClusterState(Struct):
     enrolled_gateways: dict[str, str] = {}  # The site of each. No box has the name of one.
     # The sites that have had a gateway, with the greatest min_sum_size among the last live ones.
     gateway_sites: dict[str, int] = {}
-    format_version: int = FORMAT_VERSION  # Of the batch being applied, which selects the rules.
     refusals: dict[str, Refusal] = {}  # The latest ones in order, by request ID.
     refusal_horizons: dict[str, float] = {}  # The time of each caller's last forgotten refusal.
-    log_gap: LogGap | None = None
     evaluation_pools: dict[str, EvaluationPool] = {}  # By ID.
     pool_review_time: float = 0.0  # Of their next review.
     receipt_archives: dict[str, ReceiptArchive] = {}  # By box name, also of removed boxes.
@@ -482,18 +472,16 @@ class ClusterState(Struct):
         return self.time + self.clock.to_cluster_seconds(real_seconds)
 
     def find_wall_time(self) -> float | None:
-        """Return None while the log of release 0.1, which has no wall-clock time, is replayed."""
+        """Return None until the first SetWallTime."""
         return self.wall_time if self.wall_time_origin else None
 
     def get_wall_time(self, cluster_time: float) -> float:
         return self.wall_time_origin + self.clock.to_real_seconds(cluster_time)
 
     def find_tasks(self, keys: Iterable[TaskKey]) -> list[Task]:
-        """Return those that are not deleted. Formats 1 and 2 identify a task by its name alone."""
+        """Return those that are not deleted."""
         return [
-            task
-            for name, task_id in keys
-            if (task := self.tasks.get(name)) and (task.id == task_id or self.format_version < 3)
+            task for name, task_id in keys if (task := self.tasks.get(name)) and task.id == task_id
         ]
 
     def find_enrolled_site(self, name: str) -> str:

@@ -5,7 +5,7 @@ from collections.abc import Collection
 from msgspec.structs import replace
 
 from lomara.core.site_state import SiteUse, TaskRecord, get_record_key
-from lomara.core.state import FORMAT_VERSION, ClusterState, Lease, Task
+from lomara.core.state import ClusterState, Lease, Task
 from lomara.protocol.patches import is_same_spec
 
 
@@ -14,20 +14,20 @@ def get_records(state: ClusterState, task: Task) -> list[TaskRecord]:
     return state.task_records.get(get_record_key(task.spec.name, task.id), [])
 
 
-def is_current_record(record: TaskRecord, task: Task, format_version: int = FORMAT_VERSION) -> bool:
+def is_current_record(record: TaskRecord, task: Task) -> bool:
     """A weight changes nothing that a site sees."""
     if record.spec is task.spec:
         return True
     spec = replace(record.spec, weight=task.spec.weight)
-    return is_same_spec(spec, task.spec) if format_version >= 3 else spec == task.spec
+    return is_same_spec(spec, task.spec)
 
 
 def record_lease(state: ClusterState, task: Task, site: str) -> int:
     """Return the index of the task's record that counts the lease."""
     records = state.task_records.setdefault(get_record_key(task.spec.name, task.id), [])
-    if not records or not is_current_record(records[-1], task, state.format_version):
+    if not records or not is_current_record(records[-1], task):
         records.append(TaskRecord(task.spec))
-    record, wall_time = records[-1], state.wall_time if state.format_version > 1 else None
+    record, wall_time = records[-1], state.wall_time
     record.spec = task.spec
     use = record.sites.get(site) or record.sites.setdefault(site, SiteUse(0, 0, wall_time, None))
     use.lease_count += 1

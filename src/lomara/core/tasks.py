@@ -16,7 +16,7 @@ from lomara.core.families import (
     list_shared_changes,
     validate_family_member,
 )
-from lomara.core.jobs import create_job, remove_job, replace_job, sort_by_submission, split_job
+from lomara.core.jobs import create_job, remove_job, sort_by_submission, split_job
 from lomara.core.leases import cancel_evaluation, get_job_leases, get_lease_jobs, revoke_lease
 from lomara.core.retention import list_versions, release_version
 from lomara.core.rounds import advance_round
@@ -80,8 +80,7 @@ def submit_task(context: Context, command: SubmitTask) -> None:
     task = state.tasks[spec.name] = Task(
         spec, command.info, "running", "", state.time, [initial_version], id=command.task_id
     )
-    if state.format_version >= 3:
-        task.initial_digest = model.digest
+    task.initial_digest = model.digest
     if incumbent:
         task.pending_changes = list_shared_changes(state.tasks[incumbent.tasks[0]])
     _join_job(context, task, incumbent)
@@ -105,8 +104,6 @@ def _join_job(context: Context, task: Task, incumbent: Job | None) -> None:
 
 
 def _is_repeated_submission(state: ClusterState, task: Task, command: SubmitTask) -> bool:
-    if state.format_version < 3:
-        return True  # The leader logged no submission that it refused.
     spec = command.spec
     if spec.weight == task.initial_weight:
         spec = replace(spec, weight=task.spec.weight)
@@ -117,12 +114,11 @@ def start_complete_family(context: Context, family: str) -> None:
     """A job waits for members to be submitted, not for those that are in another job."""
     members = get_active_members(context.state, family)
     member_count = len(members)
-    if context.state.format_version >= 3:
-        # A member that has trained shows that the family has reached its merge_size.
-        reached_sizes = [x.spec.merge_size for x in members if x.acknowledged_count]
-        member_count = max([member_count, *reached_sizes])
-        # A cancelled member must not wait once it resumes.
-        members = [x for x in context.state.tasks.values() if x.spec.merge_family == family]
+    # A member that has trained shows that the family has reached its merge_size.
+    reached_sizes = [x.spec.merge_size for x in members if x.acknowledged_count]
+    member_count = max([member_count, *reached_sizes])
+    # A cancelled member must not wait once it resumes.
+    members = [x for x in context.state.tasks.values() if x.spec.merge_family == family]
     for job in (context.state.jobs[member.job] for member in members):
         if len(job.tasks) < job.spec.merge_size <= member_count:
             job.spec = replace(job.spec, merge_size=1)
@@ -147,13 +143,12 @@ def change_task(context: Context, command: ChangeTask) -> None:
     if task.status in ("cancelled", "finished"):
         _check_resumable(task, job, command.action)
         reopen_round(context.state, job)
-    can_rejoin = status == "running" and context.state.format_version >= 3
-    incumbent = find_rejoinable_job(context.state, task) if can_rejoin else None
+    incumbent = find_rejoinable_job(context.state, task) if status == "running" else None
     task.status = status
-    if context.state.format_version >= 3:  # Its last evaluation may have followed its cancellation.
-        finish_if_complete(context.state, task, job)
+    # Its last evaluation may have followed its cancellation.
+    finish_if_complete(context.state, task, job)
     if len(job.tasks) > 1 and status != "running":
-        groups = _isolate_task(job.pending_split or [list(job.tasks)], command.task)
+        groups = _isolate_task([list(job.tasks)], command.task)
         record_split(context.state, job, groups, f"task {command.task} was {status}")
         split_job(context, job, groups)
     elif incumbent:
@@ -163,7 +158,7 @@ def change_task(context: Context, command: ChangeTask) -> None:
     else:
         refresh_demand(context, job, changed=True)
         advance_round(context, job)
-    if can_rejoin and task.spec.merge_family is not None:
+    if status == "running" and task.spec.merge_family is not None:
         start_complete_family(context, task.spec.merge_family)
 
 
@@ -191,14 +186,11 @@ def _delete_task(context: Context, task: Task) -> None:
     state, name = context.state, task.spec.name
     if task.status not in ("cancelled", "finished"):
         raise LomaraError("conflict", f"task {name!r} is {task.status}; cancel it first")
-    if state.jobs[task.job].sealed_round is not None and state.format_version < 3:
-        raise LomaraError("unavailable", f"task {name!r} is publishing its last version")
     if len(state.jobs[task.job].tasks) > 1:
         job = state.jobs[task.job]
-        groups = _isolate_task(job.pending_split or [list(job.tasks)], name)
-        if not job.pending_split:  # Otherwise its cancellation has recorded this split.
-            record_split(state, job, groups, f"task {name} was deleted")
-        replace_job(context, job, groups)
+        groups = _isolate_task([list(job.tasks)], name)
+        record_split(state, job, groups, f"task {name} was deleted")
+        split_job(context, job, groups)
     job = state.jobs[task.job]
     for lease in get_job_leases(state, job):
         if len(get_lease_jobs(state, lease)) == 1:
@@ -208,7 +200,7 @@ def _delete_task(context: Context, task: Task) -> None:
         release_version(context, version)
     del state.tasks[name]
     family = task.spec.merge_family
-    if family and state.format_version >= 3:
+    if family:
         forget_affinity(state, family, name)
     if family and all(other.spec.merge_family != family for other in state.tasks.values()):
         state.families.pop(family, None)
@@ -219,7 +211,7 @@ def set_weight(context: Context, command: SetWeight) -> None:
         context.state.tenant_weights[command.name] = command.weight
     else:
         task = get_task(context.state, command.name)
-        if task.initial_weight is None and context.state.format_version >= 3:
+        if task.initial_weight is None:
             task.initial_weight = task.spec.weight
         task.spec = replace(task.spec, weight=command.weight)
     context.observer.on_weights_changed()
@@ -232,8 +224,6 @@ def request_split(context: Context, groups: list[list[str]], reason: str, is_fin
     job = state.jobs[get_task(state, groups[0][0]).job]
     if sorted(task for group in groups for task in group) != sorted(job.tasks):
         raise LomaraError("invalid", f"{groups=} must name each of {list(job.tasks)} exactly once")
-    if job.pending_split:
-        raise LomaraError("unavailable", f"job {job.name!r} is already splitting")
     record_split(state, job, groups, reason)
     job.measure_affinity &= not is_final
     job.summaries = []

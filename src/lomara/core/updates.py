@@ -3,7 +3,7 @@
 from lomara.core.blobs import add_blob, discard_blobs, is_referenceable
 from lomara.core.bounds import record_integer_changes
 from lomara.core.context import Context
-from lomara.core.demand import get_latest_version, get_open_version, is_complete, refresh_demand
+from lomara.core.demand import get_latest_version, get_open_version
 from lomara.core.empty_updates import refuse_empty_updates
 from lomara.core.error_counts import record_error
 from lomara.core.evaluation_pools import remove_pooled_box
@@ -88,7 +88,7 @@ def commit_sum(context: Context, report: SumStored) -> SumVerdict:
         verdict.rejected += (answer for answer in answers if isinstance(answer, Rejection))
         discard_blobs(context, [report.blob])
         return verdict
-    for job in jobs if report.is_divisible and state.format_version >= 3 else ():
+    for job in jobs if report.is_divisible else ():
         verdict.separated += tuple(list_doubtful_leases(state, job, base_version, report.updates))
     if verdict.separated:
         discard_blobs(context, [report.blob])
@@ -112,7 +112,7 @@ def enforce_min_boxes(context: Context, lease: Lease | None) -> None:
     from the partners' next sum by exactly this update.
     """
     state = context.state
-    if lease is None or lease.decision != "open" or state.format_version < 3:
+    if lease is None or lease.decision != "open":
         return
     box = state.boxes[lease.box]
     if lease.sum_id and state.gateway_sites.get(box.site, 1) > 1:
@@ -191,15 +191,14 @@ def _add_sum(state: ClusterState, job: Job, report: SumStored, leases: list[Leas
         for lease, site in zip(leases, sites, strict=True):
             record_update(get_lease_record(state, lease, task), site, earlier_tenants)
             task.site_update_counts[site] = task.site_update_counts.get(site, 0) + 1
-        if state.format_version >= 3:
-            earlier_tenants.add(task.spec.tenant)
+        earlier_tenants.add(task.spec.tenant)
         for update, box_name in zip(report.updates, box_names, strict=True):
             scalars, weight = update.scalars.get(name), update.get_member_weight(name)
-            if scalars and len(job.tasks) > 1 and state.format_version >= 3:
+            if scalars and len(job.tasks) > 1:
                 scalars = select_declared_scalars(task.spec, scalars)
             if scalars and weight:
                 means, best_metric = current.metrics.setdefault(name, {}), task.spec.best_metric
-                if held is not None and state.format_version >= 3:
+                if held is not None:
                     declared = select_declared_scalars(task.spec, scalars)
                     held.scalar_reports += ((name, declared, weight),)
                 else:
@@ -214,8 +213,6 @@ def _add_sum(state: ClusterState, job: Job, report: SumStored, leases: list[Leas
 
 def _find_sites_without_mean(state: ClusterState, box_names: list[str]) -> set[str]:
     """With min_sum_size, each update of a sum has the mean of all, so one min_boxes covers all."""
-    if state.format_version < 3:
-        return set()
     sites = {box.site for name in box_names if not allows_site_mean(box := state.boxes[name])}
     return {site for site in sites if state.gateway_sites.get(site, 1) > 1}
 
@@ -249,7 +246,7 @@ def reject_update(context: Context, report: UpdateRejected) -> None:
     is_private = any(job.spec.privacy for job in get_lease_jobs(context.state, lease))
     message = "the update of a private task is invalid" if is_private else report.message
     count_error(context.state, lease, report.code, message)
-    if report.code == "invalid" and context.state.format_version >= 3:
+    if report.code == "invalid":
         # Only a receipt replaces the box's residual, which alone may exceed max_update_norm.
         for job in get_lease_jobs(context.state, lease):
             job.discounted_boxes.add(lease.box)
@@ -280,30 +277,5 @@ def record_evaluation(context: Context, evaluation: Evaluation) -> None:
     lease = find_lease(state, evaluation.lease)
     if lease is None or not lease.evaluate:
         return
-    if state.format_version >= 3:
-        add_evaluation(context, lease, get_lease_jobs(state, lease), evaluation)
-        remove_pooled_box(context, lease)
-    else:
-        _record_format_2_evaluation(context, lease, evaluation)
-
-
-def _record_format_2_evaluation(context: Context, lease: Lease, evaluation: Evaluation) -> None:
-    state = context.state
-    lease.evaluate = False
-    for job in get_lease_jobs(state, lease):
-        max_count = job.max_sample_count or job.spec.max_sample_count or evaluation.sample_count
-        weight = min(evaluation.sample_count, max_count)
-        for name in job.tasks:
-            versions = state.tasks[name].versions
-            index = get_base_version(lease) - versions[0].number
-            if index >= 0 and name in evaluation.scalars:
-                version, scalars = versions[index], evaluation.scalars[name]
-                add_scalars(job, version.evaluation, scalars, weight)
-                version.evaluation_count += 1
-                if version.model_id is not None:
-                    box = state.boxes[lease.box]
-                    add_site_scalars(job, version.site_evaluations, box, scalars, weight)
-        task = state.tasks[job.tasks[0]]
-        if task.status in ("running", "paused") and is_complete(task, job):
-            task.status = "finished"
-            refresh_demand(context, job, changed=True)
+    add_evaluation(context, lease, get_lease_jobs(state, lease), evaluation)
+    remove_pooled_box(context, lease)

@@ -145,9 +145,7 @@ def _renew_hold(client: Client, state: ClusterState, blob: StoredBlob) -> None:
 
 def _format_blob_path(state: ClusterState, blob: StoredBlob) -> str:
     path = routes.DOWNLOAD_BLOB.format_path(blob=blob.id)
-    path += f"?digest={blob.digest}&size={blob.size}"
-    # A coordinator of an earlier release refuses snapshot_time.
-    return f"{path}&snapshot_time={int(state.time)}" if state.format_version >= 3 else path
+    return f"{path}?digest={blob.digest}&size={blob.size}&snapshot_time={int(state.time)}"
 
 
 def _download_blob(

@@ -25,12 +25,10 @@ from lomara.core.commands import (
     StopCancelledLeases,
 )
 from lomara.core.context import Context
-from lomara.core.log_repair import replay_format_2_command
 from lomara.core.machine import apply_command
-from lomara.core.migration import upgrade_state
 from lomara.core.observer import ObserverPair
 from lomara.core.splits import plan_member_split
-from lomara.core.state import FORMAT_VERSION, ClusterState, Job, Lease
+from lomara.core.state import ClusterState, Job, Lease
 from lomara.grouping.decision import decide_split, explain_split
 from lomara.leadership.aggregation import AggregationDispatcher
 from lomara.leadership.credits import CreditLedger
@@ -180,12 +178,10 @@ class Controller:
         except LomaraError as error:
             return ShareStatus(0.0, 0.0, None, 0, error.message)
 
-    def replay(self, commands: Iterable[Command], format_version: int = FORMAT_VERSION) -> None:
-        """Apply a committed batch by the rules of its format_version, without its orders."""
-        upgrade_state(self._context, format_version)
-        replay_command = replay_format_2_command if format_version == 2 else apply_command
+    def replay(self, commands: Iterable[Command]) -> None:
+        """Apply a committed batch, without its orders."""
         for command in commands:
-            replay_command(self._context, command)
+            apply_command(self._context, command)
         self._context.orders.clear()
         self._context.deleted_blob_ids.clear()
         self._context.resliced_boxes.clear()
@@ -205,7 +201,6 @@ class Controller:
         """
         if type(command) not in _FREQUENT_COMMAND_TYPES:
             command = convert_to_stored_form(command)
-        upgrade_state(self._context, FORMAT_VERSION)
         try:
             apply_command(self._context, command)
         except LomaraError as error:

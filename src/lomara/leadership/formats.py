@@ -8,7 +8,6 @@ from typing import TypeVar
 import msgspec
 
 from lomara.core.commands import Command
-from lomara.core.migration import complete_format_1_snapshot
 from lomara.core.state import FORMAT_VERSION, ClusterState
 from lomara.leadership.checksums import add_header, extract_payload
 from lomara.protocol.errors import LomaraError
@@ -25,11 +24,10 @@ def _encode_versioned(value: object) -> bytes:
 
 
 def get_format_version(data: bytes) -> int:
-    if not 1 <= data[0] <= FORMAT_VERSION:
+    if data[0] != FORMAT_VERSION:
         raise LomaraError(
             "invalid",
-            f"the stored state has format version {data[0]}; "
-            f"this release reads 1 to {FORMAT_VERSION}",
+            f"the stored state has format version {data[0]}; this release reads {FORMAT_VERSION}",
         )
     return data[0]
 
@@ -63,8 +61,4 @@ def encode_snapshot(state: ClusterState, saved_scheduler: bytes) -> bytes:
 
 
 def decode_snapshot(data: bytes) -> tuple[ClusterState, bytes]:
-    state, saved_scheduler = _decode_versioned(_snapshot_decoder, data)
-    state.format_version = min(state.format_version, get_format_version(data))
-    if get_format_version(data) == 1:
-        complete_format_1_snapshot(state)
-    return state, saved_scheduler
+    return _decode_versioned(_snapshot_decoder, data)

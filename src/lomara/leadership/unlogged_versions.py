@@ -5,8 +5,7 @@ The state does not have their IDs. They are among the orphans from the time of t
 
 from typing import NamedTuple
 
-from lomara.core.lost_versions import LOST_DIGEST
-from lomara.core.state import ClusterState, Task, Version
+from lomara.core.state import LOST_DIGEST, ClusterState, Task, Version
 from lomara.protocol.values import get_blob_creation_time
 
 CLOCK_TOLERANCE_SECONDS = 2.0  # Real seconds, of a worker's estimate of the cluster time.

@@ -10,9 +10,9 @@ from lomara.coordinator.api.version_operations import select_version
 from lomara.core.blobs import get_blob
 from lomara.core.commands import SubmitTask
 from lomara.core.families import find_joinable_job
-from lomara.core.lost_versions import LOST_DIGEST
 from lomara.core.retention import get_retained_version
 from lomara.core.spec_limits import check_submission_limits
+from lomara.core.state import LOST_DIGEST
 from lomara.leadership.obstacles import Obstacle, check_feasibility, find_merged_obstacle
 from lomara.leadership.outlook import forecast_outlook
 from lomara.protocol import api
