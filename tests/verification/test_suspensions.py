@@ -113,6 +113,12 @@ def test_borrowed_uplink_must_be_given_back_at_once(first_rates, second_rates, e
     assert [expected_text in text for text in violations] == [True] * bool(expected_text)
 
 
+@pytest.mark.parametrize(("end_time", "violation_count"), [(20, 0), (20.001, 1)])
+def test_upload_that_ends_as_it_starts_uses_no_uplink(end_time, violation_count):
+    uploads = [create_upload("a", 50, [(10, 10)]), create_upload("b", end_time, [(20, 5)])]
+    assert len(list_violations(*uploads, borrow_uplink=True)) == violation_count
+
+
 @pytest.mark.parametrize(("borrow_uplink", "uplink_mbps"), [(False, None), (True, 5)])
 def test_borrowing_needs_the_box_to_allow_it_and_no_declared_slice(borrow_uplink, uplink_mbps):
     tasks = [create_task("a", uplink_mbps=uplink_mbps)]

@@ -78,7 +78,9 @@ def _check_upload_rates(run: Run, leases: LeaseColumns) -> Iterator[str]:
     rates, slices = leases.upload_rates, leases.intervals
     if len(rates.lease_indexes) == 0:
         return
-    yield from _check_totals(run, leases, rates, rates.uplink_mbps[:, None], ("uplink_mbps",))
+    # A rate that starts at the instant at which its lease ends carries no byte.
+    used_mbps = rates.uplink_mbps * (rates.start_times < leases.release_times[rates.lease_indexes])
+    yield from _check_totals(run, leases, rates, used_mbps[:, None], ("uplink_mbps",))
     # Complex numbers are ordered by their real part first. Rates and slices are compared wherever
     # either changes.
     rate_keys, slice_keys = (x.lease_indexes + 1j * x.start_times for x in (rates, slices))
