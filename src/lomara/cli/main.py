@@ -37,6 +37,7 @@ from lomara.cli import (
     verify,
     weight,
 )
+from lomara.cli.options import RootGroup
 from lomara.cli.output import escape_controls
 from lomara.protocol.errors import LomaraError
 
@@ -44,7 +45,7 @@ _SERVER_MODULES = frozenset(
     {"google_crc32c", "highspy", "opendp", "prometheus_client", "psutil", "rattler", "scipy"}
 )
 
-app = typer.Typer(no_args_is_help=True, pretty_exceptions_enable=False)
+app = typer.Typer(cls=RootGroup, no_args_is_help=True, pretty_exceptions_enable=False)
 bench_app = typer.Typer(no_args_is_help=True, help="Run a benchmark on this machine.")
 
 app.command("demo")(bench_workload.run_demo)

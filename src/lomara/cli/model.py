@@ -10,6 +10,7 @@ import typer
 
 from lomara.cli.options import JsonOption, ProfileOption, TaskArgument
 from lomara.cli.output import create_client, format_size, print_json, print_result, print_table
+from lomara.runtime.paths import expand_path
 
 if TYPE_CHECKING:
     from lomara.client.client import VersionSelector
@@ -74,8 +75,8 @@ def pull_model(
     as_json: JsonOption = False,
 ) -> None:
     """Download a version as a safetensors file."""
+    path = expand_path(output)
     model = create_client(profile).pull_model(task, _parse_version(version))
-    path = Path(output)
     if path.is_dir() or output.endswith("/"):
         path /= f"{task}-{model.version}.safetensors"
     stream = sys.stdout

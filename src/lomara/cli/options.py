@@ -1,27 +1,41 @@
 """Options that several commands share."""
 
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Any
 
 import typer
+from typer.core import TyperGroup
+from typer.models import TyperPath
 
 from lomara.runtime.paths import expand_path
 
 DEFAULT_CLUSTER_DIRECTORY = Path(".lomara")
 
 
-def _expand_option(path: Path) -> Path:
-    return expand_path(path)
+class _LocalPath(TyperPath):
+    def convert(self, value: Any, param: Any, ctx: Any) -> Any:
+        return super().convert(expand_path(value), param, ctx)
+
+
+def _use_local_paths(command: Any) -> None:
+    for parameter in command.params:
+        if isinstance(parameter.type, TyperPath):
+            parameter.type = _LocalPath()
+    if isinstance(command, TyperGroup):
+        for subcommand in command.commands.values():
+            _use_local_paths(subcommand)
+
+
+class RootGroup(TyperGroup):
+    """Passes every Path parameter of every command through expand_path."""
+
+    def __init__(self, **attributes: Any) -> None:
+        super().__init__(**attributes)
+        _use_local_paths(self)
 
 
 ClusterDirectoryOption = Annotated[
-    Path,
-    typer.Option(
-        "--directory",
-        envvar="LOMARA_DIRECTORY",
-        callback=_expand_option,
-        help="The cluster directory.",
-    ),
+    Path, typer.Option("--directory", envvar="LOMARA_DIRECTORY", help="The cluster directory.")
 ]
 ProfileOption = Annotated[
     Path | None,

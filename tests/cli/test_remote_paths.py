@@ -1,0 +1,43 @@
+"""A URL or a remote path is never taken for a local directory."""
+
+import pytest
+from typer.testing import CliRunner
+
+from lomara.cli.main import app
+from lomara.protocol.errors import LomaraError
+from lomara.runtime.paths import expand_path
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        "backup",
+        "restore",
+        "init --directory",
+        "verify",
+        "model pull task --output",
+        "bundle pull digest",
+        "simulate missing.toml --report",
+    ],
+)
+def test_command_refuses_a_url_and_writes_nothing(tmp_path, monkeypatch, command):
+    monkeypatch.chdir(tmp_path)
+    with pytest.raises(LomaraError, match="'s3://bucket/x' is not a local path"):
+        CliRunner().invoke(app, [*command.split(), "s3://bucket/x"], catch_exceptions=False)
+    assert list(tmp_path.iterdir()) == []
+
+
+@pytest.mark.parametrize(
+    "path", ["gs://bucket", "s3:/bucket", "nas.example:/backups", "me@nas:backups", "$TARGET/x"]
+)
+def test_remote_path_is_refused(monkeypatch, path):
+    monkeypatch.setenv("TARGET", "s3://bucket")
+    with pytest.raises(LomaraError, match="is not a local path"):
+        expand_path(path)
+
+
+@pytest.mark.parametrize(
+    "path", ["2027-01-09T12:30:00", "backup@12:30", "/mnt/s3:/x", "backups/a:/b"]
+)
+def test_local_path_may_have_a_colon(path):
+    assert str(expand_path(path)) == path
