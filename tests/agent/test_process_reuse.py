@@ -31,6 +31,16 @@ LOKY_POOL = """
 from joblib.externals.loky import get_reusable_executor
 (executor := get_reusable_executor(1, timeout=600)).submit(int).result()
 """
+ISOLATED_SUBPROCESS = """
+import sys
+from subprocess import PIPE, Popen
+source = "import sys, workers\\nfor line in sys.stdin: print(workers.load_step(), flush=True)"
+server = Popen([sys.executable, "-E", "-S", "-c", source], stdin=PIPE, stdout=PIPE, bufsize=0)
+
+def request_step():
+    server.stdin.write(b"\\n")
+    return int(server.stdout.readline())
+"""
 PRELOAD = """
 import os
 os.environ["PYTHONPATH"] = os.pathsep.join([os.getcwd(), os.environ.get("PYTHONPATH", "")])
@@ -95,12 +105,8 @@ async def test_cached_data_serves_only_its_dataset_and_path(worker, tmp_path):
         pytest.param("pool = multiprocessing.get_context('spawn').Pool(1)", POOL_STEP, id="spawn"),
         pytest.param(FORKSERVER_POOL, POOL_STEP, id="forkserver"),
         pytest.param(PRELOAD + FORKSERVER_POOL, POOL_STEP, id="preload"),
-        pytest.param(
-            LOKY_POOL,
-            "executor.submit(workers.load_step).result()",
-            id="joblib",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.375"),
-        ),
+        pytest.param(LOKY_POOL, "executor.submit(workers.load_step).result()", id="joblib"),
+        pytest.param(ISOLATED_SUBPROCESS, "request_step()", id="subprocess"),
     ],
 )
 async def test_replaced_module_outside_sys_modules_is_reloaded(worker, tmp_path, setup, step):
@@ -122,6 +128,18 @@ async def test_spawning_trainer_is_reused_also_if_its_worker_lacks_lomara(worker
             await run_lease(worker, f"box:{index + 1}")
 
     assert list_steps(worker) == [1, 2, 3]
+
+
+async def test_trainer_with_a_lasting_subprocess_is_reused_after_a_data_file_changes(
+    worker, tmp_path
+):
+    write_trainer(tmp_path, ISOLATED_SUBPROCESS + "counter = iter([1, 2])", "next(counter)")
+    async with run_site(worker, write_policy(tmp_path, trainers=TRAINERS)):
+        for index in (1, 2):
+            (tmp_path / "code/results.csv").write_text(str(index))
+            await run_lease(worker, f"box:{index}")
+
+    assert list_steps(worker) == [1, 2]
 
 
 async def test_spawned_worker_caches_no_bytecode_of_the_trainer(worker, tmp_path, monkeypatch):

@@ -19,7 +19,7 @@ from lomara.agent.training.execution import Execution, get_error_type
 from lomara.agent.training.loading import is_forked_child, load_trainer
 from lomara.agent.training.messages import WorkReply, WorkRequest
 from lomara.agent.training.sources import ImportRecorder
-from lomara.runtime.process_trees import signal_descendants
+from lomara.runtime.process_trees import list_descendants, signal_descendants
 
 
 def _read_requests(channel: socket.socket, requests: queue.SimpleQueue[bytes]) -> None:
@@ -61,6 +61,9 @@ def main() -> None:
             raise
         _send_reply(channel, _report_error(error), imports)
         return
+    if any(not entry.is_zombie for entry in list_descendants(os.getpid())):
+        # A process that the import has started outlives leases, with the modules that it loads.
+        imports.record_importable_modules()
     reply = WorkReply()
     while True:
         _send_reply(channel, reply, imports)

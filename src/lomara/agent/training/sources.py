@@ -5,8 +5,8 @@ import fcntl
 import json
 import os
 import sys
-from collections.abc import Sequence
-from importlib.machinery import ModuleSpec, PathFinder, SourceFileLoader
+from collections.abc import Iterator, Sequence
+from importlib.machinery import ModuleSpec, PathFinder, SourceFileLoader, all_suffixes
 from multiprocessing import spawn
 from types import CodeType, ModuleType
 from typing import Any
@@ -16,6 +16,7 @@ from lomara.runtime.files import create_memory_file
 # Device, inode, size and the time of the last change, which no copying tool can preserve.
 Signature = tuple[int, int, int, int]
 
+_MODULE_SUFFIXES = tuple(all_suffixes())
 # A worker must also start if its interpreter lacks lomara, or cannot open the log.
 _JOIN_LOG_SOURCE = """
 try:
@@ -39,6 +40,24 @@ def list_module_paths() -> set[str]:
     # Ordinary attribute access would trigger the import of a lazy module.
     files = (object.__getattribute__(module, "__dict__").get("__file__") for module in modules)
     return {x for x in files if isinstance(x, str) and x.isprintable()}
+
+
+def _is_installed(path: str) -> bool:
+    """Return whether `path` belongs to the standard library or to an installed package."""
+    return path.startswith(os.path.dirname(os.__file__) + os.sep) or "-packages/" in path
+
+
+def _iterate_importable_paths() -> Iterator[str]:
+    """Yield paths of which one changes whenever a module on sys.path is replaced."""
+    for root in map(os.path.abspath, sys.path):
+        if _is_installed(root + os.sep):
+            yield root  # An installer replaces a package's metadata directory, which is in root.
+            continue
+        for directory, subdirectories, file_names in os.walk(root):
+            subdirectories[:] = filter(str.isidentifier, set(subdirectories) - {"__pycache__"})
+            for file_name in file_names:
+                if file_name.endswith(_MODULE_SUFFIXES):
+                    yield os.path.join(directory, file_name)
 
 
 class _LoadLog:
@@ -89,11 +108,10 @@ def _limit_bytecode_caching() -> None:
 
     Cached bytecode would hide a replacement that keeps a file's size and modification second.
     """
-    set_data, library_directory = SourceFileLoader.set_data, os.path.dirname(os.__file__) + os.sep
+    set_data = SourceFileLoader.set_data
 
     def write_bytecode(loader: SourceFileLoader, *arguments: Any, **keywords: Any) -> None:
-        path = str(loader.path)
-        if path.startswith(library_directory) or "-packages/" in path:
+        if _is_installed(str(loader.path)):
             set_data(loader, *arguments, **keywords)
 
     SourceFileLoader.set_data = write_bytecode  # type: ignore[method-assign,assignment]
@@ -127,6 +145,11 @@ class ImportRecorder:
         if spec is not None and spec.origin is not None:
             self._signatures.setdefault(spec.origin, read_signature(spec.origin))
         return spec
+
+    def record_importable_modules(self) -> None:
+        """Record every module that another program, whose imports are not visible, could load."""
+        for path in _iterate_importable_paths():
+            self._load_log.append_path(path)
 
     def take_new_sources(self) -> dict[str, Signature | None]:
         """Return the files imported since the last call, with None if another finder found one."""
