@@ -1,6 +1,5 @@
 """`lomara agent`."""
 
-import socket
 from pathlib import Path
 from typing import Annotated
 
@@ -23,5 +22,4 @@ def start_agent(
     from lomara.runtime.process import run_process
 
     site_policy = load_policy(policy)
-    box_name = name or socket.gethostname()
-    run_process("agent", lambda: run_agent(policy, site_policy, token, box_name))
+    run_process("agent", lambda: run_agent(policy, site_policy, token, name))

@@ -1,6 +1,5 @@
 """`lomara gateway` and `lomara gateways`."""
 
-import socket
 from pathlib import Path
 from typing import Annotated
 
@@ -28,8 +27,7 @@ def start_gateway(
     from lomara.runtime.process import run_process
 
     gateway_policy = load_gateway_policy(policy)
-    gateway_name = name or f"{socket.gethostname()[:56]}-gateway"
-    run_process("gateway", lambda: run_gateway(gateway_policy, token, gateway_name))
+    run_process("gateway", lambda: run_gateway(gateway_policy, token, name))
 
 
 def list_gateways(profile: ProfileOption = None, as_json: JsonOption = False) -> None:

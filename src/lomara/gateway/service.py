@@ -31,7 +31,7 @@ logger = logging.getLogger(__name__)
 STOP_TIMEOUT_SECONDS = DRAIN_TIMEOUT_SECONDS + 3.0
 
 
-async def run_gateway(policy: GatewayPolicy, token: str | None, name: str) -> None:
+async def run_gateway(policy: GatewayPolicy, token: str | None, name: str | None) -> None:
     """Serve until cancelled. A gateway without an identity first enrols as `name`."""
     directory = GatewayDirectory(Path(policy.state_directory))
     create_state_directory(directory.path)

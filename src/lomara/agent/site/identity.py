@@ -3,10 +3,13 @@
 import asyncio
 import dataclasses
 import logging
+import socket
 from collections.abc import Callable
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import Literal
+
+from cryptography import x509
 
 from lomara.agent.connector import Connector
 from lomara.agent.site.egress import EgressLog
@@ -18,6 +21,7 @@ from lomara.security.certificates import (
     BOX_LIFETIME,
     create_private_key,
     create_signing_request,
+    get_cluster_id,
     load_certificate,
     load_private_key,
     validate_identity,
@@ -39,20 +43,25 @@ async def load_or_enrol(
     directory: Path,
     token_text: str | None,
     role: Literal["box", "gateway"],
-    name: str,
+    name: str | None,
     proxy: str | None,
     egress_log: EgressLog,
 ) -> Profile:
-    """Return the profile in `directory`. Without one, exchange a site token for a certificate."""
+    """Return the profile in `directory`. Without one, exchange a site token for a certificate.
+
+    A `name` of None accepts the stored name, and enrols under one derived from the host name.
+    """
+    token = None if token_text is None else decode_site_token(token_text)
     if (directory / PROFILE_FILE_NAME).exists():
+        _check_stored_identity(Credentials(directory), token, name)
         return load_profile(directory)
-    if token_text is None:
+    if token is None:
         raise LomaraError(
             "unauthenticated",
             f"{directory} has no identity: pass a site token with --token or LOMARA_TOKEN. If this "
             f"{role} has enrolled before, set the policy's state_directory to its earlier one",
         )
-    token = decode_site_token(token_text)
+    name = name or _get_default_name(role)
     validate_identity(Identity(role, name, token.site))
     coordinators = select_coordinators(role, token.coordinators, token.shared_addresses)
     credentials = Credentials(directory)
@@ -73,6 +82,41 @@ async def load_or_enrol(
     Profile(credentials, coordinators).save()
     logger.info("enrolled", extra={role: name, "site": token.site, "serial": issued.serial})
     return load_profile(directory)
+
+
+def _get_default_name(role: str) -> str:
+    host_name = socket.gethostname()
+    return host_name if role == "box" else f"{host_name[:56]}-gateway"
+
+
+def _check_stored_identity(
+    credentials: Credentials, token: SiteToken | None, name: str | None
+) -> None:
+    """Refuse an identity that contradicts `token` or `name`, as a cloned machine's does."""
+    identity = credentials.load_identity()
+    differences = []
+    if name and name != identity.name:
+        differences.append(f"--name is {name}")
+    if token is not None:
+        if token.site != identity.scope:
+            differences.append(f"the token is for site {token.site}")
+        if _read_cluster_id(token) != get_cluster_id(load_certificate(credentials.authority_path)):
+            differences.append("the token is for another cluster")
+    if differences:
+        raise LomaraError(
+            "conflict",
+            f"{credentials.directory.parent} belongs to {identity.role} {identity.name} of site "
+            f"{identity.scope}, but {' and '.join(differences)}. To enrol anew, as a cloned "
+            f"machine must, delete that directory. To run as {identity.name}, omit --name and "
+            "the token",
+        )
+
+
+def _read_cluster_id(token: SiteToken) -> str:
+    try:
+        return get_cluster_id(x509.load_pem_x509_certificate(token.authority.encode()))
+    except ValueError as error:
+        raise LomaraError("invalid", "the site token's CA certificate is altered") from error
 
 
 def _get_advice(token: SiteToken, proxy: str | None) -> str:

@@ -37,7 +37,9 @@ async def open_site(policy: Policy) -> AsyncIterator[SiteHost]:
             await site.close()
 
 
-async def run_agent(policy_path: Path, policy: Policy, token: str | None, box_name: str) -> None:
+async def run_agent(
+    policy_path: Path, policy: Policy, token: str | None, box_name: str | None
+) -> None:
     """Serve leases until cancelled. A box without an identity first enrols as box_name."""
     async with open_site(policy) as site:
         profile = await load_or_enrol(
