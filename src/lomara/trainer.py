@@ -7,7 +7,7 @@ A trainer is a function `train`, or a class or module with `train` and optional 
     train_merged(models: dict[str, Model], contexts: dict[str, TaskContext]) -> MergedResult
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping, Sequence, ValuesView
 from dataclasses import dataclass, field
 from pathlib import Path
 from types import MappingProxyType
@@ -15,6 +15,9 @@ from typing import TYPE_CHECKING, SupportsFloat
 
 from lomara.protocol.tasks import TrainerConfig
 from lomara.protocol.tensors import Array
+from lomara.protocol.tensors.arrays import create_state_dict
+from lomara.protocol.tensors.naming import TensorNaming, expand_tensors
+from lomara.protocol.tensors.positions import UnorderedStateDict, UnorderedValues
 
 if TYPE_CHECKING:
     import torch
@@ -28,14 +31,32 @@ Scalars = Mapping[str, SupportsFloat]
 class Model(dict[str, Array]):
     """The base version's tensors by name. The trainer may modify them in place."""
 
-    is_ordered: bool = True  # False if the submitted file did not record the order of its tensors.
+    is_ordered: bool = True  # False if the task has not declared the order of its tensors.
     ties: Mapping[str, str] = MappingProxyType({})  # The name that each tied name repeats.
+    _naming = TensorNaming([], {}, True, {})
+
+    @classmethod
+    def from_stored(cls, stored: Mapping[str, Array], naming: TensorNaming) -> "Model":
+        model = cls(expand_tensors(stored, naming))
+        model._naming = naming
+        model.is_ordered, model.ties = naming.is_ordered or len(model) == 1, naming.ties
+        return model
+
+    def values(self) -> ValuesView[Array]:  # type: ignore[override]
+        """Without a declared order, the result can be looped over, but is not a sequence."""
+        return super().values() if self.is_ordered else UnorderedValues(self)
 
     def to_state_dict(self) -> "dict[str, torch.Tensor]":
         """Return a copy for `torch.nn.Module.load_state_dict`."""
         from lomara.protocol.tensors.pytorch import convert_to_state_dict
 
-        return convert_to_state_dict(self)
+        return self.create_state_dict(convert_to_state_dict(self))
+
+    def create_state_dict(self, tensors: "Mapping[str, torch.Tensor]") -> "dict[str, torch.Tensor]":
+        """Return `tensors` with this model's module versions, or its restriction of values()."""
+        if self.is_ordered:
+            return create_state_dict(tensors, self._naming)
+        return UnorderedStateDict(tensors)
 
 
 @dataclass(frozen=True, kw_only=True)

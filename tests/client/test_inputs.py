@@ -13,8 +13,7 @@ from lomara.client.models import Model, encode_model
 from lomara.client.specs import convert_changes, load_spec
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tasks import PrivacySpec
-from lomara.protocol.tensors.layout import parse_layout
-from lomara.protocol.tensors.naming import TensorNaming, drop_tied_tensors, read_naming
+from lomara.protocol.tensors.naming import TensorNaming, drop_tied_tensors
 
 
 def test_tensors_that_are_loaded_on_access_are_not_tied():
@@ -80,119 +79,8 @@ def test_bundle_that_cannot_be_read_raises_the_error_of_the_sdk(tmp_path):
         Bundles(None, None).push_bundle(tmp_path / ("x" * 300))
 
 
-def expect_failure(*values, reason):
-    mark = pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-    return pytest.param(*values, marks=mark)
-
-
-def load_saved_tensors(directory, dtypes):
-    torch = pytest.importorskip("torch")
-    files = pytest.importorskip("safetensors.torch")
-    tensors = {name: torch.zeros(2, dtype=getattr(torch, dtype)) for name, dtype in dtypes.items()}
-    files.save_file(tensors, directory / "model")
-    return files.load_file(directory / "model")
-
-
-def get_recorded_order(tensors):
-    naming = read_naming(parse_layout(encode_model(tensors)))
-    return naming.names if naming.is_ordered else None
-
-
-@pytest.mark.parametrize(
-    "dtypes",
-    [
-        "float16 float32 float32 float16",
-        "float32 int64 float32",
-        expect_failure("float16 float32 float16", reason="7.286: like one pretrained tensor"),
-    ],
-)
-def test_converted_tensors_of_a_mixed_precision_file_record_no_order(tmp_path, dtypes):
-    loaded = load_saved_tensors(tmp_path, dict(zip("abcd", dtypes.split(), strict=False)))
-
-    assert get_recorded_order({name: x.float() for name, x in loaded.items()}) is None
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.286: like a network's order")
-def test_copied_tensors_of_a_mixed_precision_file_record_no_order(tmp_path):
-    loaded = load_saved_tensors(tmp_path, {"a": "float16", "b": "float32", "c": "float32"})
-
-    assert get_recorded_order({name: x.double() for name, x in loaded.items()}) is None
-
-
-@pytest.mark.parametrize(
-    "names",
-    [
-        "w b",
-        "fc1.w fc2.w fc1.b fc2.b",
-        "features.bias features.weight classifier.bias classifier.weight",  # After prune.remove.
-    ],
-)
-def test_dictionary_in_the_order_of_a_network_records_it(names):
-    assert get_recorded_order({name: np.zeros(1) for name in names.split()}) == names.split()
-
-
-@pytest.mark.parametrize(("pretrained", "new"), [("w", "b"), ("ef", "wb")])
-def test_dictionary_with_pretrained_tensors_records_its_order(tmp_path, pretrained, new):
-    tensors = load_saved_tensors(tmp_path, dict.fromkeys(pretrained, "float32"))
-    tensors |= {name: np.zeros(1) for name in new}
-
-    assert get_recorded_order(tensors) == list(tensors)
-
-
-@pytest.mark.parametrize(
-    "names",
-    [
-        "stem.weight stem.bias head.weight head.bias",
-        expect_failure("stem.weight head.weight", reason="7.297: like a renamed key's new index"),
-    ],
-)
-def test_loaded_tensors_in_the_order_of_their_network_record_it(tmp_path, names):
-    loaded = load_saved_tensors(tmp_path, dict.fromkeys(names.split(), "float32"))
-
-    assert get_recorded_order({name: loaded[name] for name in names.split()}) == names.split()
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.297: like a network's order")
-def test_loaded_tensors_in_reverse_record_no_order(tmp_path):
-    names = [f"{layer}.{leaf}" for layer in "abc" for leaf in ("weight", "bias")]
-    loaded = load_saved_tensors(tmp_path, dict.fromkeys(names, "float32"))
-
-    assert get_recorded_order(dict(loaded.popitem() for _ in names)) is None
-
-
-def test_loaded_tensors_with_renamed_layers_record_no_order(tmp_path):
-    names = [f"{layer}.{leaf}" for layer in "abc" for leaf in ("weight", "bias")]
-    tensors = load_saved_tensors(tmp_path, dict.fromkeys(names, "float32"))
-    for name in names[:4]:
-        tensors[f"head.{name}"] = tensors.pop(name)
-
-    assert get_recorded_order(tensors) is None
-
-
-@pytest.mark.parametrize("library", ["safetensors.torch", "safetensors.numpy"])
-def test_random_order_that_resembles_a_network_is_not_recorded(tmp_path, library):
-    names = ["b.weight", "b.bias", "a.weight", "a.bias"]
-    load_saved_tensors(tmp_path, dict.fromkeys(names, "float32"))
-    loaded = pytest.importorskip(library).load((tmp_path / "model").read_bytes())
-
-    assert get_recorded_order({name: loaded[name] for name in names}) is None
-
-
 def test_trained_slice_of_a_tied_tensor_is_refused_with_the_cause():
     naming = TensorNaming(["weight", "bias"], {"bias": "weight"}, True, {})
 
     with pytest.raises(LomaraError, match="save_model records a slice as a tie"):
         drop_tied_tensors({"weight": np.zeros((2, 2)), "bias": np.zeros(2)}, naming)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.287: the file records only a name")
-def test_slice_that_save_model_omits_does_not_become_the_whole_tensor(tmp_path):
-    torch = pytest.importorskip("torch")
-    files = pytest.importorskip("safetensors.torch")
-    network = torch.nn.Linear(2, 2)
-    network.bias = torch.nn.Parameter(network.weight[0])
-    files.save_model(network, tmp_path / "model")
-
-    tensors = Model("task", 0, "", encode_model(tmp_path / "model")).to_numpy()
-
-    assert "bias" not in tensors or tensors["bias"].shape == (2,)

@@ -168,36 +168,22 @@ def test_described_update_size_is_the_encoded_size(encoding):
     assert (info.parameter_count, info.norm) == (5001, pytest.approx(2 * 5000**0.5))
 
 
-def test_head_tensor_that_is_tied_to_the_trunk_is_not_shared_silently():
-    tensors = {name: np.zeros(2, np.float32) for name in ("embedding", "head.bias")}
-    model = serialize_tensors(tensors, {"head.weight": "embedding"})
-
-    info = describe_model(model, create_spec(merge_family="f", head_tensors=("head.*",)))
-
-    assert any("head.weight" in warning for warning in info.warnings)
-
-
-@pytest.mark.parametrize(
-    ("ties", "warning_count"),
-    [({"input": "head.weight"}, 1), ({"input": "body"}, 0), ({"head.copy": "head.weight"}, 0)],
-)
-def test_only_a_tie_between_head_and_trunk_has_a_warning(ties, warning_count):
+@pytest.mark.parametrize("ties", [{"input": "head.weight"}, {"head.copy": "body"}])
+def test_tie_between_head_and_trunk_is_refused(ties):
     tensors = {name: np.zeros(2, np.float32) for name in ("body", "head.weight")}
     spec = create_spec(merge_family="f", head_tensors=("head.*",))
 
-    assert len(describe_model(serialize_tensors(tensors, ties), spec).warnings) == warning_count
+    with pytest.raises(LomaraError, match=r"ties head tensor 'head\.\w+' to trunk.*`head_tensors`"):
+        describe_model(serialize_tensors(tensors, ties), spec)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.368: only stored names match")
-def test_trunk_does_not_depend_on_which_tied_name_is_stored():
-    spec = create_spec(merge_family="f", head_tensors=("head.*",))
-    signatures = set()
-    for stored, tied in (("embedding", "head.weight"), ("head.weight", "embedding")):
-        tensors = {name: np.zeros(2, np.float32) for name in (stored, "body", "head.bias")}
-        model = serialize_tensors(tensors, {tied: stored})
-        signatures.add(describe_model(model, spec).trunk_signature)
+def test_ties_within_the_head_and_within_the_trunk_are_accepted():
+    tensors = {name: np.zeros(2, np.float32) for name in ("body", "head.weight")}
+    model = serialize_tensors(tensors, {"input": "body", "head.copy": "head.weight"})
 
-    assert len(signatures) == 1
+    info = describe_model(model, create_spec(merge_family="f", head_tensors=("head.*",)))
+
+    assert (info.parameter_count, info.warnings) == (4, ())
 
 
 def test_trunk_signature_depends_only_on_the_trunk():

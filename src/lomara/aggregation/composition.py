@@ -15,7 +15,12 @@ from lomara.protocol.tensors import (
     serialize_tensors,
     view_tensors,
 )
-from lomara.protocol.tensors.naming import MEMBER_KEY_PREFIX, read_member_naming, read_naming
+from lomara.protocol.tensors.naming import (
+    MEMBER_KEY_PREFIX,
+    NAMING_KEYS,
+    encode_member_naming,
+    read_member_naming,
+)
 
 # In a merged job's model: the trunk tensors whose names begin like a head's, with `task/`, as JSON.
 _PREFIXED_TRUNK_KEY = MEMBER_KEY_PREFIX + "/trunk"
@@ -40,8 +45,7 @@ def compose_model(
     metadata = dict(set.intersection(*(set(layout.metadata.items()) for layout in layouts)))
     metadata.pop(_PREFIXED_TRUNK_KEY, None)
     for layout, member in zip(layouts, members, strict=True):
-        if entries := read_naming(layout).metadata:
-            metadata[MEMBER_KEY_PREFIX + member.task] = msgspec.json.encode(entries).decode()
+        metadata |= encode_member_naming(layout, member)
     prefixes = tuple(f"{member.task}/" for member in members)
     if prefixed_names := [name for name in trunk_names if name.startswith(prefixes)]:
         metadata[_PREFIXED_TRUNK_KEY] = msgspec.json.encode(prefixed_names).decode()
@@ -65,6 +69,6 @@ def extract_member(model: Buffer, member: Member, members: Sequence[Member]) -> 
     common = {
         key: value
         for key, value in layout.metadata.items()
-        if not key.startswith(MEMBER_KEY_PREFIX)
+        if not key.startswith(MEMBER_KEY_PREFIX) and key not in NAMING_KEYS
     }
     return serialize_tensors(tensors, common | read_member_naming(layout, member, members).metadata)

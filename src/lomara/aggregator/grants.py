@@ -27,6 +27,7 @@ def create_grant(
         dataset=terms.dataset,
         trainer=terms.trainer,
         configs=terms.configs,
+        tensor_orders=terms.tensor_orders,
         scalars=ticket.scalars,
         member_scalars=terms.member_scalars,
         encoding=terms.encoding,

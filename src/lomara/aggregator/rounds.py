@@ -28,6 +28,7 @@ from lomara.protocol.link import (
 )
 from lomara.protocol.tasks import Member
 from lomara.protocol.tensors import Buffer, get_update_layout, parse_layout
+from lomara.protocol.tensors.declaration import record_orders
 from lomara.protocol.values import Blob, get_blob_creation_time
 from lomara.runtime.concurrency import ByteLimiter
 from lomara.transport.messages import PrefetchModel
@@ -207,14 +208,19 @@ class RoundAggregator:
         )
         del total, base_model, base_states
         phase_times.append(time.monotonic())
-        outputs = [result.model, order.manifest]
+        next_model: Buffer = result.model
+        if order.tensor_orders:
+            next_model = await context.compute_threads.run(
+                record_orders, next_model, inputs.members, order.tensor_orders
+            )
+        outputs = [next_model, order.manifest]
         if result.optimizer_state is not None:
             outputs.append(result.optimizer_state)
         model, manifest, *states = await asyncio.gather(
             *(self._store(output, inputs.job) for output in outputs)
         )
         member_models = [
-            await self._store_member_model(result.model, member, inputs)
+            await self._store_member_model(next_model, member, inputs)
             for member in (inputs.members if len(inputs.members) > 1 else ())
         ]
         other_manifests = [await self._store(item, inputs.job) for item in order.other_manifests]

@@ -31,8 +31,9 @@ def submit_tasks(
         list[Path],
         typer.Argument(
             metavar="TASK_FILE MODEL_FILE...",
-            help="A TOML task file and its initial safetensors model. Repeat the pair for each "
-            "member of a merge family.",
+            help="A TOML task file and its initial model: a safetensors file, the index of a "
+            "sharded checkpoint, or a directory with either. Repeat the pair for each member of a "
+            "merge family.",
         ),
     ],
     profile: ProfileOption = None,
@@ -141,6 +142,7 @@ def _describe_task(task: TaskDetail) -> dict[str, object]:
             f"{task.cluster_time - source.time:.0f} s ago"
             for error_type, source in task.last_errors.items()
         },
+        **{f"to fix {error_type}": text for error_type, text in task.error_advice.items()},
         "last rejection": task.last_rejection,
     }
 

@@ -21,7 +21,6 @@ from lomara.protocol.clock import ClusterClock
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.gateway_api import GatewayStatus
 from lomara.protocol.spec_encoding import convert_to_table
-from lomara.protocol.tasks import TaskSpec
 from lomara.runtime.paths import expand_path
 from lomara.security.expiry import USER_REMEDY, list_expiry_warnings
 from lomara.security.profile import find_profile_directory, load_profile
@@ -115,31 +114,9 @@ class Client:
         Submitting the same spec and model again succeeds and changes nothing.
         """
         # NumPy is imported on demand, so that the commands without tensors start quickly.
-        from lomara.client.models import encode_model, find_earlier_encoding
+        from lomara.client.models import encode_model
 
         spec, content = load_spec(spec), encode_model(model)
-        # With a later start time, the second request could recreate a task deleted since the first.
-        start_headers: dict[str, str] = {}
-        try:
-            return self._send_submission(spec, content, start_headers)
-        except LomaraError as error:
-            if error.code != "conflict" or not (digest := self._find_initial_digest(spec.name)):
-                raise
-            if (earlier_content := find_earlier_encoding(content, digest)) is None:
-                raise
-        return self._send_submission(spec, earlier_content, start_headers)
-
-    def _find_initial_digest(self, task: str) -> str | None:
-        try:
-            return self.get_version(task, 0).digest
-        except LomaraError as error:
-            if error.code not in ("not_found", "forbidden"):
-                raise
-            return None
-
-    def _send_submission(
-        self, spec: TaskSpec, content: memoryview, start_headers: dict[str, str]
-    ) -> api.SubmitResponse:
         route = routes.SUBMIT_TASK
         spec_line = msgspec.json.encode(convert_to_table(spec)) + b"\n"
         body: list[bytes | memoryview] = [spec_line, content]
@@ -149,7 +126,6 @@ class Client:
             lambda reply: decode_reply(reply, route),
             body,
             is_transfer=True,
-            start_headers=start_headers,
         )
 
     def submit_tasks(
@@ -347,6 +323,8 @@ def _list_warnings(detail: api.TaskDetail) -> Iterator[tuple[str | int, str]]:
         cause = f", the last on box {source.box} at site {source.site}" if source else ""
         if error_type == "invalid":
             cause = f": {detail.last_rejection}"
+        if advice := detail.error_advice.get(error_type):
+            cause += f": {advice}"
         yield error_type, f"{count} of its leases ended with {error_type}{cause}"
     open_round, spec = detail.open_round, detail.spec
     min_box_count = max(spec.min_updates, open_round.min_box_count)

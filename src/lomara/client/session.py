@@ -85,17 +85,14 @@ class Session:
         *,
         is_transfer: bool = False,
         should_retry: bool = True,
-        start_headers: dict[str, str] | None = None,
     ) -> T:
         """Return read(response). After a failure `read` is called again with a new response.
 
         Every coordinator is tried at least once, and with should_retry for retry_seconds.
         All attempts of an action carry one idempotency key, so that it takes effect once, and the
         cluster time before the first, so that the leader can tell what a late one has missed.
-        Actions that share a start_headers dictionary share that time: the first one fills it in.
         """
-        start_headers = {} if start_headers is None else start_headers
-        headers, needs_start_time = {}, method != "GET" and not start_headers
+        headers, needs_start_time = {}, method != "GET"
         body_size = sum(map(len, body))
         if method != "GET":
             headers = {
@@ -117,11 +114,8 @@ class Session:
                 timeout = urllib3.Timeout(connect=connect_seconds, read=READ_TIMEOUT_SECONDS)
                 try:
                     if needs_start_time:
-                        start_headers.update(
-                            self._fetch_start_headers(index, connect_seconds, call_time)
-                        )
+                        headers |= self._fetch_start_headers(index, connect_seconds, call_time)
                         needs_start_time = False
-                    headers |= start_headers
                     should_wait = partial(self._should_wait, index, body_size)
                     with handle_stalls(should_wait if is_transfer else None):
                         result = self._send_once(index, method, path, headers, body, timeout, read)

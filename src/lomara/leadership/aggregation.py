@@ -27,6 +27,7 @@ from lomara.protocol.link import (
     SumsCompacted,
 )
 from lomara.protocol.placement import assign_sums, rank_workers
+from lomara.protocol.tasks import list_tensor_orders
 
 MANIFEST_FORMAT_VERSION = 1
 # A round is compacted when one worker has added this many bytes of its sums, which bounds the disk
@@ -302,6 +303,7 @@ class AggregationDispatcher:
             integer_limits=integer_limits,
             variance_tensors=variance_tensors,
             noise_deviation=noise_deviation,
+            tensor_orders=list_tensor_orders(self._state.tasks[name].spec for name in job.tasks),
         )
 
     def _create_composition(self, job: Job) -> ComposeJob:

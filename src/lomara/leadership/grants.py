@@ -22,7 +22,7 @@ from lomara.protocol.link import (
     RevokeLease,
     SendSlices,
 )
-from lomara.protocol.tasks import Member, TaskSpec
+from lomara.protocol.tasks import Member, TaskSpec, list_tensor_orders
 from lomara.protocol.values import get_non_finite_marker
 
 # The largest max_update_norm and max_sample_count, which apply to a task that sets none.
@@ -75,6 +75,7 @@ def _create_terms(state: ClusterState, lease: Lease) -> LeaseTerms:
         dataset=spec.dataset,
         trainer=spec.trainer_id,
         configs=[member.config for member in specs],
+        tensor_orders=list_tensor_orders(specs),
         scalars=list_scalars(specs) + _list_markers(specs),
         encoding=spec.encoding,
         train_seconds=spec.train_seconds,

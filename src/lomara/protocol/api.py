@@ -301,6 +301,7 @@ class TaskDetail(TaskSummary):
     best_version: int | None = None
     privacy: PrivacyStatus | None = None
     splits: list[Split] = []
+    error_advice: dict[str, str] = {}  # The remedy of each key of error_counts that has one.
 
 
 class SiteMetricsQuery(Request, omit_defaults=True):

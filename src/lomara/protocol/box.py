@@ -9,7 +9,14 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 
 from lomara.protocol.errors import ErrorCode
-from lomara.protocol.tasks import BUNDLE_PREFIX, Encoding, Member, PrivacySpec, TrainerConfig
+from lomara.protocol.tasks import (
+    BUNDLE_PREFIX,
+    Encoding,
+    Member,
+    PrivacySpec,
+    TensorOrders,
+    TrainerConfig,
+)
 from lomara.protocol.values import (
     LeaseId,
     MemberSampleCounts,
@@ -38,6 +45,7 @@ LeaseOutcome = Literal["uploaded", "evaluated", "revoked", "expired", "failed", 
 # What a task may need that the agents of earlier releases lack.
 CONFIG_LISTS_FEATURE = "config_lists"
 CLIPPING_FEATURE = "clipping"
+TENSOR_ORDER_FEATURE = "tensor_order"
 
 
 class PrivacyRules(Struct, frozen=True, forbid_unknown_fields=True):
@@ -193,6 +201,7 @@ class Grant(Message, tag="grant"):
     # member_sample_counts.
     member_scalars: dict[str, tuple[str, ...]] | None = None
     discard_residual: bool = False  # The box's last update of the job is an outlier or invalid.
+    tensor_orders: TensorOrders | None = None  # They replace those in the model's metadata.
 
     @property
     def bundle(self) -> str | None:

@@ -3,7 +3,12 @@
 from collections.abc import Sequence
 from itertools import product
 
-from lomara.protocol.box import CLIPPING_FEATURE, CONFIG_LISTS_FEATURE, Capacity
+from lomara.protocol.box import (
+    CLIPPING_FEATURE,
+    CONFIG_LISTS_FEATURE,
+    TENSOR_ORDER_FEATURE,
+    Capacity,
+)
 from lomara.protocol.tasks import TaskSpec
 
 # Every box's capacity lists its site's approvals, so they are abbreviated. The cluster stores no
@@ -47,6 +52,8 @@ def find_unmet_condition(capacity: Capacity, spec: TaskSpec) -> str | None:
         return "their agent is too old for [privacy]"
     if CONFIG_LISTS_FEATURE not in capacity.features and list in map(type, spec.config.values()):
         return "their agent is too old for an array in [config]"
+    if spec.tensor_order and TENSOR_ORDER_FEATURE not in capacity.features:
+        return "their agent is too old for `tensor_order`"
     return None
 
 

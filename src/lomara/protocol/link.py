@@ -14,7 +14,14 @@ from lomara.protocol.box import Evaluation, Hello, Receipt, Rejection, Release, 
 from lomara.protocol.errors import ErrorCode
 from lomara.protocol.gateways import MAX_SUM_SIZE
 from lomara.protocol.health import WorkerHealth
-from lomara.protocol.tasks import Encoding, Member, OptimizerSpec, PrivacySpec, TrainerConfig
+from lomara.protocol.tasks import (
+    Encoding,
+    Member,
+    OptimizerSpec,
+    PrivacySpec,
+    TensorOrders,
+    TrainerConfig,
+)
 from lomara.protocol.values import Blob, Digest, IntegerChanges, LeaseId, Record
 
 LINK_PATH = "/v1/internal/link"
@@ -303,6 +310,7 @@ class LeaseTerms(Record):
     min_updates: int = 1
     member_scalars: dict[str, tuple[str, ...]] | None = None  # In a merged job.
     max_sample_counts: tuple[int, ...] = ()  # One per member, if they differ.
+    tensor_orders: TensorOrders | None = None
 
 
 class LeaseOrder(Record):
@@ -512,6 +520,7 @@ class AggregateRound(Tagged, tag="MergeRound"):
     head_rules: dict[str, HeadRules] | None = None  # By task.
     # If the members' manifests differ, `manifest` is the first member's and these follow it.
     other_manifests: tuple[bytes, ...] = ()
+    tensor_orders: TensorOrders | None = None  # To record in the next model's metadata.
 
 
 class ComposeJob(Tagged):

@@ -1,6 +1,9 @@
 """What a researcher declares about a task."""
 
+import hashlib
+import json
 from bisect import bisect_left
+from collections.abc import Iterable
 from typing import Annotated, Literal
 
 from msgspec import Meta, Struct, field
@@ -19,6 +22,7 @@ Encoding = Literal["native", "bfloat16", "int8"]
 TaskStatus = Literal["running", "paused", "cancelled", "finished"]
 ConfigScalar = bool | int | float | str
 TrainerConfig = dict[str, ConfigScalar | list[ConfigScalar | list[ConfigScalar]]]
+TensorOrders = dict[str, tuple[str, ...]]  # The `tensor_order` of each task that sets it.
 BUNDLE_PREFIX = "bundle:"  # No name has a colon.
 STANDARD_SCALARS = ("loss", "accuracy")  # Every task accepts these.
 MOMENT_NAMES = {"fedavg": (), "fedavgm": ("momentum",), "fedadam": ("momentum", "second_moment")}
@@ -92,6 +96,8 @@ class TaskSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     privacy: PrivacySpec | None = None
     # fnmatch patterns of every running variance that lacks the usual names. None: inferred.
     variance_tensors: tuple[str, ...] | None = None
+    # Every tensor name, for a trainer that reads by position. None: as the model declares it.
+    tensor_order: Annotated[tuple[str, ...], Meta(min_length=1)] | None = None
 
     def __post_init__(self) -> None:
         if self.trainer is None and self.bundle is None:
@@ -168,6 +174,12 @@ class ModelInfo(Record):
     # and otherwise the state's. Empty from an earlier release.
     trunk_header_bytes: dict[str, int] = field(default_factory=dict)
     head_header_bytes: dict[str, int] = field(default_factory=dict)
+    has_declared_order: bool | None = None  # None from an earlier release.
+    names_digest: str = ""  # Of the stored and tied names. Empty from an earlier release.
+    # Equal in every repetition of the submission. Empty from an earlier release, whose version 0
+    # has one of the repetition's earlier_digests.
+    content_digest: str = ""
+    earlier_digests: tuple[str, ...] = ()
 
 
 class Member(Struct, frozen=True):
@@ -175,3 +187,12 @@ class Member(Struct, frozen=True):
 
     task: str
     head_tensors: tuple[str, ...] = ()
+
+
+def list_tensor_orders(specs: Iterable[TaskSpec]) -> TensorOrders | None:
+    return {spec.name: spec.tensor_order for spec in specs if spec.tensor_order} or None
+
+
+def compute_names_digest(names: Iterable[str]) -> str:
+    """Identify tensor names regardless of their order."""
+    return hashlib.blake2b(json.dumps(sorted(names)).encode(), digest_size=16).hexdigest()

@@ -265,6 +265,7 @@ class TrainerWork:
             members=grant.members,
             base_versions=grant.base_versions,
             configs=grant.configs,
+            tensor_orders=grant.tensor_orders or {},
             dataset=grant.dataset,
             data_path=dataset.path,
             data_options=dataset.options,

@@ -23,8 +23,10 @@ from lomara.agent.training.messages import (
     WorkReply,
     WorkRequest,
 )
+from lomara.agent.training.naming import convert_trained_model, read_task_naming
 from lomara.agent.work import WorkError
 from lomara.grouping.affinity import measure_cosine_affinity
+from lomara.protocol.error_advice import TENSOR_ORDER_ERROR
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tasks import Encoding
 from lomara.protocol.tensors import (
@@ -40,9 +42,8 @@ from lomara.protocol.tensors import (
     serialize_tensors,
     view_tensors,
 )
-from lomara.protocol.tensors.arrays import convert_tensors
-from lomara.protocol.tensors.naming import drop_tied_tensors, expand_tensors, read_member_naming
 from lomara.protocol.tensors.normalization import is_statistic
+from lomara.protocol.tensors.positions import TensorOrderError
 from lomara.protocol.values import MAX_SCALAR_MAGNITUDE, NonNegativeInt, get_non_finite_marker
 from lomara.runtime.files import map_file, write_file_atomically
 from lomara.trainer import (
@@ -73,7 +74,7 @@ class Execution:
             if parse_job_name(name, request.members)[0] is None
         )
         self._namings = {
-            member.task: read_member_naming(parse_layout(self._base), member, request.members)
+            member.task: read_task_naming(parse_layout(self._base), member, request)
             for member in request.members
         }
         self._contexts = {
@@ -108,17 +109,12 @@ class Execution:
         tensors = view_tensors(map_file(self._directory / MODEL_FILE_NAME))
         models = {}
         for member in members:
-            naming = self._namings[member.task]
-            model = Model(expand_tensors(select_member_tensors(tensors, member, members), naming))
-            model.is_ordered, model.ties = naming.is_ordered, naming.ties
-            models[member.task] = model
+            stored = select_member_tensors(tensors, member, members)
+            models[member.task] = Model.from_stored(stored, self._namings[member.task])
         return models
 
     def _convert_model(self, task: str, trained: Tensors) -> dict[str, Array]:
-        try:
-            return drop_tied_tensors(convert_tensors(trained), self._namings[task])
-        except LomaraError as error:
-            raise WorkError("invalid_tensors") from error
+        return convert_trained_model(trained, self._load_stored_tensors(task), self._namings[task])
 
     def _run_members(self, run_member: Callable[[TaskContext], int]) -> dict[str, int]:
         """Return the sample counts from run_member. A member that fails has no samples.
@@ -273,6 +269,8 @@ class Execution:
 
 def get_error_type(error: BaseException) -> str:
     """Return the name that leaves the box in place of the exception."""
+    if isinstance(error, TensorOrderError):
+        return TENSOR_ORDER_ERROR
     name = error.error_type if isinstance(error, WorkError) else type(error).__name__
     return re.sub(r"[^A-Za-z0-9_]", "", name).lstrip("_")[:64] or "Exception"
 

@@ -3,18 +3,10 @@
 It sends the messages of Flower's FedAvg strategy. Arrays are in the order of the submitted model.
 """
 
-import contextlib
-import inspect
-import json
-import math
-import os
-import re
 import secrets
-import sys
 import time
-from collections.abc import Callable, Mapping
-from pathlib import Path
-from typing import cast
+from collections.abc import Mapping, ValuesView
+from typing import Any, Self, cast
 
 import msgspec
 import numpy as np
@@ -24,6 +16,7 @@ from flwr.app import (
     ArrayRecord,
     ConfigRecord,
     Context,
+    Error,
     Message,
     MessageType,
     Metadata,
@@ -42,37 +35,23 @@ from flwr.common import (
     ndarrays_to_parameters,
     parameters_to_ndarrays,
 )
+from flwr.common.constant import ErrorCode
 from flwr.common.serde import recorddict_from_proto, recorddict_to_proto
 from flwr.compat.common import recorddict_compat
 from flwr.proto.recorddict_pb2 import RecordDict as RecordDictProto
 
-from lomara.agent.training.sources import list_module_paths, read_signature
-from lomara.protocol.errors import LomaraError
-from lomara.protocol.tensors import compute_digest
 from lomara.protocol.tensors.naming import is_positional
+from lomara.protocol.tensors.positions import UnorderedValues, create_order_error
 from lomara.runtime.files import write_file_atomically
 from lomara.trainer import EvaluationResult, Model, TaskContext, Tensors, TrainResult
 
 _STATE_FILE_NAME = "flower-state.v1.pb"
 _NODE_ID_FILE_NAME = "flower-node-id.v1.txt"
-_ORDER_FILE_NAME = "flower-tensor-order.v2.{code_digest}.json"
-_PROBE_FILE_NAME = "flower-evaluation-probes.v1.{code_digest}.json"
-_METRIC_TOLERANCE = 1e-6  # Relative. A shuffled loader changes the rounding of a sum.
 _SAMPLE_COUNT_KEY = "num-examples"
 _MAX_NODE_ID = 2**32 - 1  # The largest seed of numpy.random.seed.
-# The order of a layer's tensors in a PyTorch state_dict.
-_LAYER_ORDER = ("weight", "bias", "running_mean", "running_var", "num_batches_tracked")
-_SIZE_MISMATCH = re.compile(r"size mismatch for (.+?): copying a param")  # An error of PyTorch.
-_UNKNOWN_ORDER_MESSAGE = (
-    "the model does not record the order of its tensors, because it was read from a file or "
-    "has sorted names; pass the network's state_dict to Client.submit_task, or submit "
-    "{str(index): array for index, array in enumerate(parameters)}"
-)
-
-_Handler = Callable[[Message, Context], Message]
 
 
-def adapt_flower_client(target: object, entry: str) -> object:
+def adapt_flower_client(target: object) -> object:
     """Return a trainer for a Flower client or app, and any other target as it is."""
     if isinstance(target, NumPyClient | Client):
         client = target.to_client()
@@ -80,7 +59,7 @@ def adapt_flower_client(target: object, entry: str) -> object:
     if isinstance(target, ClientApp):
         # ClientApp has no public attribute that tells which of its two message formats it reads.
         if target._call is None:
-            return _RecordTrainer(target, _compute_code_digest(entry))
+            return _RecordTrainer(target)
         return _PositionalTrainer(target)
     return target
 
@@ -117,177 +96,40 @@ class _PositionalTrainer:
 class _RecordTrainer:
     """For an app with `@app.train()` and, optionally, `@app.evaluate()`."""
 
-    def __init__(self, app: ClientApp, code_digest: str) -> None:
+    def __init__(self, app: ClientApp) -> None:
         self._app = app
-        self._order_file_name = _ORDER_FILE_NAME.format(code_digest=code_digest)
-        self._probe_file_name = _PROBE_FILE_NAME.format(code_digest=code_digest)
 
     def train(self, model: Model, context: TaskContext) -> TrainResult:
-        try:
-            return self._train_in_order(model, context, is_order_new=False)
-        except Exception:
-            # The cause may be an order that has changed with the config or a late import.
-            (context.state_directory / self._order_file_name).unlink(missing_ok=True)
-            raise
-
-    def _train_in_order(
-        self, model: Model, context: TaskContext, *, is_order_new: bool
-    ) -> TrainResult:
-        if (names := self._load_order(model, context)) == []:
-            names = self._discover_order(model, context)
-        try:
-            reply, state = _send_model(self._app, MessageType.TRAIN, model, names, context)
-        except Exception as error:
-            if names is not None:
-                raise
-            # A mod refuses a reply whose order differs from the message's. The app itself raises
-            # if it reads by position and a shape differs.
-            if is_refused := isinstance(error, _ReplyError):
-                self._write_order([], context)  # The lease may end before a second training does.
-            self._discover_order(model, context, None if is_refused else error)
-            return self._train_in_order(model, context, is_order_new=True)
+        reply, state = self._send_model(MessageType.TRAIN, model, context)
         (arrays,) = reply.array_records.values()
-        if not (model.is_ordered or is_order_new):
-            sent_names, names = names or list(model), self._save_order(list(arrays), model, context)
-            # An app that reads by position may have swapped values without an error.
-            if names != sent_names:
-                return self._train_in_order(model, context, is_order_new=True)
-        _save_state(state, context)
-        if is_positional(list(arrays)):
-            ordered = [arrays[str(index)].numpy() for index in range(len(arrays))]
-            trained = _name_arrays(ordered, model, names)
-        elif is_positional(list(model)) and model.keys().isdisjoint(arrays):
-            trained = _name_arrays([array.numpy() for array in arrays.values()], model)
+        if is_positional(arrays):
+            trained = _name_arrays([arrays[str(x)].numpy() for x in range(len(arrays))], model)
+        elif is_positional(model) and model.keys().isdisjoint(arrays):
+            trained = _name_arrays(arrays.to_numpy_ndarrays(), model)
         else:
             trained = _average_ties({name: array.numpy() for name, array in arrays.items()}, model)
+        _save_state(state, context)
         return TrainResult(trained, *self._read_metrics(reply))
 
     def evaluate(self, model: Model, context: TaskContext) -> EvaluationResult | None:
         if f"{MessageType.EVALUATE}.default" not in self._app._registered_funcs:
             return None
-        names = self._load_order(model, context) or None
-        can_train = f"{MessageType.TRAIN}.default" in self._app._registered_funcs
-        if names is None and len(model) > 1 and can_train:
-            probes = _EvaluationProbes(context.state_directory / self._probe_file_name, context)
-            try:
-                if not (result := self._evaluate_by_key(model, context, probes)):
-                    names = self._discover_order(model, context)
-            except Exception:
-                probes.delete_file()
-                raise
-            probes.delete_file()
-            if result:
-                return result
-        reply, state = _send_model(self._app, MessageType.EVALUATE, model, names, context)
+        reply, state = self._send_model(MessageType.EVALUATE, model, context)
         _save_state(state, context)
         return EvaluationResult(*self._read_metrics(reply))
 
-    def _evaluate_by_key(
-        self, model: Model, context: TaskContext, probes: "_EvaluationProbes"
-    ) -> EvaluationResult | None:
-        """Return None unless the metrics depend on the arrays' keys, and not on their order."""
-
-        def run_probe(label: str, arrays: Mapping[str, NDArray]) -> dict[str, float] | None:
-            if label not in probes.metrics:
-                scalars = None
-                with contextlib.suppress(Exception):
-                    reply, _ = _send_model(self._app, MessageType.EVALUATE, arrays, None, context)
-                    _, scalars = self._read_metrics(reply)
-                probes.save_metrics(label, scalars)
-            return probes.metrics[label]
-
-        if probes.is_outdated or "guessed" in probes.metrics:
-            return None
-        names = _guess_order(model)
-        # An app may skip some keys, and only a reversal changes the order of every subset.
-        reverse = {name: model[name] for name in reversed(names)}
-        if (expected := run_probe("reversed", reverse)) is None:
-            return None
-        # Two wrong orders can have equal metrics, such as the accuracy of a constant prediction.
-        # An app that reads by position may check the keys, so they stay the model's. With two
-        # tensors, one of the orders is correct, and indices end the probe sooner for other apps.
-        renamed = dict(zip(names if len(names) > 2 else ["0", "1"], reverse.values(), strict=True))
-        if _are_metrics_equal(expected, run_probe("renamed", renamed)):
-            return None
+    def _send_model(
+        self, message_type: str, model: Model, context: TaskContext
+    ) -> tuple[RecordDict, bytes]:
+        config = _create_config_record(context)
+        content = RecordDict({"arrays": _ModelRecord(model), "config": config})
         try:
-            reply, state = _send_model(self._app, MessageType.EVALUATE, model, names, context)
-        except Exception:
-            probes.save_metrics("guessed", None)
-            return None
-        count, scalars = self._read_metrics(reply)
-        if not _are_metrics_equal(scalars, expected):
-            probes.save_metrics("guessed", scalars)
-            return None
-        _save_state(state, context)
-        return EvaluationResult(count, scalars)
-
-    def _discover_order(
-        self, model: Model, context: TaskContext, first_error: Exception | None = None
-    ) -> list[str]:
-        """Train without the app's mods, and keep only the order of the reply.
-
-        first_error is what the app has already raised for the stored order.
-        """
-        function = self._app._registered_funcs[f"{MessageType.TRAIN}.default"]
-        # Each mod wraps the function in a closure, and the app keeps no other reference to it.
-        while inner := inspect.getclosurevars(function).nonlocals.get("_ffn"):
-            function = inner
-
-        def train_without_mods(message: Message, flower_context: Context) -> Message:
-            with self._app._lifespan(flower_context):
-                return function(message, flower_context)
-
-        def list_reply_names(sent: Mapping[str, NDArray], names: list[str] | None) -> list[str]:
-            reply, _ = _send_model(train_without_mods, MessageType.TRAIN, sent, names, context)
-            (arrays,) = reply.array_records.values()
-            return list(arrays)
-
-        if first_error is None:
-            try:
-                reply_names = list_reply_names(model, None)
-            except Exception as error:
-                first_error = error
-            else:
-                return self._save_order(reply_names, model, context)
-        guess, reply_names = _guess_order(model), []
-        if _SIZE_MISMATCH.search(str(first_error)):
-            # If no array fits, load_state_dict names every tensor, in the network's order.
-            empty = {name: np.empty((0, 0), model[name].dtype) for name in model}
-            try:
-                list_reply_names(empty, list(empty))
-            except Exception as error:
-                if sorted(names := _SIZE_MISMATCH.findall(str(error))) == sorted(model):
-                    guess = names
-        if guess != list(model):
-            # The keys are indices, so that an app that only repeats them confirms nothing.
-            unnamed = {str(index): model[name] for index, name in enumerate(guess)}
-            with contextlib.suppress(Exception):
-                reply_names = list_reply_names(unnamed, list(unnamed))
-        if model.keys().isdisjoint(reply_names) or is_positional(reply_names):
-            raise first_error
-        return self._save_order(reply_names, model, context)
-
-    def _load_order(self, model: Model, context: TaskContext) -> list[str] | None:
-        """Return the names in the order that the app expects, or None if it is unknown.
-
-        The list is empty if it is unknown, and a mod has refused the model's own order.
-        """
-        if model.is_ordered:
-            return list(model)
-        path = context.state_directory / self._order_file_name
-        return msgspec.json.decode(path.read_bytes(), type=list[str]) if path.exists() else None
-
-    def _save_order(self, reply_names: list[str], model: Model, context: TaskContext) -> list[str]:
-        if is_positional(reply_names) and len(model) > 1:
-            raise LomaraError("invalid", _UNKNOWN_ORDER_MESSAGE)
-        names = list(dict.fromkeys([*(name for name in reply_names if name in model), *model]))
-        if names != self._load_order(model, context):
-            self._write_order(names, context)
-        return names
-
-    def _write_order(self, names: list[str], context: TaskContext) -> None:
-        path = context.state_directory / self._order_file_name
-        write_file_atomically(path, msgspec.json.encode(names))
+            return _call_app(self._app, message_type, content, context)
+        except _ReplyError as error:
+            # Flower's clipping and noise mods refuse a reply whose order is not the message's.
+            if error.code == ErrorCode.MOD_FAILED_PRECONDITION and not model.is_ordered:
+                raise create_order_error("a mod of the app compares arrays by position") from error
+            raise
 
     def _read_metrics(self, reply: RecordDict) -> tuple[int, dict[str, float]]:
         (metrics,) = reply.metric_records.values()
@@ -295,72 +137,35 @@ class _RecordTrainer:
         return int(numbers.pop(_SAMPLE_COUNT_KEY)), numbers
 
 
+class _ModelRecord(ArrayRecord):
+    """An ArrayRecord that gives its arrays by position only if their order was declared."""
+
+    def __init__(self, model: Model) -> None:
+        super().__init__({name: Array(array) for name, array in model.items()})
+        self._model = model
+
+    def values(self) -> ValuesView[Array]:
+        return super().values() if self._model.is_ordered else UnorderedValues(self)
+
+    def to_numpy_ndarrays(self, *, keep_input: bool = True) -> NDArrays:
+        _require_order(self._model, "the app or one of its mods calls to_numpy_ndarrays")
+        return super().to_numpy_ndarrays(keep_input=keep_input)
+
+    def to_torch_state_dict(self, *, keep_input: bool = True) -> Any:
+        return self._model.create_state_dict(super().to_torch_state_dict(keep_input=keep_input))
+
+    def copy(self) -> Self:
+        record = super().copy()
+        record._model = self._model
+        return record
+
+
 class _ReplyError(RuntimeError):
     """The app answered with an error message."""
 
-
-class _EvaluationProbes:
-    """The metrics of trial evaluations, saved because a lease may expire before the last one."""
-
-    def __init__(self, path: Path, context: TaskContext) -> None:
-        self._path, self._version = path, context.base_version
-        self.metrics: dict[str, dict[str, float] | None] = {}  # None if the app raised.
-        if path.exists():
-            self._version, self.metrics = json.loads(path.read_bytes())
-        self.is_outdated = self._version != context.base_version
-
-    def save_metrics(self, label: str, scalars: dict[str, float] | None) -> None:
-        self.metrics[label] = scalars
-        write_file_atomically(self._path, json.dumps([self._version, self.metrics]).encode())
-
-    def delete_file(self) -> None:
-        self._path.unlink(missing_ok=True)
-
-
-def _are_metrics_equal(first: Mapping[str, float], second: Mapping[str, float] | None) -> bool:
-    return second is not None and all(
-        math.isclose(value, second.get(name, math.nan), rel_tol=_METRIC_TOLERANCE)
-        for name, value in first.items()
-    )
-
-
-def _compute_code_digest(entry: str) -> str:
-    """Identify the imported files in the entry's package, or in the directory of its module."""
-    module = sys.modules[re.split("[.:]", entry)[0]]
-    directories = getattr(module, "__path__", None) or [os.path.dirname(module.__file__ or "")]
-    prefixes = tuple(directory + os.sep for directory in directories)
-    paths = sorted(path for path in list_module_paths() if path.startswith(prefixes))
-    # Device and inode numbers can differ between two mounts of the same files.
-    files = [(path, (read_signature(path) or ())[2:]) for path in paths]
-    return compute_digest(msgspec.json.encode(files))
-
-
-def _guess_order(model: Model) -> list[str]:
-    """Sort by layer, with numbers by value. Only the app's reply confirms an order."""
-
-    def get_sort_key(name: str) -> tuple[list[tuple[str, int]], int]:
-        layer, _, leaf = name.rpartition(".")
-        parts = [(text, int(digits or -1)) for text, digits in re.findall(r"(\D*)(\d*)", layer)]
-        return parts, _LAYER_ORDER.index(leaf) if leaf in _LAYER_ORDER else len(_LAYER_ORDER)
-
-    return sorted(model, key=get_sort_key)
-
-
-def _send_model(
-    handler: _Handler,
-    message_type: str,
-    model: Mapping[str, NDArray],
-    names: list[str] | None,
-    context: TaskContext,
-) -> tuple[RecordDict, bytes]:
-    arrays = ArrayRecord({name: Array(model[name]) for name in names or model})
-    content = RecordDict({"arrays": arrays, "config": _create_config_record(context)})
-    try:
-        return _call_app(handler, message_type, content, context)
-    except Exception as error:
-        if names is None:
-            error.add_note(f"If the app reads its arrays by position: {_UNKNOWN_ORDER_MESSAGE}")
-        raise
+    def __init__(self, error: Error) -> None:
+        super().__init__(error.reason)
+        self.code = error.code
 
 
 def _load_node_id(context: TaskContext) -> int:
@@ -383,7 +188,7 @@ def _save_state(state: bytes, context: TaskContext) -> None:
 
 
 def _call_app(
-    handler: _Handler, message_type: str, content: RecordDict, context: TaskContext
+    app: ClientApp, message_type: str, content: RecordDict, context: TaskContext
 ) -> tuple[RecordDict, bytes]:
     """Return the reply's content, and the app's next state for _save_state."""
     node_id = _load_node_id(context)
@@ -408,9 +213,9 @@ def _call_app(
     )
     # The public constructor works only inside a ServerApp.
     message = Message(content=content, metadata=metadata)  # type: ignore[call-overload]
-    reply = handler(message, flower_context)
+    reply = app(message, flower_context)
     if reply.has_error():
-        raise _ReplyError(reply.error.reason)
+        raise _ReplyError(reply.error)
     return reply.content, recorddict_to_proto(flower_context.state).SerializeToString()
 
 
@@ -435,16 +240,21 @@ def _create_config_record(context: TaskContext) -> ConfigRecord:
     return record
 
 
+def _require_order(model: Model, cause: str) -> None:
+    if not model.is_ordered:
+        raise create_order_error(cause)
+
+
 def _list_arrays(model: Model) -> NDArrays:
-    if not model.is_ordered and len(model) > 1:
-        raise LomaraError("invalid", _UNKNOWN_ORDER_MESSAGE)
+    _require_order(model, "a Flower client from client_fn reads its arrays by position")
     return list(model.values())
 
 
-def _name_arrays(arrays: NDArrays, model: Model, names: list[str] | None = None) -> Tensors:
+def _name_arrays(arrays: NDArrays, model: Model) -> Tensors:
+    _require_order(model, "the app's reply has indices as keys")
     if len(arrays) != len(model):
         raise ValueError(f"the client returned {len(arrays)} arrays; expected {len(model)}")
-    return _average_ties(dict(zip(names or model, arrays, strict=True)), model)
+    return _average_ties(dict(zip(model, arrays, strict=True)), model)
 
 
 def _average_ties(trained: dict[str, NDArray], model: Model) -> Tensors:

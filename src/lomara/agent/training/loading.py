@@ -46,7 +46,7 @@ def load_trainer(entry: str) -> Trainer:
     if "flwr" in sys.modules:
         from lomara.agent.training.flower import adapt_flower_client
 
-        target = adapt_flower_client(target, entry)
+        target = adapt_flower_client(target)
     train = getattr(target, "train", target)
     if not callable(train):
         raise TypeError(

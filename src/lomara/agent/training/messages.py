@@ -3,7 +3,7 @@
 from msgspec import Struct
 
 from lomara.agent.training.sources import Signature
-from lomara.protocol.tasks import Encoding, Member, TrainerConfig
+from lomara.protocol.tasks import Encoding, Member, TensorOrders, TrainerConfig
 from lomara.protocol.values import (
     Affinity,
     Digest,
@@ -34,6 +34,7 @@ class WorkRequest(Struct, kw_only=True):
     train: bool  # False: evaluate.
     measure_affinity: bool
     buffer_tensors: tuple[str, ...]
+    tensor_orders: TensorOrders = {}
 
 
 class UpdateSummary(Struct):

@@ -27,6 +27,7 @@ from lomara.core.spec_limits import (
 from lomara.core.state import Job, ManifestEntry, Task
 from lomara.leadership.obstacles import check_feasibility, find_merged_obstacle
 from lomara.protocol import api
+from lomara.protocol.error_advice import list_error_advice
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.patches import apply_change
 from lomara.protocol.spec_encoding import convert_to_table
@@ -132,6 +133,7 @@ def get_task(call: Call) -> api.TaskDetail:
         pending_count=len(_get_pending_entries(job)),
         site_update_counts=task.site_update_counts,
         error_counts=task.error_counts,
+        error_advice=list_error_advice(task.error_counts, task.spec, task.info),
         last_rejection=task.last_rejection,
         site_error_counts=task.site_error_counts,
         last_errors=task.last_errors,

@@ -8,8 +8,8 @@ import asyncio
 import logging
 import mmap
 import tempfile
-from collections.abc import AsyncGenerator, Awaitable, Callable, Iterator
-from contextlib import aclosing, contextmanager, suppress
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Iterator
+from contextlib import aclosing, asynccontextmanager, contextmanager, suppress
 from pathlib import Path
 from typing import IO, Any
 
@@ -39,6 +39,8 @@ from lomara.protocol.routes import PUSH_BUNDLE, Route
 from lomara.protocol.spec_encoding import convert_to_table
 from lomara.protocol.tasks import TaskSpec
 from lomara.protocol.tensors import MAX_MODEL_BYTES, compute_digest, create_hasher, describe_model
+from lomara.protocol.tensors.declaration import create_initial_metadata
+from lomara.protocol.tensors.layout import parse_layout, replace_metadata
 from lomara.protocol.values import Blob
 from lomara.security.identity import Identity
 from lomara.storage.disk_threads import DiskThreads
@@ -100,13 +102,8 @@ class BlobTransfers:
             spec = await _read_spec(request)
             # This first call refuses a forbidden submission before its model is read.
             await self._list_targets(identity, convert_to_table(spec))
-            model = await self._receive_model(request)
-            try:
-                command = await self._store_model(identity, spec, model)
-            finally:
-                # Freeing the file can wait for the disk. If a view remains, its release does that.
-                with suppress(BufferError, TimeoutError):
-                    await self._threads.run(model.close)
+            async with self._spool_model(_read_chunks(request)) as model:
+                command = await self._store_initial_version(identity, spec, model)
         operation = blob_operations.submit_task.__name__
         body = msgspec.json.encode(msgspec.structs.replace(command, spec=convert_to_table(spec)))
         # Each attempt stores the model under another blob ID, so the body does not identify it.
@@ -114,6 +111,20 @@ class BlobTransfers:
         start_time = parse_start_time(request)
         envelope = Envelope(operation, identity, {"task": spec.name}, body, request_id, start_time)
         return await self._forwarder.call_leader(envelope, request[ARRIVAL_TIME_KEY])
+
+    async def _store_initial_version(
+        self, identity: Identity | None, spec: TaskSpec, model: mmap.mmap
+    ) -> SubmitTask:
+        """Store the submitted bytes, unless the metadata must record an order or the ties."""
+        layout = await asyncio.to_thread(parse_layout, model)
+        metadata = await asyncio.to_thread(create_initial_metadata, layout, spec.tensor_order)
+        if metadata.entries == layout.metadata:
+            command = await self._store_model(identity, spec, model)
+        else:
+            async with self._spool_model(_read_with_metadata(model, metadata.entries)) as changed:
+                command = await self._store_model(identity, spec, changed)
+        command.info.warnings += tuple(metadata.warnings)
+        return command
 
     async def _store_model(
         self, identity: Identity | None, spec: TaskSpec, model: mmap.mmap
@@ -131,7 +142,7 @@ class BlobTransfers:
         with self._submissions.admit_transfer(identity):
             await self._list_targets(identity, {"tenant": tenant})
             content = bytearray()
-            while chunk := await _read_chunk(request):
+            async for chunk in _read_chunks(request):
                 content += chunk
             files = await asyncio.to_thread(bundles.unpack_bundle, bytes(content))
             archive = await asyncio.to_thread(bundles.pack_bundle, files)
@@ -181,12 +192,22 @@ class BlobTransfers:
         envelope = Envelope(operation, identity, body=msgspec.json.encode(owner))
         return msgspec.json.decode(await self._forwarder.call_leader(envelope), type=StorageTargets)
 
-    async def _receive_model(self, request: web.Request) -> mmap.mmap:
-        """Spool the rest of the body to an unnamed file, which lasts as long as the mapping."""
+    @asynccontextmanager
+    async def _spool_model(self, chunks: AsyncIterator[bytes]) -> AsyncIterator[mmap.mmap]:
+        model = await self._write_model(chunks)
+        try:
+            yield model
+        finally:
+            # Freeing the file can wait for the disk. If a view remains, its release does that.
+            with suppress(BufferError, TimeoutError):
+                await self._threads.run(model.close)
+
+    async def _write_model(self, chunks: AsyncIterator[bytes]) -> mmap.mmap:
+        """Write the chunks to an unnamed file, which lasts as long as the mapping."""
         with _report_disk_errors():
             file = await self._threads.run(_create_spool_file, self._node.spool_directory)
         try:
-            while chunk := await _read_chunk(request):
+            async for chunk in chunks:
                 with _report_disk_errors():
                     await self._threads.run(_write_chunk, file, chunk)
             if file.tell() == 0:
@@ -291,9 +312,20 @@ def _write_chunk(file: IO[bytes], chunk: bytes) -> None:
     file.flush()
 
 
-async def _read_chunk(request: web.Request) -> bytes:
-    async with asyncio.timeout(CLIENT_TIMEOUT_SECONDS):
-        return await request.content.read(CHUNK_BYTES)
+async def _read_chunks(request: web.Request) -> AsyncIterator[bytes]:
+    while True:
+        async with asyncio.timeout(CLIENT_TIMEOUT_SECONDS):
+            chunk = await request.content.read(CHUNK_BYTES)
+        if not chunk:
+            return
+        yield chunk
+
+
+async def _read_with_metadata(model: mmap.mmap, metadata: dict[str, str]) -> AsyncIterator[bytes]:
+    header, data = await asyncio.to_thread(replace_metadata, model, metadata)
+    yield header
+    for offset in range(0, len(data), CHUNK_BYTES):
+        yield await asyncio.to_thread(bytes, data[offset : offset + CHUNK_BYTES])
 
 
 async def _read_spec(request: web.Request) -> TaskSpec:

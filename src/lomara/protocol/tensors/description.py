@@ -6,7 +6,8 @@ from collections.abc import Collection, Sequence
 import msgspec
 
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.tasks import MOMENT_NAMES, ModelInfo, TaskSpec
+from lomara.protocol.tasks import MOMENT_NAMES, ModelInfo, TaskSpec, compute_names_digest
+from lomara.protocol.tensors.declaration import compute_content_digest, list_earlier_digests
 from lomara.protocol.tensors.digests import compute_digest
 from lomara.protocol.tensors.dtypes import get_sum_dtype, is_integer
 from lomara.protocol.tensors.layout import (
@@ -50,6 +51,7 @@ def describe_model(model: Buffer, spec: TaskSpec) -> ModelInfo:
     if (header_size := get_header_size(model)) <= len(model):
         _check_limit("the model's header", header_size, MAX_MODEL_HEADER_BYTES, "bytes")
     layout = parse_layout(model)
+    naming = read_naming(layout)
     for name in layout.tensors:
         _check_limit(f"tensor name {name[:40]!r}", len(name), MAX_MODEL_NAME_LENGTH, "characters")
     if SCALES_TENSOR in layout.tensors:
@@ -67,11 +69,15 @@ def describe_model(model: Buffer, spec: TaskSpec) -> ModelInfo:
             f"{spec.name!r}; it has no effect unless another member's head has one"
             for pattern in _list_unmatched_patterns(buffer_tensors, layout.tensors)
         )
-        warnings += _list_tie_warnings(layout, spec)
+        _check_ties(naming.ties, spec)
     _check_patterns("variance_tensors", spec.variance_tensors or (), layout)
     info = ModelInfo(
         update_bytes=get_update_layout(layout, spec.encoding).size,
         parameter_count=parameter_count,
+        has_declared_order=naming.is_ordered or len(naming.names) == 1,
+        names_digest=compute_names_digest(naming.names),
+        content_digest=compute_content_digest(model, has_tensor_order=bool(spec.tensor_order)),
+        earlier_digests=list_earlier_digests(model),
         norm=compute_model_norm(model),
     )
     try:
@@ -100,20 +106,17 @@ def describe_model(model: Buffer, spec: TaskSpec) -> ModelInfo:
     return info
 
 
-def _list_tie_warnings(layout: Layout, spec: TaskSpec) -> list[str]:
-    """A tensor that is tied between head and trunk belongs to the part of its stored name."""
-    ties = read_naming(layout).ties
-    matched = {name for name in ties if matches_any(name, spec.head_tensors)}
-    in_head = {name for name in ties if matches_any(ties[name], spec.head_tensors)}
-    return [
-        f"task {spec.name!r} ties {format_names(names)} to its {effect}, whatever head_tensors "
-        "says of the tied name; match both names or neither, or submit separate tensors"
-        for names, effect in (
-            (matched - in_head, "trunk, which the family shares"),
-            (in_head - matched, "head, which the family does not share"),
-        )
-        if names
-    ]
+def _check_ties(ties: dict[str, str], spec: TaskSpec) -> None:
+    """One tensor cannot be both the task's own and shared with its family."""
+    for names in ties.items():
+        head_names = [name for name in names if matches_any(name, spec.head_tensors)]
+        if len(head_names) == 1:
+            (trunk_name,) = set(names) - set(head_names)
+            raise LomaraError(
+                "invalid",
+                f"task {spec.name!r} ties head tensor {head_names[0]!r} to trunk tensor "
+                f"{trunk_name!r}; make `head_tensors` match both names or neither, or untie them",
+            )
 
 
 def _measure_headers(

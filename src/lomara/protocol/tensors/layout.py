@@ -164,9 +164,26 @@ def create_layout(
     types: Mapping[str, TensorType], metadata: Mapping[str, str] | None = None
 ) -> Layout:
     """Return the canonical layout: widest dtype first, then by name, so every tensor is aligned."""
-    text = encode_header(types, metadata)
+    return parse_header(_frame_header(encode_header(types, metadata)))
+
+
+def replace_metadata(model: Buffer, metadata: Mapping[str, str]) -> tuple[bytes, memoryview]:
+    """Return the header and the data of a file with the tensors of `model` and other metadata."""
+    header = parse_layout(model).header
+    entries = msgspec.json.decode(header[_PREFIX_BYTES:], type=dict[str, msgspec.Raw])
+    entries.pop(_METADATA_KEY, None)
+    text = msgspec.json.encode(_create_metadata_field(metadata) | entries)
+    return _frame_header(text), memoryview(model)[len(header) :]
+
+
+def _frame_header(text: bytes) -> bytes:
+    """Add the length prefix, and the padding that aligns the first tensor."""
     text += b" " * (-len(text) % 8)
-    return parse_header(len(text).to_bytes(_PREFIX_BYTES, "little") + text)
+    return len(text).to_bytes(_PREFIX_BYTES, "little") + text
+
+
+def _create_metadata_field(metadata: Mapping[str, str] | None) -> dict[str, object]:
+    return {_METADATA_KEY: dict(sorted(metadata.items()))} if metadata else {}
 
 
 def encode_header(
@@ -175,7 +192,7 @@ def encode_header(
     """Return the JSON of create_layout's header, without its length prefix and padding."""
     if _METADATA_KEY in types:
         raise LomaraError("invalid", f"tensor name {_METADATA_KEY!r} is reserved")
-    fields: dict[str, object] = {_METADATA_KEY: dict(sorted(metadata.items()))} if metadata else {}
+    fields = _create_metadata_field(metadata)
     offset = 0
     for name in sorted(types, key=lambda name: (-ITEM_SIZES[types[name].dtype], name)):
         dtype, shape = types[name]

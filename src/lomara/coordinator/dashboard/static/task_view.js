@@ -200,6 +200,7 @@ function createErrorTable(status, task) {
   ];
   return [
     createTable(columns, Object.keys(task.error_counts), (name) => name),
+    ...Object.entries(task.error_advice).map(([name, text]) => createNote(`${name}: ${text}`)),
     task.last_rejection && createNote(`Last rejection: ${task.last_rejection}`),
   ];
 }

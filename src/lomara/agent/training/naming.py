@@ -1,0 +1,59 @@
+"""Matches the tensors that a trainer receives and returns with those that the model stores."""
+
+from collections.abc import Collection, Mapping
+
+from lomara.agent.training.messages import WorkRequest
+from lomara.agent.work import WorkError
+from lomara.protocol.error_advice import INVALID_TENSOR_ORDER_ERROR, NAME_PREFIX_ERROR
+from lomara.protocol.errors import LomaraError
+from lomara.protocol.tasks import Member
+from lomara.protocol.tensors import Array, Layout
+from lomara.protocol.tensors.arrays import convert_tensors
+from lomara.protocol.tensors.layout import format_names
+from lomara.protocol.tensors.naming import (
+    TensorNaming,
+    declare_order,
+    drop_tied_tensors,
+    read_member_naming,
+)
+from lomara.protocol.tensors.positions import check_trained_names
+from lomara.trainer import Tensors
+
+
+def read_task_naming(layout: Layout, member: Member, request: WorkRequest) -> TensorNaming:
+    """The base version lacks a `tensor_order` that was set after it was published."""
+    naming = read_member_naming(layout, member, request.members)
+    if member.task not in request.tensor_orders:
+        return naming
+    try:
+        return declare_order(naming, request.tensor_orders[member.task])
+    except LomaraError as error:
+        raise WorkError(INVALID_TENSOR_ORDER_ERROR) from error
+
+
+def convert_trained_model(
+    trained: Tensors, stored: Mapping[str, Array], naming: TensorNaming
+) -> dict[str, Array]:
+    """Return the trained arrays without tied names. `stored` has those of the base version."""
+    try:
+        arrays = convert_tensors(trained)
+        _check_name_prefix(arrays, naming.names)
+        untied = drop_tied_tensors(arrays, naming)
+    except LomaraError as error:
+        raise WorkError("invalid_tensors") from error
+    check_trained_names({x: stored[naming.ties.get(x, x)] for x in naming.names}, arrays)
+    return untied
+
+
+def _check_name_prefix(trained_names: Collection[str], model_names: Collection[str]) -> None:
+    """Report a wrapper module, such as DataParallel, around only one of the two networks."""
+    unknown, missing = set(trained_names) - set(model_names), set(model_names) - set(trained_names)
+    if _has_prefixed_name(unknown, missing) or _has_prefixed_name(missing, unknown):
+        error = WorkError(NAME_PREFIX_ERROR)
+        error.add_note(f"the result has {format_names(unknown)}, and lacks {format_names(missing)}")
+        raise error
+
+
+def _has_prefixed_name(long_names: set[str], short_names: set[str]) -> bool:
+    suffixes = tuple(f".{name}" for name in short_names)
+    return any(name.endswith(suffixes) for name in long_names)
