@@ -84,5 +84,4 @@ and "Proof" that the journal shows two cases that no rule can tell apart, or a b
 | 7.368 | A tied head tensor is shared | `protocol/test_tensor_layout.py::test_trunk_does_not_depend_on_which_tied_name_is_stored` | Yes |
 | 7.369 | A hung trainer gets ever longer leases | `scheduling/test_slow_imports.py::test_task_publishes_in_every_window_beside_a_hung_trainer` | Yes |
 | 7.370 | A paused site's box repeats an evaluation, which does not count | `aggregator/test_stop.py::test_box_of_a_paused_site_gets_no_evaluation_scope` | No |
-| 7.375 | A `joblib` worker keeps a replaced module | `agent/test_process_reuse.py::test_replaced_module_outside_sys_modules_is_reloaded` | On paper |
 | 7.380 | An understated task on a minority of the boxes keeps a later one off them; an overstated one costs a synchronous task its share | `scheduling/test_understated_training.py::test_new_task_keeps_its_share_if_an_understated_task_has_a_minority_of_boxes`, `test_tasks_keep_their_shares_with_an_overstated_task` | Yes, for the understated task (reverted) |
