@@ -2,8 +2,14 @@ PYTHON ?= python3
 VENV ?= .venv
 BIN := $(VENV)/bin
 PIP_INSTALL := $(BIN)/python -m pip install --quiet --disable-pip-version-check -c constraints.txt
+PYTEST := OPENBLAS_NUM_THREADS=1 OMP_NUM_THREADS=1 $(BIN)/pytest
+# A file's tests stay on one worker, because they may share a cluster.
+PARALLEL_PYTEST := $(PYTEST) --numprocesses=auto --dist=loadfile --no-loadscope-reorder
+# Tests start hundreds of processes, each of which would compile the package again.
+unexport PYTHONDONTWRITEBYTECODE
 
-.PHONY: install install-dev install-all demo test test-newest-etcd lint constraints
+.NOTPARALLEL:
+.PHONY: install install-dev install-all demo test test-slow test-all test-newest-etcd lint constraints
 
 # The servers, the CLI and etcd.
 install: $(VENV)/.server-installed
@@ -17,12 +23,16 @@ install-all: $(VENV)/.all-installed
 demo: install
 	$(BIN)/lomara demo
 
-# A file's tests stay on one worker, because they may share a cluster.
-# An `exclusive` test runs alone, after the others. Exit status 5: PYTEST_ARGS selects none of them.
+# The unit, simulation and short cluster tests.
 test: install-dev
-	OPENBLAS_NUM_THREADS=1 OMP_NUM_THREADS=1 $(BIN)/pytest --numprocesses=auto --dist=loadfile \
-		--no-loadscope-reorder -m "not exclusive" $(PYTEST_ARGS)
-	OPENBLAS_NUM_THREADS=1 OMP_NUM_THREADS=1 $(BIN)/pytest -m exclusive $(PYTEST_ARGS) || test $$? = 5
+	$(PARALLEL_PYTEST) -m "not slow" $(PYTEST_ARGS)
+
+# The other tests. An `exclusive` test runs alone. Exit status 5: PYTEST_ARGS selects none.
+test-slow: install-all
+	$(PARALLEL_PYTEST) -m "slow and not exclusive" $(PYTEST_ARGS)
+	$(PYTEST) -m exclusive $(PYTEST_ARGS) || test $$? = 5
+
+test-all: install-all test test-slow
 
 # Only the tests that depend on etcd's release, each of which has its own cluster. Needs Debian's apt.
 test-newest-etcd: install-dev

@@ -17,8 +17,11 @@ from lomara.simulation.faults.injector import FaultInjector, run_cluster
 CORES_PER_TEST_WORKER = 3
 
 
-def pytest_xdist_auto_num_workers() -> int:
-    return max(1, count_usable_cores() // CORES_PER_TEST_WORKER)
+def pytest_xdist_auto_num_workers(config: pytest.Config) -> int:
+    core_count = count_usable_cores()
+    # Few of the tests without the `slow` marker start a cluster, and none overloads it.
+    min_worker_count = min(2, core_count) if config.option.markexpr == "not slow" else 1
+    return max(min_worker_count, core_count // CORES_PER_TEST_WORKER)
 
 
 @pytest.fixture(autouse=True)

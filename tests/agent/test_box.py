@@ -111,6 +111,7 @@ async def test_slot_is_released_before_the_receipt(worker, host):
     assert (hello.running, hello.uploaded, work.close_calls) == ([], ["box:1"], [])
 
 
+@pytest.mark.slow
 async def test_update_without_an_answer_is_sent_again_to_the_home_worker(worker, host):
     async with ScriptedWorker().serve() as failing_worker:
         failing_worker.upload_reply = "disconnect"
@@ -138,6 +139,7 @@ async def test_repeated_grant_moves_a_lease_off_a_silent_worker(worker, host):
     assert (list(successor.uploads), worker.uploads, len(host.works)) == (["box:1"], {}, 1)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("answer", [Receipt("box:1"), Rejection("box:1", "stale", "")])
 async def test_lost_answer_is_resolved_again_after_reconnection(worker, host, answer):
     worker.upload_reply = "disconnect"
@@ -266,6 +268,7 @@ async def test_update_without_samples_is_not_uploaded(worker, host):
     assert not worker.uploads
 
 
+@pytest.mark.slow
 async def test_worker_that_is_silent_after_an_upload_is_abandoned_early(worker, host, monkeypatch):
     monkeypatch.setattr(control, "_MIN_SILENCE_SECONDS", 0)
     monkeypatch.setattr(control, "_PROBE_INTERVAL_SECONDS", 0.01)

@@ -70,6 +70,7 @@ def push_approved_bundle(hospital, body):
     return digest
 
 
+@pytest.mark.slow
 def test_bundle_runs_only_after_its_approval(hospital, tmp_path):
     hospital.start_box("opted-in", trainers={}, bundles={})
     hospital.start_box("opted-out")
@@ -108,6 +109,7 @@ def test_bundle_runs_only_after_its_approval(hospital, tmp_path):
     assert digest in state.site_rules[hospital.name].approvals
 
 
+@pytest.mark.slow
 def test_bundle_sees_only_what_the_site_allows(hospital, tmp_path, monkeypatch):
     """The dataset's directory contains the policy, the agent's state and another dataset."""
     monkeypatch.setenv("SITE_SECRET", "x")
@@ -144,6 +146,7 @@ def test_bundle_sees_only_what_the_site_allows(hospital, tmp_path, monkeypatch):
         assert run_probe("widened") == "dataset listener shared"
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("statement", ["os.symlink(__file__, path)", "os.mkfifo(path)"])
 def test_agent_reads_no_link_or_pipe_from_the_sandbox(hospital, statement):
     body = f"""
@@ -159,6 +162,7 @@ execution.write_file_atomically = plant_file
     wait_until(lambda: hospital.researcher.get_task(name).error_counts.get("invalid_result"))
 
 
+@pytest.mark.slow
 def test_revoked_approval_stops_the_running_bundle(hospital):
     hospital.start_box("stopped", bundles={})
     digest = push_approved_bundle(hospital, "print('started'); time.sleep(600)")
@@ -186,6 +190,7 @@ def test_task_needs_a_bundle_of_its_own_tenant(hospital):
     assert hospital.site.get_rules().approvals == {}
 
 
+@pytest.mark.slow
 def test_changed_bundle_needs_its_own_approval(hospital):
     hospital.start_box("changed", bundles={})
     first = push_approved_bundle(hospital, "")
@@ -202,6 +207,7 @@ def test_changed_bundle_needs_its_own_approval(hospital):
     assert [manifest.updates[0].bundle for manifest in manifests] == [first, second]
 
 
+@pytest.mark.slow
 async def test_sandbox_is_suspended_and_killed_whole(worker, tmp_path):
     worker.model = bytes(serialize_tensors(MODEL))
     body = "    os.fork() or os.setsid(); print('started'); time.sleep(600)"

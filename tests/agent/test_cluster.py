@@ -29,6 +29,8 @@ from lomara.security.credentials import Credentials
 from lomara.security.identity import NODE_AUTHORITY_NAME
 from lomara.security.profile import load_profile
 
+pytestmark = pytest.mark.slow
+
 TIMEOUT_SECONDS = 120
 MODEL = {"weight": np.linspace(1, 2, 50_000, dtype=np.float32)}
 

@@ -39,6 +39,7 @@ def test_egress_log_continues_at_its_path_after_a_move(tmp_path, has_successor):
     assert [json.loads(x.read_text())["message"] for x in (archive, path)] == ["first", "second"]
 
 
+@pytest.mark.slow
 async def test_residual_that_is_not_finite_is_ignored(worker, tmp_path, state_directory):
     async with run_site(worker, install_trainer(tmp_path)):
         await run_lease(worker, "box:1", encoding="bfloat16")
@@ -60,6 +61,7 @@ def test_receipt_after_the_residuals_were_deleted(tmp_path):
     assert not directory.exists()
 
 
+@pytest.mark.slow
 async def test_incomplete_bundle_is_repaired_before_a_lease(worker, tmp_path, state_directory):
     files = {
         "trainer.py": b"from code_package.main import train",
@@ -120,6 +122,7 @@ def train(model, context):
 """
 
 
+@pytest.mark.slow
 async def test_unsandboxed_trainer_keeps_its_changes_to_a_data_file(
     worker, tmp_path, state_directory
 ):

@@ -40,6 +40,7 @@ def install_trainer(directory: Path, source: str = "", **keys: object) -> Path:
     return write_policy(directory, **{"trainers": trainers, **keys})
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("statement", "expected_type"),
     [
@@ -60,6 +61,7 @@ async def test_failure_in_evaluate_keeps_the_training(worker, tmp_path, statemen
     assert get_delta(worker, "box:1")["weight"][0] == 1
 
 
+@pytest.mark.slow
 async def test_hung_evaluation_keeps_the_training(worker, tmp_path):
     path = install_trainer(tmp_path, "def evaluate(model, context): time.sleep(600)")
     async with run_site(worker, path):
@@ -218,6 +220,7 @@ async def test_killed_trainer_with_a_forked_child_fails_at_once(worker, tmp_path
         await wait_until(lambda: has_exited(child_pid))
 
 
+@pytest.mark.slow
 async def test_import_continues_through_revoked_leases(worker, tmp_path):
     source = """
     with open("imports", "a") as file:

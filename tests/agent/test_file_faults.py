@@ -39,6 +39,7 @@ async def wait_for_residual(state_directory):
     return next((state_directory / "residuals").iterdir())
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("name", "trainer"),
     [
@@ -115,6 +116,7 @@ async def test_hung_dataset_does_not_block_the_agent(worker, tmp_path, monkeypat
         assert (await run_lease(worker, "box:3", trainer=BUNDLE)).outcome == "uploaded"
 
 
+@pytest.mark.slow
 @NEEDS_SANDBOX
 @pytest.mark.usefixtures("state_directory")
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="7.122")
@@ -167,6 +169,7 @@ async def test_box_is_offline_while_it_cannot_log_its_messages(worker, tmp_path,
         await worker.welcome_box()  # It fails if the refusal's Release has arrived.
 
 
+@pytest.mark.slow
 async def test_dataset_is_not_offered_while_its_check_hangs_or_raises(
     tmp_path, monkeypatch, caplog
 ):

@@ -72,6 +72,7 @@ def create_keys(*other_paths):
     return {"trainers": {}, "bundles": {}, "datasets": {"data": {"path": "data"}, **others}}
 
 
+@pytest.mark.slow
 @NEEDS_SANDBOX
 async def test_bundle_trains_once_the_hung_dataset_is_removed(
     worker, tmp_path, mount, task_directory
@@ -89,6 +90,7 @@ async def test_bundle_trains_once_the_hung_dataset_is_removed(
         mount.release()
 
 
+@pytest.mark.slow
 @NEEDS_SANDBOX
 @pytest.mark.parametrize(
     ("added_path", "expected_outcome"),

@@ -53,6 +53,7 @@ def policy_path(worker, tmp_path, monkeypatch):
     )
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("phase", "fields", "expected_error"),
     [

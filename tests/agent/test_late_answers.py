@@ -23,6 +23,7 @@ def withhold_receipts(worker):
     worker.upload_reply = "pending"
 
 
+@pytest.mark.slow
 async def test_grant_that_overtakes_a_receipt_waits_for_it(worker, tmp_path):
     async with run_site(worker, write_policy(tmp_path)):
         await run_lease(worker, "box:1", **FIELDS)

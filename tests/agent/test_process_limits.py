@@ -118,6 +118,7 @@ async def test_fractional_leases_and_children_of_an_import_share_one_core(worker
         await wait_until(lambda: len(set().union(*map(os.sched_getaffinity, process_ids))) == 1)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("statement", ["measure()", "", "IS_FORKED = True"])
 async def test_box_with_a_fraction_of_a_unit_uses_that_fraction_of_a_core(
     worker, tmp_path, statement
@@ -169,6 +170,7 @@ async def test_throttling_does_not_continue_a_suspended_trainer(tmp_path):
         await process.stop()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("max_suspended_leases", [0, 1])
 async def test_import_of_a_revoked_lease_stays_within_the_capacity(
     worker, tmp_path, max_suspended_leases
@@ -227,6 +229,7 @@ async def test_idle_trainer_is_stopped_and_keeps_the_children_of_its_import(work
         assert await read_process_ids(tmp_path / "code") == process_ids
 
 
+@pytest.mark.slow
 async def test_checks_and_idle_trainers_count_toward_the_process_limit(worker, tmp_path):
     source = """
     def has_exited(process_id): return not os.path.exists(f"/proc/{process_id}")
@@ -268,6 +271,7 @@ async def test_forked_child_does_not_answer_the_agent(worker, tmp_path, statemen
     assert get_delta(worker, "box:1")["weight"][0] == 1 + exit_code
 
 
+@pytest.mark.slow
 async def test_hung_and_slow_imports_share_one_process_with_leases(worker, tmp_path, monkeypatch):
     monkeypatch.setattr("lomara.agent.site.pool._CHECK_TIME_SLICE_SECONDS", 0.2)
     monkeypatch.setattr("lomara.agent.site.pool._MAX_EXEMPT_CHECK_BYTES", 0)

@@ -76,6 +76,7 @@ def list_steps(worker):
     return [get_delta(worker, lease)["weight"][0] for lease in worker.uploads]
 
 
+@pytest.mark.slow
 async def test_cached_data_serves_only_its_dataset_and_path(worker, tmp_path):
     def write_datasets(path):
         datasets = {"data": {"path": path}, "other": {"path": "2"}}
@@ -97,6 +98,7 @@ async def test_cached_data_serves_only_its_dataset_and_path(worker, tmp_path):
     assert list_steps(worker) == [1, 2, 3]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("setup", "step"),
     [
@@ -142,6 +144,7 @@ async def test_trainer_with_a_lasting_subprocess_is_reused_after_a_data_file_cha
     assert list_steps(worker) == [1, 2]
 
 
+@pytest.mark.slow
 async def test_spawned_worker_caches_no_bytecode_of_the_trainer(worker, tmp_path, monkeypatch):
     monkeypatch.delenv("PYTHONDONTWRITEBYTECODE", raising=False)
     monkeypatch.setenv("PYTHONPYCACHEPREFIX", str(tmp_path / "bytecode"))

@@ -108,6 +108,7 @@ async def test_box_stops_while_its_policy_cannot_be_read(worker, tmp_path, monke
     assert "takes over 0.05 s" in caplog.text
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("digests", "changes", "expected_outcome"),
     [
@@ -215,6 +216,7 @@ async def test_process_outlasts_a_generated_module_but_not_its_task(worker, tmp_
     assert [get_delta(worker, lease)["weight"][0] for lease in worker.uploads] == [1, 2, 1]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", ["trainer.py", "weights"])
 async def test_trainer_is_not_offered_while_it_is_broken(worker, tmp_path, caplog, name):
     files = {"trainer.py": b"open('weights')\ndef train(model, context): ...", "weights": b""}

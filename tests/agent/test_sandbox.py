@@ -70,6 +70,7 @@ def write_bundle_policy(root, paths, hidden_paths=()):
     return write_policy(root / "config", state_directory=str(root / "state"), **keys)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("file_count", [1, MAX_REBUILT_ENTRY_COUNT + 1])
 async def test_replaced_or_created_path_stays_hidden(worker, tmp_path, read_files, file_count):
     if file_count > 1 and b"--ro-overlay" not in subprocess.check_output(["bwrap", "--help"]):
@@ -96,6 +97,7 @@ async def test_replaced_or_created_path_stays_hidden(worker, tmp_path, read_file
         assert await read_files() == {"sample", "nested", "replaced"}
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("policy_directory", ["config", "etc/link"])
 async def test_parent_steps_resolve_as_on_the_host(worker, tmp_path, read_files, policy_directory):
     write_files(tmp_path / "data", {"sample": "sample", "ids/1": "secret", "other/1": "secret"})
@@ -136,6 +138,7 @@ def train(model, context):
 """
 
 
+@pytest.mark.slow
 async def test_trainer_cannot_read_another_tenants_output(worker, tmp_path):
     worker.model = bytes(serialize_tensors({"weight": np.zeros(1, np.float32)}))
     digest = compute_source_digest(LOG_READING_TRAINER)
@@ -157,6 +160,7 @@ def write_large_dataset(directory):
     write_files(directory, dict.fromkeys(map(str, range(MAX_REBUILT_ENTRY_COUNT + 1)), "sample"))
 
 
+@pytest.mark.slow
 async def test_directory_created_in_a_large_dataset_stays_hidden(worker, tmp_path, read_files):
     write_large_dataset(data := tmp_path / "data")
     path = write_bundle_policy(tmp_path, {"data": data}, [f"{data}/ids", f"{data}/new/ids"])
@@ -166,6 +170,7 @@ async def test_directory_created_in_a_large_dataset_stays_hidden(worker, tmp_pat
         assert await read_files(lambda: write_files(data, files)) == {"sample"}
 
 
+@pytest.mark.slow
 async def test_dataset_with_a_hidden_file_may_have_long_names(worker, tmp_path, read_files):
     files = {f"{index:0200}é": "sample" for index in range(400)}
     write_files(data := tmp_path / "data", files | {"ids": "secret"})

@@ -7,6 +7,8 @@ import pytest
 from support.hospitals import open_hospital
 from support.waiting import wait_until
 
+pytestmark = pytest.mark.slow
+
 
 @pytest.fixture
 def hospital(cluster, tmp_path):

@@ -36,6 +36,7 @@ async def train_version(worker, tasks, version, **fields):
     return delta.get(f"{tasks[0]}/weight", delta.get("weight"))[1]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("head", ["weight", "other"])
 @pytest.mark.parametrize(
     ("jobs", "expected"),

@@ -100,6 +100,7 @@ def test_running_lease_and_later_task_have_separate_directories(tmp_path):
     assert list(tmp_path.glob("tasks/*")) == directories[1:]
 
 
+@pytest.mark.slow
 def test_read_only_directories_are_deleted_without_root(tmp_path):
     state = StateDirectory(tmp_path)
     [task_directory] = state.prepare_task_directories(create_grant(task_id=EARLIER_ID))

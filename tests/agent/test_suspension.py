@@ -39,6 +39,7 @@ async def read_process_ids(directory: Path) -> list[int]:
     return list(map(int, path.read_text().split()))
 
 
+@pytest.mark.slow
 async def test_pytorch_result_is_unchanged_by_suspensions(worker, tmp_path):
     pytest.importorskip("torch")
     tensors = suspended_trainers.create_network().state_dict()
@@ -143,6 +144,7 @@ async def host(worker, monkeypatch):
         yield echo_host
 
 
+@pytest.mark.slow
 async def test_suspended_lease_uploads_nothing_and_expires(worker, host):
     await worker.send_grant("box:1", timeout_seconds=2.0)
     work = await host.wait_for_work()

@@ -36,6 +36,7 @@ def state_path(tmp_path: Path) -> Path:
     return tmp_path / "lomara-agent"
 
 
+@pytest.mark.slow
 async def test_update_keeps_dtypes_and_is_logged(worker, tmp_path, state_path):
     async with run_site(worker, write_policy(tmp_path, scalars=["loss"])):
         await worker.send_grant("box:1", evaluate=True)
@@ -56,6 +57,7 @@ async def test_update_keeps_dtypes_and_is_logged(worker, tmp_path, state_path):
     assert entries[2]["digest"] == request.digest
 
 
+@pytest.mark.slow
 async def test_failures_report_only_their_type(worker, tmp_path, state_path):
     expected_types = {
         "raise": "ValueError",
@@ -87,6 +89,7 @@ async def test_revocation_kills_the_trainer_and_its_children(worker, tmp_path, s
         await wait_until(lambda: has_exited(int(child_path.read_text())))
 
 
+@pytest.mark.slow
 async def test_overrunning_trainer_is_killed(worker, tmp_path, state_path):
     async with run_site(worker, write_policy(tmp_path)):
         # On a busy machine, a short lease expires before its trainer has the request.
@@ -101,6 +104,7 @@ async def test_overrunning_trainer_is_killed(worker, tmp_path, state_path):
         assert has_exited(hung_pid)
 
 
+@pytest.mark.slow
 async def test_process_is_reused_within_a_tenant_only(worker, tmp_path, state_path):
     pids = []
     async with run_site(worker, write_policy(tmp_path)):
@@ -120,6 +124,7 @@ async def test_task_name_that_is_not_a_name_is_refused(worker, tmp_path):
     assert (release.outcome, release.error_type) == ("refused", "name")
 
 
+@pytest.mark.slow
 async def test_residual_of_an_update_applies_only_after_its_receipt(worker, tmp_path, state_path):
     # The small deltas are 0.38 of an int8 level, so they appear only with a residual.
     fields = {"encoding": "int8", "configs": [{"mode": "uneven"}]}

@@ -161,6 +161,7 @@ def test_box_refuses_tensors_that_differ_from_the_model(trained, expected):
         encode_update(MODEL, trained)
 
 
+@pytest.mark.slow
 @settings(max_examples=300, deadline=None, derandomize=True, database=None)
 @given(st.sampled_from(ENCODINGS), st.integers(0, 10**6), st.binary(max_size=4))
 def test_mutated_update_is_corrupt_and_never_makes_a_sum_infinite(encoding, position, replacement):
@@ -223,6 +224,7 @@ def scan_update(update, layout, encoding, part_sizes, *, digest=None, max_norm=1
             return scanner.compute_accepted_norm(digest or compute_digest(update), max_norm)
 
 
+@pytest.mark.slow
 @settings(max_examples=1000, deadline=None, derandomize=True, database=None)
 @given(
     st.sampled_from(ENCODINGS),

@@ -313,6 +313,7 @@ async def test_invalid_control_message_closes_the_connection(
     assert reason.startswith(expected_reason)
 
 
+@pytest.mark.slow
 async def test_faults_drop_silent_boxes_and_shed_a_minority(start_cluster) -> None:
     injector = await asyncio.to_thread(start_cluster, time_scale=10.0)
     async with contextlib.aclosing(Scenario(injector.cluster)) as scenario:
@@ -339,6 +340,7 @@ async def test_faults_drop_silent_boxes_and_shed_a_minority(start_cluster) -> No
         assert await scenario.pull_published_values() == [2.0]
 
 
+@pytest.mark.slow
 async def test_forgotten_receipt_becomes_no_rejection(scenario: Scenario) -> None:
     async def update_task(**changes) -> None:
         await asyncio.to_thread(scenario.client.update_task, scenario.task, changes)

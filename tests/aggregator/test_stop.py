@@ -14,6 +14,8 @@ from support.waiting import wait_until
 from lomara.config import get_control_offset
 from lomara.protocol.box import Evaluation, EvaluationReceipt
 
+pytestmark = pytest.mark.slow
+
 # The loss is the number of calls so far. Each returns once the file `resume` exists.
 BLOCKING_TRAINER = """
 import time

@@ -351,6 +351,7 @@ async def test_a_subtotal_is_freed_with_its_sums(cluster):
     await wait_until(lambda: buffers.used_bytes == 0)  # A thread may still hold its arguments.
 
 
+@pytest.mark.slow
 def test_models_built_from_subtotals_are_exact():
     options = IngestOptions(
         update_mb=0.1,

@@ -104,6 +104,7 @@ async def call_until_success(cluster, *arguments, **options):
             pass
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("route", "body", "condition"),
     [

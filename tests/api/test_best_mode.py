@@ -14,6 +14,7 @@ from lomara.protocol.patches import apply_change
 SPEC = create_spec(scalars=("auc", "error"), best_metric="auc", best_mode="max")
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("changes", "is_maximal", "has_warning"),
     [

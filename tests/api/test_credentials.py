@@ -99,6 +99,7 @@ async def test_expired_deleted_and_revoked_tokens_enrol_nothing(api_cluster):
     assert api_cluster.state.enrolled_boxes == {}
 
 
+@pytest.mark.slow
 async def test_secret_is_in_neither_the_state_nor_the_log(api_cluster, caplog):
     caplog.set_level("INFO")
     token = await create_token(api_cluster, "north")

@@ -3,6 +3,7 @@
 import asyncio
 
 import aiohttp
+import pytest
 from yarl import URL
 
 from api.cluster import OPERATOR, wait_until
@@ -83,6 +84,7 @@ def test_gaps_are_filled_without_doubling_the_samples():
     assert [sample.time for sample in recorder.samples] == [1, 11, 20, 31, 41, 50]
 
 
+@pytest.mark.slow
 async def test_proxy_takes_the_status_from_a_coordinator_with_a_quorum(api_cluster):
     """The page of the nodes requests only the status, which needs no quorum (7.341)."""
     drivers = api_cluster.drivers

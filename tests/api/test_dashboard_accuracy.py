@@ -2,13 +2,15 @@
 
 from datetime import UTC, datetime
 
+import pytest
+
 from api.browser import open_dashboard, requires_chromium
 from api.cluster import MEMBER, OPERATOR, OTHER_MEMBER, SITE_ADMIN, create_spec, wait_until
 from api.test_status_text import FAMILY, join_box
 from lomara.protocol import link, routes
 from lomara.protocol.box import Release
 
-pytestmark = requires_chromium
+pytestmark = [pytest.mark.slow, requires_chromium]
 
 
 async def test_ended_task_holds_no_slots_and_keeps_its_past_when_deleted(api_cluster):

@@ -4,6 +4,7 @@ import asyncio
 import re
 from datetime import UTC, datetime
 
+import pytest
 from support.three_sites import ZERO_MODEL
 
 from api.browser import open_dashboard, requires_chromium
@@ -12,7 +13,7 @@ from lomara.core.commands import EnrolBox
 from lomara.core.site_state import Usage
 from lomara.protocol import link, routes
 
-pytestmark = requires_chromium
+pytestmark = [pytest.mark.slow, requires_chromium]
 
 
 async def enrol_gateways(cluster):

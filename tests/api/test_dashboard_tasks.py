@@ -10,7 +10,7 @@ from api.cluster import MEMBER, create_spec, wait_until
 from lomara.protocol import api, link, routes
 from lomara.protocol.tasks import PrivacySpec
 
-pytestmark = requires_chromium
+pytestmark = [pytest.mark.slow, requires_chromium]
 MARKUP = "<img src=x onerror=alert(1)><script>alert(2)</script>"
 
 

@@ -17,6 +17,7 @@ def count_audit_entries(cluster, action):
     return sum(entry.action == action for entry in cluster.state.audit_log)
 
 
+@pytest.mark.slow
 async def test_follower_retries_on_the_successor_of_a_paused_leader(api_cluster):
     await api_cluster.submit()
     paused, follower = api_cluster.leader, api_cluster.follower
@@ -28,6 +29,7 @@ async def test_follower_retries_on_the_successor_of_a_paused_leader(api_cluster)
     assert count_audit_entries(api_cluster, "pause_task") == 1
 
 
+@pytest.mark.slow
 async def test_action_that_commits_without_a_reply_takes_effect_once(api_cluster):
     await api_cluster.submit()
     await api_cluster.call(routes.CANCEL_TASK, task="xray")
@@ -48,6 +50,7 @@ async def test_repeated_idempotency_key_does_not_undo_a_later_action(api_cluster
     assert (reply.code, api_cluster.state.tasks["xray"].status) == ("ok", "running")
 
 
+@pytest.mark.slow
 async def test_deposed_leader_never_answers_with_an_old_version(api_cluster):
     await api_cluster.submit()
     deposed = api_cluster.leader
@@ -66,6 +69,7 @@ async def test_deposed_leader_never_answers_with_an_old_version(api_cluster):
     assert reply.code == "no_quorum" or reply.json["number"] == 1
 
 
+@pytest.mark.slow
 async def test_minority_refuses_requests_but_explains_its_status(api_cluster):
     await api_cluster.submit()
     await api_cluster.wait_for_replicas()

@@ -203,6 +203,7 @@ async def elect_successor(api_cluster, slowest_name):
     return await wait_until(lambda: api_cluster.leader)
 
 
+@pytest.mark.slow
 async def test_resignations_rotate_through_all_coordinators(api_cluster, monkeypatch):
     """A site may reach only the coordinator with the longest takeover timeout."""
     monkeypatch.setattr(driver_module, "RESIGNED_TAKEOVER_DELAY_SECONDS", 20.0)
@@ -214,6 +215,7 @@ async def test_resignations_rotate_through_all_coordinators(api_cluster, monkeyp
     assert [await elect_successor(api_cluster, name) for name in expected] == expected
 
 
+@pytest.mark.slow
 async def test_resigning_leader_waits_for_a_follower_that_resigned_before_it(api_cluster):
     follower, partitioned = api_cluster.drivers.keys() - {api_cluster.leader}
     api_cluster.logs[partitioned].is_partitioned = True
@@ -222,6 +224,7 @@ async def test_resigning_leader_waits_for_a_follower_that_resigned_before_it(api
     assert [await elect_successor(api_cluster, name) for name in expected] == expected
 
 
+@pytest.mark.slow
 async def test_earlier_resignation_does_not_delay_a_failover(api_cluster, monkeypatch):
     monkeypatch.setattr(driver_module, "RESIGNED_TAKEOVER_DELAY_SECONDS", 3600.0)
     first = api_cluster.leader

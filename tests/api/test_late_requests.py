@@ -62,6 +62,7 @@ async def start_delayed_call(monkeypatch, call, operation):
     return task, released
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("route", "body"), TASK_ACTIONS, ids=lambda x: getattr(x, "name", ""))
 async def test_delayed_action_does_not_reach_the_next_task(api_cluster, monkeypatch, route, body):
     await submit_family(api_cluster)
@@ -81,6 +82,7 @@ async def test_delayed_action_does_not_reach_the_next_task(api_cluster, monkeypa
     assert (await api_cluster.call(route, body, headers=headers, **path)).code == "ok"
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_submitted", [True, False])
 async def test_refused_request_stays_refused_under_the_next_leader(api_cluster, is_submitted):
     if is_submitted:
@@ -98,6 +100,7 @@ async def test_refused_request_stays_refused_under_the_next_leader(api_cluster, 
     assert "xray" in api_cluster.state.tasks
 
 
+@pytest.mark.slow
 async def test_request_from_before_a_revocation_has_no_effect_after_it_ends(api_cluster):
     await api_cluster.submit()
     headers = await get_start_headers(api_cluster)
@@ -202,6 +205,7 @@ async def test_malformed_start_time_is_refused_by_name(api_cluster, value):
     assert reply.code == "invalid" and api.START_TIME_HEADER in reply.json["message"]
 
 
+@pytest.mark.slow
 async def test_refusals_of_one_caller_do_not_expire_the_request_of_another(
     api_cluster, monkeypatch
 ):

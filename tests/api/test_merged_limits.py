@@ -14,6 +14,8 @@ from lomara.protocol.tasks import Member, OptimizerSpec
 from lomara.protocol.tensors import serialize_tensors, view_tensors
 from lomara.protocol.tensors.layout import get_header_size
 
+pytestmark = pytest.mark.slow
+
 FAMILY = {"merge_family": "chest", "head_tensors": ("head*",)}
 
 

@@ -18,6 +18,7 @@ from lomara.storage.peers import BlobPeers
 from lomara.transport.connection import Connection
 
 
+@pytest.mark.slow
 async def test_pull_avoids_a_holder_with_a_stalled_disk(api_cluster):
     await api_cluster.submit()
     holders = [worker for worker in api_cluster.workers.values() if worker.blobs]
@@ -71,6 +72,7 @@ async def test_submission_uses_a_drained_node_when_another_disk_is_full(api_clus
     assert api_cluster.workers[drained].blobs.keys() == api_cluster.workers[healthy].blobs.keys()
 
 
+@pytest.mark.slow
 async def test_leader_resigns_only_if_a_follower_reaches_the_missing_aggregators(api_cluster):
     term = api_cluster.drivers[api_cluster.leader].get_term()
     api_cluster.silent_nodes.update(AGGREGATORS)

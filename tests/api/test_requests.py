@@ -39,6 +39,7 @@ async def test_bad_requests_are_refused_with_the_cause(api_cluster):
         assert expected_text in reply.json["message"]
 
 
+@pytest.mark.slow
 async def test_random_input_never_causes_a_server_error(api_cluster):
     await api_cluster.submit()
     generator = random.Random(0)

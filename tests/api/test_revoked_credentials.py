@@ -34,6 +34,7 @@ async def test_token_is_deleted_while_the_clock_is_ahead(api_cluster, monkeypatc
     assert (await enrol_box(api_cluster, token)).code == "unauthenticated"
 
 
+@pytest.mark.slow
 async def test_open_link_of_a_replaced_node_is_ended(api_cluster):
     name, directory, leader = AGGREGATORS[0], api_cluster.directory, api_cluster.leader
     url = f"https://{api_cluster.get_address(leader)}{link.LINK_PATH}"
@@ -67,6 +68,7 @@ def test_worker_refuses_a_revoked_operator():
     policy.check_role(Peer(Identity("box", OPERATOR.name, "north"), math.inf), "box")
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("role", "is_partitioned"),
     [("leader", False), ("follower", False), ("follower", True)],
@@ -98,6 +100,7 @@ async def test_revocation_ends_a_download_in_progress(
             await response.read()
 
 
+@pytest.mark.slow
 async def test_download_continues_once_its_coordinator_has_a_leader_again(api_cluster, monkeypatch):
     monkeypatch.setattr(local_handlers, "DOWNLOAD_CONFIRMATION_SECONDS", 60)
     model = bytes(serialize_tensors({"weight": np.zeros(16_000_000, np.float32)}))

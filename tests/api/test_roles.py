@@ -162,6 +162,7 @@ async def prepare_requests(cluster):
     return call_route
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("node_role", ["leader", "follower"])
 async def test_each_route_admits_exactly_its_callers(api_cluster, node_role):
     call_route = await prepare_requests(api_cluster)

@@ -1,8 +1,12 @@
 import gc
 import weakref
 
+import pytest
+
 from api.cluster import wait_until
 from lomara.coordinator import driver as driver_module
+
+pytestmark = pytest.mark.slow
 
 
 async def test_deposed_leader_frees_its_state_before_it_loads_another(api_cluster, monkeypatch):

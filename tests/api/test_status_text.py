@@ -23,6 +23,7 @@ def get_share(cluster):
     return cluster.drivers[cluster.leader].controller.explain_share("xray")
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("setting", "value"),
     [

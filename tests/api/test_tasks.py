@@ -24,6 +24,7 @@ async def pull_model(cluster, version="latest"):
     return await cluster.call(routes.PULL_MODEL, task="xray", version=version)
 
 
+@pytest.mark.slow
 async def test_submission_stores_two_copies_and_warns_of_an_empty_fleet(api_cluster):
     reply = await api_cluster.submit(model=LARGE_MODEL)
     assert reply.json["digest"] == compute_digest(LARGE_MODEL)
@@ -154,6 +155,7 @@ async def test_family_shows_its_affinity_and_splits_on_request(api_cluster):
     assert (family["groups"], family["measuring"]) == (body["groups"], False)
 
 
+@pytest.mark.slow
 async def test_unrelated_tenants_keep_their_own_affinities_under_one_family_name(api_cluster):
     api_cluster.join_boxes({"north-1": "north"})
     expected = []
@@ -170,6 +172,7 @@ async def test_unrelated_tenants_keep_their_own_affinities_under_one_family_name
     assert [item["tenants"] for item in families] == [["radiology"], ["cardiology"]]
 
 
+@pytest.mark.slow
 async def test_backup_reads_a_blob_that_was_released_after_the_snapshot(api_cluster):
     await api_cluster.submit()
     state = Controller.load((await api_cluster.call(routes.CREATE_SNAPSHOT)).body).state
@@ -191,6 +194,7 @@ async def test_snapshot_comes_from_a_follower_that_has_caught_up(api_cluster, mo
         assert node in Controller.load(reply.body).state.tasks
 
 
+@pytest.mark.slow
 async def test_draining_never_leaves_fewer_nodes_than_copies(api_cluster):
     async def drain_node(name):
         return await api_cluster.send("PUT", routes.DRAIN_NODE.format_path(node=name))
@@ -204,6 +208,7 @@ async def test_draining_never_leaves_fewer_nodes_than_copies(api_cluster):
     assert endpoints["control_addresses"] == expected
 
 
+@pytest.mark.slow
 async def test_draining_node_takes_a_copy_while_another_is_down(api_cluster):
     await api_cluster.send("PUT", routes.DRAIN_NODE.format_path(node="store0"))
     api_cluster.silent_nodes.add("store1")
@@ -212,6 +217,7 @@ async def test_draining_node_takes_a_copy_while_another_is_down(api_cluster):
     assert (await api_cluster.submit()).code == "ok"
 
 
+@pytest.mark.slow
 async def test_extreme_but_valid_specs_leave_the_leader_running(api_cluster):
     generator, leader = random.Random(0), api_cluster.leader
     floats, integers = [5e-324, 1e-9, 1.0, 1e15], [1, 10**15]
@@ -233,6 +239,7 @@ async def test_extreme_but_valid_specs_leave_the_leader_running(api_cluster):
     assert (api_cluster.leader, api_cluster.state.epoch) == (leader, 1)
 
 
+@pytest.mark.slow
 async def test_change_warns_of_a_task_key_that_it_adds_to_the_config(api_cluster):
     await api_cluster.submit()
     body = {"changes": {"config": {"max_versions": 5}}}
@@ -242,6 +249,7 @@ async def test_change_warns_of_a_task_key_that_it_adds_to_the_config(api_cluster
     assert any("config.max_versions goes to the trainer" in x for x in reply.json["warnings"])
 
 
+@pytest.mark.slow
 async def test_site_task_has_no_unset_key_that_an_earlier_client_would_refuse(api_cluster):
     api_cluster.join_boxes({"north-1": "north"})
     await api_cluster.submit()
@@ -252,6 +260,7 @@ async def test_site_task_has_no_unset_key_that_an_earlier_client_would_refuse(ap
     assert task["spec"].keys() >= {"bundle", "privacy", "best_metric", "best_mode"}
 
 
+@pytest.mark.slow
 async def test_change_warns_of_an_absent_config_key_that_it_removes(api_cluster):
     await api_cluster.submit(create_spec(config={"rate": 1}))
     body = {"changes": {"config": {"rate": None, "rtae": None}}}

@@ -5,6 +5,8 @@ import pytest
 from api.cluster import SITE_ADMIN, create_spec
 from lomara.protocol import routes
 
+pytestmark = pytest.mark.slow
+
 
 @pytest.mark.parametrize(
     ("is_deleted", "body", "expected_code", "expected_tenants"),

@@ -20,6 +20,8 @@ from lomara.coordinator import driver
 from lomara.leadership.round_trips import RoundTripMonitor
 from lomara.protocol.link import BoxLeft, WorkerInfo
 
+pytestmark = pytest.mark.slow
+
 
 class LinkedWorker:
     def __init__(self, config):

@@ -37,6 +37,7 @@ def resumed() -> Iterator[threading.Event]:
     event.set()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("has_sent_header", [False, True])
 def test_download_leaves_a_paused_coordinator(servers, resumed, has_sent_header) -> None:
     def pause_coordinator(handler: Handler) -> None:
@@ -49,6 +50,7 @@ def test_download_leaves_a_paused_coordinator(servers, resumed, has_sent_header)
     assert not resumed.is_set()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_network_stalled", [False, True])
 def test_download_stays_with_a_slow_coordinator(servers, is_network_stalled) -> None:
     model_requests = []
@@ -66,6 +68,7 @@ def test_download_stays_with_a_slow_coordinator(servers, is_network_stalled) -> 
     assert len(model_requests) == 1
 
 
+@pytest.mark.slow
 def test_upload_continues_after_a_stall(servers, monkeypatch) -> None:
     handle_request, body = Handler.do_POST, bytes(range(256)) * 100_000
 
@@ -81,6 +84,7 @@ def test_upload_continues_after_a_stall(servers, monkeypatch) -> None:
     assert [content == body for _, content in servers.requests] == [True]
 
 
+@pytest.mark.slow
 async def test_transfer_through_an_https_proxy_outlasts_the_read_timeout(servers, monkeypatch):
     async def copy_bytes(reader, writer) -> None:
         with contextlib.closing(writer), contextlib.suppress(OSError):

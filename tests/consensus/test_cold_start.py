@@ -33,6 +33,7 @@ def list_group_names(reports: dict[str, DiskReport], names: Iterable[str]) -> li
     return [group.resumed_names + group.reset_names for group in groups]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("node_count", [3, 5])
 def test_no_group_can_elect_a_leader_that_lacks_a_committed_write(node_count: int) -> None:
     names = [f"node{index}" for index in range(node_count)]

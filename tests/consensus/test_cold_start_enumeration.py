@@ -19,6 +19,8 @@ from lomara.consensus.peers import DiskReport, Prepare, Release, Start, Supervis
 from lomara.consensus.wal import LogRank
 from lomara.runtime.backoff import Backoff
 
+pytestmark = pytest.mark.slow
+
 NODES = {f"node{i}": NodeSpec(name=f"node{i}", base_port=7400 + 20 * i) for i in range(5)}
 PEER_URLS = {name: get_peer_url(node) for name, node in NODES.items()}
 NAMES_BY_URL = {url: name for name, url in PEER_URLS.items()}

@@ -13,6 +13,8 @@ from lomara.core.commands import EnrolBox
 from lomara.core.state import ClusterState
 from lomara.leadership.formats import encode_batch, encode_snapshot
 
+pytestmark = pytest.mark.slow
+
 SNAPSHOT = encode_snapshot(ClusterState(copy_count=1, enrolled_boxes={"first": "north"}), b"")
 BATCH = encode_batch([EnrolBox("second", "south")])
 # The stored bytes, and the offset in them of the byte to change.

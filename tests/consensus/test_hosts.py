@@ -94,6 +94,7 @@ def etcd(tmp_path: Path) -> Iterator[EtcdCluster]:
         yield cluster
 
 
+@pytest.mark.slow
 async def test_member_rejoins_while_a_lost_host_does_not_resolve(etcd: EtcdCluster) -> None:
     await etcd.commit("node0", b"before")
     etcd.kill("node1")

@@ -168,6 +168,7 @@ async def test_seed_begins_only_an_empty_log(etcd: EtcdCluster, log: ReplicatedL
     assert await acquire_log(log) == (41, 1)
 
 
+@pytest.mark.slow
 async def test_defragmentation_returns_the_space_of_a_replaced_snapshot(
     etcd: EtcdCluster, log: ReplicatedLog, monkeypatch: pytest.MonkeyPatch
 ) -> None:

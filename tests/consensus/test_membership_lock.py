@@ -14,6 +14,8 @@ from lomara.consensus.client import EtcdError
 from lomara.consensus.endpoints import create_etcd_client, get_client_url
 from lomara.consensus.membership import Membership, read_membership
 
+pytestmark = pytest.mark.slow
+
 NO_SPACE = os.strerror(errno.ENOSPC)
 
 

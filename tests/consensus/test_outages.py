@@ -33,6 +33,8 @@ from lomara.runtime.toml import save_toml
 from lomara.simulation.faults.disks import copy_disk, roll_back_disk, wipe_disk
 from lomara.storage.blob_store import BlobStore
 
+pytestmark = pytest.mark.slow
+
 TIMEOUT_SECONDS = 90
 TEST_KEY = PREFIX + b"test"
 

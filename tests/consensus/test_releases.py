@@ -14,6 +14,7 @@ from lomara.consensus.binary import find_etcd, find_pinned_etcd
 SYNC_SECONDS = 0.2
 
 
+@pytest.mark.slow
 @pytest.mark.skipif(not shutil.which("strace"), reason="strace delays etcd's syncs")
 def test_sole_voter_commits_only_after_its_sync(tmp_path: Path) -> None:
     delay = f"inject=fdatasync:delay_enter={SYNC_SECONDS * 1e6:.0f}"

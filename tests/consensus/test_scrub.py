@@ -25,6 +25,8 @@ from lomara.deployment.node_list import confirm_node_list
 from lomara.leadership.formats import encode_batch
 from lomara.protocol.errors import LomaraError
 
+pytestmark = pytest.mark.slow
+
 BATCH = encode_batch([EnrolBox("first", "north")])
 FORMAT_2_BATCH = b"\2" + msgspec.msgpack.encode([EnrolBox("second", "south")])
 LATER_BATCH = b"\2" + msgspec.msgpack.encode([EnrolBox("third", "western")])

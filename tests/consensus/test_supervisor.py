@@ -18,6 +18,8 @@ from lomara.deployment.membership import connect_operator
 from lomara.protocol.errors import LomaraError
 from lomara.simulation.faults.disks import copy_disk, roll_back_disk, wipe_disk
 
+pytestmark = pytest.mark.slow
+
 
 @pytest.fixture
 def etcd(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[EtcdCluster]:

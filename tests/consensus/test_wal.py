@@ -63,6 +63,7 @@ def test_entries_after_a_corrupt_record_do_not_count(
     assert get_rank(tmp_path, content.replace(MARKER, MARKER.upper())) == torn_rank
 
 
+@pytest.mark.slow
 def test_damage_never_raises_the_rank(
     segment: tuple[bytes, dict[str, str]], tmp_path: Path
 ) -> None:
@@ -89,6 +90,7 @@ def etcd(tmp_path: Path) -> Iterator[EtcdCluster]:
         yield cluster
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("snapshot_count", [3, 5000])
 async def test_configuration_is_that_of_etcd(
     etcd: EtcdCluster, snapshot_count: int, tmp_path: Path
@@ -116,6 +118,7 @@ async def test_configuration_is_that_of_etcd(
     assert [item.name for item in members if item.id == summary.member_id] == ["node0"]
 
 
+@pytest.mark.slow
 async def test_recovery_keeps_entries_beyond_the_stored_commit_index(etcd: EtcdCluster) -> None:
     """A survivor cannot tell such an entry from one that a lost leader has confirmed."""
     config, key = etcd.get_config("node0"), PREFIX + b"test"

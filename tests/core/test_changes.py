@@ -202,6 +202,7 @@ def test_epsilon_bounds_the_exact_gaussian_mechanism_closely(noise_multiplier, c
     assert compute_delta(epsilon) <= 1e-6 < compute_delta(0.85 * epsilon)
 
 
+@pytest.mark.slow
 def test_noise_too_small_for_one_version_is_refused():
     with pytest.raises(LomaraError, match=r"above privacy\.max_epsilon=8"):
         plan_budget(PrivacySpec(1.0, 8.0, noise_multiplier=0.001), None)

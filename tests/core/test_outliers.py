@@ -153,6 +153,7 @@ def test_deletion_releases_a_held_sum():
     assert not scenario.state.blobs
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("batch_size", [1, 64])
 @pytest.mark.parametrize("direction", [1, -1])
 @pytest.mark.parametrize(

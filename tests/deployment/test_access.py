@@ -48,6 +48,7 @@ def test_health_check_of_a_load_balancer_succeeds(
         assert connection.makefile("rb").readline().split()[1] == b"200"
 
 
+@pytest.mark.slow
 def test_fleet_profile_exists_only_on_request(tmp_path: Path) -> None:
     run_lomara("init", "--directory", tmp_path / "default").check_returncode()
     assert not (tmp_path / "default/fleet").exists()
@@ -85,6 +86,7 @@ async def test_revoking_the_fleet_user_disconnects_its_boxes(
         assert "welcome" in (await join(Credentials(tmp_path / "new")))[1]
 
 
+@pytest.mark.slow
 def test_mistyped_tenant_and_user_are_refused(cluster: LocalCluster, tmp_path: Path) -> None:
     profile = ("--profile", cluster.directory.operator_directory)
     with cluster.create_client() as client:

@@ -36,6 +36,7 @@ def backup(tmp_path_factory: pytest.TempPathFactory) -> tuple[Path, dict[int, st
     raise AssertionError("no backup held an unpublished update")
 
 
+@pytest.mark.slow
 def test_restored_cluster_keeps_versions_and_publishes_waiting_updates_once(
     backup: tuple[Path, dict[int, str], set[str]], tmp_path: Path
 ) -> None:
@@ -76,6 +77,7 @@ def test_restore_refuses_an_incomplete_or_corrupt_backup(
     assert not list(tmp_path.glob("cluster/nodes/*/data/bootstrap"))
 
 
+@pytest.mark.slow
 def test_backup_saves_the_other_tasks_and_names_the_one_with_a_lost_blob(tmp_path: Path) -> None:
     keys = {"dataset": "data", "trainer": "trainer", "train_seconds": 1, "round_seconds": 60}
     backup_directory = tmp_path / "backup"

@@ -13,6 +13,8 @@ from lomara.deployment.local import LocalCluster
 from lomara.deployment.membership import connect_operator, drain_node
 from lomara.protocol.errors import LomaraError
 
+pytestmark = pytest.mark.slow
+
 
 async def remove_node(directory, name, **options):
     async with connect_operator(ClusterDirectory(directory)) as operator:

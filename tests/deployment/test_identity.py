@@ -76,6 +76,7 @@ def private_cluster(tmp_path):
         yield cluster
 
 
+@pytest.mark.slow
 async def test_update_of_a_lost_history_enters_no_other_task(private_cluster, tmp_path):
     """The backup lacks the box, and its first lease in each history is for another task."""
     cluster, credentials = private_cluster, Credentials(tmp_path / "box")
@@ -100,6 +101,7 @@ async def test_update_of_a_lost_history_enters_no_other_task(private_cluster, tm
         assert [task.acknowledged_count for task in client.list_tasks()] == [0, 0, 1]
 
 
+@pytest.mark.slow
 def test_restore_to_an_earlier_version_keeps_the_trainer_state(private_cluster, tmp_path):
     cluster, directory = private_cluster, tmp_path / "box"
     with cluster.create_client() as client:
@@ -115,6 +117,7 @@ def test_restore_to_an_earlier_version_keeps_the_trainer_state(private_cluster, 
     assert read_base_versions(directory, "task") == [0, 1, 2, 0, 1, 2]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("encoding", ["int8", "bfloat16"])
 def test_task_inherits_nothing_from_a_deleted_one_of_its_name(client, tmp_path, encoding):
     directory = tmp_path / f"box-{encoding}"

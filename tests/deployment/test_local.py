@@ -36,6 +36,7 @@ def has_exited(process: psutil.Process) -> bool:
         return True
 
 
+@pytest.mark.slow
 def test_paused_node_dies_with_the_process_that_started_it(tmp_path: Path) -> None:
     with start_child(
         [sys.executable, "-c", OWNER_SCRIPT, str(tmp_path)], stdout=subprocess.PIPE
@@ -47,6 +48,7 @@ def test_paused_node_dies_with_the_process_that_started_it(tmp_path: Path) -> No
     wait_until(lambda: all(map(has_exited, processes)))
 
 
+@pytest.mark.slow
 def test_up_restarts_crashed_servers_and_down_leaves_nothing(tmp_path: Path) -> None:
     cluster = LocalCluster(ClusterDirectory(tmp_path))
     try:
@@ -125,6 +127,7 @@ def test_only_separate_aggregators_divides_the_roles(tmp_path: Path, options, ex
         assert [node.roles for node in cluster.config.nodes] == expected_roles
 
 
+@pytest.mark.slow
 def test_cluster_is_ready_although_its_operator_is_revoked(tmp_path: Path) -> None:
     """`lomara up` kills the nodes unless they become ready (7.323)."""
     with LocalCluster.create(tmp_path / "cluster", 1) as cluster, cluster.create_client() as client:

@@ -13,6 +13,8 @@ from lomara.deployment.membership import drain_node
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tasks import TaskSpec
 
+pytestmark = pytest.mark.slow
+
 
 def test_drain_is_refused_for_a_last_copy_but_not_for_a_lost_blob(tmp_path: Path) -> None:
     keys = {"dataset": "data", "trainer": "trainer", "train_seconds": 1, "round_seconds": 60}

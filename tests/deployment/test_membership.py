@@ -16,6 +16,8 @@ from lomara.deployment.local import LocalCluster
 from lomara.protocol.errors import LomaraError
 from lomara.simulation.faults.injector import FaultInjector
 
+pytestmark = pytest.mark.slow
+
 StartCluster = Callable[..., FaultInjector]
 
 

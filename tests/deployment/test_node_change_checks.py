@@ -15,6 +15,8 @@ from lomara.deployment.membership import connect_operator
 from lomara.gateway.policy import GatewayPolicy
 from lomara.protocol.errors import LomaraError
 
+pytestmark = pytest.mark.slow
+
 
 @pytest.fixture
 def etcd(tmp_path: Path):

@@ -22,6 +22,8 @@ from lomara.deployment.reissue import reissue_certificates
 from lomara.runtime.toml import save_toml
 from lomara.security.credentials import Credentials
 
+pytestmark = pytest.mark.slow
+
 
 @pytest.fixture(autouse=True)
 def extend_status_timeout(monkeypatch: pytest.MonkeyPatch) -> None:

@@ -27,6 +27,8 @@ from lomara.leadership.formats import decode_snapshot
 from lomara.protocol.errors import LomaraError
 from lomara.runtime.toml import save_toml
 
+pytestmark = pytest.mark.slow
+
 
 async def recover_quorum(etcd, *survivor_names):
     async def have_no_quorum():

@@ -62,6 +62,7 @@ def describe_access(state):
     return state.site_rules, state.enrolled_boxes, state.enrolled_gateways, tokens
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(12))
 async def test_restore_keeps_every_confirmed_change_or_is_refused(deployment, seed):
     generator = random.Random(seed)
@@ -152,6 +153,7 @@ async def test_clock_step_does_not_order_the_records(deployment):
     assert deployment.state.site_rules["north"].is_paused
 
 
+@pytest.mark.slow
 async def test_restrictions_of_two_clusters_are_combined(deployment, tmp_path):
     second = Deployment(tmp_path / "second")
     await approve_bundle(deployment)

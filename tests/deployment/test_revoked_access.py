@@ -30,6 +30,8 @@ from lomara.security.credentials import Credentials
 from lomara.security.identity import Identity
 from lomara.simulation.faults.disks import wipe_disk
 
+pytestmark = pytest.mark.slow
+
 
 def test_restore_keeps_later_revocations_and_site_rules(tmp_path: Path) -> None:
     backup_directory = tmp_path / "backup"

@@ -20,6 +20,7 @@ def get_start_error(cluster: LocalCluster) -> str:
     return caught.value.message
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("coordinator_count", "option", "expected_cause"),
     [
@@ -45,6 +46,7 @@ def test_port_in_use_is_named(tmp_path: Path, offset: int) -> None:
         assert f"port {port}: Address already in use" in get_start_error(cluster)
 
 
+@pytest.mark.slow
 async def test_new_cluster_that_lacks_a_node_is_not_advised_to_recover(tmp_path: Path) -> None:
     with contextlib.closing(LocalCluster.create(tmp_path)) as local:
         etcd = EtcdCluster(local)

@@ -1,6 +1,10 @@
 """The servers import nothing from the directory in which they are started."""
 
+import pytest
+
 from lomara.deployment.local import LocalCluster
+
+pytestmark = pytest.mark.slow
 
 
 def test_project_files_do_not_replace_the_servers_modules(tmp_path, monkeypatch):

@@ -7,6 +7,8 @@ import pytest
 from deterministic.cluster import run_seed
 from deterministic.gateway_cluster import GatewayCluster
 
+pytestmark = pytest.mark.slow
+
 SEED_COUNT = 40 if os.environ.get("CI") else 20
 
 

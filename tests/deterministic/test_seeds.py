@@ -10,9 +10,14 @@ from lomara.leadership import controller
 from lomara.protocol.link import LINK_HEARTBEAT_SECONDS
 
 SEED_COUNT = 300 if os.environ.get("CI") else 40
+FAST_SEED_COUNT = 8
+SEEDS = [
+    *range(FAST_SEED_COUNT),
+    *(pytest.param(seed, marks=pytest.mark.slow) for seed in range(FAST_SEED_COUNT, SEED_COUNT)),
+]
 
 
-@pytest.mark.parametrize("seed", range(SEED_COUNT))
+@pytest.mark.parametrize("seed", SEEDS)
 def test_promises_hold_under_seeded_faults(seed):
     cluster = run_seed(seed)
     assert any(cluster.auditor.answers.values())
@@ -22,6 +27,7 @@ def test_seed_replays_the_same_log():
     assert run_seed(1).store.batches == run_seed(1).store.batches
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(10))
 def test_seed_with_the_batching_of_a_large_cluster(seed, monkeypatch):
     """Grants are then decided during an append, and frames carry the orders of several batches."""

@@ -10,6 +10,8 @@ from lomara.core.commands import SetSiteRules
 from lomara.core.task_records import get_records
 from lomara.protocol.site_api import SiteRules
 
+pytestmark = pytest.mark.slow
+
 
 class RestrictedCluster(cluster_module.Cluster):
     async def _administer(self):

@@ -8,6 +8,8 @@ from deterministic.cluster import run_seed
 from lomara.coordinator import term
 from lomara.protocol.link import LINK_HEARTBEAT_SECONDS
 
+pytestmark = pytest.mark.slow
+
 SEED_COUNT = 100 if os.environ.get("CI") else 20
 
 

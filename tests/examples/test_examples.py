@@ -10,6 +10,8 @@ import pytest
 
 from lomara.deployment.local import LocalCluster
 
+pytestmark = pytest.mark.slow
+
 RUN_SCRIPT = Path(__file__).parents[2] / "examples" / "run.py"
 
 

@@ -9,6 +9,8 @@ from pathlib import Path
 
 import pytest
 
+pytestmark = pytest.mark.slow
+
 RUN_SCRIPT = Path(__file__).parents[2] / "examples" / "run.py"
 
 

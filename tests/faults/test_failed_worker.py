@@ -8,6 +8,8 @@ from support.scripted_worker import wait_until
 
 from lomara.protocol.box import Receipt
 
+pytestmark = pytest.mark.slow
+
 FAILING_NODE = "node3"
 
 

@@ -16,6 +16,8 @@ from lomara.simulation.faults.injector import FaultInjector
 from lomara.simulation.workload import WorkloadEvent
 from lomara.verification.history import Event, FaultEnd, FaultStart
 
+pytestmark = pytest.mark.slow
+
 StartCluster = Callable[..., FaultInjector]
 
 

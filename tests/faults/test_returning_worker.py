@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 
 import numpy as np
+import pytest
 from support.held_boxes import UPDATE, HeldHost, start_box, submit_task
 from support.scripted_worker import wait_until
 from support.waiting import run_ready_callbacks
@@ -13,6 +14,8 @@ from lomara.protocol.box import Receipt
 from lomara.protocol.tensors import serialize_tensors
 from lomara.protocol.values import BYTES_PER_MEGABIT
 from lomara.simulation.faults.gateways import GatewayPlan
+
+pytestmark = pytest.mark.slow
 
 UPLOAD_SECONDS = 16
 # Too large for a channel, so its transfer outlives the control connection.

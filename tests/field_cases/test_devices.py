@@ -1,11 +1,14 @@
 """Real agents with default settings, a large model and a wrong clock."""
 
 import numpy as np
+import pytest
 from independent.faults import enable_host_faults
 from support.agents import run_agent
 from support.policies import write_policy
 
 from lomara.client import TaskSpec
+
+pytestmark = pytest.mark.slow
 
 
 def create_spec(name, max_versions):

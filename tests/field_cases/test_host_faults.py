@@ -1,7 +1,10 @@
 """Bad disks and wrong clocks on real nodes under load, judged by the independent checker."""
 
+import pytest
 from independent.checker import find_violations
 from independent.scenario import Scenario, run_scenario
+
+pytestmark = pytest.mark.slow
 
 
 def test_promises_hold_through_bad_disks_and_clock_jumps(tmp_path):

@@ -1,5 +1,6 @@
 """Cases that the scheduler meets in virtual time."""
 
+import pytest
 from msgspec.structs import replace
 from support.scheduling import create_boxes, create_task, create_workload
 
@@ -7,6 +8,8 @@ from lomara.simulation.virtual.simulator import Simulator
 from lomara.simulation.workload import Scale, load_workload
 from lomara.verification.history import LeaseEnd, VersionPublished
 from lomara.verification.report import create_report
+
+pytestmark = pytest.mark.slow
 
 
 def test_nearly_equal_shares_converge_without_a_preemption_loop():

@@ -3,6 +3,7 @@
 import asyncio
 
 import aiohttp
+import pytest
 from independent.api_client import ApiClient
 from independent.box_client import Box
 from independent.record import Record
@@ -10,6 +11,8 @@ from independent.scenario import CAPACITY, create_model, create_spec
 from support.waiting import wait_until
 
 from lomara.simulation.ingest.run import IngestOptions, run_ingest
+
+pytestmark = pytest.mark.slow
 
 
 def test_peak_memory_does_not_grow_with_the_update_count():

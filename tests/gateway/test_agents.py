@@ -17,6 +17,8 @@ from lomara.config import NODE_FILE_NAME, NodeSettings
 from lomara.deployment.local import LocalCluster
 from lomara.runtime.toml import load_toml, save_toml
 
+pytestmark = pytest.mark.slow
+
 QUICK = {"train_seconds": 1, "round_seconds": 100, "max_staleness": 0}
 
 

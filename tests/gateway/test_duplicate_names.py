@@ -5,11 +5,14 @@ import contextlib
 import shutil
 from unittest import mock
 
+import pytest
 from support.gateways import Gateway
 from support.waiting import wait_until, wait_until_async
 
 from lomara.agent.box import Box
 from lomara.protocol.box import Capacity
+
+pytestmark = pytest.mark.slow
 
 
 async def test_duplicate_box_waits_until_the_other_leaves(create_box, caplog):

@@ -3,8 +3,11 @@
 import asyncio
 import json
 
+import pytest
 from gateway.test_held_updates import start_leases, wait_in_thread
 from support.gateways import submit_task
+
+pytestmark = pytest.mark.slow
 
 
 async def test_gateway_is_offline_until_it_can_log_its_sum(client, start_gateway, create_box):

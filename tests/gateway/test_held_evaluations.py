@@ -12,6 +12,8 @@ from support.waiting import wait_until
 from lomara.protocol.box import Evaluation, Grant, Release
 from lomara.protocol.placement import rank_workers
 
+pytestmark = pytest.mark.slow
+
 # Stops the clocks of the worker's drain and of its parent's SIGKILL. test_draining.py has both.
 CLOCK_INJECTOR = """
 import logging, sys, types

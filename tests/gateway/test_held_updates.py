@@ -10,6 +10,8 @@ from support.waiting import wait_until
 
 from lomara.protocol.box import Evaluation, Receipt, Rejection, Release, Resolve
 
+pytestmark = pytest.mark.slow
+
 
 async def start_leases(create_box, site, count):
     boxes = [await create_box(site, index) for index in range(count)]

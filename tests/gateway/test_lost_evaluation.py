@@ -17,6 +17,8 @@ from lomara.protocol.evaluation_scopes import CLUSTER_SCOPE
 from lomara.security.identity import Identity
 from lomara.security.profile import load_profile
 
+pytestmark = pytest.mark.slow
+
 # Ends the connection instead of sending the first evaluation. Its lease runs until the next one.
 LOSS_INJECTOR = """
 from lomara.agent.box import Box

@@ -12,6 +12,7 @@ from lomara.gateway.held import HeldUpdates, UpdateRecord
 from lomara.transport.messages import Upload
 
 
+@pytest.mark.slow
 async def test_gateway_leaves_its_boxes_to_another_until_it_can_save_members(
     cluster, client, start_gateway, create_box, tmp_path
 ):

@@ -14,6 +14,8 @@ from support.waiting import wait_until
 from lomara.deployment.local import LocalCluster
 from lomara.protocol.tasks import TaskSpec
 
+pytestmark = pytest.mark.slow
+
 OWN_KEYS = {
     "common": {"scalars": ("prevalence",)},
     "rare": {},

@@ -177,6 +177,7 @@ def create_random_rounds(seed, min_sum_size, fault, sites):
     return rounds
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(10))
 @pytest.mark.parametrize("min_sum_size", [1, 2, 3])
 @pytest.mark.parametrize(
@@ -191,6 +192,7 @@ def test_gateways_change_no_verdict(fault, sites, min_sum_size, seed):
     assert rounds[0].keys() - results[-1] == ({"a0"} if is_faulty else set())
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(10))
 @pytest.mark.parametrize("min_sum_size", [2, 3])
 def test_mean_norms_of_other_sites_move_a_gradual_verdict_by_one_version(min_sum_size, seed):

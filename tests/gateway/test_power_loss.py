@@ -102,6 +102,7 @@ def test_failing_disk_gets_few_rewrites(tmp_path, monkeypatch):
     assert len(list(tmp_path.iterdir())) == 2
 
 
+@pytest.mark.slow
 async def test_gateway_fsyncs_a_held_update(
     client, start_gateway, create_box, tmp_path, monkeypatch
 ):
@@ -122,6 +123,7 @@ class UploadRestartedError(Exception):
     pass
 
 
+@pytest.mark.slow
 @pytest.mark.xfail(strict=True, raises=UploadRestartedError, reason="K28")
 async def test_partial_upload_resumes_after_a_restart(client, start_gateway, create_box):
     gateway = await asyncio.to_thread(start_gateway, "partial")

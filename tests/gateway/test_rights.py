@@ -20,6 +20,8 @@ from lomara.security.credentials import Credentials
 from lomara.transport.messages import Continue, Download, GetBlob, PutSum, SumAccepted, SumMember
 from lomara.transport.pool import ConnectionPool, receive_reply
 
+pytestmark = pytest.mark.slow
+
 
 class Sites:
     """Two sites with one leased box each, and the certificate of the first one's gateway."""

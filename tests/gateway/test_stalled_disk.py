@@ -3,10 +3,13 @@
 import asyncio
 import os
 
+import pytest
 from gateway.test_held_updates import start_leases
 from support.gateways import submit_task
 
 from lomara.protocol.box import Grant, Receipt
+
+pytestmark = pytest.mark.slow
 
 STALL_INJECTOR = """
 import os, shutil, time

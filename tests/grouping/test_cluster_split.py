@@ -77,6 +77,7 @@ def test_each_model_type_splits_as_planted_when_the_leader_is_killed_at_the_spli
         ), f"{task.name} has no stale update"
 
 
+@pytest.mark.slow
 def test_each_task_keeps_its_share_when_the_leader_is_killed_at_each_split():
     workload = load_workload(WORKLOAD_PATH)
     for _ in EXPECTED_GROUPS:

@@ -137,6 +137,7 @@ def test_measured_affinity_recovers_the_planted_partition(layout):
     assert run.groups == group_by_cluster(federation.task_names, LAYOUTS[layout])
 
 
+@pytest.mark.slow
 def test_merge_and_split_beats_independent_training_at_equal_cost():
     federation = create_federation("3+3", seed=100)
     singletons = [[name] for name in federation.task_names]

@@ -132,6 +132,7 @@ async def test_message_rate_is_limited(client: ControlClient) -> None:
     assert (message.data, message.extra.partition(":")[0]) == (1013, "overloaded")
 
 
+@pytest.mark.slow
 async def test_missing_hello_and_missing_heartbeats_end_the_connection(
     client: ControlClient,
 ) -> None:

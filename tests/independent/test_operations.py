@@ -111,6 +111,7 @@ def exceed_uplink(record: Record) -> None:
     lease.slices.append((lease.end_time - 0.01, 1.01 * record.capacity["uplink_mbps"]))
 
 
+@pytest.mark.slow
 def test_promises_hold_through_operations(record: Record) -> None:
     assert checker.find_violations(record) == {}
     assert {lease.site for lease in record.leases.values() if lease.receipt_time} == {

@@ -88,6 +88,7 @@ def idle_for_one_window(record: Record) -> None:
     record.end_time += checker.SHARE_WINDOW_SECONDS
 
 
+@pytest.mark.slow
 def test_promises_hold_through_faults(record: Record) -> None:
     assert checker.find_violations(record) == {}
     assert len(record.versions["thin"]) == 1

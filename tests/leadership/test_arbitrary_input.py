@@ -201,6 +201,7 @@ class Fuzzer:
                 self.leader.explain_share(task)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(SEED_COUNT))
 def test_leader_survives_arbitrary_well_formed_input(seed):
     fuzzer = Fuzzer(seed)
@@ -257,6 +258,7 @@ def count_versions(capacity_overrides, outcome, reported_seconds):
     return min(task.versions[-1].number for task in state.tasks.values())
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("capacity_overrides", "outcome", "reported_seconds"),
     [

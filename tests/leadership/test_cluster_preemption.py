@@ -9,6 +9,8 @@ from lomara.simulation.bench.workload import BenchOptions, run_workload
 from lomara.simulation.workload import Scale
 from lomara.verification.history import Ack, LeaseEnd, LeaseStart, TaskStop, VersionPublished
 
+pytestmark = pytest.mark.slow
+
 # The fast boxes have receipts by then, the slow ones still train, and the first round is open.
 STOP_SECONDS = 150
 WORKLOAD = """

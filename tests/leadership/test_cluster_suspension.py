@@ -4,6 +4,7 @@ import asyncio
 
 import numpy as np
 import psutil
+import pytest
 from agent.test_cluster import client, create_token, wait_until  # noqa: F401
 from support.agents import run_agent
 from support.policies import write_policy
@@ -14,6 +15,8 @@ from lomara.client import TaskSpec
 from lomara.simulation.bench.workload import BenchOptions, run_workload
 from lomara.simulation.workload import Scale, WorkloadEvent
 from lomara.verification.history import Ack, FaultStart, LeaseEnd, LeaseResume, LeaseSuspend
+
+pytestmark = pytest.mark.slow
 
 ARRIVAL_SECONDS = 60
 WORKLOAD = """

@@ -19,6 +19,8 @@ from lomara.protocol import link
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tasks import TaskSpec
 
+pytestmark = pytest.mark.slow
+
 SEED_COUNT = int(os.environ.get("LOMARA_SEED_COUNT", "40"))
 STEP_COUNT = 400
 

@@ -26,6 +26,7 @@ def list_window_shares(report):
     return sorted(window.device_seconds / window.entitled_seconds for window in windows)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("servers", "resource"),
     [
@@ -53,6 +54,7 @@ def test_short_resource_is_used_fully_and_divided_by_weight(servers, resource):
     assert 0.8 * shares[len(shares) // 2] < shares[0] < 0.5
 
 
+@pytest.mark.slow
 def test_tenfold_overload_is_divided_equally():
     simulator = Simulator(load_consortium(), servers=ServerCapacity(leases_per_second=1))
 
@@ -61,6 +63,7 @@ def test_tenfold_overload_is_divided_equally():
     assert shares[0] >= 0.95 * shares[len(shares) // 2]
 
 
+@pytest.mark.slow
 def test_synchronous_tasks_keep_their_part_of_a_shortage():
     servers = ServerCapacity(leases_per_second=1)
     workload = replace(load_workload("hard-synchronous"), duration_seconds=1200)
@@ -72,6 +75,7 @@ def test_synchronous_tasks_keep_their_part_of_a_shortage():
     assert 0.9 < report.updates_per_second < 1.15
 
 
+@pytest.mark.slow
 def test_servers_that_can_carry_the_fleet_limit_nothing():
     servers = ServerCapacity(spool_gb=120, mbps=8000, leases_per_second=40)
     simulator = Simulator(load_consortium(), servers=servers)

@@ -34,6 +34,7 @@ def test_submission_and_status_name_the_limiting_setting(keys, slot_count, share
         assert (outlook.limiting_setting, outlook.conflicting_tasks) == (setting, [])
 
 
+@pytest.mark.slow
 def test_synchronous_tasks_that_fill_the_fleet_name_each_other_and_get_their_forecast():
     tasks = [create_task(name, **SYNCHRONOUS) for name in "abc"]
     simulator = start_simulation(create_workload([create_boxes(100, 1)], tasks, speed_sigma=0.2))

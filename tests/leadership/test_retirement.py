@@ -56,6 +56,7 @@ def test_online_box_is_kept():
     assert list(leader.controller.state.boxes) == ["box"]
 
 
+@pytest.mark.slow
 def test_offline_boxes_do_not_lengthen_the_wait_for_a_worker():
     leader = Leader()
     for index in range(20_000):

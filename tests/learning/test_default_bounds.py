@@ -20,6 +20,7 @@ def create_config(steps, counts=(10, 10, 10), **keys):
     return keys
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("steps", "counts"),
     [
@@ -51,6 +52,7 @@ def test_variance_may_grow_to_that_of_raw_data(client):
     assert wait_for_steps(client, "raw") == pytest.approx([249_999] * 2)
 
 
+@pytest.mark.slow
 def test_first_update_after_a_jump_keeps_its_weight_in_rounds_of_one(client):
     config = create_config([0.001] * 3, jump_version=2, jump=10_000)
     client.submit_task(create_spec("single", config=config, **ASYNCHRONOUS), ZERO_MODEL)
@@ -70,6 +72,7 @@ def test_faulty_box_is_outweighed_in_every_version(client, step, count):
     assert (detail.error_counts["outlier"], detail.last_errors["outlier"].box) == (3, "c")
 
 
+@pytest.mark.slow
 def test_faulty_box_is_outweighed_in_rounds_of_one(client):
     config = create_config((0.01, 0.01, 1e6))
     client.submit_task(create_spec("lone", config=config, **ASYNCHRONOUS), ZERO_MODEL)
@@ -87,6 +90,7 @@ def test_round_that_needs_an_outlier_for_its_minimum_is_delayed(client):
     assert wait_for_steps(client, "thin") == []
 
 
+@pytest.mark.slow
 def test_rounding_error_of_an_outlier_enters_no_later_version(client):
     keys = {"encoding": "bfloat16", "min_updates": 2, "max_versions": 3}
     config = create_config((0.01, 0.01, 100.1), jump_version=1, c_jump=0.01 / 100.1)

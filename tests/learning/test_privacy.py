@@ -51,6 +51,7 @@ def assert_clipped_and_noised_once(steps, clip_norm, noise_multiplier):
     assert abs(np.corrcoef(steps[:2])[0, 1]) < 0.035
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("encoding", ["native", "bfloat16", "int8"])
 def test_versions_are_clipped_and_noised(client, encoding):
     privacy = PrivacySpec(clip_norm=2.0, max_epsilon=300, noise_multiplier=0.15)
@@ -115,6 +116,7 @@ def test_site_leases_no_task_that_breaks_its_rules(client, name, fields, rule):
     assert detail.error_counts == {}
 
 
+@pytest.mark.slow
 def test_noise_is_added_once_through_a_failover(start_cluster, tmp_path):
     cluster = start_cluster().cluster
     privacy = PrivacySpec(clip_norm=2.0, max_epsilon=1000, noise_multiplier=0.3)

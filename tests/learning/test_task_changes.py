@@ -34,6 +34,7 @@ def submit_waiting_task(client, name, **fields):
     client.submit_task(create_spec(name, min_updates=4, **fields), ZERO_MODEL)
 
 
+@pytest.mark.slow
 def test_changes_apply_from_their_versions(client, run_command):
     submit_waiting_task(client, "staged", max_versions=4)
     run_command("task", "update", "staged", "config.factors=[2, 1.5]", "--from-version", 2)
@@ -56,6 +57,7 @@ def test_change_of_a_bound_frees_a_stalled_task(client):
     assert wait_for_steps(client, "bounded") == pytest.approx([1, 1])
 
 
+@pytest.mark.slow
 def test_extended_task_keeps_its_numbering_and_momentum(client, run_command, tmp_path):
     optimizer = OptimizerSpec("fedavgm", momentum=0.5)
     spec = create_spec("extended", optimizer=optimizer, evaluation_box_count=3)
@@ -108,6 +110,7 @@ def read_events(path):
         content = content[16 + size :]
 
 
+@pytest.mark.slow
 def test_pinned_and_best_versions_outlive_retention(client, run_command, tmp_path):
     fields = {"retain_versions": 1, "evaluation_box_count": 3, "best_metric": "loss"}
     submit_waiting_task(client, "kept", max_versions=6, config={"optimum": 2}, **fields)

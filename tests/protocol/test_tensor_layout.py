@@ -133,6 +133,7 @@ def check_refused_or_read_correctly(data: bytes) -> None:
     assert {name: view.tobytes() for name, view in views.items()} == expected
 
 
+@pytest.mark.slow
 @fuzz
 @given(st.lists(st.tuples(st.integers(0, 10**6), st.binary(max_size=3)), max_size=3))
 def test_mutated_file_is_refused_or_read_correctly(mutations):

@@ -11,6 +11,8 @@ from lomara.leadership.obstacles import check_feasibility
 from lomara.simulation.virtual.generator import generate_workload
 from lomara.verification.report import create_report
 
+pytestmark = pytest.mark.slow
+
 
 def get_worst_share(simulator, task_name):
     report = create_report(simulator.run(), include_bound=False)

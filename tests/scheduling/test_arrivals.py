@@ -2,6 +2,7 @@
 
 from collections import Counter
 
+import pytest
 from msgspec.structs import replace
 from support.scheduling import create_boxes, create_task, create_workload, start_simulation
 
@@ -25,6 +26,7 @@ def test_new_task_takes_a_small_fleet_at_once():
     assert count_initial_leases(80) == 80
 
 
+@pytest.mark.slow
 def test_long_leases_of_the_first_submissions_do_not_expire_in_suspension():
     workload = load_workload("consortium", Scale(0.05))
     tasks = sorted(workload.tasks, key=lambda task: -task.update_mb)
@@ -38,12 +40,14 @@ def test_long_leases_of_the_first_submissions_do_not_expire_in_suspension():
     assert create_report(events, include_bound=False).worst_useful_share >= 0.94
 
 
+@pytest.mark.slow
 def test_long_leases_come_from_slow_boxes_in_a_short_run():
     workload = replace(load_workload("consortium", Scale(0.05)), duration_seconds=1200)
     report = create_report(Simulator(workload).run(), include_bound=False)
     assert report.slow_box_participation >= 0.55
 
 
+@pytest.mark.slow
 def test_boxes_without_room_keep_slots_for_synchronous_rounds():
     workload = load_workload("hard-synchronous", Scale(0.5))
     classes = tuple(replace(item, max_suspended_leases=0) for item in workload.fleet.classes)

@@ -9,6 +9,8 @@ from lomara.simulation.virtual.simulator import Simulator
 from lomara.simulation.workload import load_workload
 from lomara.verification.report import create_report
 
+pytestmark = pytest.mark.slow
+
 
 def load_test_workload(name):
     return load_workload(str(Path(__file__).parent / "workloads" / f"{name}.toml"))

@@ -17,6 +17,8 @@ from lomara.simulation.virtual.simulator import Simulator
 from lomara.simulation.workload import BoxClass, Scale, load_workload
 from lomara.verification.report import create_report
 
+pytestmark = pytest.mark.slow
+
 
 def create_synchronous_workload(task_count, speed_sigma, dropout_probability=0.0, **keys):
     tasks = [create_task(f"t{index}", max_staleness=0, **keys) for index in range(task_count)]

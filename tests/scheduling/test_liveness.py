@@ -55,6 +55,7 @@ def test_task_that_cannot_publish_does_not_keep_boxes_from_another():
     assert count_versions(workload, "healthy") >= 28
 
 
+@pytest.mark.slow
 @pytest.mark.usefixtures("failing_box")
 def test_box_does_not_wait_for_a_task_that_fails_on_it():
     tasks = [create_task("failing", train_seconds=60), create_task("healthy", train_seconds=55)]

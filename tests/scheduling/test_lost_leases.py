@@ -2,12 +2,15 @@
 
 from collections import Counter
 
+import pytest
 from msgspec.structs import replace
 
 from lomara.simulation.virtual.generator import generate_workload
 from lomara.simulation.virtual.simulator import Simulator
 from lomara.simulation.workload import Scale, load_workload
 from lomara.verification.history import LeaseEnd, LeaseStart
+
+pytestmark = pytest.mark.slow
 
 
 def list_lost_leases(workload, since: float = 0.0) -> list[LeaseEnd]:

@@ -36,6 +36,7 @@ def list_version_times(events, task):
     return [e.time for e in events if isinstance(e, VersionPublished) and e.task == task]
 
 
+@pytest.mark.slow
 def test_consortium_meets_its_three_targets_together():
     fleet_scale = 0.05
     workload = replace(load_workload("consortium", Scale(fleet_scale)), duration_seconds=1810)
@@ -46,6 +47,7 @@ def test_consortium_meets_its_three_targets_together():
     assert report.slow_box_participation >= 0.5
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "name",
     [
@@ -96,6 +98,7 @@ def test_small_leases_do_not_starve_a_lease_that_fills_the_box():
     assert simulate(workload)[1].worst_share >= 0.9
 
 
+@pytest.mark.slow
 def test_windows_of_a_task_continue_across_its_split():
     simulator = start_simulation(load_workload("consortium-families", Scale(0.01)))
     controller, state = simulator.controller, simulator.controller.state
@@ -110,6 +113,7 @@ def test_windows_of_a_task_continue_across_its_split():
     assert after.window_entitled_seconds == pytest.approx(before.window_entitled_seconds, 0.02)
 
 
+@pytest.mark.slow
 def test_synchronous_task_keeps_its_share_in_windows_that_end_in_mid_round():
     buffered = [create_task(f"buffered-{n}", train_seconds=70 + 11 * n) for n in range(5)]
     synchronous = create_task("synchronous", max_staleness=0, train_seconds=110, round_seconds=240)
@@ -117,6 +121,7 @@ def test_synchronous_task_keeps_its_share_in_windows_that_end_in_mid_round():
     assert simulate(workload)[1].worst_share >= 0.9
 
 
+@pytest.mark.slow
 def test_synchronous_task_keeps_its_share_while_its_rounds_lack_their_minimum():
     # It is owed 4 leases in each round_seconds, so every round is long overdue.
     tasks = [
@@ -128,6 +133,7 @@ def test_synchronous_task_keeps_its_share_while_its_rounds_lack_their_minimum():
     assert not report.is_broken
 
 
+@pytest.mark.slow
 def test_speed_of_a_box_that_withholds_its_timings_is_learned_from_its_leases(monkeypatch):
     monkeypatch.setattr(virtual_boxes, "Release", lambda *fields: Release(*fields[:3]))
     keys = {"train_seconds": 80, "round_seconds": 120, "max_staleness": 0}
@@ -162,6 +168,7 @@ def test_task_collects_updates_from_a_busy_fleet_that_is_still_under_its_minimum
     assert count_outcomes(events)["early", "uploaded"] == 20
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", [22, 110])
 def test_task_that_is_hard_to_place_keeps_its_share_from_the_first_window(seed):
     _, report = simulate(replace(generate_workload(seed), duration_seconds=750))
@@ -181,6 +188,7 @@ def test_late_task_revokes_leases_only_on_boxes_that_cannot_suspend_them(room, l
         assert {outcome for _, outcome in count_outcomes(events)} == {"uploaded"}
 
 
+@pytest.mark.slow
 def test_cancelled_task_keeps_its_last_window_and_the_other_takes_its_boxes():
     keys = {"train_seconds": 150, "round_seconds": 150, "stop_seconds": 1500}
     tasks = [create_task("cancelled", **keys), create_task("other")]
@@ -242,6 +250,7 @@ def test_long_leases_get_the_slots_beside_a_task_that_needs_every_box():
         assert status.running_slot_count >= 0.8 * status.entitled_slot_count
 
 
+@pytest.mark.slow
 def test_synchronous_task_at_max_leases_does_not_idle_the_fleet():
     keys = {"train_seconds": 30, "round_seconds": 120, "max_staleness": 0, "max_leases": 40}
     tasks = [create_task("limited", **keys), *(create_task(name) for name in "ab")]
@@ -301,6 +310,7 @@ def test_large_update_gets_most_of_the_uplink_beside_a_small_one():
         assert sum(slices.values()) == pytest.approx(10)
 
 
+@pytest.mark.slow
 def test_drf_gives_the_surplus_to_the_task_with_the_least_dominant_share():
     simulator = start_simulation(load_workload("hard-drf-surplus", Scale(0.25)), 1200)
     statuses = [simulator.controller.explain_share(name) for name in ("heavy", "light-0")]

@@ -39,6 +39,7 @@ def list_update_counts(events):
     return [len(e.leases) for e in events if isinstance(e, VersionPublished) and e.time <= end_time]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "name",
     [
@@ -52,6 +53,7 @@ def test_workload_keeps_every_promise(name):
     assert_promises_kept(Simulator(load_test_workload(name)).run())
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("gateway_hold_seconds", [None, 60])
 def test_delayed_round_continues_through_a_failover(gateway_hold_seconds):
     workload = replace(
@@ -62,6 +64,7 @@ def test_delayed_round_continues_through_a_failover(gateway_hold_seconds):
     assert {e.outcome for e in events if isinstance(e, LeaseEnd)} == {"uploaded"}
 
 
+@pytest.mark.slow
 def test_equal_synchronous_tasks_stay_in_phase_despite_jitter():
     workload = load_test_workload("synchronous-equal")
     fleet = replace(workload.fleet, speed_sigma=0.01)
@@ -69,6 +72,7 @@ def test_equal_synchronous_tasks_stay_in_phase_despite_jitter():
     assert_promises_kept(Simulator(workload).run())
 
 
+@pytest.mark.slow
 def test_small_task_keeps_its_share_if_it_is_submitted_first():
     workload = load_test_workload("small-task-among-arrivals")
     *others, small = workload.tasks

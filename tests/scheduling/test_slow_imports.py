@@ -87,6 +87,7 @@ def submit_second_task(scenario, **keys):
     scenario.submit_tasks("y", **keys)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("has_timings", [False, True])
 @pytest.mark.parametrize("max_staleness", [0, 2])
 @pytest.mark.parametrize("import_seconds", [15, 60])
@@ -130,6 +131,7 @@ def test_sandboxed_bundle_finishes_its_first_import_beside_another():
     assert min(scenario.count_new_versions(1200)) > 0
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "has_timings",
     [

@@ -7,6 +7,8 @@ from support.scheduling import create_boxes, create_task, create_workload
 
 from lomara.simulation.virtual.simulator import Simulator
 
+pytestmark = pytest.mark.slow
+
 BOUND_SECONDS = 15
 # A lease is taken to be suspendable, and a task to be able to finish, with this much time to spare.
 TIME_FACTOR = 2

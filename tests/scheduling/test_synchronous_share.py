@@ -41,6 +41,7 @@ def create_mixed_workload(seed):
 WORKLOADS = {"staggered": create_staggered_workload(), "mixed": create_mixed_workload(3)}
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", WORKLOADS)
 def test_workload_keeps_every_promise(name):
     report = create_report(Simulator(WORKLOADS[name]).run(), include_bound=False)
@@ -67,6 +68,7 @@ def test_box_without_room_that_offers_no_task_is_decided_during_last_starts():
     assert any(isinstance(event, LeaseEnd) and event.outcome == "uploaded" for event in events)
 
 
+@pytest.mark.slow
 def test_synchronous_consortium_keeps_its_earlier_share():
     """Its worst share was 0.747 at 92ef98a, and 0.48 if a round is extended before any grant."""
     events = Simulator(create_synchronous_consortium(102, 1300)).run()

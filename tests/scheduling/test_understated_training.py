@@ -51,6 +51,7 @@ def test_new_task_keeps_its_share_if_an_understated_task_has_a_minority_of_boxes
     assert simulator.controller.explain_share("task").window_share >= 0.9
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("task_count", "stop_seconds", "declared_seconds", "box_fraction"),
     [
@@ -83,6 +84,7 @@ def test_synchronous_task_keeps_its_share_after_cancelled_or_several_understated
     assert simulator.controller.explain_share("task").window_share >= 0.9
 
 
+@pytest.mark.slow
 @MINORITY_MISS
 def test_synchronous_task_keeps_its_share_if_it_arrives_before_an_understated_task_reports():
     keys = {"round_seconds": 300, "min_updates": 3}

@@ -21,6 +21,7 @@ from lomara.security.identity import Identity
 EXPIRED = timedelta(hours=-1)
 
 
+@pytest.mark.slow
 def test_cluster_works_again_after_every_certificate_expired(tmp_path: Path) -> None:
     cluster = LocalCluster.create(tmp_path / "cluster", 1)
     directory, node = cluster.directory, cluster.directory.get_node_directory("node0")
@@ -55,6 +56,7 @@ def test_users_certificate_is_reissued_without_its_key(tmp_path: Path) -> None:
     )
 
 
+@pytest.mark.slow
 def test_lost_operator_profile_is_created(tmp_path: Path) -> None:
     cluster = create_cluster(tmp_path, plan_nodes(1))
     shutil.rmtree(cluster.operator_directory)
@@ -84,6 +86,7 @@ def test_refused_certificate_changes_nothing(
     assert load_certificate(own_path) == certificate
 
 
+@pytest.mark.slow
 def test_revoked_copy_of_one_nodes_certificate_does_not_block_the_others(tmp_path: Path) -> None:
     cluster = create_cluster(tmp_path, plan_nodes(3))
     credentials = Credentials(cluster.get_node_directory("node2"))

@@ -10,6 +10,8 @@ import time
 import psutil
 import pytest
 
+pytestmark = pytest.mark.slow
+
 LOMARA = [sys.executable, "-m", "lomara"]
 WORKLOAD = """
 name = "remote"

@@ -35,6 +35,7 @@ def test_checker_finds_a_dropped_repeated_or_damaged_update() -> None:
     assert "digest" in check_version(model, damaged)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("group_commit", [True, False])
 @pytest.mark.parametrize("kill_phase", ["aggregation", "upload"])
 def test_every_version_is_right_through_spool_files_and_a_leader_kill(
@@ -60,6 +61,7 @@ def test_every_version_is_right_through_spool_files_and_a_leader_kill(
     assert (report.updates_per_sum > 1) == group_commit
 
 
+@pytest.mark.slow
 def test_every_version_is_right_without_tls() -> None:
     options = IngestOptions(
         update_mb=5,

@@ -46,6 +46,7 @@ def count_lost_updates(events: list[history.Event]) -> int:
     return sum(lease.outcome == "uploaded" and lease.ack_time is None for lease in leases)
 
 
+@pytest.mark.slow
 def test_centre_carries_every_byte_without_gateways() -> None:
     report, _ = simulate(None)
 
@@ -54,6 +55,7 @@ def test_centre_carries_every_byte_without_gateways() -> None:
     assert report.central_egress_mb_per_second == pytest.approx(report.box_download_mb_per_second)
 
 
+@pytest.mark.slow
 def test_gateways_divide_the_central_traffic_and_lose_no_update() -> None:
     (direct, _), (report, events) = simulate(None), simulate(HOLD_SECONDS)
 
@@ -65,6 +67,7 @@ def test_gateways_divide_the_central_traffic_and_lose_no_update() -> None:
     assert report.ack_latency_seconds.max < HOLD_SECONDS + 15
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("action", ["kill", "pause", "partition", "wipe", "rollback"])
 def test_boxes_use_the_centre_during_a_fault_and_return_after_it(action: str) -> None:
     age_seconds = 60 if action == "rollback" else None
@@ -82,6 +85,7 @@ def test_boxes_use_the_centre_during_a_fault_and_return_after_it(action: str) ->
     assert report.updates_per_second > 0.95 * healthy.updates_per_second
 
 
+@pytest.mark.slow
 def test_overlapping_faults_of_gateways_and_the_leader_keep_the_promises() -> None:
     report, _ = simulate(
         HOLD_SECONDS,

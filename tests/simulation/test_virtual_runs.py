@@ -17,6 +17,7 @@ def simulate_workload(workload, events=None):
     return create_report(events, simulate_alone=partial(simulate_alone, workload))
 
 
+@pytest.mark.slow
 def test_borrowing_raises_the_rate_within_the_uplink_and_the_bound():
     tasks = [
         create_task(f"task-{index}", update_mb=30 + 10 * index, round_seconds=100)

@@ -40,6 +40,7 @@ def stall_calls(monkeypatch):
 wait_until = partial(wait_until_async, timeout=30)
 
 
+@pytest.mark.slow
 async def test_upload_to_a_stalled_spool_fails_and_its_file_is_not_reused(tmp_path, stall_calls):
     files = spool.Spool(tmp_path, BufferPool(0), 0, 10**8)
     slot, resumed = files.allocate(len(DATA)), stall_calls("pwritev")
@@ -72,6 +73,7 @@ async def test_spool_is_slow_only_if_it_delays_an_upload(
     await files.close()
 
 
+@pytest.mark.slow
 async def test_call_that_advances_outlasts_the_timeout_and_so_does_a_queued_one(monkeypatch):
     monkeypatch.setattr(disk_threads, "STALL_TIMEOUT_SECONDS", 1.5)
     monkeypatch.setattr(file_io, "_MAX_STEP_BYTES", 1)
@@ -101,6 +103,7 @@ async def test_cancelled_calls_to_a_stalled_disk_keep_few_buffers():
     assert await threads.run(len, DATA) == len(DATA)
 
 
+@pytest.mark.slow
 async def test_copy_to_a_stalled_disk_is_refused(nodes, stall_calls):
     stall_calls("fsync")
 
@@ -108,6 +111,7 @@ async def test_copy_to_a_stalled_disk_is_refused(nodes, stall_calls):
         await nodes["node0"].blobs.store(DATA, 0.0, "job")
 
 
+@pytest.mark.slow
 async def test_disk_that_lists_but_does_not_read_reports_a_problem(nodes, stall_calls):
     node = nodes["node0"]
     await node.blobs.write_copy(peers.create_blob(0.0, "0" * 32, len(DATA)), DATA)
@@ -123,6 +127,7 @@ async def test_disk_that_lists_but_does_not_read_reports_a_problem(nodes, stall_
     assert [report.problem for report in node.reports] == ["its disk does not answer", ""]
 
 
+@pytest.mark.slow
 async def test_worker_whose_stores_fail_says_so_until_a_probe_succeeds(nodes, monkeypatch):
     monkeypatch.setattr(health, "MIN_FAILURE_SECONDS", 0.0)
     monkeypatch.setattr(node_blobs, "PROBE_INTERVAL_SECONDS", 0.05)

@@ -12,6 +12,8 @@ from lomara.simulation.bench.workload import BenchOptions, run_workload
 from lomara.simulation.workload import Scale
 from lomara.verification.history import FaultEnd, FaultStart
 
+pytestmark = pytest.mark.slow
+
 TIME_SCALE = 10
 
 
