@@ -48,7 +48,7 @@ from lomara.protocol.tasks import TaskSpec
 MAX_PENDING_CHANGE_COUNT = 100
 MAX_APPLIED_CHANGE_COUNT = 100
 # What a lease's evaluation and its update depend on, besides its base version.
-_EVALUATION_KEYS = ("config", "trainer", "bundle", "max_sample_count")
+_EVALUATION_KEYS = ("config", "trainer", "bundle", "max_sample_count", "tensor_order")
 _LEASE_KEYS = (*_EVALUATION_KEYS, "max_update_norm")
 
 

@@ -46,6 +46,8 @@ def combine_specs(specs: Sequence[TaskSpec]) -> TaskSpec:
         max_update_norm=_get_least_limit(spec.max_update_norm for spec in specs),
         max_sample_count=_get_least_limit(spec.max_sample_count for spec in specs),
         merge_size=max(spec.merge_size for spec in specs),
+        # It only selects boxes that implement the key. A grant has each member's own order.
+        tensor_order=next((spec.tensor_order for spec in specs if spec.tensor_order), None),
     )
 
 

@@ -12,7 +12,7 @@ from lomara.core.state import ClusterState, Job, Task
 from lomara.protocol.api import TaskChange
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.patches import apply_change
-from lomara.protocol.tasks import ModelInfo, TaskSpec
+from lomara.protocol.tasks import ModelInfo, TaskSpec, compute_names_digest
 from lomara.protocol.tensors.layout import MAX_HEADER_BYTES
 from lomara.protocol.tensors.normalization import needs_known_statistics
 
@@ -35,6 +35,7 @@ def check_submission_limits(state: ClusterState, spec: TaskSpec, info: ModelInfo
 def check_change_limits(state: ClusterState, task: Task, plan: ChangePlan) -> None:
     """A change that does not enlarge the settings is accepted whatever their size."""
     _check_integers(plan.spec)
+    _check_tensor_order(plan.spec, task.info)
     job, byte_count = state.jobs[task.job], 0
     for name in job.tasks:
         member = state.tasks[name]
@@ -54,6 +55,16 @@ def check_change_limits(state: ClusterState, task: Task, plan: ChangePlan) -> No
     optimizer = plan.spec.optimizer.name
     if optimizer not in _list_optimizers(task) and len(job.tasks) > 1:
         _check_header_size(task.spec.name, [state.tasks[x].info for x in job.tasks], optimizer)
+
+
+def _check_tensor_order(spec: TaskSpec, info: ModelInfo) -> None:
+    """Without a names_digest, only the boxes can compare the names."""
+    if spec.tensor_order and info.names_digest not in ("", compute_names_digest(spec.tensor_order)):
+        raise LomaraError(
+            "invalid",
+            f"task {spec.name!r}: key `tensor_order` has {len(spec.tensor_order)} names that are "
+            "not exactly the model's; expected each key of the pulled model's to_numpy() once",
+        )
 
 
 def check_merged_header(state: ClusterState, job: Job, spec: TaskSpec, info: ModelInfo) -> None:
@@ -102,8 +113,13 @@ def _measure_settings(spec: TaskSpec, info: ModelInfo, changes: Sequence[TaskCha
     patterns = (spec.head_tensors, spec.optimizer.buffer_tensors)
     statistics = (info.mean_tensors, info.variance_tensors)
     specs = accumulate(changes, apply_change, initial=spec)
-    config_bytes = max(len(msgspec.json.encode(item.config)) for item in specs)
+    config_bytes = max(map(_measure_changeable_settings, specs))
     return config_bytes + len(msgspec.json.encode((patterns, statistics)))
+
+
+def _measure_changeable_settings(spec: TaskSpec) -> int:
+    order_bytes = len(msgspec.json.encode(spec.tensor_order)) if spec.tensor_order else 0
+    return len(msgspec.json.encode(spec.config)) + order_bytes
 
 
 def _check_integers(spec: TaskSpec) -> None:

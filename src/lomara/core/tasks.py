@@ -45,9 +45,11 @@ def submit_task(context: Context, command: SubmitTask) -> None:
     if existing := state.tasks.get(spec.name):
         is_repeat = _is_repeated_submission(state, existing, command)
         if not is_repeat or existing.status in ("cancelled", "finished"):
+            has_other_model = existing.initial_digest and not _is_same_model(existing, command)
+            difference = ", with other tensors, ties or tensor order" if has_other_model else ""
             raise LomaraError(
                 "conflict",
-                f"task {spec.name!r} exists and is {existing.status}; "
+                f"task {spec.name!r} exists and is {existing.status}{difference}; "
                 "choose another name, change it with `lomara task update`, or delete it",
             )
         discard_blobs(context, [model])
@@ -107,7 +109,13 @@ def _is_repeated_submission(state: ClusterState, task: Task, command: SubmitTask
     spec = command.spec
     if spec.weight == task.initial_weight:
         spec = replace(spec, weight=task.spec.weight)
-    return task.initial_digest == command.model.digest and is_same_spec(task.spec, spec)
+    return _is_same_model(task, command) and is_same_spec(task.spec, spec)
+
+
+def _is_same_model(task: Task, command: SubmitTask) -> bool:
+    if task.info.content_digest:
+        return task.info.content_digest == command.info.content_digest
+    return task.initial_digest in (command.model.digest, *command.info.earlier_digests)
 
 
 def start_complete_family(context: Context, family: str) -> None:

@@ -134,11 +134,14 @@ def submit_task(call: Call) -> Change:
     outlook = forecast_outlook(scheduler, spec, model.size, command.info.update_bytes)
     if outlook and obstacle:
         outlook = api.Outlook(0.0, 0.0, 0.0, obstacle.setting, [])
+    # A repetition may list the tensors in another undeclared order, which changes its digest.
+    existing = call.state.tasks.get(spec.name)
+    digest = existing.initial_digest if existing else model.digest
     return Change(
         [command],
         spec.name,
         f"tenant={spec.tenant} digest={model.digest}",
-        api.SubmitResponse(spec.name, model.digest, warnings, hide_other_tenants(call, outlook)),
+        api.SubmitResponse(spec.name, digest, warnings, hide_other_tenants(call, outlook)),
         is_response_stored=True,
     )
 
