@@ -23,6 +23,7 @@ LAYERS = (
     "aggregation",
     "grouping",
     "scheduling",
+    "migration",
     "leadership",
     "storage",
     "consensus",
@@ -38,7 +39,15 @@ LAYERS = (
     "cli",
     "__main__",
 )
-DETERMINISTIC_LAYERS = ("protocol", "core", "aggregation", "grouping", "scheduling", "leadership")
+DETERMINISTIC_LAYERS = (
+    "protocol",
+    "core",
+    "aggregation",
+    "grouping",
+    "scheduling",
+    "migration",
+    "leadership",
+)
 IO_MODULES = {"aiohttp", "asyncio", "datetime", "os", "socket", "subprocess", "tempfile", "time"}
 
 IMPORT_BOX_MODULES = """
@@ -110,6 +119,21 @@ def test_verification_shares_no_code_with_the_scheduler() -> None:
     assert not layers & {"scheduling", "leadership"}
 
 
+def test_frozen_replay_imports_no_live_code() -> None:
+    prefix = "lomara.migration.frozen."
+    names = {name for module, name in list_imports() if module.startswith(prefix)}
+
+    assert [x for x in names if x.startswith("lomara.") and not x.startswith(prefix)] == []
+
+
+def test_servers_start_without_importing_the_migration() -> None:
+    script = "import sys, lomara.coordinator.server, lomara.deployment.backup; print(*sys.modules)"
+
+    modules = subprocess.check_output([sys.executable, "-c", script], text=True).split()
+
+    assert "lomara.migration" not in modules
+
+
 def test_every_imported_package_is_declared() -> None:
     declared = find_modules("base", "server", "torch", "flower", "tensorboard") | {"lomara"}
 
@@ -143,4 +167,5 @@ def test_only_the_clock_computes_with_time_scale() -> None:
     ]
 
     # The simulators and their commands choose the scale, and size their runs by it.
-    assert [x for x in paths if not x.startswith(("simulation/", "cli/"))] == ["protocol/clock.py"]
+    exempt_prefixes = ("simulation/", "cli/", "migration/frozen/")
+    assert [x for x in paths if not x.startswith(exempt_prefixes)] == ["protocol/clock.py"]

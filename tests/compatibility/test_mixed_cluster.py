@@ -11,27 +11,29 @@ import pytest
 import safetensors.numpy
 
 from lomara.consensus.log import LogTail
-from lomara.coordinator import driver
+from lomara.coordinator import driver, upgrade
 from lomara.coordinator.api import transfers
 from lomara.coordinator.api.blob_operations import StorageTargets
 from lomara.coordinator.snapshots import SNAPSHOT_INTERVAL_SECONDS
 from lomara.core.commands import AdvanceTime
 from lomara.core.state import FORMAT_VERSION
-from lomara.leadership.formats import encode_batch, get_format_version
+from lomara.leadership.checksums import add_header
 from lomara.protocol.spec_encoding import convert_to_table
 from lomara.protocol.tasks import TaskSpec
 
 
-@pytest.mark.parametrize("format_version", [1, 2, FORMAT_VERSION])
+@pytest.mark.parametrize("format_version", [1, 2, 3, FORMAT_VERSION])
 async def test_follower_leaves_takeovers_and_snapshots_to_an_earlier_release(
     format_version, monkeypatch
 ):
-    monkeypatch.setattr(driver, "UPGRADE_TAKEOVER_DELAY_SECONDS", 3600)
     monkeypatch.setattr(driver.TakeoverTimeout, "get_seconds", lambda *_: 0.0)
     is_current = format_version == FORMAT_VERSION
     commands = [AdvanceTime(SNAPSHOT_INTERVAL_SECONDS)]
-    earlier_batch = bytes([format_version]) + msgspec.msgpack.encode(commands)
-    batch = encode_batch(commands) if is_current else earlier_batch
+    payload = msgspec.msgpack.encode(commands)
+    has_checksum = format_version >= 3
+    batch = (
+        add_header(format_version, payload) if has_checksum else bytes([format_version]) + payload
+    )
     log = mock.AsyncMock()
     log.load.return_value, log.acquire.return_value = (None, 0), False
     log.read.side_effect = lambda index: LogTail(1, "other", 1, [batch][index:])
@@ -55,7 +57,8 @@ def create_follower(peer_versions):
     config = SimpleNamespace(name="own")
     config.cluster = SimpleNamespace(time_scale=1.0, coordinators=[config] * 3)
     follower = driver.Driver(config, log)
-    follower.list_format_versions = mock.AsyncMock(return_value=[FORMAT_VERSION, *peer_versions])
+    versions = {f"node{index}": x for index, x in enumerate([FORMAT_VERSION, *peer_versions])}
+    follower.upgrade.probe_format_versions = mock.AsyncMock(return_value=versions)
     return follower, log
 
 
@@ -66,15 +69,15 @@ def create_follower(peer_versions):
         ([2], 3600, False),
         ([FORMAT_VERSION, 2], 3600, False),
         ([FORMAT_VERSION], 3600, True),
-        ([2, 2], 0, True),  # They may be unable to replay the log.
+        ([FORMAT_VERSION, 3], 0, False),
+        ([], 0, True),  # The sole survivor of a forced recovery.
     ],
 )
 async def test_upgraded_follower_leads_only_when_no_earlier_release_can(
-    peer_versions, timeout, expects_takeover, monkeypatch
+    peer_versions, timeout, expects_takeover, monkeypatch, caplog
 ):
-    for name in ("UPGRADE_TAKEOVER_DELAY_SECONDS", "QUORUM_RECOVERY_SECONDS"):
-        monkeypatch.setattr(driver, name, 0)
-    monkeypatch.setattr(driver, "UPGRADE_TAKEOVER_TIMEOUT_SECONDS", timeout)
+    monkeypatch.setattr(driver, "QUORUM_RECOVERY_SECONDS", 0)
+    monkeypatch.setattr(upgrade, "UNANSWERED_PROBE_TIMEOUT_SECONDS", timeout)
     monkeypatch.setattr(driver.TakeoverTimeout, "get_seconds", lambda *_: 0.0)
     follower, log = create_follower(peer_versions)
     clock = SimpleNamespace(
@@ -88,11 +91,8 @@ async def test_upgraded_follower_leads_only_when_no_earlier_release_can(
     assert task.cancel()
 
     assert (log.acquire.called, log.save_snapshot.called) == (expects_takeover, False)
-
-
-@pytest.mark.xfail(strict=True, reason="K34: release 92ef98a exits at a batch above format 2")
-def test_earlier_release_can_follow_an_upgraded_leader():
-    assert get_format_version(encode_batch([AdvanceTime(1.0)])) <= 2
+    if min(peer_versions, default=FORMAT_VERSION) < FORMAT_VERSION:
+        assert f"runs on node node{len(peer_versions)}." in caplog.text
 
 
 def test_spec_has_a_later_key_only_if_it_is_set():

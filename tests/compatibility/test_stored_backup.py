@@ -10,11 +10,11 @@ from pathlib import Path
 
 import msgspec
 import pytest
-from support.stored_state import assert_contains
 
 from lomara.core.access_record import ACCESS_RECORD_FILE_NAME
 from lomara.deployment.backup import restore_backup
 from lomara.deployment.initialize import create_cluster, plan_nodes
+from lomara.leadership.formats import decode_snapshot
 from lomara.protocol.errors import LomaraError
 from lomara.storage.blob_store import BlobStore
 
@@ -39,7 +39,10 @@ def test_backup_and_access_records_open_whole(directory, tmp_path):
 
     state = restore_backup(tmp_path / "backup", directory)
 
-    assert_contains(state, msgspec.msgpack.decode((tmp_path / "expected.msgpack").read_bytes()))
+    stored = msgspec.Raw((tmp_path / "expected.msgpack").read_bytes())
+    expected, _ = decode_snapshot(b"\2" + msgspec.msgpack.encode((stored, b"")))
+    for name in msgspec.msgpack.decode(stored):
+        assert getattr(state, name) == getattr(expected, name)
     assert state.revoked["user"] == ["leaver", "maya"]
     assert len(state.blobs) == 2
     for blob in state.blobs.values():

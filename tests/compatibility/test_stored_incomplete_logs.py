@@ -10,10 +10,15 @@ from pathlib import Path
 import msgspec
 import pytest
 from deterministic.invariants import validate_state
+from support.stored_state import (
+    encode_frozen_snapshot,
+    get_frozen_state,
+    replay_earlier_log,
+)
 
-from lomara.core.state import LOST_DIGEST, ClusterState
+from lomara.core.state import LOST_DIGEST
 from lomara.leadership.controller import Controller
-from lomara.leadership.formats import decode_batch, decode_snapshot
+from lomara.leadership.formats import decode_snapshot
 from lomara.protocol.link import Inventory
 from lomara.protocol.values import create_blob_id
 
@@ -22,11 +27,12 @@ LOGS = msgspec.msgpack.decode(lzma.decompress(LOGS_PATH.read_bytes()))
 
 
 def start_controller(batches, snapshot_interval=None):
-    controller = Controller(ClusterState(copy_count=1))
+    log = replay_earlier_log()
     for index, batch in enumerate(batches):
-        controller.replay(decode_batch(batch), format_version=2)
+        log.replay_batch(batch)
         if snapshot_interval and index % snapshot_interval == 0:
-            controller = Controller.load(controller.save())
+            log.load_snapshot(encode_frozen_snapshot(get_frozen_state(log)))
+    controller = Controller.load(log.create_snapshot())
     controller.start_epoch(2, "node1")
     return controller
 

@@ -2,6 +2,9 @@
 
 import msgspec
 
+from lomara.leadership.checksums import add_header
+from lomara.leadership.formats import EarlierLog
+
 # Default bounds, which were derived from the updates of the last round.
 REMOVED_FIELDS = {("Job", "max_update_norm"), ("Round", "norms")}
 
@@ -25,3 +28,21 @@ def assert_contains(actual, expected):
             assert_contains(item, expected_item)
     else:
         assert actual == (set(expected) if isinstance(actual, set) else expected)
+
+
+def replay_earlier_log(snapshot=None, batches=()):
+    log = EarlierLog()
+    if snapshot:
+        log.load_snapshot(snapshot)
+    for batch in batches:
+        log.replay_batch(batch)
+    return log
+
+
+def get_frozen_state(log):
+    return log.replica.context.state
+
+
+def encode_frozen_snapshot(state):
+    """Return the snapshot that a replica of commit 9d0441e would save."""
+    return add_header(3, msgspec.msgpack.encode((state, b"")))

@@ -4,7 +4,7 @@ import asyncio
 import logging
 import math
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable
 from functools import partial
 from typing import TypeVar
 
@@ -14,10 +14,11 @@ from lomara.consensus.log import LeadershipLost, LogCompacted, LogTail, Replicat
 from lomara.coordinator.snapshots import SnapshotWriter
 from lomara.coordinator.takeover import MAX_TAKEOVER_SECONDS, TakeoverTimeout
 from lomara.coordinator.term import Term
+from lomara.coordinator.upgrade import Upgrade
 from lomara.core.commands import Command, RecordResignation
 from lomara.core.state import ClusterState
 from lomara.leadership.controller import Controller
-from lomara.leadership.formats import decode_batch
+from lomara.leadership.formats import decode_batch, is_earlier_format
 from lomara.protocol.errors import LomaraError
 
 # Real seconds.
@@ -69,8 +70,7 @@ class Driver:
         self.leader: str | None = None  # None while there is no quorum.
         # Whether the state is committed, and has reached the log's head since it was loaded.
         self.is_current_follower = False
-        # Returns the latest format that each coordinator reads, without those that do not answer.
-        self.list_format_versions: Callable[[], Awaitable[list[int]]] | None = None
+        self.upgrade = Upgrade(config)
 
     def _create_controller(self) -> Controller:
         """Every replica starts from the same state. The first leader logs the copy count."""
@@ -172,10 +172,14 @@ class Driver:
                 await asyncio.sleep(POLL_INTERVAL_SECONDS)
             else:
                 self.controller = self._create_controller()
+                self.upgrade.discard_log()
                 self._on_state_discarded()
                 if snapshot:
                     try:
-                        self.controller = Controller.load(snapshot)
+                        if is_earlier_format(snapshot):
+                            self.upgrade.load_snapshot(snapshot)
+                        else:
+                            self.controller = Controller.load(snapshot)
                     except LomaraError as error:
                         raise LogCorrupt(f"snapshot {self._index}: {error}") from error
                 return
@@ -192,7 +196,8 @@ class Driver:
             read_time, delay_seconds = get_time(), POLL_INTERVAL_SECONDS
             try:
                 tail = await self._log.read(self._index)
-                self.leader = tail.leader if tail.leader not in ("", self._config.name) else None
+                has_leader = tail.leader not in ("", self._config.name)
+                self.leader = tail.leader if has_leader and not self.upgrade.is_pending else None
                 if position != (tail.epoch, tail.head_index):
                     position, progress_time = (tail.epoch, tail.head_index), get_time()
                 await self._apply_tail(tail)
@@ -211,13 +216,26 @@ class Driver:
                     delay_seconds = PROGRESS_POLL_INTERVAL_SECONDS
                 elif read_time <= takeover_time:
                     delay_seconds = min(delay_seconds, takeover_time - get_time())
-                elif await self._log.acquire(tail.epoch, tail.head_index):
+                elif await self._take_over(tail, read_time - takeover_time):
                     return tail.epoch + 1, progress_time
             except (LogCompacted, LogCorrupt):
                 raise
             except LomaraError:
                 self.leader, quorum_time, self._failover_end_time = None, get_time(), -math.inf
             await asyncio.sleep(delay_seconds)
+
+    async def _take_over(self, tail: LogTail, overdue_seconds: float) -> bool:
+        if not self.upgrade.is_pending:
+            return await self._log.acquire(tail.epoch, tail.head_index)
+        if not await self.upgrade.may_take_over(overdue_seconds):
+            return False
+        # A leader that converted a large state within its epoch would be deposed meanwhile.
+        controller = self.upgrade.create_controller()
+        if not await self._log.acquire(tail.epoch, tail.head_index):
+            return False
+        self.controller = controller
+        self.upgrade.discard_log()
+        return True
 
     def _get_resignation_delay_seconds(self, epoch: int) -> float:
         """Order the successors of `epoch`, so that repeated resignations try every coordinator."""
@@ -230,25 +248,35 @@ class Driver:
             return RESIGNED_FAILOVER_DELAY_SECONDS
         return 0.0
 
-    async def _apply_tail(self, tail: LogTail) -> None:
+    def _apply_batch(self, batch: bytes) -> None:
+        try:
+            if is_earlier_format(batch) and (self.upgrade.is_pending or self._index == 0):
+                self.leader = None
+                self.upgrade.replay_batch(batch)
+                return
+            commands = decode_batch(batch)
+        except LomaraError as error:
+            raise LogCorrupt(f"batch {self._index + 1}: {error}") from error
+        if self.upgrade.is_pending:
+            self.controller = self.upgrade.create_controller()
+            self.upgrade.discard_log()
         state = self.controller.state
+        previous_time = state.time
+        try:
+            self.controller.replay(commands)
+        except LomaraError as error:
+            raise RuntimeError(f"cannot replay batch {self._index + 1}: {error}") from error
+        if commands == [RecordResignation()]:
+            self._logged_resignation_epoch = state.epoch
+        interval_seconds = state.clock.to_real_seconds(state.time - previous_time)
+        self._takeover.record_interval(interval_seconds, time.monotonic())
+
+    async def _apply_tail(self, tail: LogTail) -> None:
         for batch in tail.batches:
-            previous_time = state.time
-            try:
-                commands = decode_batch(batch)
-            except LomaraError as error:
-                raise LogCorrupt(f"batch {self._index + 1}: {error}") from error
-            try:
-                self.controller.replay(commands)
-            except LomaraError as error:
-                raise RuntimeError(f"cannot replay batch {self._index + 1}: {error}") from error
-            if commands == [RecordResignation()]:
-                self._logged_resignation_epoch = state.epoch
-            interval_seconds = state.clock.to_real_seconds(state.time - previous_time)
-            self._takeover.record_interval(interval_seconds, time.monotonic())
+            self._apply_batch(batch)
             self._index += 1
             await asyncio.sleep(0)
-        if tail.batches and self._index == tail.head_index:
+        if tail.batches and self._index == tail.head_index and not self.upgrade.is_pending:
             start_cpu_seconds = time.thread_time()
             snapshot = self._snapshots.encode_if_due(self.controller)
             if snapshot:

@@ -28,7 +28,7 @@ from lomara.deployment.blob_owners import describe_blobs
 from lomara.deployment.initialize import ClusterDirectory
 from lomara.deployment.node import LOCK_FILE_NAME, find_node_pid
 from lomara.deployment.restored_access import RestoredAccess
-from lomara.leadership.formats import decode_snapshot, encode_snapshot
+from lomara.leadership.formats import decode_snapshot, encode_snapshot, is_earlier_format
 from lomara.protocol import routes
 from lomara.protocol.errors import RETRYABLE_CODES, LomaraError
 from lomara.protocol.tensors import compute_digest
@@ -68,6 +68,12 @@ def create_backup(client: Client, output_directory: Path) -> ClusterState:
         snapshot = client.session.send(
             route.method, route.format_path(), lambda reply: reply.read(), is_transfer=True
         )
+        if is_earlier_format(snapshot):
+            # A converted state may reference fewer blobs than that release needs for a restore.
+            raise LomaraError(
+                "conflict",
+                "the cluster runs an earlier release; use that release's `lomara backup`",
+            )
         state, _ = decode_snapshot(snapshot)
         # Until a snapshot arrives, output_directory stays empty, so the command can be repeated.
         if attempt_count == 1:

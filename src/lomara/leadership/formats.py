@@ -1,9 +1,10 @@
 """The stored formats of log batches and snapshots: a version byte, a checksum, then MessagePack.
 
-Every earlier version is readable, because fields are only ever appended.
+EarlierLog reads the versions before FORMAT_VERSION.
 """
 
-from typing import TypeVar
+import contextlib
+from collections.abc import Iterator
 
 import msgspec
 
@@ -11,8 +12,6 @@ from lomara.core.commands import Command
 from lomara.core.state import FORMAT_VERSION, ClusterState
 from lomara.leadership.checksums import add_header, extract_payload
 from lomara.protocol.errors import LomaraError
-
-Value = TypeVar("Value")
 
 _encoder = msgspec.msgpack.Encoder()
 _batch_decoder = msgspec.msgpack.Decoder(list[Command])
@@ -24,18 +23,23 @@ def _encode_versioned(value: object) -> bytes:
 
 
 def get_format_version(data: bytes) -> int:
-    if data[0] != FORMAT_VERSION:
+    if not 1 <= data[0] <= FORMAT_VERSION:
         raise LomaraError(
             "invalid",
-            f"the stored state has format version {data[0]}; this release reads {FORMAT_VERSION}",
+            f"the stored state has format version {data[0]}; "
+            f"this release reads 1 to {FORMAT_VERSION}",
         )
     return data[0]
 
 
-def _decode_versioned(decoder: msgspec.msgpack.Decoder[Value], data: bytes) -> Value:
-    get_format_version(data)
+def is_earlier_format(data: bytes) -> bool:
+    return get_format_version(data) < FORMAT_VERSION
+
+
+@contextlib.contextmanager
+def _convert_decode_error() -> Iterator[None]:
     try:
-        return decoder.decode(extract_payload(data))
+        yield
     except msgspec.DecodeError as error:
         raise LomaraError("corrupt", f"the stored state cannot be decoded: {error}") from error
 
@@ -45,7 +49,10 @@ def encode_batch(commands: list[Command]) -> bytes:
 
 
 def decode_batch(data: bytes) -> list[Command]:
-    return _decode_versioned(_batch_decoder, data)
+    if is_earlier_format(data):
+        raise LomaraError("corrupt", f"a batch of format {data[0]} follows format {FORMAT_VERSION}")
+    with _convert_decode_error():
+        return _batch_decoder.decode(extract_payload(data))
 
 
 def convert_to_stored_form(command: Command) -> Command:
@@ -61,4 +68,31 @@ def encode_snapshot(state: ClusterState, saved_scheduler: bytes) -> bytes:
 
 
 def decode_snapshot(data: bytes) -> tuple[ClusterState, bytes]:
-    return _decode_versioned(_snapshot_decoder, data)
+    if is_earlier_format(data):
+        earlier_log = EarlierLog()
+        earlier_log.load_snapshot(data)
+        return earlier_log.replica.convert_state()
+    with _convert_decode_error():
+        return _snapshot_decoder.decode(extract_payload(data))
+
+
+class EarlierLog:
+    """The part of a log that earlier releases wrote."""
+
+    def __init__(self, time_scale: float = 1.0) -> None:
+        # Only an upgrade pays for the import of a second state machine.
+        from lomara.migration.replica import EarlierReplica
+
+        self.replica = EarlierReplica(time_scale)
+
+    def load_snapshot(self, data: bytes) -> None:
+        with _convert_decode_error():
+            self.replica.load_snapshot(get_format_version(data), extract_payload(data))
+
+    def replay_batch(self, data: bytes) -> None:
+        with _convert_decode_error():
+            self.replica.replay_batch(get_format_version(data), extract_payload(data))
+
+    def create_snapshot(self) -> bytes:
+        """Return a snapshot of the current format, which is equivalent on every replica."""
+        return encode_snapshot(*self.replica.convert_state())

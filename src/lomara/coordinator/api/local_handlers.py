@@ -23,6 +23,7 @@ from lomara.coordinator.dashboard.fleet import FleetCounter, list_sites
 from lomara.coordinator.dashboard.history import ShareRecorder, ShareSample
 from lomara.coordinator.dashboard.tenants import list_tenants
 from lomara.coordinator.driver import Driver
+from lomara.coordinator.upgrade import describe_outdated_peers, list_outdated_nodes
 from lomara.core.state import FORMAT_VERSION
 from lomara.protocol import api
 from lomara.protocol.clock import ClusterClock
@@ -217,6 +218,9 @@ class LocalHandlers:
         if status.leader is None:
             unreachable = [name for name in names if probe_by_name[name] is None]
             status.advice.insert(0, _describe_missing_quorum(self._node.name, names, unreachable))
+        versions = {name: probe.format_version for name, probe in probe_by_name.items() if probe}
+        if outdated_peers := list_outdated_nodes(versions):
+            status.advice.insert(0, describe_outdated_peers(outdated_peers))
         return status
 
     async def _confirm_access(self, identity: Identity | None) -> None:
@@ -239,7 +243,8 @@ class LocalHandlers:
         return msgspec.structs.replace(status, leader=None, advice=[])
 
     def _create_probe(self) -> Probe:
-        advice, expiry_time = read_advice(self._node), self._certificate_expiry_time
+        advice = read_advice(self._node) or self._driver.upgrade.get_advice()
+        expiry_time = self._certificate_expiry_time
         probe = Probe("no_quorum", advice, expiry_time, format_version=FORMAT_VERSION)
         probe.has_unsaved_node_list = self._node.cluster_file.is_unsaved
         if self._driver.leader is None:
@@ -252,17 +257,19 @@ class LocalHandlers:
         return probe
 
     async def list_unlinked_nodes(self) -> list[Collection[str]]:
-        return [probe.unlinked_nodes for probe in await self._collect_probes()]
+        return [probe.unlinked_nodes for probe in (await self._collect_probes()).values()]
 
     async def list_unlinked_sites(self) -> set[str]:
-        return {site for probe in await self._collect_probes() for site in probe.unlinked_sites}
+        probes = await self._collect_probes()
+        return {site for probe in probes.values() for site in probe.unlinked_sites}
 
-    async def list_format_versions(self) -> list[int]:
-        return [probe.format_version for probe in await self._collect_probes()]
+    async def probe_format_versions(self) -> dict[str, int]:
+        return {name: x.format_version for name, x in (await self._collect_probes()).items()}
 
-    async def _collect_probes(self) -> list[Probe]:
+    async def _collect_probes(self) -> dict[str, Probe]:
         names = [node.name for node in self._node.cluster.coordinators]
-        return list(filter(None, await asyncio.gather(*map(self._probe_coordinator, names))))
+        probes = await asyncio.gather(*map(self._probe_coordinator, names))
+        return {name: probe for name, probe in zip(names, probes, strict=True) if probe}
 
     async def _probe_coordinator(self, name: str) -> Probe | None:
         if name == self._node.name:

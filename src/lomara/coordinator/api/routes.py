@@ -127,7 +127,7 @@ class _ApiServer:
         self._forwarder = LeaderForwarder(driver, node, _QUERIES, _ACTIONS)
         self._local = local = LocalHandlers(driver, node, self._forwarder)
         self._transfers = transfers = BlobTransfers(self._forwarder, node, local.check_download)
-        driver.list_format_versions = local.list_format_versions
+        driver.upgrade.probe_format_versions = local.probe_format_versions
         snapshots = SnapshotExporter(driver, node, self._forwarder)
         # Every other route runs the leader's operation of the same name.
         self._handlers: dict[Route[object], Handler] = {

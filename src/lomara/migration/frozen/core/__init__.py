@@ -1,0 +1,1 @@
+"""The state machine of log formats 1 to 3."""

@@ -1,0 +1,317 @@
+"""Changes to the spec of a task that exists.
+
+A change from version n applies when version n - 1 is the latest: to every later lease, and to the
+round that publishes n. So no aggregation and no repetition of one sees two specs.
+"""
+
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from lomara.migration.frozen.core.bundles import check_bundle
+from lomara.migration.frozen.core.context import Context
+from lomara.migration.frozen.core.demand import (
+    can_publish,
+    finish_if_complete,
+    get_latest_version,
+    get_open_limit,
+    get_open_version,
+    is_complete,
+    is_evaluation_closed,
+    refresh_demand,
+)
+from lomara.migration.frozen.core.empty_updates import readmit_refused_boxes
+from lomara.migration.frozen.core.evaluation_pools import list_latest_pools, reset_pool
+from lomara.migration.frozen.core.evaluations import (
+    mark_if_fully_evaluated,
+    readmit_failed_evaluators,
+)
+from lomara.migration.frozen.core.families import SHARED_KEYS
+from lomara.migration.frozen.core.jobs import create_job_spec, get_last_version, list_scalars
+from lomara.migration.frozen.core.leases import (
+    cancel_evaluation,
+    get_base_version,
+    get_job_leases,
+    list_sibling_jobs,
+    revoke_lease,
+)
+from lomara.migration.frozen.core.members import count_member_boxes
+from lomara.migration.frozen.core.ranking import record_ranking
+from lomara.migration.frozen.core.retention import apply_retention
+from lomara.migration.frozen.core.rounds import advance_round, revoke_unusable_leases
+from lomara.migration.frozen.core.state import ClusterState, Job, Task
+from lomara.migration.frozen.protocol.api import TaskChange
+from lomara.migration.frozen.protocol.errors import LomaraError
+from lomara.migration.frozen.protocol.patches import Patch, apply_change, apply_patch, create_patch
+from lomara.migration.frozen.protocol.tasks import TaskSpec
+from lomara.migration.frozen.protocol.values import parse_lease_id
+
+MAX_PENDING_CHANGE_COUNT = 100
+MAX_APPLIED_CHANGE_COUNT = 100
+# What a lease's evaluation and its update depend on, besides its base version.
+_EVALUATION_KEYS = ("config", "trainer", "bundle", "max_sample_count")
+_LEASE_KEYS = (*_EVALUATION_KEYS, "max_update_norm")
+
+
+class ChangePlan(NamedTuple):
+    from_version: int
+    patches: dict[str, Patch]  # By task. The members of a merged job change a shared key together.
+    spec: TaskSpec  # Of the named task, from that version on.
+    earlier_update_count: (
+        int  # Those that from_version keeps, though they were made with the previous spec.
+    )
+    unpublished_update_count: int  # Acknowledged, but beyond the new max_versions.
+
+
+def plan_change(
+    state: ClusterState, task: Task, patch: Patch, from_version: int | None
+) -> ChangePlan:
+    """Validate a change. Without from_version, it applies to the first version that it can."""
+    job, name = state.jobs[task.job], task.spec.name
+    open_version = get_open_version(state, job)
+    number = open_version if from_version is None else from_version
+    if number < open_version:
+        raise LomaraError(
+            "conflict",
+            f"version {number} of task {name!r} is published or being aggregated; "
+            f"from_version must be at least {open_version}",
+        )
+    patches = {name: patch}
+    if shared := {key: value for key, value in patch.items() if key in SHARED_KEYS}:
+        patches = dict.fromkeys(job.tasks, shared) | patches
+    specs = {
+        member: _validate_changes(state, state.tasks[member], TaskChange(number, item, state.time))
+        for member, item in patches.items()
+    }
+    is_immediate = number == open_version and job.sealed_round is None
+    earlier_count = 0
+    if is_immediate and _is_lease_changed(task.spec, specs[name], state.format_version):
+        earlier_count = sum(entry.staleness == 0 for entry in job.open_round.entries)
+        earlier_count += _count_shared_leases(state, job)
+    unpublished_count = 0
+    if number == open_version and state.format_version >= 3:
+        if (max_staleness := specs[name].max_staleness) < get_open_limit(
+            state, job, "max_staleness"
+        ):
+            earlier_count += sum(x.staleness > max_staleness for x in job.open_round.entries)
+        unpublished_count = _check_last_version(state, job, specs[name])
+    if earlier_count and from_version is not None:
+        raise LomaraError(
+            "conflict",
+            f"version {number} of task {name!r} already has {earlier_count} updates made with the "
+            f"current settings; use from_version={number + 1}, or omit it to keep them",
+        )
+    return ChangePlan(number, patches, specs[name], earlier_count, unpublished_count)
+
+
+def _count_shared_leases(state: ClusterState, job: Job) -> int:
+    """Count the open leases on the latest version that continue for another group of a split."""
+    return sum(
+        bool(list_sibling_jobs(state, lease, job))
+        for lease in get_job_leases(state, job)
+        if lease.train
+        and lease.decision == "open"
+        and get_base_version(lease) == get_latest_version(state, job)
+    )
+
+
+def _check_last_version(state: ClusterState, job: Job, spec: TaskSpec) -> int:
+    """Refuse to end before an open round with its minimum. Count the updates of a smaller one."""
+    current, number = job.open_round, get_open_version(state, job)
+    if spec.max_versions is None or spec.max_versions >= number or not can_publish(state, job):
+        return 0
+    min_updates = min(job.spec.min_updates, spec.min_updates)
+    box_count = max(count_member_boxes(current, name) for name in job.tasks)
+    if box_count >= max(min_updates, current.min_box_count):
+        raise LomaraError(
+            "conflict",
+            f"version {number} of task {spec.name!r} already has {len(current.entries)} "
+            f"acknowledged updates, which max_versions={spec.max_versions} would never publish; "
+            f"use max_versions={number}",
+        )
+    return len(current.entries)
+
+
+def _validate_changes(state: ClusterState, task: Task, added: TaskChange) -> TaskSpec:
+    """Check each spec that the task will have, and return the one that `added` makes."""
+    spec = result = task.spec
+    if len(task.pending_changes) >= MAX_PENDING_CHANGE_COUNT:
+        raise LomaraError(
+            "too_large", f"task {spec.name!r} has {MAX_PENDING_CHANGE_COUNT} pending changes"
+        )
+    budget = task.info.privacy
+    for change in insert_change(task.pending_changes, added):
+        previous_version = change.from_version - 1
+        last_version = get_last_version(task, spec)
+        if change is added and last_version is not None and previous_version > last_version:
+            raise LomaraError(
+                "conflict",
+                f"task {spec.name!r} ends at version {last_version}, before "
+                f"from_version={change.from_version}; raise max_versions first",
+            )
+        previous = spec
+        spec = apply_patch(spec, change.changes) if change is added else apply_change(spec, change)
+        if spec.max_versions is not None and spec.max_versions < previous_version:
+            raise LomaraError(
+                "conflict",
+                f"max_versions={spec.max_versions} is below version {previous_version}, which task "
+                f"{spec.name!r} has when the change from version {change.from_version} applies",
+            )
+        is_extended = spec.max_versions != previous.max_versions
+        if budget and is_extended and (spec.max_versions or 10**15) > budget.last_version:
+            raise LomaraError(
+                "conflict",
+                f"the privacy budget of task {spec.name!r} ends at version {budget.last_version}; "
+                f"max_versions={spec.max_versions} is beyond it",
+            )
+        if change is added:
+            check_bundle(state, spec)
+            result = spec
+    return result
+
+
+def insert_change(changes: list[TaskChange], added: TaskChange) -> list[TaskChange]:
+    return sorted([*changes, added], key=lambda change: change.from_version)
+
+
+def _is_lease_changed(
+    previous: TaskSpec, spec: TaskSpec, format_version: int, keys: tuple[str, ...] = _LEASE_KEYS
+) -> bool:
+    is_changed = any(getattr(previous, key) != getattr(spec, key) for key in keys)
+    # Format 2 takes 1, 1.0 and True for the same setting.
+    return is_changed or (format_version >= 3 and bool(create_patch(previous.config, spec.config)))
+
+
+def update_task(context: Context, task: Task, patch: Patch, from_version: int | None) -> None:
+    state = context.state
+    plan = plan_change(state, task, patch, from_version)
+    for name, changes in plan.patches.items():
+        member, change = state.tasks[name], TaskChange(plan.from_version, changes, state.time)
+        member.pending_changes = insert_change(member.pending_changes, change)
+    job = state.jobs[task.job]
+    if state.format_version >= 3:
+        record_ranking(task, plan.spec)
+    if job.sealed_round is None:
+        apply_due_changes(context, job)
+        advance_round(context, job)
+    elif plan.from_version == get_open_version(state, job) and state.format_version >= 3:
+        # No aggregation reads this key, and the sealed round may need the space that it frees.
+        if plan.spec.retain_versions != task.spec.retain_versions:
+            task.spec = replace(task.spec, retain_versions=plan.spec.retain_versions)
+            apply_retention(context, task)
+        revoke_unusable_leases(context, job)
+        refresh_demand(context, job)
+
+
+def apply_due_changes(context: Context, job: Job) -> None:
+    """Apply the changes from the version of the open round. No round is sealed."""
+    state = context.state
+    latest_version = get_latest_version(state, job)
+    tasks = [state.tasks[name] for name in job.tasks]
+    previous_specs = [task.spec for task in tasks]
+    for task in tasks:
+        while task.pending_changes and task.pending_changes[0].from_version <= latest_version + 1:
+            change = task.pending_changes.pop(0)
+            task.spec = apply_change(task.spec, change)
+            task.changes = [*task.changes, change][-MAX_APPLIED_CHANGE_COUNT:]
+    if all(task.spec is spec for task, spec in zip(tasks, previous_specs, strict=True)):
+        return
+    job.spec = replace(create_job_spec(tasks), merge_size=job.spec.merge_size)
+    job.scalars = list_scalars([task.spec for task in tasks])
+    readmit_refused_boxes(job)
+    job.open_round.due_time = None
+    if job.open_round.box_count < job.spec.min_updates:
+        job.open_round.minimum_time = None
+    for previous, task in zip(previous_specs, tasks, strict=True):
+        is_extended = job.spec.max_versions != latest_version
+        if state.format_version >= 3:
+            _update_rankings(task, previous)
+            mark_if_fully_evaluated(job, task.versions[-1])
+            is_extended = not is_complete(task, job)
+        apply_retention(context, task)
+        if task.status == "finished" and is_extended:
+            task.status = "paused" if task.was_paused else "running"
+            reopen_round(state, job)
+        finish_if_complete(state, task, job)
+    pairs = zip(previous_specs, tasks, strict=True)
+    if any(_is_lease_changed(spec, task.spec, state.format_version) for spec, task in pairs):
+        job.empty_members = {}  # The new settings may select other samples.
+        changed_tasks = [
+            task
+            for spec, task in zip(previous_specs, tasks, strict=True)
+            if state.format_version >= 3
+            and _is_lease_changed(spec, task.spec, state.format_version, _EVALUATION_KEYS)
+        ]
+        _retire_previous_settings(context, job, changed_tasks)
+        for previous, task in zip(previous_specs, tasks, strict=True):
+            if task in changed_tasks:
+                _record_max_sample_count(task, previous)
+    revoke_unusable_leases(context, job)
+    refresh_demand(context, job)
+
+
+def _update_rankings(task: Task, previous: TaskSpec) -> None:
+    """Only the removal of best_metric releases the versions that were the best."""
+    is_scheduled = any(change.changes.get("best_metric") for change in task.pending_changes)
+    if task.spec.best_metric or is_scheduled:
+        record_ranking(task, previous)
+    else:
+        task.rankings = []
+
+
+def _record_max_sample_count(task: Task, previous: TaskSpec) -> None:
+    """An evaluation that was leased before a change can arrive after it."""
+    for version in task.versions:
+        if version is task.versions[-1] and not is_evaluation_closed(task, version):
+            version.max_sample_count = None
+        elif version.max_sample_count is None:
+            version.max_sample_count = previous.max_sample_count or 0
+
+
+def _retire_previous_settings(context: Context, job: Job, changed_tasks: list[Task]) -> None:
+    """Revoke their leases. A latest version keeps their evaluations, or starts without any."""
+    # The revocation removes boxes from the pools, but their gateways keep the results.
+    pools = [
+        (task, pool, list(pool.boxes))
+        for task in map(context.state.tasks.__getitem__, job.tasks)
+        if task.versions[-1].has_earlier_evaluations or task in changed_tasks
+        for pool in list_latest_pools(context.state, task)
+    ]
+    _revoke_latest_leases(context, job)
+    for latest in (task.versions[-1] for task in changed_tasks):
+        latest.has_earlier_evaluations = bool(latest.evaluation_count or latest.pending_count)
+    for task, pool, box_names in pools:
+        if task.versions[-1].has_earlier_evaluations:
+            job.evaluators |= {name for name, status in pool.boxes.items() if status == "reported"}
+        else:
+            reset_pool(context, pool, box_names)
+
+
+def _revoke_latest_leases(context: Context, job: Job) -> None:
+    """Accept no further update or evaluation of the latest version from the previous settings."""
+    state = context.state
+    for lease in get_job_leases(state, job):
+        if get_base_version(lease) != get_latest_version(state, job):
+            continue
+        if list_sibling_jobs(state, lease, job):
+            continue  # Its receipt holds for every group, so plan_change counts it as earlier.
+        if state.format_version >= 3:
+            cancel_evaluation(context, lease)
+        if state.format_version >= 3 or lease.holding:
+            revoke_lease(context, lease)
+    readmit_failed_evaluators(state, job)
+
+
+def reopen_round(state: ClusterState, job: Job) -> None:
+    """Start the round's time now."""
+    current = job.open_round
+    current.open_time, current.due_time = state.time, None
+    if state.format_version < 3:
+        recompute_contributors(job)
+
+
+def recompute_contributors(job: Job) -> None:
+    """Remove the boxes that only evaluated the latest model, which format 2 lists too."""
+    if job.sealed_round is None:
+        fresh_entries = (entry for entry in job.open_round.entries if entry.staleness == 0)
+        job.contributors = {parse_lease_id(entry.lease)[0] for entry in fresh_entries}

@@ -1,0 +1,253 @@
+"""The commands of the replicated log."""
+
+from typing import Any, Literal
+
+from lomara.migration.frozen.core.state import AuditEntry, EnrolmentToken, Refusal
+from lomara.migration.frozen.protocol.api import RevocationKind
+from lomara.migration.frozen.protocol.identifiers import UNASSIGNED_TASK_ID
+from lomara.migration.frozen.protocol.link import Report, Tagged, WorkerInfo
+from lomara.migration.frozen.protocol.site_api import SiteRules
+from lomara.migration.frozen.protocol.tasks import ModelInfo, TaskSpec
+from lomara.migration.frozen.protocol.values import Blob
+
+TaskAction = Literal["pause", "resume", "cancel", "delete"]
+
+
+class AdvanceTime(Tagged):
+    time: float
+    max_blob_horizon: float | None = None  # Blobs of this cluster time are still being stored.
+
+
+class StartEpoch(Tagged):
+    epoch: int
+    leader: str
+
+
+class RecordResignation(Tagged):
+    """The last command of a leader that resigns. It changes no state."""
+
+
+class SetCopyCount(Tagged):
+    copy_count: int
+
+
+class StartSession(Tagged):
+    info: WorkerInfo
+    session: str
+
+
+class EndSession(Tagged):
+    worker: str
+
+
+class ApplyReports(Tagged):
+    worker: str
+    session: str
+    sequence: int
+    reports: list[Report]
+
+
+class GrantLease(Tagged):
+    """The scheduler's decision. The leader fills in upload_worker."""
+
+    box: str
+    job: str
+    slot_count: int
+    compute_units: float
+    uplink_mbps: float
+    deadline: float
+    work_fraction: float = 1.0
+    upload_worker: str = ""
+
+
+class MoveLease(Tagged):
+    """Give an undecided lease another upload worker."""
+
+    lease: str
+    upload_worker: str
+
+
+class PreemptLease(Tagged):
+    lease: str
+
+
+class DelayRound(Tagged):
+    """Until `end_time`, the job's open round waits for the updates that its seal would refuse."""
+
+    job: str
+    end_time: float
+
+
+class ChangeSlices(Tagged):
+    """Give leases of one box new uplink slices, all at once.
+
+    A slice of 0 suspends the lease, and any other resumes it. Other leases keep their slices.
+    """
+
+    box: str
+    uplink_mbps: dict[str, float]  # By lease ID.
+
+
+class StopCancelledLeases(Tagged):
+    """Revoke the leases that serve only cancelled tasks. The leader logs it after a cancel."""
+
+    task: str
+
+
+class RemoveBoxes(Tagged):
+    boxes: list[str]
+
+
+class ExpireLeases(Tagged):
+    leases: list[str]
+
+
+class ReconcileCopies(Tagged):
+    """The difference between a node's inventory and the state."""
+
+    node: str
+    lost: list[str]
+    found: list[str]
+
+
+# Administrative commands. The state machine raises LomaraError, and changes nothing, when one
+# is refused.
+
+
+class SubmitTask(Tagged):
+    """Repeating a submission with the same spec and model digest succeeds and changes nothing."""
+
+    spec: TaskSpec
+    info: ModelInfo
+    model: Blob
+    task_id: str = UNASSIGNED_TASK_ID
+
+
+class ChangeTask(Tagged):
+    task: str
+    action: TaskAction
+
+
+class UpdateTask(Tagged):
+    task: str
+    changes: dict[str, Any]  # A JSON merge patch of the spec.
+    from_version: int | None = None  # None: the version of the open round.
+
+
+class PinVersion(Tagged):
+    task: str
+    version: int
+    is_pinned: bool
+
+
+class SetWeight(Tagged):
+    kind: Literal["task", "tenant"]
+    name: str
+    weight: float
+
+
+class SplitJob(Tagged):
+    """Partition the merged job of groups[0][0]. One group ends the affinity measurement."""
+
+    groups: list[list[str]]
+    reason: str = ""
+    is_final: bool = True  # False: each group of several tasks continues to measure affinity.
+
+
+class SetDraining(Tagged):
+    node: str
+    draining: bool
+
+
+class AddEnrolmentToken(Tagged):
+    token_digest: str
+    token: EnrolmentToken
+    wall_time: float  # Tokens that expired before this are dropped.
+
+
+class EnrolBox(Tagged):
+    box: str
+    site: str
+    is_gateway: bool = False
+
+
+class SetRevoked(Tagged):
+    kind: RevocationKind
+    name: str
+    revoked: bool = True
+
+
+class SetWallTime(Tagged):
+    wall_time: float
+
+
+class SetSiteRules(Tagged):
+    site: str
+    rules: SiteRules
+
+
+class AddBundle(Tagged):
+    """Adding a digest again only adds the tenant."""
+
+    tenant: str
+    digest: str
+    archive: Blob
+    file_count: int
+    entry: str
+
+
+class DeleteBundle(Tagged):
+    tenant: str
+    digest: str
+
+
+class RecordAudit(Tagged):
+    entry: AuditEntry
+
+
+class RecordRefusal(Tagged):
+    request_id: str
+    refusal: Refusal
+
+
+class RestoreBackup(Tagged):
+    """The first command after a restore: ends every session and lease of the old cluster."""
+
+    history_id: int | None = None  # None in a log that was written before histories had IDs.
+
+
+Command = (
+    AdvanceTime
+    | StartEpoch
+    | RecordResignation
+    | SetCopyCount
+    | StartSession
+    | EndSession
+    | ApplyReports
+    | GrantLease
+    | MoveLease
+    | PreemptLease
+    | DelayRound
+    | ChangeSlices
+    | StopCancelledLeases
+    | RemoveBoxes
+    | ExpireLeases
+    | ReconcileCopies
+    | SubmitTask
+    | ChangeTask
+    | UpdateTask
+    | PinVersion
+    | SetWeight
+    | SplitJob
+    | SetDraining
+    | AddEnrolmentToken
+    | EnrolBox
+    | SetRevoked
+    | SetWallTime
+    | SetSiteRules
+    | AddBundle
+    | DeleteBundle
+    | RecordAudit
+    | RecordRefusal
+    | RestoreBackup
+)

@@ -1,0 +1,334 @@
+"""The life cycle of a lease.
+
+Two things end independently: the capacity that a lease holds, which only its box releases, and
+the decision on its update, which only the state machine makes. The lease is removed after both.
+"""
+
+from collections.abc import Iterator
+
+from msgspec.structs import replace
+
+from lomara.migration.frozen.core.blobs import release_blob, retain_blob
+from lomara.migration.frozen.core.commands import GrantLease
+from lomara.migration.frozen.core.context import Context
+from lomara.migration.frozen.core.demand import get_latest_version, needs_evaluation, refresh_demand
+from lomara.migration.frozen.core.error_counts import record_error
+from lomara.migration.frozen.core.evaluation_pools import remove_pooled_box, set_pool_status
+from lomara.migration.frozen.core.evaluations import (
+    end_evaluation,
+    exclude_evaluators,
+    start_evaluation,
+)
+from lomara.migration.frozen.core.receipts import record_answer
+from lomara.migration.frozen.core.state import (
+    CAPACITY_TOLERANCE,
+    Box,
+    ClusterState,
+    Job,
+    Lease,
+    StopReason,
+    Task,
+)
+from lomara.migration.frozen.core.task_records import record_lease
+from lomara.migration.frozen.core.usage import confirm_upload, record_stop, record_usage
+from lomara.migration.frozen.protocol.box import MEMBER_ERROR_PREFIX, Release
+from lomara.migration.frozen.protocol.eligibility import is_job_offered
+from lomara.migration.frozen.protocol.errors import ErrorCode, LomaraError
+from lomara.migration.frozen.protocol.values import create_lease_id
+
+
+def find_lease(state: ClusterState, lease_id: str) -> Lease | None:
+    box = state.boxes.get(lease_id.rpartition(":")[0])
+    return box.leases.get(lease_id) if box else None
+
+
+def get_lease_jobs(state: ClusterState, lease: Lease) -> list[Job]:
+    """Return the lease's job, or the jobs that it was split into."""
+    job = state.jobs.get(lease.job)
+    if job is not None:
+        return [job] if job.leases.get(lease.box) == lease.id else []
+    names = dict.fromkeys(state.tasks[task].job for task in lease.tasks if task in state.tasks)
+    jobs = (state.jobs[name] for name in names)
+    return [job for job in jobs if job.leases.get(lease.box) == lease.id]
+
+
+def list_sibling_jobs(state: ClusterState, lease: Lease, job: Job) -> list[Job]:
+    """Return the other groups of a split that still expect the lease's result."""
+    if state.format_version < 3:
+        return []
+    return [
+        other
+        for other in get_lease_jobs(state, lease)
+        if other is not job
+        and not (lease.is_interruptible and state.tasks[other.tasks[0]].status == "cancelled")
+    ]
+
+
+def get_job_leases(state: ClusterState, job: Job) -> Iterator[Lease]:
+    """Yield the leases in grant order. The caller may end each one that it has received."""
+    for box, lease_id in job.leases.copy().items():
+        yield state.boxes[box].leases[lease_id]
+
+
+def get_base_version(lease: Lease) -> int:
+    """The members of a job share one version number."""
+    return lease.base_versions[0]
+
+
+def grant_lease(context: Context, grant: GrantLease) -> Lease:
+    state = context.state
+    box, job = state.boxes[grant.box], state.jobs[grant.job]
+    _validate_grant(box, job, grant)
+    assert job.model_id is not None
+    train = job.demand == "train"
+    base_versions = (get_latest_version(state, job),) * len(job.tasks)
+    # With more keyword arguments, CPython would pass them all through a temporary dictionary.
+    lease = Lease(
+        create_lease_id(box.name, box.next_sequence),
+        box.name,
+        job.name,
+        job.tasks,
+        base_versions,
+        job.model_id,
+        slot_count=grant.slot_count,
+        compute_units=grant.compute_units,
+        uplink_mbps=grant.uplink_mbps,
+        work_fraction=grant.work_fraction,
+        start_time=state.time,
+        deadline=grant.deadline,
+        upload_worker=grant.upload_worker,
+        upload_bytes=job.upload_bytes if train else 0,
+        train=train,
+        evaluate=box.name not in job.evaluators
+        and needs_evaluation(state, job, box.name if train else None),
+        measure_affinity=train and job.measure_affinity and len(job.tasks) > 1,
+    )
+    lease.task_ids, lease.serial = job.task_ids, box.serial
+    lease.record_indexes = tuple([record_lease(state, state.tasks[x], box.site) for x in job.tasks])
+    box.next_sequence += 1
+    box.leases[lease.id] = lease
+    box.free_slot_count -= lease.slot_count
+    box.free_compute_units -= lease.compute_units
+    box.free_uplink_mbps -= lease.uplink_mbps
+    job.leases[box.name] = lease.id
+    retain_blob(state, lease.model_id)
+    state.workers[lease.upload_worker].reserved_bytes += lease.upload_bytes
+    start_lease(context, lease)
+    if lease.evaluate:
+        if state.format_version >= 3:
+            start_evaluation(state, lease, job)
+            set_pool_status(context, lease, "leased")
+        else:
+            job.evaluation_count += 1
+        refresh_demand(context, job)
+    return lease
+
+
+def _validate_grant(box: Box, job: Job, grant: GrantLease) -> None:
+    capacity = box.capacity
+    if box.worker is None:
+        reason = "the box is offline"
+    elif job.demand == "none":
+        reason = "the job accepts no lease"
+    elif box.name in job.leases or box.name in job.excluded_boxes:
+        reason = "the box holds a lease of this job or has contributed to its latest version"
+    elif not is_job_offered(capacity, job.spec, job.tenants, job.tasks):
+        reason = "the box lacks the dataset or the trainer, or excludes the tenant or the task"
+    elif not has_free_capacity(box, grant.slot_count, grant.compute_units, grant.uplink_mbps):
+        reason = "the slice exceeds the box's free capacity"
+    else:
+        return
+    raise LomaraError("conflict", f"cannot apply {grant}: {reason}")
+
+
+def has_free_capacity(box: Box, slot_count: int, compute_units: float, uplink_mbps: float) -> bool:
+    capacity = box.capacity
+    return (
+        slot_count <= box.free_slot_count
+        and compute_units - box.free_compute_units <= CAPACITY_TOLERANCE * capacity.compute_units
+        and uplink_mbps - box.free_uplink_mbps <= CAPACITY_TOLERANCE * capacity.uplink_mbps
+    )
+
+
+def recompute_free_capacity(box: Box) -> None:
+    """Start from the declared capacity, so that rounding errors never accumulate."""
+    capacity = box.capacity
+    slots, compute, uplink = capacity.slot_count, capacity.compute_units, capacity.uplink_mbps
+    for lease in box.leases.values():
+        if lease.holding and not lease.suspended:
+            slots -= lease.slot_count
+            compute -= lease.compute_units
+            uplink -= lease.uplink_mbps
+    box.free_slot_count, box.free_compute_units, box.free_uplink_mbps = slots, compute, uplink
+
+
+def start_lease(context: Context, lease: Lease) -> None:
+    lease.running = True
+    _add_running_count(context.state, lease, 1)
+
+
+def stop_lease(
+    context: Context, lease: Lease, reason: StopReason, time: float, release: Release | None = None
+) -> None:
+    if lease.running:
+        lease.running = False
+        record_stop(context.state, lease, reason, time)
+        _add_running_count(context.state, lease, -1)
+        if not lease.train and reason in ("failed", "refused", "expired"):
+            _exclude_failed_evaluator(context.state, lease)
+
+
+def _exclude_failed_evaluator(state: ClusterState, lease: Lease) -> None:
+    """A finished task cannot be stopped, so only one with max_versions=0 repeats a failed lease."""
+    for job in get_lease_jobs(state, lease):
+        if state.format_version >= 3 and 0 < get_base_version(lease) == job.spec.max_versions:
+            exclude_evaluators(state, lease, job)
+
+
+def _report_missing_evaluation(
+    context: Context, lease: Lease, release: Release, is_evaluation_held: bool
+) -> Release:
+    """Return the release with the error of a lease that ends without its evaluation."""
+    has_failed = release.error_type and not release.error_type.startswith(MEMBER_ERROR_PREFIX)
+    is_expected = release.outcome in ("uploaded", "evaluated") and not (lease.train and has_failed)
+    if (is_expected or is_evaluation_held) and set_pool_status(context, lease, "reported"):
+        for job in (jobs := get_lease_jobs(context.state, lease)):
+            exclude_evaluators(context.state, lease, job)
+        end_evaluation(context, lease, jobs)
+        return release
+    if not is_expected:
+        return release
+    if lease.train:
+        return replace(release, error_type="evaluate.no_evaluation")
+    return replace(release, outcome="failed", error_type="no_evaluation")
+
+
+def cancel_evaluation(context: Context, lease: Lease) -> None:
+    """Count no result of the lease, also if its gateway already holds one."""
+    if lease.evaluate:
+        end_evaluation(context, lease, get_lease_jobs(context.state, lease))
+        remove_pooled_box(context, lease)
+
+
+def _add_running_count(state: ClusterState, lease: Lease, increment: int) -> None:
+    for job in get_lease_jobs(state, lease):
+        for task in job.tasks:
+            state.tasks[task].running_count += increment
+
+
+def release_lease(
+    context: Context, lease: Lease, release: Release, is_evaluation_held: bool = False
+) -> None:
+    """Free the lease's capacity, on its box's confirmation."""
+    if not lease.holding:
+        return
+    state = context.state
+    box = state.boxes[lease.box]
+    if lease.evaluate and state.format_version >= 3:
+        release = _report_missing_evaluation(context, lease, release, is_evaluation_held)
+        if lease.evaluate and release.error_type:
+            for job in get_lease_jobs(state, lease):
+                job.failed_evaluators.add(box.name)
+    lease.holding = False
+    recompute_free_capacity(box)
+    stop_lease(context, lease, release.outcome, state.time, release)
+    record_usage(state, lease, box.site, release)
+    if release.outcome == "uploaded" and release.error_type:  # Its evaluation or a member failed.
+        count_error(state, lease, release.error_type)
+    if lease.decision == "open" and release.outcome != "uploaded" and not lease.sum_id:
+        if release.outcome in ("failed", "refused", "expired"):
+            count_error(state, lease, release.error_type or release.outcome)
+        decide_lease(context, lease, "lease_ended")
+    elif lease.decision != "open":
+        _remove_lease(context, lease)
+
+
+def decide_lease(context: Context, lease: Lease, rejection_code: ErrorCode | None) -> None:
+    """Acknowledge the open lease's update, or reject it with `rejection_code`."""
+    assert lease.decision == "open"
+    state = context.state
+    lease.decision = "acknowledged" if rejection_code is None else "rejected"
+    record_answer(state, lease.id, rejection_code)
+    if rejection_code in (None, "invalid"):
+        confirm_upload(state, lease)
+    _release_spool(state, lease)
+    if not lease.holding:
+        _remove_lease(context, lease)
+
+
+def move_lease(context: Context, lease_id: str, worker_name: str) -> None:
+    """Move the spool reservation. Every worker accepts the lease's ticket, before and after."""
+    state = context.state
+    lease = find_lease(state, lease_id)
+    if lease is None or lease.decision != "open" or worker_name not in state.workers:
+        raise LomaraError("conflict", f"cannot move lease {lease_id} to worker {worker_name}")
+    _release_spool(state, lease)
+    lease.upload_worker = worker_name
+    state.workers[worker_name].reserved_bytes += lease.upload_bytes
+
+
+def _release_spool(state: ClusterState, lease: Lease) -> None:
+    if worker := state.workers.get(lease.upload_worker):
+        worker.reserved_bytes -= lease.upload_bytes
+    else:
+        state.offline_reserved_bytes[lease.upload_worker] -= lease.upload_bytes
+
+
+def revoke_lease(
+    context: Context, lease: Lease, code: ErrorCode = "lease_ended", reason: StopReason = "revoked"
+) -> None:
+    """Reject the lease's update if it is open, and ask the box to release its capacity."""
+    if reason == "revoked" and lease.decision == "open":
+        for task in get_lease_tasks(context.state, lease):
+            # An ended task's revocations are expected. Release 0.1, without IDs, counted none.
+            if task.status == "running" and task.id:
+                record_error(task, context.state.boxes[lease.box], reason, context.state.time)
+    if lease.running:
+        stop_lease(context, lease, reason, context.state.time)
+    if lease.decision == "open":
+        decide_lease(context, lease, code)
+
+
+def expire_lease(context: Context, lease: Lease) -> None:
+    """End a lease that is past its deadline. Each call escalates by one step."""
+    box = context.state.boxes[lease.box]
+    if lease.holding and box.worker is None:
+        # Safe without a confirmation: an offline box gets nothing before its next Hello.
+        release_lease(context, lease, Release(lease.id, "revoked"))
+    elif lease.running or lease.decision == "open":
+        count_error(context.state, lease, "expired")
+        revoke_lease(context, lease, reason="expired")
+
+
+def _remove_lease(context: Context, lease: Lease) -> None:
+    state = context.state
+    jobs = get_lease_jobs(state, lease)
+    box = state.boxes[lease.box]
+    del box.leases[lease.id]
+    release_blob(context, lease.model_id)
+    for job in jobs:
+        del job.leases[lease.box]
+        if state.format_version < 3:
+            _end_format_2_evaluation(context, lease, job)
+    if lease.evaluate:
+        set_pool_status(context, lease, "failed")
+    end_evaluation(context, lease, jobs)
+
+
+def _end_format_2_evaluation(context: Context, lease: Lease, job: Job) -> None:
+    is_repeated = job.demand == "train" or (lease.evaluate and job.spec.max_versions == 0)
+    if not lease.train and not is_repeated:
+        job.contributors.add(lease.box)
+    # lease.evaluate is still set when no evaluation arrived.
+    if lease.evaluate and get_base_version(lease) == get_latest_version(context.state, job):
+        job.evaluation_count -= 1
+        refresh_demand(context, job)
+
+
+def get_lease_tasks(state: ClusterState, lease: Lease) -> list[Task]:
+    return [state.tasks[task] for job in get_lease_jobs(state, lease) for task in job.tasks]
+
+
+def count_error(state: ClusterState, lease: Lease, error_type: str, rejection: str = "") -> None:
+    for task in get_lease_tasks(state, lease):
+        record_error(task, state.boxes[lease.box], error_type, state.time, rejection)

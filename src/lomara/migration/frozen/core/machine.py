@@ -1,0 +1,180 @@
+"""The deterministic state machine: commands in, orders out."""
+
+from typing import assert_never
+
+from msgspec.structs import replace
+
+from lomara.migration.frozen.core import (
+    blobs,
+    boxes,
+    bundles,
+    changes,
+    commands,
+    evaluation_pools,
+    history,
+    jobs,
+    leases,
+    lost_inputs,
+    privacy,
+    publication,
+    requests,
+    retention,
+    rounds,
+    sites,
+    slices,
+    tasks,
+    updates,
+)
+from lomara.migration.frozen.core.context import Context
+from lomara.migration.frozen.core.reservations import reserve_members
+from lomara.migration.frozen.core.state import Worker
+from lomara.migration.frozen.protocol import link
+from lomara.migration.frozen.protocol.box import Evaluation, Release
+
+
+def apply_command(context: Context, command: commands.Command) -> None:
+    """Apply one command. A LomaraError means that it was refused and changed nothing."""
+    state = context.state
+    match command:
+        case commands.GrantLease():
+            leases.grant_lease(context, command)
+        case commands.ChangeSlices():
+            slices.change_slices(context, command)
+        case commands.DelayRound():
+            rounds.delay_round(context, command)
+        case commands.ApplyReports():
+            _apply_reports(context, command)
+        case commands.AdvanceTime(time, max_blob_horizon):
+            state.time = max(state.time, time)
+            blobs.advance_horizon(state, max_blob_horizon)
+            for job in state.jobs.values():
+                rounds.advance_round(context, job)
+            evaluation_pools.review_pools(context)
+        case commands.StartEpoch(epoch, leader):
+            state.epoch, state.leader = epoch, leader
+        case commands.RecordResignation():
+            pass
+        case commands.SetCopyCount(copy_count):
+            state.copy_count = copy_count
+        case commands.StartSession(info, session):
+            boxes.start_session(context, info, session)
+        case commands.EndSession(worker):
+            boxes.end_session(context, worker)
+        case commands.MoveLease(lease_id, upload_worker):
+            leases.move_lease(context, lease_id, upload_worker)
+        case commands.PreemptLease(lease_id):
+            lease = leases.find_lease(state, lease_id)
+            if lease and lease.running and lease.is_interruptible:
+                leases.revoke_lease(context, lease)
+        case commands.ExpireLeases(lease_ids):
+            for lease_id in lease_ids:
+                if lease := leases.find_lease(state, lease_id):
+                    leases.expire_lease(context, lease)
+        case commands.StopCancelledLeases(task):
+            rounds.stop_cancelled_leases(context, state.jobs[state.tasks[task].job])
+        case commands.RemoveBoxes(box_names):
+            boxes.remove_boxes(context, box_names)
+        case commands.ReconcileCopies(node, lost, found):
+            blobs.reconcile_copies(state, node, lost, found)
+            if lost:
+                lost_inputs.discard_lost_inputs(context)
+        case commands.SubmitTask():
+            tasks.submit_task(context, command)
+        case commands.ChangeTask():
+            tasks.change_task(context, command)
+        case commands.UpdateTask(name, patch, from_version):
+            changes.update_task(context, tasks.get_task(state, name), patch, from_version)
+        case commands.PinVersion(name, number, is_pinned):
+            retention.pin_version(context, tasks.get_task(state, name), number, is_pinned)
+        case commands.SetWeight():
+            tasks.set_weight(context, command)
+        case commands.SplitJob(groups, reason, is_final):
+            tasks.request_split(context, groups, reason, is_final)
+        case commands.SetDraining(node, draining):
+            state.draining_nodes = _set_membership(state.draining_nodes, node, draining)
+        case commands.SetRevoked(kind, name, revoked):
+            state.revoked[kind] = _set_membership(state.revoked[kind], name, revoked)
+            if revoked and state.format_version >= 3:
+                boxes.reject_revoked_updates(context, kind, name)
+        case commands.AddEnrolmentToken(token_digest, token, wall_time):
+            state.enrolment_tokens = {
+                digest: other
+                for digest, other in state.enrolment_tokens.items()
+                if other.expiry_wall_time > wall_time
+            } | {token_digest: token}
+        case commands.EnrolBox():
+            boxes.enrol_box(state, command)
+        case commands.SetWallTime(wall_time):
+            state.wall_time_origin += wall_time - state.wall_time
+        case commands.SetSiteRules(site, rules):
+            sites.set_site_rules(context, site, rules)
+        case commands.AddBundle():
+            bundles.add_bundle(context, command)
+        case commands.DeleteBundle():
+            bundles.delete_bundle(context, command)
+        case commands.RecordAudit(entry):
+            requests.record_audit(state, entry)
+        case commands.RecordRefusal(request_id, refusal):
+            requests.record_refusal(state, request_id, refusal)
+        case commands.RestoreBackup(history_id):
+            is_restore = state.recovered_positions is None
+            history.start_history(context, history_id)
+            privacy.exhaust_budgets(context)
+            if is_restore:
+                lost_inputs.discard_unrestored_inputs(context)
+        case _:
+            assert_never(command)
+
+
+def _set_membership(names: list[str], name: str, is_member: bool) -> list[str]:
+    return [other for other in names if other != name] + ([name] if is_member else [])
+
+
+def _apply_reports(context: Context, command: commands.ApplyReports) -> None:
+    worker = context.state.workers.get(command.worker)
+    if worker and worker.session == command.session and command.sequence > worker.last_sequence:
+        worker.last_sequence = command.sequence
+        for report in command.reports:
+            apply_report(context, worker, report)
+
+
+def apply_report(context: Context, worker: Worker, report: link.Report) -> None:
+    state = context.state
+    match report:
+        case link.BoxSent():  # A positional pattern would triple the cost of this match.
+            message = report.message
+            if isinstance(message, Release):
+                if lease := leases.find_lease(state, message.lease):
+                    leases.release_lease(context, lease, message, report.is_evaluation_held)
+            elif isinstance(message, Evaluation):
+                updates.record_evaluation(context, message)
+            else:
+                updates.resolve_update(context, worker.info.name, message.lease)
+        case link.SumStored():
+            updates.commit_sum(context, report)
+        case link.ReserveMembers():
+            reserve_members(context, worker.info.name, report)
+        case link.EvaluationsPooled():
+            evaluation_pools.add_pooled_evaluations(context, report)
+        case link.BoxJoined():
+            boxes.join_box(context, worker, report)
+        case link.BoxLeft():
+            boxes.leave_box(context, worker, report)
+        case link.UpdateRejected():
+            updates.reject_update(context, report)
+        case link.SumsCompacted():
+            rounds.compact_sums(context, report)
+        case link.RoundAggregated():
+            publication.publish_round(context, report)
+        case link.JobComposed():
+            jobs.set_composed_model(context, report)
+        case link.CopyStored(blob_id):
+            blobs.reconcile_copies(state, worker.info.node, lost=[], found=[blob_id])
+        case link.CopyLost(blob_id):
+            blobs.reconcile_copies(state, worker.info.node, lost=[blob_id], found=[])
+        case link.SpoolChanged(spool_bytes):
+            worker.info = replace(worker.info, spool_bytes=spool_bytes)
+        case link.Inventory() | link.CopyProgress() | link.OrderFailed():
+            pass  # These concern only the leader's soft state.
+        case _:
+            assert_never(report)

@@ -1,0 +1,102 @@
+"""What each member of a merged job keeps as its own: weights, tensor rules and its minimum."""
+
+from collections.abc import Sequence
+from itertools import chain
+
+from lomara.migration.frozen.core.bounds import compute_head_integer_limits
+from lomara.migration.frozen.core.state import ClusterState, Job, ManifestEntry, Round, Task
+from lomara.migration.frozen.protocol.link import HeadRules, MemberWeight, Update
+from lomara.migration.frozen.protocol.tasks import TaskSpec
+
+# The discount is not normalized away, so a round of stale updates takes a shorter step.
+STALENESS_EXPONENT = 0.5
+
+
+def list_buffer_tensors(spec: TaskSpec, tasks: Sequence[Task]) -> tuple[str, ...]:
+    """Return the patterns of every normalization statistic, declared or found in the models."""
+    means = chain.from_iterable(task.info.mean_tensors for task in tasks)
+    variances = chain.from_iterable(task.info.variance_tensors for task in tasks)
+    return (*spec.optimizer.buffer_tensors, *means, *variances)
+
+
+def find_member_weight(entry: ManifestEntry, task: str) -> MemberWeight | None:
+    """Return None if the task's head has the sample count and the weight of the trunk."""
+    return entry.members.get(task) if entry.members else None
+
+
+def has_member_weights(job: Job, source: Round) -> bool:
+    return any(x.members and not x.members.keys().isdisjoint(job.tasks) for x in source.entries)
+
+
+def compute_head_total_weight(sealed: Round, task: str) -> float:
+    """Return the divisor of the task's head. If only outliers trained it, that is the trunk's."""
+    total_weight = 0.0
+    for entry in sealed.entries:
+        if entry.is_outlier:
+            continue
+        if member := find_member_weight(entry, task):
+            total_weight += member.weight
+        else:
+            total_weight += round(entry.weight * (1.0 + entry.staleness) ** STALENESS_EXPONENT)
+    return total_weight or sealed.total_weight
+
+
+def create_head_rules(state: ClusterState, job: Job, sealed: Round) -> dict[str, HeadRules] | None:
+    """Return None if the trunk's rules are also those of every head."""
+    tasks = {name: state.tasks[name] for name in job.tasks}
+    patterns = {(task.info.mean_tensors, task.info.variance_tensors) for task in tasks.values()}
+    has_weights = has_member_weights(job, sealed)
+    integer_limits = compute_head_integer_limits(sealed, job.tasks)
+    if len(patterns) == 1 and not has_weights and not integer_limits:
+        return None
+    return {
+        name: HeadRules(
+            compute_head_total_weight(sealed, name) if has_weights else sealed.total_weight,
+            list_buffer_tensors(job.spec, [task]),
+            task.info.variance_tensors,
+            integer_limits.get(name),
+        )
+        for name, task in tasks.items()
+    }
+
+
+def record_empty_members(job: Job, box_name: str, update: Update) -> None:
+    """Call before the box is added to the open round's `boxes`."""
+    current = job.open_round
+    for task in job.tasks if update.members or current.empty_boxes else ():
+        if update.get_member_weight(task):
+            current.empty_boxes.get(task, set()).discard(box_name)
+        elif box_name not in current.boxes:
+            current.empty_boxes.setdefault(task, set()).add(box_name)
+
+
+def recompute_empty_members(job: Job, box_name: str, entries: Sequence[ManifestEntry]) -> None:
+    """`entries` are those of the box in the open round that are not outliers."""
+    empty_boxes = job.open_round.empty_boxes
+    for task in job.tasks:
+        if any(entry.get_member_weight(task) for entry in entries):
+            empty_boxes.get(task, set()).discard(box_name)
+        else:
+            empty_boxes.setdefault(task, set()).add(box_name)
+
+
+def get_member_minimum(state: ClusterState, current: Round, task: str) -> int:
+    return max(state.tasks[task].spec.min_updates, current.min_box_count)
+
+
+def count_member_boxes(current: Round, task: str) -> int:
+    return len(current.boxes) - len(current.outlier_boxes.union(current.empty_boxes.get(task, ())))
+
+
+def list_members_below_minimum(state: ClusterState, job: Job) -> list[str]:
+    """Return the members of which too few of the open round's boxes had samples."""
+    current = job.open_round
+    return [
+        name
+        for name in current.empty_boxes
+        if count_member_boxes(current, name) < get_member_minimum(state, current, name)
+    ]
+
+
+def find_member_below_minimum(state: ClusterState, job: Job) -> str | None:
+    return next(iter(list_members_below_minimum(state, job)), None)

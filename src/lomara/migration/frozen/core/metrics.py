@@ -1,0 +1,80 @@
+"""Weighted means of the scalars that boxes report, over the fleet and for each site."""
+
+import math
+from collections.abc import Iterable
+
+from lomara.migration.frozen.core.state import Box, Job, Mean, SiteMeans, ValueRange, Version
+from lomara.migration.frozen.protocol.tasks import STANDARD_SCALARS, TaskSpec
+from lomara.migration.frozen.protocol.values import get_non_finite_marker
+
+
+def select_declared_scalars(spec: TaskSpec, scalars: dict[str, float]) -> dict[str, float]:
+    """An agent of an earlier release also reports the scalars that only other members declare."""
+    names = {*STANDARD_SCALARS, *spec.scalars}
+    names |= set(map(get_non_finite_marker, names))
+    return {name: value for name, value in scalars.items() if name in names}
+
+
+def add_scalars(job: Job, means: dict[str, Mean], scalars: dict[str, float], weight: float) -> None:
+    """Only the scalars that the job declares are kept. A private task declares none."""
+    for name in job.scalars:
+        if name in scalars:
+            mean = means.get(name) or means.setdefault(name, Mean())
+            mean.total += scalars[name] * weight
+            mean.weight += weight
+
+
+def has_scalar(scalars: dict[str, float], name: str) -> bool:
+    """Whether the box reported the scalar, finite or not."""
+    return name in scalars or get_non_finite_marker(name) in scalars
+
+
+def is_non_finite(scalars: dict[str, float], name: str) -> bool:
+    return name not in scalars and has_scalar(scalars, name)
+
+
+def count_non_finite(
+    names: Iterable[str], means: dict[str, Mean], scalars: dict[str, float]
+) -> int:
+    """Record each of `names` that the box reported as not finite, and return how many."""
+    marked_names = [name for name in names if is_non_finite(scalars, name)]
+    for name in marked_names:
+        means.setdefault(name, Mean()).non_finite_count += 1
+    return len(marked_names)
+
+
+def get_evaluation_range(version: Version, name: str) -> ValueRange:
+    if stored := version.evaluation_ranges.get(name):
+        return stored
+    mean = compute_means(version.evaluation).get(name)
+    if mean is None:
+        return ValueRange(0, math.inf, -math.inf)
+    return ValueRange(version.evaluation_count, mean, mean)  # Format 2 stored only the mean.
+
+
+def add_evaluation_ranges(job: Job, version: Version, scalars: dict[str, float]) -> None:
+    """Call before one box's `scalars` enter the version's means."""
+    for name in filter(scalars.__contains__, job.scalars):
+        previous, value = get_evaluation_range(version, name), scalars[name]
+        version.evaluation_ranges[name] = ValueRange(
+            previous.count + 1, min(previous.minimum, value), max(previous.maximum, value)
+        )
+
+
+def allows_site_mean(box: Box) -> bool:
+    """A site that requires min_boxes in a version gets no mean, which could be of fewer boxes."""
+    rules = box.capacity.privacy
+    return rules is None or rules.min_boxes == 1
+
+
+def add_site_scalars(
+    job: Job, sites: dict[str, SiteMeans], box: Box, scalars: dict[str, float], weight: float
+) -> None:
+    if job.scalars and allows_site_mean(box):
+        site = sites.get(box.site) or sites.setdefault(box.site, SiteMeans({}))
+        site.report_count += 1
+        add_scalars(job, site.means, scalars, weight)
+
+
+def compute_means(means: dict[str, Mean]) -> dict[str, float]:
+    return {name: mean.total / mean.weight for name, mean in means.items() if mean.weight > 0}

@@ -1,0 +1,18 @@
+"""The bounded records of answered requests, by which the leader judges a late attempt."""
+
+from lomara.migration.frozen.core.state import AuditEntry, ClusterState, Refusal
+
+MAX_AUDIT_ENTRY_COUNT = 10_000
+MAX_REFUSAL_COUNT = 10_000
+
+
+def record_audit(state: ClusterState, entry: AuditEntry) -> None:
+    state.audit_log.append(entry)
+    del state.audit_log[:-MAX_AUDIT_ENTRY_COUNT]
+
+
+def record_refusal(state: ClusterState, request_id: str, refusal: Refusal) -> None:
+    state.refusals.setdefault(request_id, refusal)
+    if len(state.refusals) > MAX_REFUSAL_COUNT:
+        oldest = state.refusals.pop(next(iter(state.refusals)))
+        state.refusal_horizons[oldest.caller] = oldest.cluster_time

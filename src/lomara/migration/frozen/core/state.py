@@ -1,0 +1,500 @@
+"""The replicated state. Times are cluster seconds: monotonic, and continuous across leaders."""
+
+from collections.abc import Iterable
+from itertools import zip_longest
+from typing import Literal
+
+from msgspec import Struct, field
+
+from lomara.migration.frozen.core.site_state import Bundle, TaskRecord
+from lomara.migration.frozen.protocol.api import ErrorSource, Split, TaskChange
+from lomara.migration.frozen.protocol.box import Capacity, LeaseOutcome
+from lomara.migration.frozen.protocol.clock import ClusterClock, get_cluster_clock
+from lomara.migration.frozen.protocol.errors import ErrorCode
+from lomara.migration.frozen.protocol.identifiers import FIRST_HISTORY_ID, UNASSIGNED_TASK_ID
+from lomara.migration.frozen.protocol.link import BoxMagnitude, MemberWeight, WorkerInfo
+from lomara.migration.frozen.protocol.site_api import SiteRules
+from lomara.migration.frozen.protocol.tasks import Member, ModelInfo, TaskSpec, TaskStatus
+from lomara.migration.frozen.protocol.values import IntegerChanges, Record
+
+FORMAT_VERSION = 3
+# Slices are floats, so their sum may exceed a capacity by this relative rounding error.
+CAPACITY_TOLERANCE = 1e-9
+
+# The kind of lease that a job accepts now. "evaluate" follows max_versions.
+JobDemand = Literal["train", "evaluate", "none"]
+StopReason = LeaseOutcome | Literal["vanished"]
+PoolStatus = Literal["leased", "reported", "failed"]
+TaskKey = tuple[str, str]  # The name and the ID. A lease outlives its tasks, and a name is reused.
+
+
+class Lease(Record):
+    """A lease exists until it has released its capacity and its update is decided."""
+
+    id: str
+    box: str
+    job: str  # The job at grant time, which a split may have replaced since.
+    tasks: tuple[str, ...]
+    base_versions: tuple[int, ...]
+    model_id: str
+    slot_count: int
+    compute_units: float
+    uplink_mbps: float
+    work_fraction: float
+    start_time: float
+    deadline: float
+    upload_worker: str
+    upload_bytes: int
+    train: bool
+    evaluate: bool
+    measure_affinity: bool
+    holding: bool = True  # It holds capacity on the box until the box confirms a release.
+    running: bool = True  # It is holding, not revoked, and its box is online.
+    decision: Literal["open", "acknowledged", "rejected"] = "open"
+    # It takes none of the box's slots, compute or uplink. `holding` and `running` stay true.
+    suspended: bool = False
+    suspended_seconds: float = 0.0  # In the suspensions that have ended.
+    change_time: float | None = None  # When it was last suspended or given another slice.
+    task_ids: tuple[str, ...] = ()  # One per task. Empty in a lease stored without them.
+    record_indexes: tuple[int, ...] = ()  # Likewise, into each task's list in task_records.
+    sum_id: str = ""  # Of the sum for which a gateway has reserved its update.
+    active_seconds: float = 0.0  # From its start to its last stop, without suspensions.
+    is_forfeited: bool = False  # That stop makes its time count as revoked.
+    is_upload_unconfirmed: bool = False  # Only a Hello reported it, so usage lacks its bytes.
+    serial: str = ""  # Of the certificate that it was granted to.
+
+    @property
+    def is_interruptible(self) -> bool:
+        """Whether its box may still be working, so that a revocation frees something."""
+        return self.holding and not self.sum_id
+
+    @property
+    def task_keys(self) -> tuple[TaskKey, ...]:
+        return tuple(zip_longest(self.tasks, self.task_ids, fillvalue=UNASSIGNED_TASK_ID))
+
+
+class Box(Record):
+    name: str
+    site: str
+    capacity: Capacity
+    worker: str | None  # None while offline.
+    connection: int
+    free_slot_count: int
+    free_compute_units: float
+    free_uplink_mbps: float
+    leases: dict[str, Lease] = field(default_factory=dict)
+    next_sequence: int = 1
+    # A finished lease was acknowledged if its sequence is above receipt_floor and not listed.
+    rejections: dict[int, ErrorCode] = field(default_factory=dict)
+    receipt_floor: int = 0
+    offline_time: float = -1.0  # When it last went offline. Negative: not yet.
+    # What the box declared, if its site's rules make `capacity` differ from that.
+    declared_capacity: Capacity | None = None
+    serial: str = ""  # From its last BoxJoined.
+    offline_wall_time: float | None = None  # Of offline_time. None before format 3.
+
+
+class ReceiptArchive(Record):
+    """The acknowledged leases of a box that its record no longer covers."""
+
+    ranges: list[tuple[int, int]] = field(default_factory=list)  # Half-open, of sequences.
+    # By history ID: the greatest sequence in a range that was dropped.
+    forgotten_sequences: dict[int, int] = field(default_factory=dict)
+
+
+class ManifestEntry(Struct, gc=False, omit_defaults=True):
+    """One update of a round. Its delta enters the mean as `weight` over the total weight."""
+
+    lease: str
+    sample_count: int
+    staleness: int
+    weight: float
+    is_outlier: bool = False  # Its weight is reduced.
+    bundle: str | None = None  # The digest of the code that trained it.
+    members: dict[str, MemberWeight] | None = None  # As in its Update.
+    undiscounted_weight: float = 0.0  # The Update's weight, if `members` is set.
+
+    def get_member_weight(self, task: str) -> float:
+        """Return the weight of the task's head, with the discounts that `weight` has."""
+        if self.members and task in self.members:
+            return self.members[task].weight * (self.weight / self.undiscounted_weight)
+        return self.weight
+
+
+class Sum(Record):
+    blob_id: str
+    start_index: int
+    end_index: int
+    scale: float
+    members: list[Member]
+
+
+class HeldSum(Record):
+    """An acknowledged sum whose factor is undecided.
+
+    It has one update, unless its worker could not divide it. Then the largest term represents it.
+    """
+
+    sum: Sum  # Its indices are assigned when it enters the round's total.
+    weight: float  # Of its updates, before their staleness discount.
+    first_entry: int  # An index in the round's entries.
+    entry_count: int
+    commit_time: float
+    box: str
+    norm: float
+    sample_count: int
+    previous: BoxMagnitude | None = None  # The box's record before this update, if it is known.
+    had_other_boxes: bool = False  # In its job, at the commit.
+    trunk_weight: float = 0.0  # Of the update. 0 in a sum that format 2 held.
+    # The task, scalars and weight of each report. They enter the round's metrics on admission.
+    scalar_reports: tuple[tuple[str, dict[str, float], float], ...] = ()
+    members: dict[str, MemberWeight] | None = None  # As in its Update.
+
+    @property
+    def entry_indexes(self) -> range:
+        return range(self.first_entry, self.first_entry + self.entry_count)
+
+
+class Mean(Record):
+    """A running weighted mean."""
+
+    total: float = 0.0
+    weight: float = 0.0
+    non_finite_count: int = 0  # Of the reports that the mean omits.
+
+
+class ValueRange(Record):
+    """The finite values of one metric in a version's evaluations."""
+
+    count: int
+    minimum: float
+    maximum: float
+
+
+class SiteMeans(Record):
+    means: dict[str, Mean]
+    report_count: int = 0
+    version: int = 0  # Set when a round's means are published.
+
+
+class Round(Struct):
+    id: int
+    open_time: float
+    due_time: float | None = None
+    minimum_time: float | None = None  # When it reached min_updates.
+    sums: list[Sum] = []
+    entries: list[ManifestEntry] = []
+    boxes: set[str] = set()  # Distinct contributors. Never iterated: the order is not stable.
+    held_sums: list[HeldSum] = []  # Empty once the round is sealed.
+    total_weight: float = 0.0  # Of the sums before their staleness discount.
+    metrics: dict[str, dict[str, Mean]] = {}  # By task, then scalar.
+    affinity_total: list[list[float]] = []
+    affinity_count: int = 0
+    integer_changes: dict[str, IntegerChanges] = {}  # The largest of each box.
+    min_box_count: int = 0  # The most that a contributor's site requires.
+    site_metrics: dict[str, dict[str, SiteMeans]] = {}  # By task, then site.
+    # By task: those of `boxes` that had no sample of it. The sets are never iterated.
+    empty_boxes: dict[str, set[str]] = {}
+    delayed_end_time: float = 0.0  # From the last DelayRound.
+    outlier_boxes: frozenset[str] = frozenset()  # Those of `boxes` that have only outliers.
+    earlier_integer_changes: IntegerChanges | None = None  # The largest that its job has accepted.
+    # The members for which the updates of refused_boxes were rejected: see empty_updates.py.
+    scarce_members: tuple[str, ...] = ()
+    refused_boxes: set[str] = set()  # They are in the job's `contributors`. Never iterated.
+
+    @property
+    def box_count(self) -> int:
+        """The number of boxes that count toward min_updates and min_boxes."""
+        return len(self.boxes) - len(self.outlier_boxes)
+
+
+class RoundSummary(Struct):
+    """What the split decision knows about one published round of a merged job."""
+
+    affinity: list[list[float]] | None  # The mean over boxes, [recipient][source].
+    affinity_count: int
+    losses: list[float | None]  # Mean training loss, per member.
+
+
+class Job(Struct):
+    """The unit of leasing and aggregation: one task, or several that share a trunk."""
+
+    name: str
+    members: list[Member]
+    tasks: tuple[str, ...]
+    tenants: tuple[str, ...]  # One per task. Formats 1 and 2 omit repetitions.
+    spec: TaskSpec  # The strictest combination of the members' specs.
+    scalars: tuple[str, ...]  # The names that boxes may report.
+    download_bytes: int
+    upload_bytes: int
+    model_id: str | None  # None until the merged model is composed.
+    model_norm: float
+    open_round: Round
+    sealed_round: Round | None = None
+    demand: JobDemand = "none"
+    # A box may be leased unless it is in `leases` or `excluded_boxes`.
+    leases: dict[str, str] = {}  # Lease ID by box name, in grant order.
+    contributors: set[str] = set()  # Boxes with an update of the latest model. Never iterated.
+    evaluation_count: int = 0  # Of the latest model, leased or received. Unused since format 3.
+    optimizer_state_id: str | None = None
+    optimizer_members: list[Member] = []
+    measure_affinity: bool = False  # True until the family's split is decided.
+    summaries: list[RoundSummary] = []
+    pending_split: list[list[str]] | None = None  # Applied when the sealed round publishes.
+    abort_count: int = 0
+    magnitudes: dict[str, BoxMagnitude] = {}  # By box name. They are what defines an outlier.
+    task_ids: tuple[str, ...] = ()  # One per task. Empty in a job stored without them.
+    demand_time: float = 0.0  # When `demand` last changed.
+    evaluators: set[str] = set()  # Boxes that evaluate the latest model no more. Never iterated.
+    # After a split before version 1, until that version: the model whose trunk boxes have trained.
+    trunk_id: str | None = None
+    # Those whose last update is an outlier or invalid. Never iterated.
+    discounted_boxes: set[str] = set()
+    max_sample_count: int = 0  # Of an evaluation. 0 after format 1.
+    # By box name: the members of which its last merged update had no samples.
+    empty_members: dict[str, tuple[str, ...]] = {}
+    # Those whose last lease with `evaluate` lacked a member's result. Never iterated.
+    failed_evaluators: set[str] = set()
+
+    @property
+    def excluded_boxes(self) -> set[str]:
+        """The boxes that have already done what `demand` asks for."""
+        return self.evaluators if self.demand == "evaluate" else self.contributors
+
+
+class Version(Struct):
+    number: int
+    digest: str
+    size: int
+    model_id: str | None  # None once the retention policy has deleted it.
+    manifest_id: str | None
+    update_count: int
+    due_time: float
+    publish_time: float
+    node: str
+    job: str
+    metrics: dict[str, Mean] = {}  # From the training of the updates in this version.
+    evaluation: dict[str, Mean] = {}  # From held-out data.
+    evaluation_count: int = 0
+    is_pinned: bool = False
+    publish_wall_time: float | None = None
+    site_evaluations: dict[str, SiteMeans] = {}  # Deleted with the model.
+    evaluating_boxes: set[str] = set()  # Those with a lease that may still report. Never iterated.
+    evaluated_boxes: set[str] = set()  # Those in `evaluation`, until no further one can report.
+    evaluation_ranges: dict[str, ValueRange] = {}
+    pooled_counts: dict[str, int] = {}  # The results that gateways will report, by pool ID.
+    is_fully_evaluated: bool = False  # It has reached an evaluation_box_count of its job.
+    # The evaluating_boxes whose pool has fewer than min_sum_size boxes so far. Never iterated.
+    undersized_pool_boxes: set[str] = set()
+    has_earlier_evaluations: bool = False  # Counted or pending when the settings changed.
+    # The evaluating_boxes that were leased afterwards, for another member. Never iterated.
+    ignored_boxes: set[str] = set()
+    # By pool ID and box. A lease with a lower sequence had other settings, and does not count.
+    min_sequences: dict[str, dict[str, int]] = {}
+    # By pool ID: leases ended by a revocation or a site rule. A gateway may hold their results.
+    cancelled_leases: dict[str, tuple[str, ...]] = {}
+    # Of its evaluations, if the task's settings have changed since. 0: no limit. None: the task's.
+    max_sample_count: int | None = None
+
+    @property
+    def pending_count(self) -> int:
+        """The evaluations that are leased, or that wait at gateways."""
+        return len(self.evaluating_boxes) + sum(self.pooled_counts.values())
+
+
+class EvaluationPool(Struct):
+    """The boxes of a site with min_sum_size that evaluate one model, and are not yet counted."""
+
+    id: str
+    site: str
+    task_keys: tuple[TaskKey, ...]
+    version: int
+    boxes: dict[str, PoolStatus] = {}
+    report_time: float = 0.0  # When a box last became "reported".
+    due_time: float | None = None
+    is_incomplete: bool = False  # It was once due, and no gateway had all its results.
+
+
+class Ranking(Struct, frozen=True):
+    """The keys of a spec that decide its best version."""
+
+    metric: str
+    is_maximal: bool
+    uses_evaluation: bool
+
+    @property
+    def sign(self) -> int:
+        return -1 if self.is_maximal else 1
+
+    def get_mean(self, version: Version) -> Mean:
+        means = version.evaluation if self.uses_evaluation else version.metrics
+        return means.get(self.metric) or Mean()
+
+
+class Task(Struct):
+    spec: TaskSpec
+    info: ModelInfo
+    status: TaskStatus
+    job: str
+    submit_time: float
+    versions: list[Version]  # The most recent records, in order.
+    running_count: int = 0
+    acknowledged_count: int = 0
+    site_update_counts: dict[str, int] = {}
+    error_counts: dict[str, int] = {}  # By exception class, refusal reason or error code.
+    last_rejection: str = ""
+    id: str = UNASSIGNED_TASK_ID
+    site_error_counts: dict[str, dict[str, int]] = {}  # By site, then as in error_counts.
+    last_errors: dict[str, ErrorSource] = {}
+    kept_versions: list[Version] = []  # Those before `versions` that still have their model.
+    changes: list[TaskChange] = []  # The latest ones that `spec` includes.
+    pending_changes: list[TaskChange] = []  # In order of from_version.
+    site_metrics: dict[str, SiteMeans] = {}  # Each from the last version with the site's updates.
+    splits: list[Split] = []
+    was_paused: bool = False  # When it last finished. An extension restores that status.
+    rankings: list[Ranking] = []  # Earlier and scheduled ones, whose best versions are retained.
+    initial_digest: str = ""  # Of version 0. Empty if an earlier release dropped that record.
+    has_replaced_trunk: bool = False  # Its leases of version 0 have another member's trunk.
+    initial_weight: float | None = None  # As submitted, once SetWeight has replaced it.
+
+
+class Family(Struct):
+    """The last affinity matrix that a merge family measured."""
+
+    tasks: list[str]
+    affinity: list[list[float]]
+
+
+class StoredBlob(Record):
+    id: str
+    digest: str
+    size: int
+    copies: dict[str, float]  # The commit time of each copy, by node.
+    reference_count: int
+    # The nodes whose copy was dropped. An unmounted disk, which looks like a new one, may have it.
+    former_holders: tuple[str, ...] = ()
+
+
+class Worker(Struct):
+    """A live aggregator worker."""
+
+    info: WorkerInfo
+    session: str
+    last_sequence: int = 0
+    reserved_bytes: int = 0  # Uploads of undecided leases that are routed here.
+    boxes: dict[str, None] = {}
+    # The box of each connection that a later Hello replaced, until the worker reports it closed.
+    displaced_connections: dict[int, str] = {}
+
+
+class AuditEntry(Struct):
+    wall_time: str  # ISO 8601, UTC.
+    actor: str
+    action: str
+    target: str
+    detail: str = ""
+    request_id: str = ""  # The idempotency key of the request.
+    cluster_time: float = 0.0
+    response: bytes = b"{}"  # JSON, for a repetition of the request.
+
+
+class Refusal(Record):
+    """The final answer to a request that had no effect."""
+
+    cluster_time: float
+    code: ErrorCode
+    message: str
+    caller: str
+
+
+class EnrolmentToken(Struct):
+    site: str
+    expiry_wall_time: float  # Unix seconds.
+
+
+class LogGap(Struct):
+    """What a replica tracks once it knows that a log of format 2 lacks a frame of reports."""
+
+    last_round_ids: dict[str, int] = {}  # By task: no later publication has this ID or a lower one.
+    sealed_round_ids: dict[str, int] = {}  # By job: the rounds that the frame may have published.
+
+
+class ClusterState(Struct):
+    copy_count: int  # f+1
+    time_scale: float = 1.0
+    time: float = 0.0
+    epoch: int = 0
+    leader: str = ""
+    next_round_id: int = 1
+    # A range tombstone: a blob created before this time can gain no first reference.
+    blob_horizon: float = 0.0
+    # The IDs of deleted blobs that the horizon has not passed, by creation time. Never iterated.
+    deleted_blobs: dict[int, set[str]] = {}
+    # The greatest lease sequence number of any removed box. A new box continues after it.
+    sequence_floor: int = 0
+    tenant_weights: dict[str, float] = {}  # An unlisted tenant has weight 1.
+    tasks: dict[str, Task] = {}
+    jobs: dict[str, Job] = {}
+    families: dict[str, Family] = {}
+    boxes: dict[str, Box] = {}
+    workers: dict[str, Worker] = {}
+    offline_reserved_bytes: dict[str, int] = {}  # Of the workers without a session.
+    blobs: dict[str, StoredBlob] = {}
+    draining_nodes: list[str] = []
+    enrolled_boxes: dict[str, str] = {}  # The site of each box name.
+    enrolment_tokens: dict[str, EnrolmentToken] = {}  # By the token's SHA-256.
+    revoked: dict[str, list[str]] = field(
+        default_factory=lambda: {"serial": [], "box": [], "site": [], "user": []}
+    )
+    audit_log: list[AuditEntry] = []
+    history_id: int = FIRST_HISTORY_ID
+    wall_time_origin: float = 0.0  # The Unix time of cluster time 0, had it never stood still.
+    site_rules: dict[str, SiteRules] = {}
+    bundles: dict[str, Bundle] = {}  # By digest.
+    task_records: dict[str, list[TaskRecord]] = {}  # By get_record_key. Never deleted.
+    enrolled_gateways: dict[str, str] = {}  # The site of each. No box has the name of one.
+    # The sites that have had a gateway, with the greatest min_sum_size among the last live ones.
+    gateway_sites: dict[str, int] = {}
+    format_version: int = FORMAT_VERSION  # Of the batch being applied, which selects the rules.
+    refusals: dict[str, Refusal] = {}  # The latest ones in order, by request ID.
+    refusal_horizons: dict[str, float] = {}  # The time of each caller's last forgotten refusal.
+    log_gap: LogGap | None = None
+    evaluation_pools: dict[str, EvaluationPool] = {}  # By ID.
+    pool_review_time: float = 0.0  # Of their next review.
+    receipt_archives: dict[str, ReceiptArchive] = {}  # By box name, also of removed boxes.
+    unarchived_sequence_floor: int = 0  # The sequence_floor of the boxes that format 2 removed.
+    # The epoch and the time of each state from which a forced recovery continued.
+    # None from a restore until its history starts.
+    recovered_positions: list[tuple[int, float]] | None = []
+    restored_user_names: list[str] = []  # At the last restore, which lost later audit entries.
+
+    @property
+    def clock(self) -> ClusterClock:
+        return get_cluster_clock(self.time_scale)
+
+    @property
+    def wall_time(self) -> float:
+        return self.get_wall_time(self.time)
+
+    def get_time_after(self, real_seconds: float) -> float:
+        """Return the cluster time that is real_seconds from now."""
+        return self.time + self.clock.to_cluster_seconds(real_seconds)
+
+    def find_wall_time(self) -> float | None:
+        """Return None while the log of release 0.1, which has no wall-clock time, is replayed."""
+        return self.wall_time if self.wall_time_origin else None
+
+    def get_wall_time(self, cluster_time: float) -> float:
+        return self.wall_time_origin + self.clock.to_real_seconds(cluster_time)
+
+    def find_tasks(self, keys: Iterable[TaskKey]) -> list[Task]:
+        """Return those that are not deleted. Formats 1 and 2 identify a task by its name alone."""
+        return [
+            task
+            for name, task_id in keys
+            if (task := self.tasks.get(name)) and (task.id == task_id or self.format_version < 3)
+        ]
+
+    def list_node_workers(self) -> list[WorkerInfo]:
+        """Return the live workers of the cluster's own nodes."""
+        return [worker.info for worker in self.workers.values() if not worker.info.site]

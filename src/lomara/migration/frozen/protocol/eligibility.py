@@ -1,0 +1,57 @@
+"""Whether a box may run a job, by its capacity after its site's rules have been applied."""
+
+from collections.abc import Sequence
+from itertools import product
+
+from lomara.migration.frozen.protocol.box import CLIPPING_FEATURE, CONFIG_LISTS_FEATURE, Capacity
+from lomara.migration.frozen.protocol.tasks import TaskSpec
+
+# Every box's capacity lists its site's approvals, so they are abbreviated. The cluster stores no
+# two bundles whose digests share this many digits.
+BUNDLE_KEY_LENGTH = 12
+
+
+def get_bundle_key(digest: str) -> str:
+    return digest[:BUNDLE_KEY_LENGTH]
+
+
+def get_withdrawal_key(tenant: str, task: str) -> str:
+    return f"{tenant}/{task}"
+
+
+def has_code(capacity: Capacity, spec: TaskSpec) -> bool:
+    if spec.bundle is None:
+        return spec.trainer in capacity.trainers
+    return get_bundle_key(spec.bundle) in (capacity.bundles or ())
+
+
+def is_job_offered(
+    capacity: Capacity, spec: TaskSpec, tenants: Sequence[str], tasks: Sequence[str]
+) -> bool:
+    return (
+        spec.dataset in capacity.datasets
+        and has_code(capacity, spec)
+        and (capacity.tenants is None or all(name in capacity.tenants for name in tenants))
+        and not (capacity.withdrawals and is_withdrawn(capacity, tenants, tasks))
+        and find_unmet_condition(capacity, spec) is None
+    )
+
+
+def find_unmet_condition(capacity: Capacity, spec: TaskSpec) -> str | None:
+    """Return what the box's site requires of the task, or the task of the box's agent."""
+    if capacity.privacy and (
+        rule := capacity.privacy.find_violation(spec.privacy, spec.min_updates)
+    ):
+        return f"their site requires {rule}"
+    if spec.privacy and CLIPPING_FEATURE not in capacity.features:
+        return "their agent is too old for [privacy]"
+    if CONFIG_LISTS_FEATURE not in capacity.features and list in map(type, spec.config.values()):
+        return "their agent is too old for an array in [config]"
+    return None
+
+
+def is_withdrawn(capacity: Capacity, tenants: Sequence[str], tasks: Sequence[str]) -> bool:
+    """Unless `tenants` has one item per task, each task may belong to any of them."""
+    is_paired = len(tenants) == len(tasks)
+    pairs = zip(tenants, tasks, strict=True) if is_paired else product(tenants, tasks)
+    return any(get_withdrawal_key(*pair) in capacity.withdrawals for pair in pairs)

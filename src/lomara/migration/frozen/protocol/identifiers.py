@@ -1,0 +1,20 @@
+"""The IDs of task submissions and of cluster histories. Neither is ever reused.
+
+A task's name is free again after its deletion, and a restore sets every counter back, so neither
+a name nor a counter identifies anything that outlives those events.
+"""
+
+# The ID of every task that was submitted before tasks had IDs. No later task gets it, so together
+# with the task's name it is unique too.
+UNASSIGNED_TASK_ID = ""
+FIRST_HISTORY_ID = 0  # Until the cluster's first restore or forced recovery.
+# A history counts lease sequences and round IDs from its ID times this.
+COUNTER_RANGE = 10**9
+# Above the sequences that restores without a history ID produced, and within 18 digits.
+_HISTORY_IDS = range(10**6, 10**9)
+
+
+def get_history_id(sequence: int) -> int:
+    """Return the history that granted the lease with this sequence."""
+    quotient = sequence // COUNTER_RANGE
+    return quotient if quotient in _HISTORY_IDS else FIRST_HISTORY_ID

@@ -1,0 +1,86 @@
+"""Changes to a task's spec, as JSON merge patches (RFC 7396): null restores a key's default."""
+
+from collections.abc import Mapping
+from typing import Any
+
+import msgspec
+
+from lomara.migration.frozen.protocol.api import TaskChange
+from lomara.migration.frozen.protocol.errors import LomaraError
+from lomara.migration.frozen.protocol.tasks import TaskSpec
+
+Patch = dict[str, Any]
+
+# They decide the task's identity, the format of its stored updates, or what sites agreed to.
+FIXED_KEYS = (
+    "name",
+    "tenant",
+    "dataset",
+    "encoding",
+    "privacy",
+    "merge_family",
+    "merge_size",
+    "head_tensors",
+    "merge_tenants",
+    "variance_tensors",
+)
+
+
+def apply_patch(spec: TaskSpec, patch: Mapping[str, Any]) -> TaskSpec:
+    """Return the changed spec, or raise LomaraError with the key that is wrong."""
+    table = msgspec.to_builtins(spec)
+    if patch.get("trainer") or patch.get("bundle"):
+        table["trainer"] = table["bundle"] = None
+    source = f"task {spec.name!r}"
+    # A misspelled key whose value is null would vanish when the patch is applied.
+    unknown = {key: 0 for key in patch if key not in TaskSpec.__struct_fields__}
+    try:
+        changed = msgspec.convert(_patch_table(table, patch) | unknown, TaskSpec)
+    except msgspec.ValidationError as error:
+        raise LomaraError("invalid", f"{source}: {error}") from error
+    fixed_keys = [key for key in FIXED_KEYS if getattr(changed, key) != getattr(spec, key)]
+    if changed.optimizer.buffer_tensors != spec.optimizer.buffer_tensors:
+        fixed_keys.append("optimizer.buffer_tensors")
+    if fixed_keys:
+        raise LomaraError(
+            "invalid",
+            f"{source}: key `{fixed_keys[0]}` cannot change; submit the pulled model as a new task",
+        )
+    if changed.weight != spec.weight:
+        raise LomaraError("invalid", f"{source}: set key `weight` with `lomara weight task`")
+    return changed
+
+
+def apply_change(spec: TaskSpec, change: TaskChange) -> TaskSpec:
+    """Apply an accepted change. It may repeat a `weight` that SetWeight has replaced since."""
+    return apply_patch(spec, change.changes | {"weight": spec.weight})
+
+
+def create_patch(current: Mapping[str, Any], target: Mapping[str, Any]) -> Patch:
+    """Return the patch that turns one table into another."""
+    patch: Patch = dict.fromkeys(current.keys() - target.keys())
+    for key, value in target.items():
+        previous = current.get(key)
+        if isinstance(value, dict) and isinstance(previous, dict):
+            if nested := create_patch(previous, value):
+                patch[key] = nested
+        elif repr(value) != repr(previous):  # A trainer can tell 1 from 1.0 and True.
+            patch[key] = value
+    return patch
+
+
+def is_same_spec(first: TaskSpec, second: TaskSpec) -> bool:
+    """Unlike ==, this tells 1 from 1.0 and True in `config`."""
+    return first == second and not create_patch(first.config, second.config)
+
+
+def _patch_table(table: Mapping[str, Any], patch: Mapping[str, Any]) -> dict[str, Any]:
+    patched = dict(table)
+    for key, value in patch.items():
+        if value is None:
+            patched.pop(key, None)
+        elif isinstance(value, dict) and isinstance(patched.get(key), dict):
+            patched[key] = _patch_table(patched[key], value)
+        else:
+            patched[key] = value
+    return patched

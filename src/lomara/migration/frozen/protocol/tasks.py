@@ -1,0 +1,166 @@
+"""What a researcher declares about a task."""
+
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct, field
+
+from lomara.migration.frozen.protocol.values import (
+    BundleDigest,
+    Name,
+    NonNegativeFloat,
+    NonNegativeInt,
+    PositiveFloat,
+    PositiveInt,
+    Record,
+)
+
+Encoding = Literal["native", "bfloat16", "int8"]
+TaskStatus = Literal["running", "paused", "cancelled", "finished"]
+ConfigScalar = bool | int | float | str
+TrainerConfig = dict[str, ConfigScalar | list[ConfigScalar | list[ConfigScalar]]]
+STANDARD_SCALARS = ("loss", "accuracy")  # Every task accepts these.
+
+
+class OptimizerSpec(Struct, frozen=True, forbid_unknown_fields=True):
+    """The server optimizer that turns a round's weighted mean delta into the next version."""
+
+    name: Literal["fedavg", "fedavgm", "fedadam"] = "fedavg"
+    learning_rate: PositiveFloat | None = None  # None: 1.0, or 0.01 for fedadam.
+    momentum: Annotated[float, Meta(ge=0, lt=1)] = 0.9
+    second_moment_decay: Annotated[float, Meta(ge=0, lt=1)] = 0.99
+    epsilon: PositiveFloat = 1e-3
+    # fnmatch patterns of tensors that take the plain mean delta, as normalization statistics do.
+    buffer_tensors: tuple[str, ...] = ()
+
+
+class PrivacySpec(Struct, frozen=True, forbid_unknown_fields=True):
+    """The (epsilon, delta) differential privacy that all versions together give each box's data."""
+
+    clip_norm: PositiveFloat
+    max_epsilon: Annotated[float, Meta(ge=1e-3, le=1e4)]
+    delta: Annotated[float, Meta(ge=1e-15, le=0.01)] = 1e-6
+    # The noise's standard deviation over clip_norm. None: the least that lasts for max_versions.
+    noise_multiplier: Annotated[float, Meta(ge=1e-3, le=1e9)] | None = None
+
+
+class TaskSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """The keys of a task file. Durations are in cluster seconds."""
+
+    name: Name
+    tenant: Name
+    dataset: Name
+    trainer: Name | None = None  # The name under which sites installed the training code.
+    bundle: BundleDigest | None = None  # Instead of `trainer`: code that the cluster distributes.
+    train_seconds: NonNegativeFloat  # Local training time on a box of median speed.
+    round_seconds: PositiveFloat
+    min_updates: PositiveInt
+    weight: PositiveFloat = 1.0
+    compute_units: PositiveFloat = 1.0
+    uplink_mbps: PositiveFloat | None = None  # None: the scheduler sizes each lease's slice.
+    max_staleness: Annotated[int, Meta(ge=0, le=100)] = 2
+    max_leases: PositiveInt | None = None
+    # A round is due before round_seconds once this many distinct boxes have contributed.
+    target_updates: PositiveInt | None = None
+    # A round still under min_updates this long after it opened is aborted. None: it is delayed.
+    abort_seconds: PositiveFloat | None = None
+    max_versions: NonNegativeInt | None = None  # 0: the task only evaluates its initial model.
+    retain_versions: Annotated[int, Meta(ge=1, le=1000)] = 10
+    best_metric: Name | None = None  # The version with its best value is also retained.
+    best_mode: Literal["min", "max"] | None = None  # None: min for loss, and max for accuracy.
+    # Below 1, a slow box may be leased as little as this fraction of the local work.
+    min_work_fraction: Annotated[float, Meta(gt=0, le=1)] = 1.0
+    # How many boxes evaluate each published version on their held-out data.
+    evaluation_box_count: NonNegativeInt = 0
+    optimizer: OptimizerSpec = OptimizerSpec()
+    encoding: Encoding = "native"
+    max_update_norm: PositiveFloat | None = None  # None: compared with other boxes.
+    max_sample_count: PositiveInt | None = None  # None: compared with other boxes.
+    # The scalars that boxes may report besides `loss` and `accuracy`.
+    scalars: Annotated[tuple[Name, ...], Meta(max_length=30)] = ()
+    config: TrainerConfig = {}  # Passed to the trainer.
+    merge_family: Name | None = None
+    # The family gets no lease until this many members are submitted. A member submitted after
+    # the family's first acknowledged update trains apart from it.
+    merge_size: Annotated[int, Meta(ge=1, le=64)] = 1
+    # fnmatch patterns of this task's own tensors. Every other tensor is the shared trunk.
+    head_tensors: tuple[str, ...] = ()
+    # The other tenants with which this task consents to share a trunk.
+    merge_tenants: tuple[Name, ...] = ()
+    privacy: PrivacySpec | None = None
+    # fnmatch patterns of every running variance that lacks the usual names. None: inferred.
+    variance_tensors: tuple[str, ...] | None = None
+
+    def __post_init__(self) -> None:
+        if self.trainer is None and self.bundle is None:
+            raise ValueError("missing key `trainer`: expected it or `bundle`")
+        if self.trainer is not None and self.bundle is not None:
+            raise ValueError("keys `trainer` and `bundle`: expected only one of them")
+        if self.privacy is not None:
+            # The constructor converts no dictionary. The SDK does, which calls this method again.
+            if isinstance(self.privacy, PrivacySpec):
+                self._check_privacy(self.privacy)
+        elif self.max_versions == 0 and (self.evaluation_box_count == 0 or self.merge_family):
+            raise ValueError(
+                "key `max_versions`: 0 makes a task that only evaluates; expected an "
+                "evaluation_box_count of at least 1, and no merge_family"
+            )
+        if self.best_metric not in (None, *STANDARD_SCALARS, *self.scalars):
+            raise ValueError("key `best_metric`: expected loss, accuracy or a name in `scalars`")
+        if self.best_metric not in (None, *STANDARD_SCALARS) and self.best_mode is None:
+            raise ValueError("missing key `best_mode`: expected 'min' or 'max' for best_metric")
+
+    def _check_privacy(self, privacy: PrivacySpec) -> None:
+        for key in ("evaluation_box_count", "scalars", "best_metric", "merge_family"):
+            if getattr(self, key):
+                raise ValueError(
+                    f"key `{key}`: a task with [privacy] publishes nothing without noise, so it "
+                    "has no metrics and shares no trunk"
+                )
+        for key in ("max_update_norm", "max_sample_count"):
+            if getattr(self, key):
+                raise ValueError(
+                    f"key `{key}`: a task with [privacy] clips every update to clip_norm, and "
+                    "weights all equally"
+                )
+        if privacy.noise_multiplier is None and self.max_versions is None:
+            raise ValueError("missing key `privacy.noise_multiplier`: expected it or max_versions")
+
+    @property
+    def is_best_maximal(self) -> bool:
+        return self.best_mode == "max" if self.best_mode else self.best_metric == "accuracy"
+
+
+class PrivacyBudget(Record):
+    """What the accountant derived from a PrivacySpec."""
+
+    noise_multiplier: float
+    epsilons: list[tuple[int, float]]  # (version, epsilon of all versions up to it), in order.
+    last_version: int  # That of the last epsilon, unless a restore has ended the task earlier.
+
+
+class ModelInfo(Record):
+    """Facts about an initial model and its task, computed once at submission."""
+
+    update_bytes: int  # One encoded update on the wire.
+    parameter_count: int
+    norm: float  # L2 norm of the floating-point tensors.
+    trunk_update_bytes: int = 0
+    trunk_signature: str = ""  # Digest of the trunk's names, shapes and dtypes.
+    # fnmatch patterns of the normalization statistics that lack the usual names.
+    mean_tensors: tuple[str, ...] = ()
+    variance_tensors: tuple[str, ...] = ()
+    privacy: PrivacyBudget | None = None
+    trunk_digest: str = ""  # Of the trunk's values. Empty from an earlier release.
+    has_unknown_statistics: bool = False  # Further tensors may be statistics.
+    warnings: tuple[str, ...] = ()  # For the response to the submission.
+    # By optimizer, lower bounds on its parts of a merged job's headers: the model's for fedavg,
+    # and otherwise the state's. Empty from an earlier release.
+    trunk_header_bytes: dict[str, int] = field(default_factory=dict)
+    head_header_bytes: dict[str, int] = field(default_factory=dict)
+
+
+class Member(Struct, frozen=True):
+    """One task of a job. A job with several members prefixes each head tensor with `task/`."""
+
+    task: str
+    head_tensors: tuple[str, ...] = ()

@@ -1,0 +1,24 @@
+"""The conversions to log format 4 that field names alone do not express, with one module each.
+
+Every replica runs them by itself, so a step reads no clock or file, and sorts a set that it
+iterates. They run in the order of the three tables.
+"""
+
+from collections.abc import Callable
+from typing import Any
+
+from msgspec import Struct
+
+from lomara.core.state import ClusterState
+from lomara.migration.frozen.core import state as frozen
+from lomara.migration.frozen.core.context import Context as FrozenContext
+
+# Each changes the state of format 3, and may use that format's rules.
+PREPARATIONS: list[Callable[[FrozenContext], None]] = []
+
+# By live struct and field: computes the value from the frozen struct. For a field that was renamed,
+# has another type or has no default.
+DERIVED_FIELDS: dict[tuple[type[Struct], str], Callable[[Any], object]] = {}
+
+# Each changes the converted state, and may read the prepared state of format 3.
+COMPLETIONS: list[Callable[[frozen.ClusterState, ClusterState], None]] = []
