@@ -1,12 +1,12 @@
 """PyTorch networks, and trainers and Flower apps that use them as users write them."""
 
 import torch
-from flwr.app import Array, ArrayRecord, Context, Message, MetricRecord, RecordDict
+from flwr.app import ArrayRecord, Context, Message, MetricRecord, RecordDict
 from flwr.client import NumPyClient
 from flwr.clientapp import ClientApp
-from flwr.clientapp.mod import LocalDpMod, fixedclipping_mod
+from flwr.clientapp.mod import LocalDpMod, arrays_size_mod, fixedclipping_mod
 
-from lomara.trainer import TrainResult
+from lomara.trainer import EvaluationResult, TrainResult
 
 
 class SquareNetwork(torch.nn.Module):
@@ -30,20 +30,8 @@ def create_normalized_network():
     return torch.nn.Sequential(torch.nn.Linear(3, 4), torch.nn.BatchNorm1d(4))
 
 
-def create_deep_network():
-    """Its tensors differ in shape, and it has layers 2 and 10."""
-    layers = [torch.nn.Linear(size, size + 1) for size in range(1, 12)]
-    return torch.nn.Sequential(*layers, torch.nn.BatchNorm1d(12))
-
-
 def create_unsorted_network():
     return torch.nn.ModuleDict([("stem", torch.nn.Linear(2, 3)), ("head", torch.nn.Linear(3, 1))])
-
-
-def create_unsorted_normalized_network():
-    """Two layers have equal shapes, one is nested, and one has buffers and a scalar."""
-    layers = [torch.nn.Linear(3, 3), create_normalized_network(), torch.nn.Linear(3, 3)]
-    return torch.nn.ModuleDict(zip(("stem", "body", "head"), layers, strict=True))
 
 
 def load_arrays(network, arrays):
@@ -80,23 +68,6 @@ def create_app(network_type, mods=()):
     return app
 
 
-def create_autoencoder():
-    """Its layers have the same shapes, and their order is not that of their names."""
-    return torch.nn.ModuleDict([(name, torch.nn.Linear(2, 2)) for name in ("encoder", "decoder")])
-
-
-echoing_app = ClientApp()
-
-
-@echoing_app.train()
-def train_and_echo_keys(message: Message, context: Context) -> Message:
-    record = message.content["arrays"]
-    tensors = load_arrays(create_autoencoder(), record.to_numpy_ndarrays()).state_dict().values()
-    arrays = ArrayRecord({key: Array(x) for key, x in zip(record, tensors, strict=True)})
-    metrics = MetricRecord({"num-examples": 5})
-    return Message(RecordDict({"arrays": arrays, "metrics": metrics}), reply_to=message)
-
-
 echoing_square_app = ClientApp()
 
 
@@ -125,9 +96,6 @@ def train_after_checking_shapes(message: Message, context: Context) -> Message:
 
 
 zipping_app = create_app(SquareNetwork)
-deep_app = create_app(create_deep_network)
-unsorted_app = create_app(create_unsorted_network)
-unsorted_normalized_app = create_app(create_unsorted_normalized_network)
 clipping_app = create_app(SquareNetwork, [fixedclipping_mod])
 private_app = create_app(SquareNetwork, [LocalDpMod(1e3, 1e-6, 1.0, 1e-5)])
 private_tied_app = create_app(TiedNetwork, [LocalDpMod(1e3, 1e-6, 1.0, 1e-5)])
@@ -158,8 +126,68 @@ def train_tied(model, context):
 
 
 def train_by_position(model, context):
-    pairs = zip(context.config["names"], model.values(), strict=True)
-    return TrainResult({name: 2 * array for name, array in pairs}, 5)
+    network = load_arrays(SquareNetwork(), model.values())
+    return TrainResult(double_parameters(network).state_dict(), 5)
+
+
+def train_by_key_position(model, context):
+    """It takes positions from the keys, and returns its own names."""
+    arrays = [model[name] for name in model]
+    return TrainResult(
+        {x: 1.3 * y for x, y in zip(context.config["names"], arrays, strict=True)}, 5
+    )
+
+
+def train_by_own_names(model, context):
+    """It returns its own order, after a change that is larger than the tensors."""
+    noise = torch.randn(2, 64, generator=torch.Generator().manual_seed(context.config["seed"]))
+    names = context.config["names"]
+    return TrainResult({x: model[x] + 3 * y.numpy() for x, y in zip(names, noise, strict=True)}, 5)
+
+
+def train_with_wrapper(model, context):
+    return TrainResult(torch.nn.DataParallel(SquareNetwork()).state_dict(), 5)
+
+
+class NamedTrainer:
+    """It loads by name, and also loops over values()."""
+
+    def _load_network(self, model):
+        assert sum(array.size for array in model.values()) == 12
+        network = SquareNetwork()
+        network.load_state_dict(model.to_state_dict())
+        return network
+
+    def train(self, model, context):
+        return TrainResult(double_parameters(self._load_network(model)).state_dict(), 5)
+
+    def evaluate(self, model, context):
+        return EvaluationResult(5, {"loss": self._load_network(model).stem.mean().item()})
+
+
+class VersionedScale(torch.nn.Module):
+    """Version 1 stored a percentage, and version 2 stores a fraction."""
+
+    _version = 2
+
+    def __init__(self):
+        super().__init__()
+        self.factor = torch.nn.Parameter(torch.tensor([0.5]))
+        self.offset = torch.nn.Parameter(torch.tensor([3.0]))
+
+    def _load_from_state_dict(self, state, prefix, metadata, *arguments):
+        if metadata.get("version", 1) < 2:
+            state[prefix + "factor"] = state[prefix + "factor"] / 100
+        super()._load_from_state_dict(state, prefix, metadata, *arguments)
+
+
+def double_state_dict(network, state_dict):
+    network.load_state_dict(state_dict)
+    return double_parameters(network).state_dict()
+
+
+def train_versioned(model, context):
+    return TrainResult(double_state_dict(VersionedScale(), model.to_state_dict()), 5)
 
 
 def train_untied(model, context):
@@ -209,3 +237,30 @@ def train_flat_vector(message: Message, context: Context) -> Message:
 class DoublingClient(NumPyClient):
     def fit(self, parameters, config):
         return [2 * array for array in parameters], 5, {}
+
+
+def create_named_app(network_type):
+    """The app loads by name, and counts its calls."""
+    app = ClientApp(mods=[arrays_size_mod])
+    app.call_count = 0
+
+    def read_state_dict(message):
+        app.call_count += 1
+        return message.content["arrays"].to_torch_state_dict()
+
+    @app.train()
+    def train(message: Message, context: Context) -> Message:
+        context.state["received"] = message.content["arrays"].copy()
+        return create_reply(message, double_state_dict(network_type(), read_state_dict(message)))
+
+    @app.evaluate()
+    def evaluate(message: Message, context: Context) -> Message:
+        loss = read_state_dict(message)["stem"].mean().item()
+        metrics = MetricRecord({"num-examples": 5, "loss": loss, "seconds": app.call_count})
+        return Message(RecordDict({"metrics": metrics}), reply_to=message)
+
+    return app
+
+
+named_app = create_named_app(SquareNetwork)
+versioned_app = create_named_app(VersionedScale)

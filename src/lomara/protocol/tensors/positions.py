@@ -1,21 +1,26 @@
 """Keeps a trainer from reading tensors by position when their order was not declared."""
 
 import dis
+import math
 import sys
+from bisect import bisect_right
 from collections import OrderedDict
-from collections.abc import Iterator, Mapping, ValuesView
+from collections.abc import Iterator, Mapping, Sequence, ValuesView
 from functools import lru_cache
+from itertools import accumulate, pairwise
 from types import CodeType
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tensors.dtypes import Array
-from lomara.protocol.tensors.layout import format_names
 
-# With fewer, a trained tensor can resemble another tensor of the base version by chance.
-_MIN_COMPARED_ELEMENT_COUNT = 24
+# check_trained_names reads this many elements of each segment, whatever the tensors' sizes.
+_MAX_SAMPLE_SIZE = 256
+# The least difference of two mean correlations that shows a swap, and the same in standard errors.
+_MIN_CORRELATION_GAP = 0.3
+_MIN_STANDARD_SCORE = 5.0
 
 
 class TensorOrderError(LomaraError):
@@ -46,25 +51,25 @@ class UnorderedValues(ValuesView[Any]):
 
     def _iterate_values(self) -> Iterator[Any]:
         consumer = sys._getframe(1)
-        if _is_list_comprehension(consumer.f_code, consumer.f_lasti):
+        if _is_building_list(consumer.f_code, consumer.f_lasti):
             raise create_order_error("the trainer builds a list from values()")
         yield from super().__iter__()
 
 
 @lru_cache(maxsize=256)
-def _is_list_comprehension(code: CodeType, offset: int) -> bool:
-    """Whether the instruction at `offset` heads a loop whose body ends by appending to a list."""
+def _is_building_list(code: CodeType, offset: int) -> bool:
+    """Whether the instruction at `offset` heads a list comprehension, or a loop with `append`."""
     instructions = list(dis.get_instructions(code))
     loop = [item for item in instructions if item.offset <= offset][-1]
     if loop.opname != "FOR_ITER":
         return False
     body = [
-        item.opname
+        item
         for item in instructions
         if offset < item.offset < loop.argval
         and item.opname not in ("JUMP_BACKWARD", "EXTENDED_ARG")
     ]
-    return body[-1:] == ["LIST_APPEND"]
+    return body[-1].opname == "LIST_APPEND" or any(item.argval == "append" for item in body)
 
 
 class UnorderedStateDict(OrderedDict[str, Any]):
@@ -84,26 +89,53 @@ def check_trained_names(base: Mapping[str, Array], trained: Mapping[str, Array])
     This catches a trainer that returns its network's own names, after it got a wrongly declared
     order or took positions from keys() or items(), which looks like reading by name.
     """
-    known_names = [name for name in trained if name in base]
-    moved = {name: other for name, other in zip(known_names, base, strict=False) if name != other}
-    if any(not trained[x].shape == base[x].shape == base[moved[x]].shape for x in moved):
+    own_order = [name for name in trained if name in base]
+    if own_order == list(base) or any(trained[x].shape != base[x].shape for x in own_order):
         return
-    if sum(base[name].size - 1 for name in moved) < _MIN_COMPARED_ELEMENT_COUNT:
-        return
-    by_name = sum(_measure_change(trained[name], base[name]) for name in moved)
-    by_position = sum(_measure_change(trained[name], base[moved[name]]) for name in moved)
-    if by_position < by_name / 2:
+    gap_sum, element_count = 0.0, 0
+    for own, other in _pair_segments(own_order, base):
+        if own != other:
+            sample = own.read_sample(trained)
+            gap = sample @ other.read_sample(base) - sample @ own.read_sample(base)
+            gap_sum += float(gap) * (sample.size - 1)
+            element_count += sample.size - 1
+    # Each correlation of n independent elements has a variance of 1 / (n - 1).
+    standard_error = math.sqrt(2 * element_count)
+    if gap_sum > max(_MIN_CORRELATION_GAP * element_count, _MIN_STANDARD_SCORE * standard_error):
         raise TensorOrderError(
             "invalid",
-            f"the trained tensors {format_names(moved)} continue the tensors at their positions, "
-            "which have other names; set the task key `tensor_order` to the trainer's order",
+            "the trained tensors continue the received tensors at their positions, which have "
+            "other names; set the task key `tensor_order` to the trainer's order",
         )
 
 
-def _measure_change(trained: Array, base: Array) -> float:
-    """Return the squared norm of the real difference, without its mean.
+class _Segment(NamedTuple):
+    """A range of the elements of one tensor."""
 
-    Training can move one constant tensor to the value of another, so a mean is no evidence.
-    """
-    difference = np.real(trained).astype(np.float64) - np.real(base).astype(np.float64)
-    return float(difference.var() * difference.size) if difference.size else 0.0
+    name: str
+    start: int
+    size: int
+
+    def read_sample(self, tensors: Mapping[str, Array]) -> Array:
+        """Return a unit vector with a mean of 0, or zeros if the values are constant."""
+        values = tensors[self.name].flat[self.start : self.start + min(self.size, _MAX_SAMPLE_SIZE)]
+        sample: Array = np.real(values).astype(np.float64)
+        with np.errstate(all="ignore"):  # encode_update reports values that are not finite.
+            sample -= sample.mean()
+            return sample / np.linalg.norm(sample) if np.ptp(sample) else np.zeros(sample.size)
+
+
+def _pair_segments(
+    own_order: Sequence[str], base: Mapping[str, Array]
+) -> Iterator[tuple[_Segment, _Segment]]:
+    """Concatenate the tensors in own_order and in base's order. Yield the ranges that coincide."""
+    orders = (own_order, list(base))
+    offsets = [list(accumulate((base[x].size for x in names), initial=0)) for names in orders]
+
+    def find_segment(side: int, start: int, end: int) -> _Segment:
+        index = bisect_right(offsets[side], start) - 1
+        return _Segment(orders[side][index], start - offsets[side][index], end - start)
+
+    for start, end in pairwise(sorted({*offsets[0], *offsets[1]})):
+        if end <= offsets[0][-1]:
+            yield find_segment(0, start, end), find_segment(1, start, end)
