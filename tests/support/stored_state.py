@@ -1,10 +1,15 @@
-"""Compares a state with the one that a release stored."""
+"""Reads the states that earlier releases stored, and compares others with them."""
+
+import tarfile
+from functools import cache
+from pathlib import Path
 
 import msgspec
 
 from lomara.leadership.checksums import add_header
 from lomara.leadership.formats import EarlierLog
 
+FORMAT_3_ARCHIVE_PATH = Path(__file__).parents[1] / "compatibility/release-9d0441e/cluster.tar.xz"
 # Default bounds, which were derived from the updates of the last round.
 REMOVED_FIELDS = {("Job", "max_update_norm"), ("Round", "norms")}
 
@@ -46,3 +51,16 @@ def get_frozen_state(log):
 def encode_frozen_snapshot(state):
     """Return the snapshot that a replica of commit 9d0441e would save."""
     return add_header(3, msgspec.msgpack.encode((state, b"")))
+
+
+@cache
+def read_format_3_file(name):
+    """Return a file of FORMAT_3_ARCHIVE_PATH, which record_cluster.py beside it describes."""
+    with tarfile.open(FORMAT_3_ARCHIVE_PATH, "r|xz") as archive:
+        member = next(member for member in archive if member.name == f"./{name}")
+        return archive.extractfile(member).read()
+
+
+def replay_format_3_log():
+    snapshot, batches, _ = msgspec.msgpack.decode(read_format_3_file("log.msgpack"))
+    return replay_earlier_log(snapshot, batches)
