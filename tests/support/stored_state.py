@@ -56,9 +56,8 @@ def encode_frozen_snapshot(state):
 @cache
 def read_format_3_file(name):
     """Return a file of FORMAT_3_ARCHIVE_PATH, which record_cluster.py beside it describes."""
-    with tarfile.open(FORMAT_3_ARCHIVE_PATH, "r|xz") as archive:
-        member = next(member for member in archive if member.name == f"./{name}")
-        return archive.extractfile(member).read()
+    with tarfile.open(FORMAT_3_ARCHIVE_PATH) as archive:
+        return archive.extractfile(f"./{name}").read()
 
 
 def replay_format_3_log():
