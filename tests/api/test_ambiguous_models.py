@@ -1,7 +1,5 @@
 """A model whose variances are unknown is refused only if that could change a published tensor."""
 
-import re
-
 import numpy as np
 import pytest
 
@@ -46,24 +44,9 @@ async def test_plain_mean_of_fresh_updates_needs_no_declaration(
     assert reply.code == "ok"
 
 
-@pytest.mark.parametrize(
-    ("values", "keys", "expected"),
-    [
-        ([1, 0, 0, 1], {}, r'tensors \["3"\].*variance_tensors = \["3"\]'),
-        ([0, 1, 0], {}, r'tensors \["1"\].*variance_tensors = \[\]'),
-        ([0, 0, 1, 0, 0, 1], {}, r'tensors \["2", "5"\].*variance_tensors = \["5"\]'),
-        ([1, 0, 0, 1], {"variance_tensors": ("3",)}, None),
-        ([1, 0], {}, None),
-    ],
-    ids=["keras_batch_norm", "layer_norm_after_bias", "both", "declared", "layer_norm"],
-)
-async def test_submission_names_the_tensors_that_only_their_order_classifies(
-    api_cluster, values, keys, expected
-):
-    tensors = {str(index): np.full(4, value, np.float32) for index, value in enumerate(values)}
+@pytest.mark.parametrize("variance_tensors", [(), ("1",)])
+async def test_declaration_is_accepted_without_a_warning(api_cluster, variance_tensors):
+    reply = await api_cluster.submit(create_spec(variance_tensors=variance_tensors), MODEL)
 
-    reply = await api_cluster.submit(create_spec(**keys), bytes(serialize_tensors(tensors)))
-
-    warnings = [text for text in reply.json["warnings"] if "variance_tensors" in text]
-    assert len(warnings) == (expected is not None)
-    assert all(re.search(expected, text) for text in warnings)
+    assert reply.code == "ok"
+    assert not any("variance_tensors" in text for text in reply.json["warnings"])

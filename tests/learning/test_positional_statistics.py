@@ -23,7 +23,8 @@ def test_variances_follow_the_boxes_and_stay_non_negative(cluster, tmp_path):
     fields = {"min_updates": 1, "target_updates": 1, "max_staleness": 2, "max_versions": 4}
     with run_three_sites(cluster, tmp_path, "torch_apps:NormalizedClient") as client:
         for name, optimizer in optimizers.items():
-            client.submit_task(create_spec(name, optimizer=optimizer, **fields), model)
+            spec = create_spec(name, optimizer=optimizer, variance_tensors=("5",), **fields)
+            client.submit_task(spec, model)
             for version in client.watch_task(name, timeout_seconds=120):
                 variance = client.pull_model(name, version.number).to_numpy()["5"]
                 assert np.all((variance >= 0) & (variance < 0.1)), (name, version.number)

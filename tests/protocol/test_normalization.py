@@ -1,4 +1,6 @@
-"""Normalization statistics are found in models whose tensors have no telling names."""
+"""A model whose tensors have no telling names declares its normalization statistics."""
+
+import json
 
 import numpy as np
 import pytest
@@ -6,65 +8,10 @@ import pytest
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tasks import OptimizerSpec, TaskSpec
 from lomara.protocol.tensors import describe_model, serialize_tensors
-from lomara.protocol.tensors.normalization import find_unnamed_statistics
 
 KERNEL, COUNTER = np.ones((4, 4), np.float32), np.array(0)
 ZEROS, ONES = np.zeros(4, np.float32), np.ones(4, np.float32)
 SIGNED, POSITIVE = np.float32([-1, 2, 0.5, 1]), np.float32([0.1, 0, 3, 2])
-
-
-@pytest.mark.parametrize(
-    ("arrays", "expected_variances"),
-    [
-        ([KERNEL, ZEROS, ONES, ZEROS, ZEROS, ONES, COUNTER, KERNEL], [5]),
-        ([ONES, ZEROS, ZEROS, ONES, COUNTER] * 3, [3, 8, 13]),
-        ([KERNEL, ZEROS, ONES, COUNTER, ZEROS, ONES, COUNTER], [2, 5]),
-        ([POSITIVE, POSITIVE, POSITIVE, POSITIVE, np.array([900])], [3]),
-        ([ONES, ZEROS, ZEROS, ONES, np.float32(0)[...]], [3]),
-        ([KERNEL, ZEROS, ONES, ZEROS, ZEROS, ONES, KERNEL], [5]),
-        ([KERNEL, *[POSITIVE, SIGNED, SIGNED, POSITIVE] * 2], [4, 8]),
-        ([KERNEL, SIGNED, ONES, ZEROS, ONES, ZEROS, KERNEL], []),
-        ([KERNEL, ONES, ONES, ONES, ONES], []),
-        ([KERNEL, SIGNED, KERNEL, SIGNED], []),
-        ([KERNEL, POSITIVE, SIGNED, SIGNED, POSITIVE, POSITIVE, KERNEL], [4]),
-        ([KERNEL, ONES, ZEROS, ZEROS, ONES, ZEROS, KERNEL], [4]),
-        ([KERNEL, ONES, ZEROS, POSITIVE, KERNEL], []),
-        ([KERNEL, SIGNED, SIGNED, ONES, KERNEL], []),
-        ([KERNEL, ONES, ZEROS, ONES / 4, KERNEL], []),
-        ([KERNEL, SIGNED, POSITIVE, np.array(900)] * 2, [2, 6]),
-    ],
-    ids=[
-        "pytorch",
-        "pytorch_repeated",
-        "pytorch_without_scale",
-        "pytorch_pretrained",
-        "float_counter",
-        "keras",
-        "keras_pretrained_repeated",
-        "layer_norms",
-        "rms_norms",
-        "dense",
-        "prelu_after_statistics",
-        "keras_prelu",
-        "trained_prelu_after_new_group_norm",
-        "scale_after_lstm",
-        "prelu_after_group_norm",
-        "pytorch_pretrained_without_scale",
-    ],
-)
-def test_positional_statistics_are_found(arrays, expected_variances):
-    model = serialize_tensors({str(index): array for index, array in enumerate(arrays)})
-
-    assert find_unnamed_statistics(model, ()) == (
-        tuple(str(index - 1) for index in expected_variances),
-        tuple(map(str, expected_variances)),
-    )
-
-
-def test_listed_tensor_is_a_variance_if_it_starts_at_one_or_follows_a_mean():
-    model = serialize_tensors({"0": POSITIVE, "1": POSITIVE, "2": KERNEL, "3": ONES})
-
-    assert find_unnamed_statistics(model, ("0", "1", "3")) == ((), ("1", "3"))
 
 
 def describe_arrays(arrays, **keys):
@@ -76,45 +23,59 @@ def describe_arrays(arrays, **keys):
 
 
 @pytest.mark.parametrize(
-    ("arrays", "index"),
+    ("arrays", "candidates"),
     [
-        pytest.param([KERNEL, ZEROS, ONES, KERNEL], 2, id="only_statistics"),
-        pytest.param([KERNEL, POSITIVE, POSITIVE], 2, id="only_statistics_after_relu"),
-        pytest.param([KERNEL, ONES, ZEROS, ONES, KERNEL], 3, id="rms_norm_after_layer_norm"),
-        pytest.param([KERNEL, POSITIVE, SIGNED, POSITIVE], 3, id="prelu_after_group_norm"),
-        pytest.param([KERNEL, SIGNED, SIGNED, POSITIVE], 3, id="trained_scale_after_lstm"),
-        pytest.param([KERNEL, SIGNED, POSITIVE, np.array(7)], 2, id="step_count_after_rms_norm"),
+        pytest.param([KERNEL, ZEROS, ONES, ZEROS, ZEROS, ONES, COUNTER], [2, 5], id="pytorch"),
+        pytest.param([KERNEL, ONES, ZEROS, ZEROS, ONES], [4], id="keras_or_three_other_layers"),
+        pytest.param([KERNEL, *[POSITIVE, SIGNED, SIGNED, POSITIVE] * 2], [4, 5, 8], id="trained"),
+        pytest.param([KERNEL, ZEROS, ONES, KERNEL], [2], id="without_scale"),
+        pytest.param([KERNEL, ZEROS, ONES, ZEROS, KERNEL], [2], id="layer_norm_or_statistics"),
+        pytest.param([KERNEL, POSITIVE, POSITIVE], [2], id="after_relu"),
     ],
 )
-def test_ambiguous_model_is_refused_until_its_variances_are_declared(arrays, index):
-    with pytest.raises(LomaraError, match=rf'tensors \["{index}"\].*variance_tensors = \[\]'):
+def test_positional_model_is_refused_until_its_variances_are_declared(arrays, candidates):
+    names = [str(index) for index in candidates]
+    with pytest.raises(LomaraError, match="missing key `variance_tensors`") as refusal:
         describe_arrays(arrays)
 
+    assert f"tensors {json.dumps(names)} may be" in str(refusal.value)
     assert describe_arrays(arrays, variance_tensors=()) == ((), ())
-    variances = (str(index),)
-    assert describe_arrays(arrays, variance_tensors=variances) == ((str(index - 1),), variances)
+    mean, variance = str(candidates[-1] - 1), names[-1]
+    assert describe_arrays(arrays, variance_tensors=(variance,)) == ((mean,), (variance,))
+    assert describe_arrays(arrays, max_staleness=0) == ((), ())
 
 
-def test_refusal_suggests_a_value_that_keeps_the_certain_variances():
-    with pytest.raises(LomaraError, match=r'tensors \["7"\].*variance_tensors = \["3"\]'):
-        describe_arrays([ONES, ZEROS, ZEROS, ONES, COUNTER, ONES, ZEROS, ONES])
+@pytest.mark.parametrize(
+    "arrays",
+    [
+        pytest.param([KERNEL, POSITIVE, KERNEL, ONES], id="positive_biases"),
+        pytest.param([KERNEL, KERNEL, SIGNED, SIGNED], id="lstm"),
+        pytest.param([KERNEL, ZEROS, ZEROS], id="zero_biases"),
+        pytest.param([KERNEL, ONES, ZEROS], id="layer_norm_after_a_matrix"),
+        pytest.param([SIGNED, np.ones(3, np.float32)], id="other_size"),
+    ],
+)
+def test_model_without_a_candidate_needs_no_declaration(arrays):
+    assert describe_arrays(arrays) == ((), ())
 
 
-def test_variance_is_not_taken_for_the_scale_of_the_next_batch_norm():
-    with pytest.raises(LomaraError, match=r'tensors \["6"\].*variance_tensors = \["3"\]'):
-        describe_arrays([ONES, ZEROS, ZEROS, ONES, ZEROS, ZEROS, ONES])
+def test_refusal_suggests_the_vectors_before_counters():
+    with pytest.raises(LomaraError, match=r'PyTorch.*variance_tensors = \["4", "10"\]$'):
+        describe_arrays([ZEROS, ONES, ZEROS, ZEROS, ONES, COUNTER] * 2)
 
 
-def test_integer_that_differs_from_every_layers_counter_settles_nothing():
-    with pytest.raises(LomaraError, match=r'tensors \["7"\]'):
-        describe_arrays([ONES, ZEROS, ZEROS, ONES, COUNTER, KERNEL, SIGNED, POSITIVE, np.array(7)])
+def test_listed_tensor_is_a_variance_if_it_starts_at_one_or_follows_a_mean():
+    arrays = [POSITIVE, POSITIVE, KERNEL, ONES]
+    optimizer = OptimizerSpec(buffer_tensors=("0", "1", "3"))
+
+    assert describe_arrays(arrays, optimizer=optimizer) == ((), ("1", "3"))
+    assert describe_arrays(arrays, optimizer=optimizer, variance_tensors=()) == ((), ())
 
 
-def test_buffer_tensors_also_settle_an_ambiguous_model():
-    model = serialize_tensors({"0": KERNEL, "1": ZEROS, "2": ONES})
-
-    assert find_unnamed_statistics(model, ("1", "2")) == ((), ("2",))
-    assert find_unnamed_statistics(model, ("1", "2"), ()) == ((), ())
+def test_listing_one_layer_does_not_declare_another():
+    optimizer = OptimizerSpec(buffer_tensors=("0", "1"))
+    with pytest.raises(LomaraError, match=r'tensors \["1", "4"\] may be'):
+        describe_arrays([ZEROS, ONES, KERNEL, ZEROS, ONES], optimizer=optimizer)
 
 
 @pytest.mark.parametrize(
@@ -140,13 +101,3 @@ def test_member_is_warned_of_a_buffer_pattern_that_matches_none_of_its_tensors()
     (warning,) = describe_model(model, spec).warnings
 
     assert "pattern 'typo' matches no tensor" in warning
-
-
-@pytest.mark.xfail(strict=True, reason="a new Keras BatchNorm has exactly the same tensors")
-def test_layer_norm_zero_vector_and_rms_norm_have_no_statistics():
-    assert describe_arrays([KERNEL, ONES, ZEROS, ZEROS, ONES]) == ((), ())
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K6: like a bias and a LayerNorm")
-def test_statistics_without_scale_are_found_before_a_prelu():
-    assert describe_arrays([KERNEL, ZEROS, ONES, ZEROS, KERNEL]) == (("1",), ("2",))

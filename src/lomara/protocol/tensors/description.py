@@ -23,12 +23,7 @@ from lomara.protocol.tensors.layout import (
 )
 from lomara.protocol.tensors.members import matches_any
 from lomara.protocol.tensors.naming import read_naming
-from lomara.protocol.tensors.normalization import (
-    AmbiguousModelError,
-    find_unnamed_statistics,
-    is_statistic,
-    needs_known_statistics,
-)
+from lomara.protocol.tensors.normalization import find_unnamed_statistics, is_statistic
 from lomara.protocol.tensors.norms import (
     BLOCK_SIZE,
     MIN_MASK_MAGNITUDE,
@@ -80,14 +75,8 @@ def describe_model(model: Buffer, spec: TaskSpec) -> ModelInfo:
         earlier_digests=list_earlier_digests(model),
         norm=compute_model_norm(model),
     )
-    try:
-        statistics = find_unnamed_statistics(model, buffer_tensors, spec.variance_tensors, warnings)
-    except AmbiguousModelError as error:
-        if needs_known_statistics(spec):
-            raise
-        statistics = find_unnamed_statistics(model, buffer_tensors, error.certain_variances)
-        info.has_unknown_statistics = True
-    info.mean_tensors, info.variance_tensors = statistics
+    statistics = find_unnamed_statistics(model, spec)
+    info.mean_tensors, info.variance_tensors, info.has_unknown_statistics = statistics
     info.warnings = tuple(warnings) if spec.max_versions != 0 else ()
     if spec.merge_family is not None:
         trunk = _get_trunk_types(layout, spec)

@@ -3,11 +3,9 @@
 import glob
 import json
 import math
-from collections import Counter
-from collections.abc import Iterator
 from dataclasses import dataclass
 from functools import cached_property
-from itertools import groupby, pairwise
+from itertools import pairwise
 from typing import NamedTuple
 
 from lomara.protocol.errors import LomaraError
@@ -22,14 +20,15 @@ VARIANCE_TENSORS = ("*running_var", "*moving_variance", "*moving_variance:0", "*
 MEAN_TENSORS = ("*running_mean", "*moving_mean", "*moving_mean:0", "*batch_stats*mean")
 STATISTIC_TENSORS = VARIANCE_TENSORS + MEAN_TENSORS
 
-_INITIAL_PRELU_SLOPE = 0.25  # PyTorch's.
 _MAX_REPORTED_NAME_COUNT = 300
 
 
-class AmbiguousModelError(LomaraError):
-    def __init__(self, message: str, certain_variances: tuple[str, ...]) -> None:
-        super().__init__("invalid", message)
-        self.certain_variances = certain_variances
+class UnnamedStatistics(NamedTuple):
+    """fnmatch patterns of the statistics that lack the usual names."""
+
+    means: tuple[str, ...]
+    variances: tuple[str, ...]
+    is_incomplete: bool  # Further tensors may be variances, which the task's settings permit.
 
 
 @dataclass
@@ -49,6 +48,14 @@ class _Tensor:
         return float(values.min()), float(values.max())
 
     @property
+    def is_vector(self) -> bool:
+        return len(self.entry.shape) == 1 and not is_integer(self.entry.dtype)
+
+    @property
+    def is_counter(self) -> bool:
+        return self.entry.element_count == 1 and is_integer(self.entry.dtype)
+
+    @property
     def is_non_negative(self) -> bool:
         """Whether it could be a variance or a scale, which are not zero throughout."""
         minimum, maximum = self._value_range
@@ -59,11 +66,6 @@ class _Tensor:
         """The value of every element, if they are equal."""
         minimum, maximum = self._value_range
         return minimum if minimum == maximum else None
-
-
-class _Run(NamedTuple):
-    vectors: list[_Tensor]  # Consecutive, and of one size.
-    counter: int | None  # The single integer that follows the last, if that is non-negative.
 
 
 def is_statistic(name: str, buffer_tensors: tuple[str, ...]) -> bool:
@@ -79,120 +81,44 @@ def needs_known_statistics(spec: TaskSpec) -> bool:
     return spec.max_versions != 0 and not (is_plain_mean and is_exact and is_fresh)
 
 
-def find_unnamed_statistics(
-    model: Buffer,
-    buffer_tensors: tuple[str, ...],
-    variance_tensors: tuple[str, ...] | None = None,
-    warnings: list[str] | None = None,
-) -> tuple[tuple[str, ...], tuple[str, ...]]:
-    """Return fnmatch patterns of the means and of the variances that lack the usual names.
-
-    variance_tensors replaces all inference. Without it, this can raise AmbiguousModelError, or
-    append to `warnings` which tensors only their order has classified.
-    """
+def find_unnamed_statistics(model: Buffer, spec: TaskSpec) -> UnnamedStatistics:
+    """Raise LomaraError if the task's results depend on a `variance_tensors` that it lacks."""
     layout = parse_layout(model)
     naming = read_naming(layout)
     # An unconfirmed order may be random, which would separate a variance from its mean.
     order = naming.names if naming.is_ordered else sorted(naming.names)
     names = [naming.ties.get(name, name) for name in order]
     tensors = [_Tensor(name, model, layout.tensors[name]) for name in names]
-    runs = list(_split_runs(tensors)) if is_positional(naming.names) else []
-    if variance_tensors is None:
-        layer_variances, ambiguous, assumed = _find_positional_variances(runs)
-        listed = _find_listed_variances(tensors, buffer_tensors)
-        variances = layer_variances | listed
-        ambiguous -= variances | {mean for mean, name in pairwise(names) if name in variances}
-        if ambiguous:
-            raise _create_ambiguity_error(ambiguous, variances)
-        if (assumed := assumed - listed) and warnings is not None:
-            warnings.append(
-                f"each of the tensors {_format_positions(assumed)} may be a running variance or a "
-                "trained tensor. By the order of BatchNorm and LayerNorm, the task runs with "
-                f"variance_tensors = {_format_positions(variances)}; if the model has other "
-                "running variances than these, submit it with that key"
-            )
+    # In a positional model, a running variance directly follows its mean.
+    pairs = _list_vector_pairs(tensors) if is_positional(naming.names) else []
+    candidates: list[str] = []
+    if spec.variance_tensors is None:
+        listed = spec.optimizer.buffer_tensors
+        means, variances = set(), _find_listed_variances(tensors, listed)
+        candidates = [
+            tensor.name
+            for _, tensor in pairs
+            if tensor.is_non_negative and not matches_any(tensor.name, listed)
+        ]
+        if candidates and needs_known_statistics(spec):
+            raise _create_declaration_error(candidates, variances, tensors)
     else:
-        layer_variances = variances = _find_declared_variances(tensors, variance_tensors)
-    means = {
-        mean.name
-        for run in runs
-        for mean, variance in pairwise(run.vectors)
-        if variance.name in layer_variances and mean.name not in layer_variances
-    }
-    return (
+        variances = _find_declared_variances(tensors, spec.variance_tensors)
+        means = {mean.name for mean, variance in pairs if variance.name in variances} - variances
+    return UnnamedStatistics(
         tuple(glob.escape(name) for name in names if name in means),
         tuple(glob.escape(name) for name in names if name in variances),
+        is_incomplete=bool(candidates),
     )
 
 
-def _split_runs(tensors: list[_Tensor]) -> Iterator[_Run]:
-    def get_vector_shape(tensor: _Tensor) -> tuple[int, ...] | None:
-        entry = tensor.entry
-        return entry.shape if len(entry.shape) == 1 and not is_integer(entry.dtype) else None
-
-    end_index = 0
-    for shape, group in groupby(tensors, get_vector_shape):
-        vectors = list(group)
-        end_index += len(vectors)
-        if shape is not None and len(vectors) > 1:
-            following = [tensor.entry for tensor in tensors[end_index : end_index + 1]]
-            has_counter = any(x.element_count == 1 and is_integer(x.dtype) for x in following)
-            counter = None
-            if has_counter and vectors[-1].is_non_negative:
-                counter = int(view_tensor(vectors[-1].model, following[0]).item())
-            yield _Run(vectors, counter)
-
-
-def _find_positional_variances(runs: list[_Run]) -> tuple[set[str], set[str], set[str]]:
-    """Return the variances of complete layers, and two sets of tensors that may be variances.
-
-    Those of the first are in no usual order. A BatchNorm's or LayerNorm's decides the second.
-
-    A complete layer is scale, offset, mean and variance. PyTorch appends a counter to each, and
-    Keras to none.
-    """
-    variances: set[str] = set()
-    ambiguous: set[str] = set()
-    assumed: set[str] = set()
-    # Every BatchNorm of a model counts the same batches.
-    layer_counts = Counter(run.counter for run in runs if run.counter is not None)
-    has_counters = bool(layer_counts)
-    for vectors, counter in runs:
-        has_counter = counter is not None
-        if counter is not None:
-            mean, variance = vectors[-2:]
-            is_initial = (mean.constant, variance.constant) == (0, 1)
-            is_certain = len(vectors) >= 4 or is_initial or (counter and layer_counts[counter] > 1)
-            (variances if is_certain else ambiguous).add(variance.name)
-        start_index = 0  # Of the first vector after the last complete layer.
-        candidates: dict[int, bool] = {}  # By index: whether it makes the run ambiguous.
-        for index in range(1, len(vectors) - (4 if has_counter else 0)):
-            variance, preceding = vectors[index], vectors[max(start_index, index - 3) : index]
-            if not preceding or not variance.is_non_negative:
-                continue
-            signs = [vector.is_non_negative for vector in preceding]
-            is_complete = signs == [True, False, False]
-            is_plausible = _may_be_statistics(preceding[-1], variance)
-            # With an offset next, it may be the scale of a layer without statistics.
-            is_scale = index + 1 < len(vectors) and not vectors[index + 1].is_non_negative
-            if is_plausible and not has_counters:
-                assumed.add(variance.name)
-            if is_complete and is_plausible and not has_counters:
-                variances.add(variance.name)
-                candidates.pop(index - 3, None)
-                start_index = index + 1
-            elif is_complete or is_plausible:
-                candidates[index] = not is_scale or (len(signs) == 3 and not signs[1])
-        if any(candidates.values()):
-            ambiguous.update(vectors[index].name for index in candidates)
-    return variances, ambiguous, assumed
-
-
-def _may_be_statistics(mean: _Tensor, variance: _Tensor) -> bool:
-    """Statistics start at 0 and 1, and one batch changes both."""
-    if mean.constant == 0 or variance.constant == 1:
-        return (mean.constant, variance.constant) == (0, 1)
-    return variance.constant != _INITIAL_PRELU_SLOPE
+def _list_vector_pairs(tensors: list[_Tensor]) -> list[tuple[_Tensor, _Tensor]]:
+    """Return the consecutive floating-point vectors of equal size."""
+    return [
+        (first, second)
+        for first, second in pairwise(tensors)
+        if first.is_vector and second.is_vector and first.entry.shape == second.entry.shape
+    ]
 
 
 def _find_listed_variances(tensors: list[_Tensor], buffer_tensors: tuple[str, ...]) -> set[str]:
@@ -228,11 +154,19 @@ def _format_positions(names: set[str]) -> str:
     return json.dumps(sorted(names, key=int)[:_MAX_REPORTED_NAME_COUNT]) + suffix
 
 
-def _create_ambiguity_error(ambiguous: set[str], variances: set[str]) -> LomaraError:
-    return AmbiguousModelError(
-        f"the model is ambiguous: each of the tensors {_format_positions(ambiguous)} may be a "
-        "running variance, as in BatchNorm, or a trained tensor, as in RMSNorm or PReLU. List all "
-        "of the model's running variances in key `variance_tensors`. If these tensors are all "
-        f"trained, that is variance_tensors = {_format_positions(variances)}",
-        tuple(variances),
+def _create_declaration_error(
+    candidates: list[str], listed_variances: set[str], tensors: list[_Tensor]
+) -> LomaraError:
+    names = listed_variances.union(candidates)
+    message = (
+        f"missing key `variance_tensors`: each of the tensors {_format_positions(names)} may be a "
+        "running variance, as in BatchNorm, or a trained scale. List the running variances, or set "
+        "variance_tensors = [] if the model has none"
     )
+    before_counters = {first.name for first, second in pairwise(tensors) if second.is_counter}
+    if suggested := names & before_counters:
+        message += (
+            ". For PyTorch's BatchNorm, whose variance precedes a counter, set "
+            f"variance_tensors = {_format_positions(suggested)}"
+        )
+    return LomaraError("invalid", message)
