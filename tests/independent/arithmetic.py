@@ -69,6 +69,18 @@ def _sum_updates(record: Record, task: str, number: int) -> tuple[Tensors, int, 
     return totals, max(divisor, 1), errors
 
 
+def _average_statistic(
+    record: Record, task: str, number: int, name: str, total: np.ndarray
+) -> np.ndarray:
+    """Return the mean of the boxes' values, from the weighted sum `total` of their deltas."""
+    versions = record.versions[task]
+    entries = versions[number].manifest["updates"]
+    for staleness in {entry["staleness"] for entry in entries}:
+        base = load(versions[number - 1 - staleness].model)[name].astype(np.float64)
+        total = total + base * sum(x["weight"] for x in entries if x["staleness"] == staleness)
+    return total / sum(entry["weight"] for entry in entries)
+
+
 def check_tensors(record: Record) -> Iterator[str]:
     """Recompute each version from its predecessor and the bytes that the boxes sent."""
     for task, versions in record.versions.items():
@@ -87,7 +99,9 @@ def check_tensors(record: Record) -> Iterator[str]:
                 step, is_integer = totals[name] / divisor, tensor.dtype.kind == "i"
                 if "privacy" in spec and not is_integer:
                     continue  # check_noise judges it.
-                if not is_integer and not name.endswith("running_mean"):
+                if name.endswith("running_mean"):
+                    step = _average_statistic(record, task, number, name, totals[name]) - base[name]
+                elif not is_integer:
                     step = optimizer.compute_step(spec, name, step)
                 error = np.abs(tensor - (base[name] + step)).max()
                 rounding_error = FLOAT32_EPSILON * np.abs(tensor).max()

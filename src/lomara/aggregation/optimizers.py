@@ -10,7 +10,9 @@ import ml_dtypes
 import numpy as np
 
 from lomara.aggregation.blocks import SUM_METADATA, check_format_version, map_ranges
+from lomara.aggregation.statistics import BaseHistory, Statistics, WeightedBase, average_bases
 from lomara.protocol.link import HeadRules
+from lomara.protocol.statistics import StatisticsPlan
 from lomara.protocol.tasks import MOMENT_NAMES, Member, OptimizerSpec
 from lomara.protocol.tensors import (
     Array,
@@ -38,6 +40,8 @@ from lomara.protocol.values import IntegerChanges
 _STATE_METADATA = {"format": "lomara-optimizer-state", "format_version": "1"}
 _DEFAULT_LEARNING_RATES = {"fedavg": 1.0, "fedavgm": 1.0, "fedadam": 0.01}
 _PLAIN_AVERAGE = OptimizerSpec()
+# A bound on the float32 rounding error of a mean of deltas, relative to the value that they cancel.
+_ROUNDING_TOLERANCE = 2.0**-16
 
 _Noise = Callable[[Array], Array]
 
@@ -45,7 +49,8 @@ _Noise = Callable[[Array], Array]
 class AggregationResult(NamedTuple):
     model: Buffer  # It has the header of the previous model.
     model_norm: float
-    optimizer_state: Buffer | None  # None for fedavg.
+    optimizer_state: Buffer | None  # None for fedavg, unless it has the bases of statistics.
+    stored_base_versions: tuple[int, ...] | None  # As in RoundAggregated.
 
 
 class _TensorStep(NamedTuple):
@@ -58,7 +63,9 @@ class _TensorStep(NamedTuple):
     moments: list[Array | None]  # None stands for zeros.
     output_moments: list[Array]
     optimizer: OptimizerSpec | None  # None for an integer tensor.
+    bases: list[WeightedBase] | None  # Of a statistic. Without any, it does not change.
     is_variance: bool
+    may_be_variance: bool
     max_integer_change: float
     min_mask_magnitude: float
 
@@ -75,6 +82,9 @@ def aggregate_round(
     integer_limits: IntegerChanges | None = None,
     variance_tensors: tuple[str, ...] = (),
     head_rules: Mapping[str, HeadRules] | None = None,
+    statistics: StatisticsPlan | None = None,
+    extracted_bases: Mapping[int, Statistics] | None = None,
+    has_unknown_variances: bool = False,
     add_noise: _Noise | None = None,
     allocate: Callable[[int], memoryview] = allocate_buffer,
     thread_count: int = 1,
@@ -86,6 +96,7 @@ def aggregate_round(
     has the patterns of the variances among the optimizer's buffer_tensors. add_noise maps each
     floating-point block of `total` to a noisy copy, and with it integer tensors do not change.
     head_rules has every member's own divisor and patterns, which apply to its head.
+    Without `statistics`, the base of every update is `model`.
     """
     if not 0 < total_weight < math.inf:
         raise ValueError(f"{total_weight=} must be positive and finite")
@@ -93,19 +104,34 @@ def aggregate_round(
     total_layout = parse_layout(total)
     check_format_version(total_layout, SUM_METADATA)
     trunk_rules = HeadRules(total_weight, optimizer.buffer_tensors, variance_tensors)
-    optimizers, rules = {}, {}
+    optimizers: dict[str, OptimizerSpec | None] = {}
+    rules, statistic_names = {}, []
     for name, entry in layout.tensors.items():
         member, own_name = parse_job_name(name, members)
         rules[name] = head_rules[member.task] if head_rules and member else trunk_rules
-        optimizers[name] = _choose_optimizer(own_name, entry.dtype, optimizer, rules[name])
+        if is_integer(entry.dtype):
+            optimizers[name] = None
+        elif is_statistic(own_name, rules[name].buffer_tensors):
+            # Momentum or a learning rate would carry an estimate past what the boxes measured.
+            optimizers[name] = _PLAIN_AVERAGE
+            statistic_names.append(name)
+        else:
+            optimizers[name] = optimizer
     if add_noise:
         integer_limits = IntegerChanges(0, 0)
+    history = None
+    if statistics and statistic_names:
+        history = BaseHistory(
+            statistics, model, members, optimizer_state, optimizer_members, extracted_bases or {}
+        )
     output = allocate_file(layout, allocate)
-    output_state = None
-    if MOMENT_NAMES[optimizer.name]:
-        output_state = allocate_file(_create_state_layout(layout, optimizers, optimizer), allocate)
+    state_layout = _create_state_layout(layout, optimizers, optimizer, history, statistic_names)
+    output_state = allocate_file(state_layout, allocate) if state_layout.tensors else None
     moments = _view_moments(optimizer_state, optimizer)
     output_moments = _view_moments(output_state, optimizer)
+    bases = {name: history.list_bases(name) for name in statistic_names} if history else {}
+    if history and output_state is not None:
+        history.write_rows(output_state)
 
     blocks: list[tuple[_TensorStep, slice]] = []
     for name, entry in layout.tensors.items():
@@ -121,7 +147,9 @@ def aggregate_round(
             moments=[moments.get(f"{moment}/{state_name}") for moment in moment_names],
             output_moments=[output_moments[f"{moment}/{name}"] for moment in moment_names],
             optimizer=optimizers[name],
+            bases=bases.get(name),
             is_variance=matches_any(parse_job_name(name, members)[1], variance_patterns),
+            may_be_variance=has_unknown_variances and len(entry.shape) == 1,
             max_integer_change=_get_integer_limit(
                 rules[name].integer_limits or integer_limits, entry.element_count
             ),
@@ -130,16 +158,9 @@ def aggregate_round(
         starts = range(0, step.current.size, BLOCK_SIZE)
         blocks.extend((step, slice(start, start + BLOCK_SIZE)) for start in starts)
     squares = map_ranges(partial(_aggregate_blocks, add_noise), blocks, thread_count)
-    return AggregationResult(output, math.sqrt(min(sum(squares), sys.float_info.max)), output_state)
-
-
-def _choose_optimizer(
-    name: str, dtype: str, optimizer: OptimizerSpec, rules: HeadRules
-) -> OptimizerSpec | None:
-    if is_integer(dtype):
-        return None
-    # Momentum or a learning rate would carry an estimate past what the boxes measured.
-    return _PLAIN_AVERAGE if is_statistic(name, rules.buffer_tensors) else optimizer
+    model_norm = math.sqrt(min(sum(squares), sys.float_info.max))
+    base_versions = statistics.kept_versions if statistics and statistic_names else None
+    return AggregationResult(output, model_norm, output_state, base_versions)
 
 
 def _get_integer_limit(limits: IntegerChanges | None, element_count: int) -> float:
@@ -153,14 +174,20 @@ def _get_moment_names(optimizer: OptimizerSpec | None) -> tuple[str, ...]:
 
 
 def _create_state_layout(
-    model_layout: Layout, optimizers: Mapping[str, OptimizerSpec | None], optimizer: OptimizerSpec
+    model_layout: Layout,
+    optimizers: Mapping[str, OptimizerSpec | None],
+    optimizer: OptimizerSpec,
+    history: BaseHistory | None,
+    statistic_names: Sequence[str],
 ) -> Layout:
     types = {
         f"{moment}/{name}": TensorType(get_sum_dtype(entry.dtype), entry.shape)
         for name, entry in model_layout.tensors.items()
         for moment in _get_moment_names(optimizers[name])
     }
-    return create_layout(types, {**_STATE_METADATA, "optimizer": optimizer.name})
+    row_types, row_metadata = history.describe_rows(statistic_names) if history else ({}, {})
+    metadata = {**_STATE_METADATA, **row_metadata, "optimizer": optimizer.name}
+    return create_layout(types | row_types, metadata)
 
 
 def _view_moments(state: Buffer | None, optimizer: OptimizerSpec) -> dict[str, Array]:
@@ -189,17 +216,28 @@ def _aggregate_blocks(
             total = step.total[indices]
             if add_noise:
                 total = add_noise(total)
-            change = _compute_change(
-                step.optimizer,
-                total * (1 / step.total_weight),
-                [None if moment is None else moment[indices] for moment in step.moments],
-                [moment[indices] for moment in step.output_moments],
-            )
-            block_squares = _add_saturating(current, change, output, step.is_variance)
+            start, change = _compute_terms(step, step.optimizer, total, indices)
+            block_squares = _add_saturating(start, change, output, step)
             if block_squares >= step.min_mask_magnitude**2:
                 block_squares = sum_unmasked_squares(output, current, step.min_mask_magnitude)
             squares += block_squares
     return squares
+
+
+def _compute_terms(
+    step: _TensorStep, optimizer: OptimizerSpec, total: Array, indices: slice
+) -> tuple[Array, Array]:
+    """Return two arrays whose sum is a floating-point block's next value. The second is new."""
+    if step.bases is None:
+        return step.current[indices], _compute_change(
+            optimizer,
+            total * (1 / step.total_weight),
+            [None if moment is None else moment[indices] for moment in step.moments],
+            [moment[indices] for moment in step.output_moments],
+        )
+    if not step.bases:
+        return step.current[indices], np.zeros_like(total)
+    return average_bases(step.bases, indices), total / sum(base.weight for base in step.bases)
 
 
 def _compute_change(
@@ -241,14 +279,15 @@ def _update_moment(previous: Array | None, decay: float, increment: Array, outpu
         output += increment
 
 
-def _add_saturating(current: Array, change: Array, output: Array, is_variance: bool) -> float:
+def _add_saturating(current: Array, change: Array, output: Array, step: _TensorStep) -> float:
     """Write current + change within the finite range of output's dtype; return its squares."""
     is_narrow = output.dtype != change.dtype
     result = change if is_narrow else output
     np.add(current.astype(change.dtype, copy=False), change, out=result)
-    if is_variance:
-        # Stale deltas repeat a decrease that an earlier version has already applied.
-        np.copyto(result, current.astype(result.dtype, copy=False), where=result < 0)
+    if step.is_variance:
+        np.maximum(result, 0, out=result)  # Noise and rounding can make it negative.
+    elif step.may_be_variance:
+        result[(result < 0) & (result >= -_ROUNDING_TOLERANCE * current.astype(result.dtype))] = 0
     if not is_narrow and math.isfinite(squares := sum_block_squares(result)):
         return squares
     limits = ml_dtypes.finfo(output.dtype)  # type: ignore[no-untyped-call]

@@ -10,6 +10,7 @@ from functools import partial
 from itertools import pairwise
 
 from lomara.aggregation import aggregate_round, compose_model, extract_member
+from lomara.aggregation.statistics import Statistics, extract_statistics
 from lomara.aggregator.context import AGGREGATION_MEMORY_SHARE, THREADS_PER_OPERATION, WorkerContext
 from lomara.aggregator.noise import add_gaussian_noise
 from lomara.aggregator.reduction import RoundReducer
@@ -29,6 +30,7 @@ from lomara.protocol.link import (
 from lomara.protocol.tasks import Member
 from lomara.protocol.tensors import Buffer, get_update_layout, parse_layout
 from lomara.protocol.tensors.declaration import record_orders
+from lomara.protocol.tensors.members import combine_member_tensors
 from lomara.protocol.values import Blob, get_blob_creation_time
 from lomara.runtime.concurrency import ByteLimiter
 from lomara.transport.messages import PrefetchModel
@@ -184,6 +186,7 @@ class RoundAggregator:
         context, inputs, state = self._context, order.inputs, order.optimizer_state
         deviation = order.noise_deviation
         phase_times = [time.monotonic()]
+        extracted_bases = await self._extract_bases(order)
         total, base_model, *base_states = await asyncio.gather(
             self._reducer.compute_total(inputs),
             self._load_model(inputs.model, inputs.job),
@@ -202,6 +205,9 @@ class RoundAggregator:
             integer_limits=order.integer_limits,
             variance_tensors=order.variance_tensors,
             head_rules=order.head_rules,
+            statistics=order.statistics,
+            extracted_bases=extracted_bases,
+            has_unknown_variances=order.has_unknown_variances,
             add_noise=partial(add_gaussian_noise, deviation=deviation) if deviation else None,
             allocate=context.buffers.allocate,
             thread_count=THREADS_PER_OPERATION,
@@ -242,7 +248,22 @@ class RoundAggregator:
             has_noise=deviation > 0,
             has_head_rules=order.head_rules is not None,
             other_manifests=tuple(other_manifests),
+            stored_base_versions=result.stored_base_versions,
         )
+
+    async def _extract_bases(self, order: AggregateRound) -> dict[int, Statistics]:
+        """Read the bases that the optimizer state lacks, with one model in memory at a time."""
+        if order.statistics is None:
+            return {}
+        context, patterns, bases = self._context, order.optimizer.buffer_tensors, {}
+        for version, blobs in order.statistics.base_models.items():
+            parts = []
+            for blob in blobs:
+                model = await context.blobs.load(blob, order.inputs.job)
+                parts.append(await context.compute_threads.run(extract_statistics, model, patterns))
+                del model
+            bases[version] = combine_member_tensors(parts, order.inputs.members)
+        return bases
 
     async def _store_member_model(self, model: Buffer, member: Member, inputs: RoundInputs) -> Blob:
         threads = self._context.compute_threads

@@ -224,6 +224,8 @@ def _create_child(state: ClusterState, parent: Job, group: list[str]) -> Job:
     child.magnitudes = dict(parent.magnitudes)
     child.optimizer_state_id = parent.optimizer_state_id
     child.optimizer_members = parent.optimizer_members
+    child.stored_base_versions = parent.stored_base_versions
+    child.may_have_statistics = parent.may_have_statistics
     retain_blob(state, child.optimizer_state_id)
     if is_waiting_for_members(parent):
         child.measure_affinity = True

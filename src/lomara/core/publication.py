@@ -68,6 +68,8 @@ def publish_round(context: Context, report: RoundAggregated) -> None:
     optimizer_state = report.optimizer_state
     job.optimizer_state_id = add_blob(state, optimizer_state) if optimizer_state else None
     job.optimizer_members = job.members
+    job.stored_base_versions = report.stored_base_versions or ()
+    job.may_have_statistics = report.stored_base_versions is not None
     for blob_id in replaced_ids:
         release_blob(context, blob_id)
     release_blob(context, job.trunk_id)

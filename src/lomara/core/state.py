@@ -116,6 +116,7 @@ class ManifestEntry(Struct, gc=False, omit_defaults=True):
     bundle: str | None = None  # The digest of the code that trained it.
     members: dict[str, MemberWeight] | None = None  # As in its Update.
     undiscounted_weight: float = 0.0  # The Update's weight, if `members` is set.
+    base_version: int = -1  # Never the default, so that every manifest has it.
 
     def get_member_weight(self, task: str) -> float:
         """Return the weight of the task's head, with the discounts that `weight` has."""
@@ -240,6 +241,8 @@ class Job(Struct):
     contributors: set[str] = set()  # Boxes with an update of the latest model. Never iterated.
     optimizer_state_id: str | None = None
     optimizer_members: list[Member] = []
+    stored_base_versions: tuple[int, ...] = ()  # Their statistics are in the optimizer state.
+    may_have_statistics: bool = True  # False once an aggregation has found none in the model.
     measure_affinity: bool = False  # True until the family's split is decided.
     summaries: list[RoundSummary] = []
     abort_count: int = 0

@@ -174,6 +174,7 @@ def _add_sum(state: ClusterState, job: Job, report: SumStored, leases: list[Leas
             current.min_box_count = max(current.min_box_count, rules.min_boxes)
         sample_count = 1 if job.spec.privacy else update.sample_count
         entry = ManifestEntry(update.lease, sample_count, staleness, update.weight * scale)
+        entry.base_version = base_version
         entry.bundle = get_lease_record(state, lease, first_task).spec.bundle
         if update.members:
             entry.members, entry.undiscounted_weight = update.members, update.weight

@@ -10,6 +10,7 @@ from lomara.core.bounds import compute_integer_limits
 from lomara.core.members import create_head_rules, get_optimizer
 from lomara.core.privacy import compute_noise_deviation
 from lomara.core.state import ClusterState, Job, Round, Worker
+from lomara.core.statistics import plan_statistics
 from lomara.leadership.credits import CreditLedger
 from lomara.leadership.manifests import encode_manifests
 from lomara.leadership.routing import assign_reducers
@@ -289,6 +290,9 @@ class AggregationDispatcher:
             manifest["integer_limits"] = integer_limits
         if noise_deviation := compute_noise_deviation(self._state, job, sealed):
             manifest["noise_deviation"] = noise_deviation
+        statistics = plan_statistics(self._state, job, sealed)
+        if statistics and not statistics.base_weights:
+            manifest["has_lost_base"] = True
         head_rules = create_head_rules(self._state, job, sealed)
         first_manifest, *other_manifests = encode_manifests(job, sealed, manifest, head_rules or {})
         return AggregateRound(
@@ -303,6 +307,8 @@ class AggregationDispatcher:
             integer_limits=integer_limits,
             variance_tensors=variance_tensors,
             noise_deviation=noise_deviation,
+            statistics=statistics,
+            has_unknown_variances=self._state.tasks[job.tasks[0]].info.has_unknown_statistics,
             tensor_orders=list_tensor_orders(self._state.tasks[name].spec for name in job.tasks),
         )
 

@@ -444,6 +444,7 @@ class ManifestUpdate(Struct):
     is_outlier: bool = False  # Its weight is reduced: no other box sent a comparable update.
     bundle: str | None = None  # The digest of the code that trained it.
     trunk_weight: float | None = None  # If set, `weight` applies only to the task's head_tensors.
+    base_version: int | None = None  # Null if an earlier release averaged statistics as deltas.
 
 
 class Manifest(Struct):
@@ -453,6 +454,7 @@ class Manifest(Struct):
     integer_limits: IntegerChanges | None = None  # On the mean delta, if one box was an outlier.
     noise_deviation: float = 0.0  # Of the noise on each element of that sum, in a private task.
     trunk_total_weight: float | None = None  # If set, total_weight applies only to head_tensors.
+    has_lost_base: bool = False  # The version keeps the previous one's normalization statistics.
     head_integer_limits: IntegerChanges | None = None  # Replaces integer_limits in head_tensors.
 
 

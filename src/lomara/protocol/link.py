@@ -14,6 +14,7 @@ from lomara.protocol.box import Evaluation, Hello, Receipt, Rejection, Release, 
 from lomara.protocol.errors import ErrorCode
 from lomara.protocol.gateways import MAX_SUM_SIZE
 from lomara.protocol.health import WorkerHealth
+from lomara.protocol.statistics import StatisticsPlan
 from lomara.protocol.tasks import (
     Encoding,
     Member,
@@ -193,6 +194,8 @@ class RoundAggregated(Tagged, tag="RoundMerged"):
     has_noise: bool = False  # A worker of an earlier release ignores noise_deviation.
     has_head_rules: bool = False  # Likewise head_rules.
     other_manifests: tuple[Blob, ...] = ()
+    # The versions whose statistics are in optimizer_state. None: the model has no statistics.
+    stored_base_versions: tuple[int, ...] | None = None
 
 
 class JobComposed(Tagged):
@@ -520,6 +523,8 @@ class AggregateRound(Tagged, tag="MergeRound"):
     head_rules: dict[str, HeadRules] | None = None  # By task.
     # If the members' manifests differ, `manifest` is the first member's and these follow it.
     other_manifests: tuple[bytes, ...] = ()
+    statistics: StatisticsPlan | None = None  # None: the model has no statistics.
+    has_unknown_variances: bool = False  # Any vector may be one.
     tensor_orders: TensorOrders | None = None  # To record in the next model's metadata.
 
 

@@ -6,7 +6,7 @@ import logging
 import math
 import operator
 import re
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Container, Mapping
 from pathlib import Path
 from typing import TypeVar
 
@@ -234,7 +234,12 @@ class Execution:
                 model.update({name: stored[name] for name in stored.keys() - self._trunk_names})
         residual = _load_residual(Path(request.residual_path))
         trained = combine_member_tensors(models, request.members)
-        update = _encode_update(self._base, trained, request.encoding, residual)
+        statistic_names = {
+            name
+            for name in trained
+            if is_statistic(parse_job_name(name, request.members)[1], request.buffer_tensors)
+        }
+        update = _encode_update(self._base, trained, request.encoding, residual, statistic_names)
         (self._directory / UPDATE_FILE_NAME).write_bytes(update.data)
         if update.residual:
             next_residual = serialize_tensors(update.residual)
@@ -288,9 +293,10 @@ def _encode_update(
     trained: Mapping[str, Array],
     encoding: Encoding = "native",
     residual: Mapping[str, Array] | None = None,
+    statistic_names: Container[str] = (),
 ) -> EncodedUpdate:
     try:
-        return encode_update(base, trained, encoding, residual)
+        return encode_update(base, trained, encoding, residual, statistic_names)
     except LomaraError as error:
         raise WorkError("invalid_tensors") from error
 

@@ -4,7 +4,7 @@ With the int8 encoding, the float32 tensor SCALES_TENSOR holds one scale for eac
 QUANTIZATION_GROUP_SIZE consecutive elements of each quantized tensor, in order of tensor name.
 """
 
-from collections.abc import Mapping
+from collections.abc import Container, Mapping
 from functools import lru_cache
 from typing import NamedTuple
 
@@ -76,10 +76,12 @@ def encode_update(
     trained: Mapping[str, Array],
     encoding: Encoding = "native",
     residual: Mapping[str, Array] | None = None,
+    statistic_names: Container[str] = (),
 ) -> EncodedUpdate:
     """Encode `trained` minus the safetensors file `model`, plus the residual of a lossy encoding.
 
-    `trained` must have exactly the model's tensor names and shapes, and finite values.
+    `trained` must have exactly the model's tensor names and shapes, and finite values. A statistic
+    has no residual: its value replaces the earlier ones, and with them their rounding errors.
     """
     model_layout = parse_layout(model)
     _check_trained_tensors(model_layout, trained)
@@ -94,7 +96,8 @@ def encode_update(
                 encoded[:] = delta
                 continue
             is_lossy = encoding != "native" and entry.dtype != "C64"
-            if is_lossy and residual and name in residual and residual[name].size == delta.size:
+            has_residual = is_lossy and name not in statistic_names
+            if has_residual and residual and name in residual and residual[name].size == delta.size:
                 delta += residual[name].reshape(-1)
             if is_lossy and encoding == "int8":
                 indices = get_scale_ranges(model_layout)[name]
@@ -105,7 +108,7 @@ def encode_update(
                 decoded = encoded
             if not np.isfinite(decoded).all():
                 raise LomaraError("invalid", f"the delta of tensor {name!r} has NaN or infinity")
-            if is_lossy:
+            if has_residual:
                 next_residual[name] = delta - decoded.astype(delta.dtype, copy=False)
     return EncodedUpdate(output, next_residual)
 

@@ -1,0 +1,45 @@
+"""Consecutive rounds of the production arithmetic, with updates of a chosen staleness."""
+
+from collections import defaultdict
+
+from lomara.aggregation import Term, accumulate_terms, aggregate_round, get_sum_layout
+from lomara.protocol.statistics import StatisticsPlan
+from lomara.protocol.tensors import allocate_buffer, encode_update, parse_layout, view_tensors
+
+
+class StaleRounds:
+    def __init__(self, model, max_staleness=2):
+        self.models = [model]  # By version.
+        self.state = None
+        self._state_members = ()
+        self._max_staleness = max_staleness
+
+    def get_base(self, staleness):
+        return view_tensors(self.models[-1 - staleness])
+
+    def publish(self, updates, members=(), **options):
+        """Aggregate (trained tensors, sample count, staleness) triples; return the tensors."""
+        model, latest_version = self.models[-1], len(self.models) - 1
+        terms, base_weights = [], defaultdict(float)
+        for trained, sample_count, staleness in updates:
+            weight, base_version = sample_count / (1 + staleness) ** 0.5, latest_version - staleness
+            terms.append(Term(encode_update(self.models[base_version], trained).data, weight))
+            base_weights[base_version] += weight
+        layout = parse_layout(model)
+        total = allocate_buffer(get_sum_layout(layout).size)
+        accumulate_terms(total, layout, terms)
+        kept_versions = range(max(0, len(self.models) - self._max_staleness), len(self.models))
+        plan = StatisticsPlan(latest_version, base_weights, tuple(kept_versions))
+        result = aggregate_round(
+            model,
+            total,
+            sum(sample_count for _, sample_count, _ in updates),
+            optimizer_state=self.state,
+            members=members,
+            optimizer_members=self._state_members,
+            statistics=plan,
+            **options,
+        )
+        self.models.append(result.model)
+        self.state, self._state_members = result.optimizer_state, members
+        return view_tensors(result.model)
