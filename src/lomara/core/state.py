@@ -1,5 +1,6 @@
 """The replicated state. Times are cluster seconds: monotonic, and continuous across leaders."""
 
+from collections import Counter
 from collections.abc import Iterable
 from itertools import zip_longest
 from typing import Literal
@@ -265,6 +266,34 @@ class Job(Struct):
         return self.evaluators if self.demand == "evaluate" else self.contributors
 
 
+class BoxResult(Record):
+    """One box's evaluation of a version."""
+
+    weight: float
+    scalars: dict[str, float]
+    revision: int = 0  # Of its task's panel.
+    pool: str = ""  # Equal in the results whose scalars are one min_sum_size mean.
+
+
+class Panel(Struct):
+    """The boxes that evaluate a task's versions."""
+
+    members: dict[str, str] = {}  # The site of each box.
+    unavailable_members: list[str] = []  # Offline or failing, and not replaced.
+    boxes_without_metric: dict[str, None] = {}  # Their last result lacked best_metric.
+    revision: int = 0  # Counts the changes of the settings that an evaluation depends on.
+    # The time, evaluation_box_count and the number of all boxes when `members` was selected.
+    selection_time: float = 0.0
+    box_count: int = 0
+    fleet_size: int = 0
+    candidate_numbers: list[int] = []  # The best version, and then those that may prove better.
+    has_changed: bool = False  # A member or a result, since candidate_numbers was computed.
+
+    def count_members(self) -> Counter[str]:
+        """Count them by site."""
+        return Counter(self.members.values())
+
+
 class Version(Struct):
     number: int
     digest: str
@@ -282,6 +311,10 @@ class Version(Struct):
     is_pinned: bool = False
     publish_wall_time: float | None = None
     site_evaluations: dict[str, SiteMeans] = {}  # Deleted with the model.
+    results: dict[str, BoxResult] = {}  # By box. Deleted with the model, or earlier: ranking.py.
+    has_deleted_results: bool = False  # `evaluation` has boxes that `results` does not list.
+    site_metrics: dict[str, SiteMeans] = {}  # The parts of `metrics`. Deleted likewise.
+    lost_rankings: tuple["Ranking", ...] = ()  # Those by which another version has proved better.
     evaluating_boxes: set[str] = set()  # Those with a lease that may still report. Never iterated.
     evaluated_boxes: set[str] = set()  # Those in `evaluation`, until no further one can report.
     evaluation_ranges: dict[str, ValueRange] = {}
@@ -359,6 +392,13 @@ class Task(Struct):
     initial_digest: str = ""  # Of version 0. Empty if an earlier release dropped that record.
     has_replaced_trunk: bool = False  # Its leases of version 0 have another member's trunk.
     initial_weight: float | None = None  # As submitted, once SetWeight has replaced it.
+    panel: Panel = field(default_factory=Panel)
+
+    def find_version(self, number: int) -> Version | None:
+        index = number - self.versions[0].number
+        if 0 <= index < len(self.versions):
+            return self.versions[index]
+        return next((version for version in self.kept_versions if version.number == number), None)
 
 
 class Family(Struct):
