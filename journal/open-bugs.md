@@ -38,50 +38,30 @@ and "Proof" that the journal shows two cases that no rule can tell apart, or a b
 | 7.126 | A removal misses a certificate | `deployment/test_outdated_directory.py::test_removal_revokes_a_reissued_certificate_that_no_node_has_used` | On paper |
 | 7.127 | A restore undoes lifted site rules | `deployment/test_restore_sequences.py::test_restore_after_an_earlier_releases_recovery_keeps_later_site_rules` | Proof |
 | 7.133 | `target_updates` costs a share | `scheduling/test_early_seals.py::test_surplus_of_a_task_with_target_updates_yields_to_another_share` | Yes |
-| 7.174 | A `ClientApp` fails on unequal shapes | `agent/test_model_naming.py::test_app_that_checks_unequal_shapes_itself_trains_on_a_file` | On paper |
 | 7.175 | Usage omits an outage | `core/test_usage.py::test_lease_that_trains_through_a_loss_of_the_quorum_is_counted_in_full` | Yes |
 | 7.184 | A constant table raises the outlier limit | `aggregation/test_optimizers.py::test_model_norm_omits_a_constant_table` | Yes |
 | 7.186 | An earlier change of weight blocks a resubmission | `core/test_lease_identity.py::test_submission_can_be_repeated_after_either_release_changed_its_weight` | No: the data was not stored |
 | 7.188 | A box's first failed evaluation is not replaced | `core/test_doubtful_evaluators.py::test_version_on_which_a_box_first_fails_has_a_result` | Yes |
-| 7.200 | A `ClientApp` that repeats the keys swaps tensors | `agent/test_model_naming.py::test_app_that_echoes_the_keys_of_equal_shapes_updates_the_right_tensor` | No |
-| 7.254 | An evaluation trains once | `agent/test_flower_order.py::test_app_that_reports_a_duration_is_evaluated_without_training` | No |
-| 7.255 | An evaluation uses an outdated order | `agent/test_flower_order.py::test_order_that_changes_with_the_config_applies_to_the_next_evaluation` | No |
 | 7.261 | A task stalls after a recovery | `core/test_lost_inputs.py::test_round_with_a_deleted_sum_and_a_later_receipt_can_publish`, `test_task_whose_latest_model_was_deleted_has_a_model_to_train` | No |
 | 7.262 | `abort_seconds` costs versions or the share | `scheduling/test_aborts.py::test_box_without_suspension_waits_for_the_start_of_an_aborted_round`, `test_task_whose_leases_nearly_fill_abort_seconds_keeps_its_share` | Yes, for the share |
 | 7.274 | Suspensions cost the share at `max_leases` | `scheduling/test_known_misses.py::test_workload_keeps_the_share` | Yes |
 | 7.275 | A gateway's crash loses evaluations | `gateway/test_evaluation_forwarding.py::test_crash_keeps_an_evaluation_that_has_just_been_forwarded` | On paper |
 | 7.279 | An oversized family is accepted | `api/test_merged_limits.py::test_family_just_over_the_header_limit_is_refused` | No |
-| 7.283 | Equal metrics hide a wrong order | `agent/test_flower_order.py::test_app_that_reads_by_key_and_by_position_gets_its_own_order` | On paper |
-| 7.286 | A converted file's order is trusted | `client/test_inputs.py::test_converted_tensors_of_a_mixed_precision_file_record_no_order`, `test_copied_tensors_of_a_mixed_precision_file_record_no_order` | Yes |
-| 7.287 | A saved slice becomes the whole tensor | `client/test_inputs.py::test_slice_that_save_model_omits_does_not_become_the_whole_tensor` | Proof |
 | 7.291 | Changes of a task cost its share | `scheduling/test_aborts.py::test_changes_that_discard_little_of_the_fleets_time_are_repaid` | Yes |
-| 7.297 | Reordered tensors are misjudged | `client/test_inputs.py::test_loaded_tensors_in_the_order_of_their_network_record_it`, `test_loaded_tensors_in_reverse_record_no_order` | Proof |
 | 7.298, 7.313 | A worker's stop loses an evaluation that no box repeats | `aggregator/test_stop.py::test_stop_without_a_leader_keeps_an_evaluation` | No |
 | 7.299 | An uncommitted mean is lost | `gateway/test_evaluation_forwarding.py::test_uncommitted_mean_is_repeated_when_its_pool_is_due_again` | No |
 | 7.301 | A slow submission times out | `client/test_stalled_transfers.py::test_upload_waits_for_a_replication_at_150_kb_per_second` | No |
-| 7.304 | A `NumPyClient` fails on extended tensors | `agent/test_model_naming.py::test_numpy_client_takes_loaded_tensors_with_a_new_head` | No: it is the cost of 7.286 |
-| 7.305 | An earlier submission is pulled sorted | `agent/test_model_naming.py::test_earlier_submission_in_layout_order_is_pulled_in_that_order` | Proof |
-| 7.306 | Earlier releases trust a random order | `agent/test_model_naming.py::test_order_stays_unconfirmed_in_the_entries_that_earlier_releases_keep` | Yes |
-| 7.307 | Copies confirm a random order | `agent/test_model_naming.py::test_copies_of_pulled_tensors_confirm_no_order` | Proof |
-| 7.308 | A random order reaches trainers and the digest | `agent/test_model_naming.py::test_random_order_of_a_loader_does_not_reach_a_trainer`, `test_random_order_of_a_loader_does_not_change_the_digest` | Proof |
-| 7.309 | Tied names come last | `agent/test_model_naming.py::test_file_whose_middle_layer_is_tied_trains_in_network_order` | Proof |
-| 7.310 | Pulled tensors confirm no order | `agent/test_model_naming.py::test_pulled_tensors_in_a_dictionary_of_the_network_record_its_order` | Yes |
-| 7.311 | An earlier SDK's submission is not repeatable | `agent/test_model_naming.py::test_digest_equals_that_of_an_earlier_sdk` | On paper |
 | 7.318 | A raised `min_boxes` stalls a reserved sum's round | `core/test_raised_min_boxes.py::test_other_boxes_publish_after_a_reserved_update_gets_an_unreachable_min_boxes` | Yes |
 | 7.325 | A restore is refused after a downgrade | `deployment/test_restore_sequences.py::test_restore_accepts_current_records_after_a_downgrade` | Yes |
-| 7.336 | A file's pull is sorted or unconfirmed | `agent/test_model_naming.py::test_pull_of_a_library_file_has_the_order_that_trainers_get`, `test_numpy_client_takes_the_pull_of_a_file_stored_in_network_order` | On paper |
-| 7.337 | A merge sorts a file's names | `agent/test_model_naming.py::test_merged_file_trains_in_its_stored_order` | Yes |
 | 7.340 | A move to an earlier release's worker, or to another with `min_sum_size`, loses an evaluation; a simulated box repeats one despite a new `min_sum_size` | `agent/test_repeated_evaluation.py::test_ended_lease_repeats_its_evaluation_until_a_welcome`, `test_lease_that_ends_without_a_connection_repeats_its_evaluation`, `gateway/test_lost_evaluation.py::test_fleet_box_gets_no_cluster_scope_with_min_sum_size` | On paper |
 | 7.345 | A moved box's lease waits | `gateway/test_held_updates.py::test_grant_of_a_later_version_releases_the_boxs_rejected_update` | No |
 | 7.346 | A bundle's slow first import starves its task | `scheduling/test_slow_imports.py::test_sandboxed_bundle_finishes_its_first_import_beside_another` | On paper |
 | 7.348 | Unleased evaluations take shares | `scheduling/test_evaluation_leases.py::test_evaluations_of_the_last_version_leave_another_task_its_share` | Yes |
 | 7.351 | An earlier gateway counts a revoked box's evaluation | `core/test_earlier_gateway_means.py::test_mean_that_includes_a_revoked_box_does_not_count` | No |
 | 7.352 | A last evaluation is restarted | `scheduling/test_evaluation_leases.py::test_last_version_is_evaluated_beside_long_leases` | Yes |
-| 7.356 | A new tensor confirms a random order | `agent/test_model_naming.py::test_new_head_does_not_confirm_the_random_order_of_a_loader` | Yes, under 7.286 |
 | 7.360 | A revocation skips the next evaluation | `agent/test_failures.py::test_lease_after_a_change_of_the_task_evaluates` | Yes |
 | 7.361 | A split divides a sum's boxes | `core/test_merged_site_rules.py::test_inherited_updates_do_not_wait_for_a_box_that_cannot_join_their_sum` | On paper |
 | 7.362 | An inherited `min_boxes` stalls a group | `core/test_merged_site_rules.py::test_group_has_enough_eligible_boxes_for_its_inherited_min_boxes` | No |
-| 7.368 | A tied head tensor is shared | `protocol/test_tensor_layout.py::test_trunk_does_not_depend_on_which_tied_name_is_stored` | Yes |
 | 7.369 | A hung trainer gets ever longer leases | `scheduling/test_slow_imports.py::test_task_publishes_in_every_window_beside_a_hung_trainer` | Yes |
 | 7.370 | A paused site's box repeats an evaluation, which does not count | `aggregator/test_stop.py::test_box_of_a_paused_site_gets_no_evaluation_scope` | No |
 | 7.380 | An understated task on a minority of the boxes keeps a later one off them; an overstated one costs a synchronous task its share | `scheduling/test_understated_training.py::test_new_task_keeps_its_share_if_an_understated_task_has_a_minority_of_boxes`, `test_tasks_keep_their_shares_with_an_overstated_task` | Yes, for the understated task (reverted) |
