@@ -4,14 +4,12 @@ import asyncio
 import socket
 import time
 
-import msgspec
 import pytest
 
 from api.cluster import MEMBER, create_spec, wait_until
 from lomara.coordinator.api import arrivals, forwarding
 from lomara.core import requests
 from lomara.protocol import api, bundles, routes
-from lomara.protocol.errors import LomaraError
 
 KEY_HEADERS = {api.IDEMPOTENCY_HEADER: "key"}
 FAMILY_KEYS = {"merge_family": "chest", "head_tensors": ("head",)}
@@ -156,30 +154,6 @@ async def test_request_that_may_have_followed_a_deletion_can_be_retried(api_clus
     assert (reply.code, api_cluster.state.tasks["xray"].status) == ("unavailable", "running")
     reply = await api_cluster.call(routes.PAUSE_TASK, headers=KEY_HEADERS, task="xray")
     assert reply.code == "ok"
-
-
-@pytest.mark.parametrize("is_leader_replaced", [False, True])
-async def test_follower_dates_an_action_during_a_rolling_upgrade(
-    api_cluster, monkeypatch, is_leader_replaced
-):
-    await api_cluster.submit()
-    attempts, run_operation = [], forwarding.LeaderForwarder.run_operation
-
-    async def run_as_earlier_release(self, envelope):
-        if envelope.operation == "read_clock" and not attempts:
-            raise LomaraError("not_found", "the leader has no operation 'read_clock'")
-        if envelope.operation == routes.PAUSE_TASK.name:
-            attempts.append(msgspec.structs.asdict(envelope))
-            if is_leader_replaced and len(attempts) == 1:
-                raise LomaraError("no_quorum", "the coordinator does not lead")
-        return await run_operation(self, envelope)
-
-    monkeypatch.setattr(forwarding.LeaderForwarder, "run_operation", run_as_earlier_release)
-    monkeypatch.setattr(arrivals.ArrivalClock, "_get_pause_time", lambda _, now: now - 10)
-    assert (await api_cluster.call(routes.PAUSE_TASK, task="xray")).code == "ok"
-
-    assert attempts[0].get("waited_seconds", 0) >= 10
-    assert not is_leader_replaced or attempts[-1]["start_time"] is not None
 
 
 def test_arrival_time_includes_a_short_wait_in_the_socket():

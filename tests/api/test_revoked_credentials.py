@@ -19,6 +19,9 @@ from lomara.config import CLUSTER_FILE_NAME
 from lomara.coordinator.api import credential_operations, local_handlers
 from lomara.protocol import link, routes
 from lomara.protocol.errors import LomaraError
+from lomara.protocol.link_version import (
+    encode_hello,
+)
 from lomara.protocol.tensors import serialize_tensors
 from lomara.runtime.toml import save_toml
 from lomara.security.identity import Identity
@@ -41,7 +44,7 @@ async def test_open_link_of_a_replaced_node_is_ended(api_cluster):
     context = api_cluster.get_context(Identity("node", name))
     info = replace(api_cluster.worker_infos[name], name=f"{name}/1")
     async with api_cluster.session.ws_connect(url, ssl=context) as socket, asyncio.timeout(30):
-        await socket.send_bytes(msgspec.msgpack.encode(link.LinkHello(info, None, 0.0)))
+        await socket.send_bytes(encode_hello(link.LinkHello(info, None, 0.0)))
         await socket.receive()
         serials = tuple(directory.list_node_serials(name))
         cluster = replace(directory.load_config(), revoked_node_serials=serials)

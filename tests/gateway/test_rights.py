@@ -14,6 +14,9 @@ from lomara.aggregation import Term, accumulate_terms, get_sum_layout
 from lomara.protocol import link
 from lomara.protocol.box import Release
 from lomara.protocol.errors import LomaraError
+from lomara.protocol.link_version import (
+    encode_hello,
+)
 from lomara.protocol.tensors import compute_digest, encode_update, parse_layout, view_tensors
 from lomara.protocol.values import Blob, IntegerChanges
 from lomara.security.credentials import Credentials
@@ -76,7 +79,7 @@ class Sites:
             aiohttp.ClientSession() as http,
             http.ws_connect(url, ssl=self.context) as socket,
         ):
-            await socket.send_bytes(msgspec.msgpack.encode(link.LinkHello(info, None, 0.0)))
+            await socket.send_bytes(encode_hello(link.LinkHello(info, None, 0.0)))
             with contextlib.suppress(OSError):
                 await socket.send_bytes(
                     msgspec.msgpack.encode(link.ReportFrame(1, reports, credits))

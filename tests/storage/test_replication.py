@@ -10,7 +10,6 @@ from functools import partial
 from pathlib import Path
 from unittest import mock
 
-import msgspec
 import pytest
 
 from lomara.aggregator.context import CACHE_MEMORY_SHARE, SUM_MEMORY_SHARE, UPLOAD_MEMORY_SHARE
@@ -128,15 +127,12 @@ async def test_store_avoids_a_faulty_peer(nodes, fault: str, faulty_name: str) -
     assert all(nodes[name].store.read(blob.id) == DATA for name in blob.nodes)
 
 
-@pytest.mark.parametrize("is_earlier_release", [False, True])
-async def test_holder_sends_a_blob_from_an_offset(nodes, is_earlier_release: bool) -> None:
+async def test_holder_sends_a_blob_from_an_offset(nodes) -> None:
     blob, holder = await nodes["node0"].blobs.store(DATA, 0.0, "job"), nodes["node0"]
     handle_request, offsets = holder.service.handle_request, []
 
     async def record_request(connection: Connection, request: GetBlob) -> None:
         offsets.append(request.offset)
-        if is_earlier_release and b"offset" in msgspec.json.encode(request):
-            raise LomaraError("invalid", "Object contains unknown field `offset`")
         await handle_request(connection, request)
 
     holder.service.handle_request = record_request
@@ -146,7 +142,7 @@ async def test_holder_sends_a_blob_from_an_offset(nodes, is_earlier_release: boo
         await source.receive_into(suffix)
 
     assert suffix == DATA[500_000:]
-    assert offsets == ([500_000, 0] if is_earlier_release else [500_000])
+    assert offsets == [500_000]
 
 
 async def test_store_avoids_its_own_failed_disk(nodes) -> None:
@@ -188,14 +184,11 @@ async def test_copy_with_another_digest_is_not_stored(nodes, stripe_count: int) 
     peers.close()
 
 
-@pytest.mark.parametrize("is_release_0_1", [False, True])
-async def test_urgent_blob_is_stored_in_stripes(nodes, monkeypatch, is_release_0_1: bool) -> None:
+async def test_urgent_blob_is_stored_in_stripes(nodes, monkeypatch) -> None:
     monkeypatch.setattr("lomara.storage.peers.STRIPE_BYTES", len(DATA) // 3)
     handle_request, requests = BlobService.handle_request, []
 
     async def record_request(service, connection, request) -> None:
-        if is_release_0_1 and type(request) is not PutBlob:
-            raise LomaraError("invalid", "malformed header")
         requests.append(type(request).__name__)
         await handle_request(service, connection, request)
 
@@ -203,7 +196,7 @@ async def test_urgent_blob_is_stored_in_stripes(nodes, monkeypatch, is_release_0
 
     blob = await nodes["node0"].blobs.store(DATA, 0.0, "job", is_urgent=True)
 
-    assert set(requests) == ({"PutBlob"} if is_release_0_1 else {"PutStripedBlob", "PutStripe"})
+    assert set(requests) == {"PutStripedBlob", "PutStripe"}
     assert all(nodes[name].store.read(blob.id) == DATA for name in blob.nodes)
 
 

@@ -34,6 +34,10 @@ from lomara.protocol.link import (
     SumStored,
     WorkerInfo,
 )
+from lomara.protocol.link_version import (
+    LINK_VERSION_HEADER,
+    encode_hello,
+)
 from lomara.runtime.backoff import Backoff
 from lomara.runtime.concurrency import BackgroundTasks
 from lomara.transport.proxies import parse_proxy
@@ -269,8 +273,8 @@ class LeaderLink:
                     self._listener.get_aggregating_round_ids(),
                 )
                 hello = LinkHello(info, self._session, self._frame_cluster_time, round_ids)
-                await socket.send_bytes(_encode(hello))
-                frame = await _receive_frame(socket)
+                await socket.send_bytes(encode_hello(hello))
+                frame = await _receive_first_frame(socket, LINK_VERSION_HEADER in response.headers)
             self._adopt_link(address, frame)
             sender = self._tasks.start(self._send_frames(socket))
             try:
@@ -399,6 +403,18 @@ class LeaderLink:
         del self._queued[: len(reports)]
         self._uncommitted.append(_SentFrame(self._sequence, reports, encoded))
         return encoded
+
+
+async def _receive_first_frame(
+    socket: aiohttp.ClientWebSocketResponse, has_link_version: bool
+) -> OrderFrame:
+    try:
+        return await _receive_frame(socket)
+    except ConnectionResetError as error:
+        if has_link_version:
+            raise
+        # Such a leader cannot decode the hello, and closes the link without a reason.
+        raise _LinkRefusedError("it runs an earlier release of Lomara; upgrade it") from error
 
 
 async def _receive_frame(socket: aiohttp.ClientWebSocketResponse) -> OrderFrame:

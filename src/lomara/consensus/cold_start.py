@@ -107,9 +107,7 @@ class ColdStart:
             )
         new_history = History(allocate_number(history.last_number), history.generation + 1)
         request = Start(self._attempt_id, as_sole_voter=True, history=new_history)
-        # A supervisor of an earlier release reports no list, and refuses a request above 4 kB.
-        if name not in statuses or statuses[name].node_list:
-            request.cluster = cluster
+        request.cluster = cluster
         await self._supervisors.start([self._reachable_nodes[name]], request, FORCED_START_SECONDS)
         timeout = Backoff(FORCED_START_SECONDS, FORCED_START_SECONDS)
         if not await self._wait_for_voter([name], timeout):

@@ -18,6 +18,12 @@ from lomara.coordinator.term import Term
 from lomara.leadership.controller import Controller
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.link import FAILOVER_HEADER, LinkHello, ReportFrame, WorkerInfo
+from lomara.protocol.link_version import (
+    LINK_VERSION,
+    LINK_VERSION_HEADER,
+    LinkVersionError,
+    decode_hello,
+)
 from lomara.security.identity import get_peer_expiry_time, get_peer_identity
 
 MAX_FRAME_BYTES = 64 * 2**20
@@ -67,21 +73,28 @@ async def handle_link(
             raise web.HTTPForbidden(text=error.message) from error
     max_bytes = MAX_GATEWAY_FRAME_BYTES if rights else MAX_FRAME_BYTES
     socket = web.WebSocketResponse(max_msg_size=max_bytes, compress=False, timeout=0.1)
+    if not socket.can_prepare(request):
+        headers = {"Upgrade": "websocket", LINK_VERSION_HEADER: str(LINK_VERSION)}
+        return web.Response(status=426, text="this coordinator leads", headers=headers)
     await socket.prepare(request)
+    peer = f"{identity.role} {identity.name}"
     try:
         message = await socket.receive(HELLO_TIMEOUT_SECONDS)
         if message.type == WSMsgType.BINARY:
-            hello = msgspec.msgpack.decode(message.data, type=LinkHello)
+            hello = decode_hello(message.data, peer, f"node {config.name}")
+            driver.upgrade.record_accepted_link(peer)
             await serve_link(
                 term, socket, hello, rights, lambda: config.cluster.check_certificate(identity)
             )
-    except DuplicateWorkerError as error:
+    except (DuplicateWorkerError, LinkVersionError) as error:
+        if isinstance(error, LinkVersionError) and error.is_peer_outdated:
+            driver.upgrade.record_refused_link(peer)
         with contextlib.suppress(ConnectionError, TimeoutError):
             await socket.send_str(error.message)
             await socket.receive(HELLO_TIMEOUT_SECONDS)  # A reset could discard the message.
     except (LomaraError, TimeoutError, msgspec.DecodeError) as error:
         if term.is_active:
-            logger.warning("ended the link of %s %s: %r", identity.role, identity.name, error)
+            logger.warning("ended the link of %s: %r", peer, error)
     if request.transport:
         request.transport.abort()
     return socket

@@ -57,12 +57,9 @@ class NodeTransferClient:
     ) -> None:
         """Return once the worker's node has checked the digest and fsynced its copy."""
         if stripe_count > 1:
-            try:
-                return await self._put_stripes(address, blob, data, stripe_count)
-            except LomaraError as error:
-                if error.code != "invalid":  # The reply of a 0.1.0 node, in a rolling upgrade.
-                    raise
-        await self._put_bytes(address, PutBlob(blob.id, blob.digest, blob.size), data)
+            await self._put_stripes(address, blob, data, stripe_count)
+        else:
+            await self._put_bytes(address, PutBlob(blob.id, blob.digest, blob.size), data)
 
     async def _put_stripes(
         self, address: str, blob: Blob, data: memoryview, stripe_count: int
@@ -123,17 +120,9 @@ class NodeTransferClient:
         """
         request = GetBlob(blob.id, blob.digest, blob.size, list(fetch_nodes), offset)
         async with asyncio.timeout(response_seconds):
-            try:
-                connection, reply = await self._pool.send_request(address, request)
-            except LomaraError as error:
-                if error.code != "invalid" or not offset:
-                    raise
-                request.offset = 0  # An earlier release refuses it, in a rolling upgrade.
-                connection, reply = await self._pool.send_request(address, request)
+            connection, reply = await self._pool.send_request(address, request)
         with self._pool.use(connection):
-            size = request.offset + expect_reply(reply, Body).size
+            size = offset + expect_reply(reply, Body).size
             if size != blob.size:
                 raise LomaraError("corrupt", f"blob {blob.id} has {size} bytes, not {blob.size}")
-            if offset > request.offset:
-                await connection.receive_stream(offset, lambda _: None)
             yield connection

@@ -37,7 +37,6 @@ class Envelope(msgspec.Struct, frozen=True):
     body: bytes = b"null"  # JSON, already validated.
     request_id: str | None = None  # Equal in every attempt of one request.
     start_time: TimeBounds | None = None  # The cluster time at which an action's request began.
-    waited_seconds: float = 0.0  # Real seconds since its arrival, for a leader of log format 2.
 
 
 @dataclass(frozen=True)

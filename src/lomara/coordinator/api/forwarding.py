@@ -88,24 +88,17 @@ class LeaderForwarder:
             )
         return self._driver.leader
 
-    async def _read_leader_clock(self) -> LeaderClock | None:
-        """Return None during a rolling upgrade, while the leader lacks the operation."""
-        try:
-            encoded = await self.call_leader(Envelope(_READ_CLOCK_OPERATION, identity=None))
-        except LomaraError as error:
-            if error.code != "not_found":
-                raise
-            return None
+    async def _read_leader_clock(self) -> LeaderClock:
+        encoded = await self.call_leader(Envelope(_READ_CLOCK_OPERATION, identity=None))
         return msgspec.json.decode(encoded, type=LeaderClock)
 
-    async def convert_arrival_time(self, arrival_time: TimeBounds) -> TimeBounds | None:
+    async def convert_arrival_time(self, arrival_time: TimeBounds) -> TimeBounds:
         """Return it as a cluster time, which no later delay on the way to the leader changes."""
         convert = get_cluster_clock(self._node.cluster.time_scale).to_cluster_seconds
         estimate, max_round_trip_seconds = math.inf, CLOCK_ROUND_TRIP_SECONDS
         while True:
             send_time = asyncio.get_running_loop().time()
-            if (clock := await self._read_leader_clock()) is None:
-                return None
+            clock = await self._read_leader_clock()
             # This is late by at most the round trip, so a slow one is repeated.
             estimate = min(estimate, clock.time - convert(send_time - arrival_time.latest))
             if time.monotonic() - send_time <= max_round_trip_seconds:
@@ -114,14 +107,6 @@ class LeaderForwarder:
         # Cluster time can stand still between two terms, which makes the estimate too early.
         earliest = estimate - convert(arrival_time.latest - arrival_time.earliest)
         return TimeBounds(earliest, max(estimate, clock.term_start_time))
-
-    async def _add_start_time(self, envelope: Envelope, arrival_time: TimeBounds) -> Envelope:
-        """Call before each attempt, since a rolling upgrade can change the leader's release."""
-        if envelope.start_time is not None:
-            return envelope
-        start_time = await self.convert_arrival_time(arrival_time)
-        waited_seconds = time.monotonic() - arrival_time.earliest
-        return replace(envelope, start_time=start_time, waited_seconds=waited_seconds)
 
     async def call_leader(
         self, envelope: Envelope, arrival_time: TimeBounds | None = None
@@ -133,9 +118,11 @@ class LeaderForwarder:
         """
         try:
             async with asyncio.timeout(LEADER_TIMEOUT_SECONDS):
+                is_action = envelope.operation in self._actions
+                if arrival_time and is_action and envelope.start_time is None:
+                    start_time = await self.convert_arrival_time(arrival_time)
+                    envelope = replace(envelope, start_time=start_time)
                 while True:
-                    if arrival_time and envelope.operation in self._actions:
-                        envelope = await self._add_start_time(envelope, arrival_time)
                     response = await self._attempt_call(self.get_leader(), envelope)
                     if response is not None:
                         return response

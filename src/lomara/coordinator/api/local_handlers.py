@@ -125,7 +125,7 @@ class LocalHandlers:
         age_seconds = decode_query(request, api.ReadinessQuery).age_seconds
         bounds = TimeBounds(*(time - age_seconds for time in request[ARRIVAL_TIME_KEY]))
         start = await self._forwarder.convert_arrival_time(bounds)
-        return api.Health(self._node.name, self._driver.leader, start.latest if start else None)
+        return api.Health(self._node.name, self._driver.leader, start.latest)
 
     async def get_endpoints(self, request: web.Request, identity: Identity | None) -> api.Endpoints:
         self._forwarder.get_leader()  # Without a quorum, the box must ask another coordinator.
