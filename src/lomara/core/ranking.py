@@ -1,14 +1,25 @@
-"""Which version of a task is the best. A missing or non-finite result is never an advantage."""
+"""Which version of a task is the best. A missing or non-finite result is never an advantage.
 
-import math
-from collections.abc import Iterable
+Comparisons on common boxes are not transitive. So the versions challenge the best one in order,
+and one that has lost conclusively is marked, and never compared again.
+"""
 
+from lomara.core.comparison import (
+    NO_DIFFERENCE,
+    compare_means,
+    compare_results,
+    compare_training,
+    list_common_names,
+    list_paired_names,
+)
 from lomara.core.evaluations import is_final
-from lomara.core.metrics import get_evaluation_range
-from lomara.core.state import Ranking, Task, Version
+from lomara.core.panels import list_lacking_members
+from lomara.core.state import ClusterState, Ranking, Task, Version
 from lomara.protocol.tasks import TaskSpec
 
 MAX_RANKING_COUNT = 10
+# For each ranking: the best version, and those that further evaluations may prove better.
+MAX_CANDIDATE_COUNT = 3
 
 
 def get_ranking(spec: TaskSpec) -> Ranking | None:
@@ -24,72 +35,117 @@ def record_ranking(task: Task, spec: TaskSpec) -> None:
         task.rankings = [*others, ranking][-MAX_RANKING_COUNT:]
 
 
-def _compute_score(version: Version, ranking: Ranking) -> float:
-    """A lower score is better."""
-    mean = ranking.get_mean(version)
-    return ranking.sign * mean.total / mean.weight
+def is_open(task: Task, version: Version) -> bool:
+    """Whether the version may get further results."""
+    return not is_final(task, version)
 
 
-def _count_results(version: Version, ranking: Ranking) -> int:
-    """Return 0 for a training metric, of which no number of results is expected."""
-    return get_evaluation_range(version, ranking.metric).count if ranking.uses_evaluation else 0
+class _Comparator:
+    """Compares the versions of one task by one ranking."""
+
+    def __init__(self, state: ClusterState, task: Task, ranking: Ranking) -> None:
+        self._state, self._task, self._ranking = state, task, ranking
+        self._awaited_members: dict[int, set[str]] = {}  # By version number.
+
+    def _get_awaited_members(self, version: Version) -> set[str]:
+        """Return the available members whose result the version lacks."""
+        if version.number not in self._awaited_members:
+            names = set(list_lacking_members(self._state, self._task, version))
+            names.difference_update(self._task.panel.unavailable_members)
+            self._awaited_members[version.number] = names
+        return self._awaited_members[version.number]
+
+    def is_improvement(self, later: Version, earlier: Version) -> bool:
+        """Whether the results so far make `later` the better version."""
+        ranking, pair = self._ranking, (later.results, earlier.results)
+        if not ranking.uses_evaluation:
+            return compare_training(later, earlier, ranking) < NO_DIFFERENCE
+        if _has_only_means(later) and _has_only_means(earlier):
+            return self._has_better_mean(later, earlier)
+        awaited_count = len(self._get_awaited_members(later) | self._get_awaited_members(earlier))
+        names = list_paired_names(*pair, ranking.metric)
+        if not names and not awaited_count:
+            # A site with min_sum_size evaluates no version twice, so only its means remain.
+            names = list_common_names(*pair, ranking.metric)
+        if not names:
+            is_unpairable = _has_only_means(earlier) and not awaited_count
+            return is_unpairable and self._has_better_mean(later, earlier)
+        if len(names) <= awaited_count and later.evaluation_count <= earlier.evaluation_count:
+            return False
+        return compare_results(*pair, names, ranking) < NO_DIFFERENCE
+
+    def _has_better_mean(self, later: Version, earlier: Version) -> bool:
+        max_count = self._task.spec.evaluation_box_count
+        count, other_count = (min(x.evaluation_count, max_count) for x in (later, earlier))
+        if count != other_count:
+            return count > other_count
+        return compare_means(later, earlier, self._ranking) < NO_DIFFERENCE
+
+    def has_lost(self, version: Version, rival: Version) -> bool:
+        """Whether `rival` is better, and no expected result can change that."""
+        ranking, pair = self._ranking, (rival.results, version.results)
+        if not ranking.uses_evaluation:
+            return True
+        awaited = self._get_awaited_members(version)
+        if awaited and is_open(self._task, version):
+            return False
+        if not self._get_awaited_members(rival) <= awaited:
+            return False
+        names = list_paired_names(*pair, ranking.metric)
+        # A model is not deleted for the results of a minority, while the other members may follow.
+        unpaired = (awaited | set(self._task.panel.unavailable_members)).difference(names)
+        if len(names) <= min(len(unpaired), version.evaluation_count // 2):
+            return False
+        difference = compare_results(*pair, names, ranking)
+        return (difference, rival.number) < (NO_DIFFERENCE, version.number)
+
+    def select_best(self, versions: list[Version]) -> Version:
+        """Of equally good versions, return the first."""
+        best = versions[0]
+        for version in versions[1:]:
+            if self.is_improvement(version, best):
+                best = version
+        return best
+
+    def select_candidates(self, versions: list[Version]) -> tuple[list[Version], list[Version]]:
+        """Return the candidates, best first, and the versions that are out of the ranking."""
+        candidates: list[Version] = []
+        remaining = versions
+        while remaining and len(candidates) < MAX_CANDIDATE_COUNT:
+            best = self.select_best(remaining)
+            candidates.append(best)
+            remaining = [x for x in remaining if x is not best and not self.has_lost(x, best)]
+        kept_numbers = {version.number for version in candidates}
+        kept_numbers |= {x.number for x in remaining if is_open(self._task, x)}
+        return candidates, [x for x in versions if x.number not in kept_numbers]
 
 
-def _measure_completeness(version: Version, ranking: Ranking) -> float:
-    """Versions that have every result that was requested are equal, whatever their number."""
-    count = _count_results(version, ranking)
-    report_count = count + ranking.get_mean(version).non_finite_count
-    has_all_results = version.is_fully_evaluated and report_count == version.evaluation_count
-    return math.inf if ranking.uses_evaluation and has_all_results else count
+def _has_only_means(version: Version) -> bool:
+    return not any(result.scalars for result in version.results.values())
 
 
-def _is_better_with_fewer_results(version: Version, rival: Version, ranking: Ranking) -> bool:
-    """Give the samples that `version` lacks the worst value that a box reported for either."""
-    if version.pending_count:
-        return False
-    ranges = [get_evaluation_range(item, ranking.metric) for item in (version, rival)]
-    worst_score = max(ranking.sign * x for item in ranges for x in (item.minimum, item.maximum))
-    fraction = min(1.0, ranking.get_mean(version).weight / ranking.get_mean(rival).weight)
-    score = fraction * _compute_score(version, ranking) + (1 - fraction) * worst_score
-    rival_score = _compute_score(rival, ranking)
-    return score < rival_score and not math.isclose(score, rival_score, rel_tol=1e-12)
-
-
-def select_best(versions: Iterable[Version], ranking: Ranking) -> Version | None:
-    """Of equally good versions, return the first."""
+def _list_ranked_versions(versions: list[Version], ranking: Ranking) -> list[Version]:
     ranked = [version for version in versions if ranking.get_mean(version).weight > 0]
-    min_count = min((ranking.get_mean(x).non_finite_count for x in ranked), default=0)
-    ranked = [x for x in ranked if ranking.get_mean(x).non_finite_count == min_count]
-    best = None
-    while ranked:  # The comparison is not transitive, so it starts with the most results.
-        completeness = max(_measure_completeness(version, ranking) for version in ranked)
-        peers = (x for x in ranked if _measure_completeness(x, ranking) == completeness)
-        best = min(peers, key=lambda version: _compute_score(version, ranking))
-        ranked = [
-            version
-            for version in ranked
-            if _measure_completeness(version, ranking) < completeness
-            and _is_better_with_fewer_results(version, best, ranking)
-        ]
-    return best
+    # If the best version's model is lost, the others are ranked again.
+    return [version for version in ranked if ranking not in version.lost_rankings] or ranked
 
 
-def _list_complete_versions(task: Task, versions: list[Version], ranking: Ranking) -> list[Version]:
-    """Return those with evaluation_box_count results or, in a smaller fleet, with the most."""
-    counts = [_count_results(version, ranking) for version in versions]
-    min_count = min(task.spec.evaluation_box_count, max(counts, default=0))
-    return [version for version, count in zip(versions, counts, strict=True) if count >= min_count]
-
-
-def list_best_numbers(task: Task, versions: list[Version]) -> set[int]:
-    """Return the numbers of those `versions` that are the best by some ranking, or may yet be."""
+def update_candidates(state: ClusterState, task: Task, versions: list[Version]) -> set[int]:
+    """Mark the `versions` that have lost. Return the numbers of every ranking's candidates."""
     current = get_ranking(task.spec)
-    selected: list[Version | None] = []
-    for ranking in filter(None, {current, *task.rankings}):
-        selected.append(select_best(versions, ranking))
-        if ranking.uses_evaluation:
-            final = [version for version in versions if is_final(task, version)]
-            complete = _list_complete_versions(task, final, ranking)
-            selected += [select_best(final, ranking), select_best(complete, ranking)]
-            selected += [version for version in versions if not is_final(task, version)]
-    return {version.number for version in selected if version}
+    rankings = [ranking for ranking in dict.fromkeys([current, *task.rankings]) if ranking]
+    for version in versions:
+        version.lost_rankings = tuple(x for x in version.lost_rankings if x in rankings)
+    numbers: set[int] = set()
+    task.panel.candidate_numbers, task.panel.has_changed = [], False
+    for ranking in rankings:
+        ranked = _list_ranked_versions(versions, ranking)
+        candidates, losers = _Comparator(state, task, ranking).select_candidates(ranked)
+        for version in ranked:
+            version.lost_rankings = tuple(x for x in version.lost_rankings if x != ranking)
+        for version in losers:
+            version.lost_rankings += (ranking,)
+        numbers.update(version.number for version in candidates)
+        if ranking == current:
+            task.panel.candidate_numbers = [version.number for version in candidates]
+    return numbers

@@ -2,12 +2,15 @@
 
 from lomara.core.blobs import release_blob
 from lomara.core.context import Context
-from lomara.core.ranking import get_ranking, list_best_numbers, select_best
+from lomara.core.panels import list_candidates
+from lomara.core.ranking import is_open, update_candidates
 from lomara.core.state import Task, Version
 from lomara.protocol.errors import LomaraError
 
 MAX_VERSION_RECORD_COUNT = 1000
 MAX_PINNED_COUNT = 100
+# Of the boxes and sites in a task's versions that only a change of best_metric would compare.
+MAX_SPARE_RESULT_COUNT = 2000
 
 
 def list_versions(task: Task) -> list[Version]:
@@ -45,27 +48,38 @@ def _list_retained_versions(task: Task) -> list[Version]:
 
 
 def find_best_version(task: Task) -> Version | None:
-    ranking = get_ranking(task.spec)
-    return select_best(_list_retained_versions(task), ranking) if ranking else None
+    return next(iter(list_candidates(task)), None)
 
 
 def release_version(context: Context, version: Version) -> None:
     release_blob(context, version.model_id)
     release_blob(context, version.manifest_id)
     version.model_id = version.manifest_id = None
-    version.site_evaluations = {}
+    version.site_evaluations, version.lost_rankings = {}, ()
+    _delete_results(version)
+
+
+def _delete_results(version: Version) -> None:
+    """Its means stay, and take no further result, which could be of a box that they include."""
+    if version.results:
+        version.has_deleted_results = version.has_earlier_evaluations = True
+    version.results, version.site_metrics = {}, {}
 
 
 def apply_retention(context: Context, task: Task) -> None:
-    spec = task.spec
-    best_numbers = list_best_numbers(task, _list_retained_versions(task))
-    recent_count = spec.retain_versions
-    if spec.best_metric and spec.evaluation_box_count:
-        # A version's evaluations arrive with the leases on it, which outlive later versions.
-        recent_count = max(recent_count, spec.max_staleness + 2)
-    for version in task.kept_versions + task.versions[:-recent_count]:
-        if version.model_id and not version.is_pinned and version.number not in best_numbers:
+    """Rank the versions, and delete the models and results that the task needs no longer."""
+    retained = _list_retained_versions(task)
+    candidate_numbers = update_candidates(context.state, task, retained)
+    first_recent_number = task.versions[-1].number - task.spec.retain_versions + 1
+    result_count = 0
+    for version in reversed(retained):
+        if version.number in candidate_numbers or is_open(task, version):
+            continue
+        if version.number < first_recent_number and not version.is_pinned:
             release_version(context, version)
+        result_count += len(version.results) + len(version.site_metrics)
+        if result_count > MAX_SPARE_RESULT_COUNT:
+            _delete_results(version)
     old_versions = task.kept_versions + task.versions[:-MAX_VERSION_RECORD_COUNT]
     task.kept_versions = [version for version in old_versions if version.model_id]
     del task.versions[:-MAX_VERSION_RECORD_COUNT]
