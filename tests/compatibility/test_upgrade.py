@@ -6,9 +6,7 @@ and a merged job), a backup of the same state, and the state directories of two 
 """
 
 import json
-import shutil
 import tarfile
-from datetime import timedelta
 from pathlib import Path
 
 import msgspec
@@ -23,15 +21,13 @@ from compatibility.release_scenario import (
     finish_training,
 )
 from support.stateful_trainer import VERSIONS_FILE_NAME
+from support.stored_clusters import install_node_data, issue_credentials
 
-from lomara.config import CLUSTER_FILE_NAME, NODE_FILE_NAME
 from lomara.deployment.backup import restore_backup
 from lomara.deployment.local import LocalCluster
 from lomara.protocol import routes
 from lomara.protocol.tensors import compute_digest
-from lomara.security.credentials import Credentials
 from lomara.security.identity import Identity
-from lomara.security.profile import PROFILE_FILE_NAME
 
 ARCHIVE_PATH = Path(__file__).with_name("release-d384105.tar.xz")
 # These follow the clock, or whether the boxes are online.
@@ -43,24 +39,6 @@ def release_directory(tmp_path):
     with tarfile.open(ARCHIVE_PATH) as archive:
         archive.extractall(tmp_path / "release", filter="data")
     return tmp_path / "release"
-
-
-def copy_with_new_port(source_path, target_path, release_directory, cluster):
-    old_config = msgspec.toml.decode((release_directory / "cluster/cluster.toml").read_bytes())
-    old_port, port = old_config["nodes"][0]["base_port"], cluster.config.nodes[0].base_port
-    text = source_path.read_text()
-    for prefix in ("base_port = ", "127.0.0.1:"):
-        text = text.replace(f"{prefix}{old_port}", f"{prefix}{port}")
-    target_path.write_text(text)
-
-
-def issue_box_credentials(release_directory, cluster):
-    for box in BOX_STEPS:
-        directory = release_directory / box / "lomara-agent/identity"
-        credentials, identity = Credentials(directory), Identity("box", box, SITE)
-        cluster.directory.issue_credentials(credentials, identity, timedelta(days=90))
-        profile_path = directory / PROFILE_FILE_NAME
-        copy_with_new_port(profile_path, profile_path, release_directory, cluster)
 
 
 def assert_contains(actual, expected):
@@ -99,7 +77,10 @@ def assert_state_is_whole(client, expected):
 
 def continue_training(cluster, release_directory, residual_tolerance):
     expected = json.loads((release_directory / "expected.json").read_bytes())
-    issue_box_credentials(release_directory, cluster)
+    for box in BOX_STEPS:
+        issue_credentials(
+            release_directory, cluster, f"{box}/lomara-agent", Identity("box", box, SITE)
+        )
     with cluster, cluster.create_client() as client:
         assert_state_is_whole(client, expected)
         models = finish_training(client, release_directory)
@@ -117,12 +98,7 @@ def continue_training(cluster, release_directory, residual_tolerance):
 
 def test_node_directory_and_agent_state_continue(release_directory, tmp_path):
     cluster = LocalCluster.create(tmp_path / "cluster", coordinator_count=1)
-    source = release_directory / "cluster/nodes/node0"
-    target = cluster.directory.get_node_directory("node0")
-    shutil.rmtree(target / "data")
-    shutil.move(source / "data", target / "data")
-    for name in (CLUSTER_FILE_NAME, NODE_FILE_NAME):
-        copy_with_new_port(source / name, target / name, release_directory, cluster)
+    install_node_data(release_directory, cluster)
 
     continue_training(cluster, release_directory, residual_tolerance=0)
 

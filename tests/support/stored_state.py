@@ -32,7 +32,7 @@ def assert_contains(actual, expected):
         for item, expected_item in zip(actual, expected, strict=True):
             assert_contains(item, expected_item)
     else:
-        assert actual == (set(expected) if isinstance(actual, set) else expected)
+        assert actual == (set(expected) if isinstance(actual, set | frozenset) else expected)
 
 
 def replay_earlier_log(snapshot=None, batches=()):
