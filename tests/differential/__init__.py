@@ -1,0 +1,1 @@
+"""Recomputes real clusters' versions and metrics in plain NumPy, for all pairs of features."""

@@ -1,0 +1,132 @@
+"""Compares a run's record with the reference."""
+
+from collections import Counter
+from collections.abc import Iterator, Sequence
+from itertools import combinations
+
+import numpy as np
+import pytest
+
+from differential.record import RunRecord
+from differential.reference import TaskReference, describe_update, limit_sample_count, list_updates
+from differential.workload import (
+    BOX_NAMES,
+    SCALAR_NAMES,
+    compute_scalars,
+    create_model,
+    get_sample_count,
+)
+
+# Bounds on float32 rounding, for values under 10.
+TENSOR_TOLERANCE = 5e-6
+INTEGER_TOLERANCE = 0.5 + 1e-9
+SCALAR_TOLERANCE = 1e-9  # Relative.
+
+
+def list_differences(record: RunRecord) -> list[str]:
+    differences = list(compare_receipts(record))
+    for task in record.tasks:
+        for compare in TASK_COMPARISONS:
+            differences += (f"{task}: {text}" for text in compare(record, task))
+    return differences
+
+
+def compare_receipts(record: RunRecord) -> Iterator[str]:
+    for lease in sorted(record.acknowledged_leases):
+        if not record.list_lease_tasks(lease):
+            yield f"acknowledged lease {lease} is neither published nor pending"
+
+
+def compare_manifests(record: RunRecord, task: str) -> Iterator[str]:
+    max_staleness = record.tasks[task].spec["max_staleness"]
+    counts: Counter[tuple[str, int]] = Counter()
+    for number, version in enumerate(record.tasks[task].versions):
+        for entry in version.manifest["updates"]:
+            update = describe_update(record, task, number, entry)
+            counts[update.box, update.base_version] += 1
+            expected = (pytest.approx(update.own_count * update.discount), update.base_version)
+            if (entry["weight"], entry.get("base_version")) != expected:
+                yield f"manifest {number} has {entry}; expected weight and base {expected}"
+            if not 0 <= entry["staleness"] <= max_staleness:
+                yield f"manifest {number} has {entry}, with {max_staleness=}"
+    for (box, base_version), count in counts.items():
+        if count > 1:
+            yield f"the manifests have {count} updates of {box} on version {base_version}"
+
+
+def compare_tensors(record: RunRecord, task: str) -> Iterator[str]:
+    models = [create_model(record.seed, task), *TaskReference(record, task).compute_versions()]
+    for number, version in enumerate(record.tasks[task].versions):
+        for name, initial in models[0].items():
+            actual = version.tensors[name]
+            error = np.abs(actual - models[number][name]).max()
+            tolerance = INTEGER_TOLERANCE if initial.dtype.kind == "i" else TENSOR_TOLERANCE
+            if actual.dtype != initial.dtype or not error <= tolerance:
+                yield f"tensor {name} ({actual.dtype}) of version {number} differs by {error:.3g}"
+
+
+def average_scalars(scalars: Sequence[dict[str, float]], weights: Sequence[int]) -> object:
+    """Return an object that equals the dictionary of the weighted means."""
+    means = {
+        name: np.average([item[name] for item in scalars], weights=weights) for name in SCALAR_NAMES
+    }
+    return pytest.approx(means, rel=SCALAR_TOLERANCE)
+
+
+def compare_metrics(record: RunRecord, task: str) -> Iterator[str]:
+    versions = record.tasks[task].versions
+    for number, version in enumerate(versions[1:], 1):
+        updates = list_updates(record, task, number)
+        scalars = [
+            compute_scalars(record.seed, task, x.box, "train", versions[x.base_version].tensors)
+            for x in updates
+        ]
+        expected = average_scalars(scalars, [update.own_count for update in updates])
+        if version.info["metrics"] != expected:
+            yield f"version {number} has metrics {version.info['metrics']}; expected {expected}"
+
+
+def find_evaluators(record: RunRecord, task: str, number: int) -> tuple[str, ...] | None:
+    """Return the distinct boxes whose results on the version give its published evaluation."""
+    spec, version = record.tasks[task].spec, record.tasks[task].versions[number]
+    if version.info["evaluation_count"] == 0:
+        return None if version.info["evaluation"] else ()
+    for boxes in combinations(BOX_NAMES, version.info["evaluation_count"]):
+        keys = [(record.seed, task, box, "held-out") for box in boxes]
+        scalars = [compute_scalars(*key, version.tensors) for key in keys]
+        weights = [limit_sample_count(spec, get_sample_count(*key)) for key in keys]
+        if version.info["evaluation"] == average_scalars(scalars, weights):
+            return boxes
+    return None
+
+
+def compare_evaluations(record: RunRecord, task: str) -> Iterator[str]:
+    for number, version in enumerate(record.tasks[task].versions):
+        if find_evaluators(record, task, number) is None:
+            count, evaluation = version.info["evaluation_count"], version.info["evaluation"]
+            yield f"version {number} has evaluation {evaluation}, the mean of no {count} boxes"
+
+
+def compare_best_version(record: RunRecord, task: str) -> Iterator[str]:
+    """With evaluation, only the versions that the same boxes evaluated are comparable."""
+    versions, best = record.tasks[task].versions, record.tasks[task].best_version
+    if record.tasks[task].spec.get("evaluation_box_count"):
+        evaluators = [find_evaluators(record, task, number) for number in range(len(versions))]
+        losses = {
+            number: versions[number].info["evaluation"]["loss"]
+            for number, boxes in enumerate(evaluators)
+            if boxes and boxes == evaluators[best]
+        }
+    else:
+        losses = {x.info["number"]: x.info["metrics"]["loss"] for x in versions[1:]}
+    if losses.get(best) != min(losses.values(), default=np.nan):
+        yield f"the best version is {best}, for the losses {losses}"
+
+
+TASK_COMPARISONS = (
+    compare_manifests,
+    compare_tensors,
+    compare_metrics,
+    compare_evaluations,
+    compare_best_version,
+)

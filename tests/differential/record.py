@@ -1,0 +1,47 @@
+"""What the clients of one run saw, as plain data."""
+
+from dataclasses import dataclass
+from typing import Any
+
+from differential.workload import Tensors
+
+Json = dict[str, Any]
+
+
+@dataclass
+class VersionRecord:
+    info: Json
+    manifest: Json  # That of version 0 has no updates.
+    tensors: Tensors
+
+
+@dataclass
+class TaskRecord:
+    spec: Json  # The submitted keys, without defaults.
+    versions: list[VersionRecord]
+    pending_leases: list[str]
+    best_version: int
+
+    def list_updates(self) -> list[Json]:
+        return [update for version in self.versions for update in version.manifest["updates"]]
+
+    def list_leases(self) -> list[str]:
+        return [update["lease"] for update in self.list_updates()] + self.pending_leases
+
+
+@dataclass
+class RunRecord:
+    seed: int
+    tasks: dict[str, TaskRecord]
+    acknowledged_leases: set[str]  # From the agents' logs.
+    gateway_sums: list[set[str]]  # The boxes of each, from the gateways' egress logs.
+
+    def list_updates(self) -> list[Json]:
+        return [update for task in self.tasks.values() for update in task.list_updates()]
+
+    def list_versions(self) -> list[VersionRecord]:
+        return [version for task in self.tasks.values() for version in task.versions[1:]]
+
+    def list_lease_tasks(self, lease: str) -> list[str]:
+        """Return more than one task for a merged lease."""
+        return [name for name, task in self.tasks.items() if lease in task.list_leases()]

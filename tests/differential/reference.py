@@ -1,0 +1,128 @@
+"""The formulas of docs/aggregation.md and docs/merging.md. Nothing here imports the product.
+
+A manifest supplies only each update's box and staleness. The deltas and weights are derived again,
+and each version from the published earlier ones, so that rounding errors do not accumulate.
+"""
+
+import math
+from collections.abc import Iterator
+from fnmatch import fnmatchcase
+from typing import NamedTuple
+
+import numpy as np
+
+from differential.record import Json, RunRecord
+from differential.workload import Tensors, get_sample_count, train_tensor
+
+INT8_GROUP_SIZE = 1024
+
+
+class Update(NamedTuple):
+    box: str
+    base_version: int
+    discount: float
+    tasks: list[str]  # Those that its lease trained.
+    own_count: int  # The task's sample count, up to max_sample_count.
+    trunk_count: int
+
+
+def limit_sample_count(spec: Json, sample_count: int) -> int:
+    return min(sample_count, spec.get("max_sample_count", sample_count))
+
+
+def describe_update(record: RunRecord, task: str, number: int, entry: Json) -> Update:
+    box, tasks = entry["lease"].partition(":")[0], record.list_lease_tasks(entry["lease"])
+    spec, staleness = record.tasks[task].spec, entry["staleness"]
+    counts = {x: limit_sample_count(spec, get_sample_count(record.seed, x, box)) for x in tasks}
+    discount = 1 / math.sqrt(1 + staleness)
+    return Update(box, number - 1 - staleness, discount, tasks, counts[task], max(counts.values()))
+
+
+def list_updates(record: RunRecord, task: str, number: int) -> list[Update]:
+    """Return a version's updates, with those of one box in the order in which it sent them."""
+    entries = record.tasks[task].versions[number].manifest["updates"]
+    return sorted(describe_update(record, task, number, entry) for entry in entries)
+
+
+def round_to_bfloat16(delta: np.ndarray) -> np.ndarray:
+    """It has 8 significant bits."""
+    mantissa, exponent = np.frexp(delta.astype(np.float32))
+    return np.ldexp(np.rint(mantissa * 256) / 256, exponent).astype(delta.dtype)
+
+
+def round_to_int8(delta: np.ndarray) -> np.ndarray:
+    groups = np.split(delta.ravel(), range(INT8_GROUP_SIZE, delta.size, INT8_GROUP_SIZE))
+    scales = [np.float32(np.abs(group).max() / 127) or np.float32(1) for group in groups]
+    rounded = [np.rint(group / scale) * scale for group, scale in zip(groups, scales, strict=True)]
+    return np.concatenate(rounded).reshape(delta.shape)
+
+
+ROUNDINGS = {"native": np.copy, "bfloat16": round_to_bfloat16, "int8": round_to_int8}
+
+
+class TaskReference:
+    """Holds what passes from one version of a task to the next: residuals and moments."""
+
+    def __init__(self, record: RunRecord, task: str) -> None:
+        self._record, self._task = record, task
+        self._spec, self._versions = record.tasks[task].spec, record.tasks[task].versions
+        self._residuals: dict[tuple[str, str], np.ndarray] = {}  # By box and tensor.
+        self._moments: dict[str, tuple[np.ndarray, np.ndarray]] = {}
+
+    def compute_versions(self) -> Iterator[Tensors]:
+        """Yield versions 1 and later, in float64. Integer tensors are not yet rounded."""
+        for number, previous in enumerate(self._versions[:-1], 1):
+            updates = list_updates(self._record, self._task, number)
+            yield {
+                name: self._compute_tensor(name, tensor, updates)
+                for name, tensor in previous.tensors.items()
+            }
+
+    def _is_head(self, name: str) -> bool:
+        return any(fnmatchcase(name, x) for x in self._spec.get("head_tensors", ()))
+
+    def _is_statistic(self, name: str) -> bool:
+        patterns = ("*running_mean", "*running_var", *self._spec["optimizer"]["buffer_tensors"])
+        return any(fnmatchcase(name, pattern) for pattern in patterns)
+
+    def _get_base(self, name: str, update: Update) -> np.ndarray:
+        return self._versions[update.base_version].tensors[name]
+
+    def _compute_tensor(self, name: str, previous: np.ndarray, updates: list[Update]) -> np.ndarray:
+        counts = np.array([x.own_count if self._is_head(name) else x.trunk_count for x in updates])
+        weights = counts * [update.discount for update in updates]
+        deltas = np.array([self._compute_sent_delta(name, x) for x in updates], np.float64)
+        if self._is_statistic(name):
+            bases = np.array([self._get_base(name, update) for update in updates])
+            mean = np.average(bases + deltas, axis=0, weights=weights)
+            return np.maximum(mean, 0) if name.endswith("running_var") else mean
+        mean_delta = np.tensordot(weights, deltas, 1) / counts.sum()
+        if previous.dtype.kind == "i":
+            return previous + mean_delta
+        return previous + self._compute_step(name, mean_delta)
+
+    def _compute_sent_delta(self, name: str, update: Update) -> np.ndarray:
+        """Use the tensor's own precision, as a box does: its last bit can decide a rounding."""
+        base, key = self._get_base(name, update), (update.box, update.base_version, name)
+        tasks = [self._task] if self._is_head(name) else update.tasks
+        deltas = [train_tensor(self._record.seed, task, *key, base) - base for task in tasks]
+        if base.dtype.kind == "i":
+            return np.rint(np.mean(deltas, axis=0))
+        delta = deltas[0] if len(deltas) == 1 else (base + np.mean(deltas, axis=0)) - base
+        delta = delta + self._residuals.get((update.box, name), 0)
+        sent = ROUNDINGS[self._spec.get("encoding", "native")](delta)
+        if not self._is_statistic(name):
+            self._residuals[update.box, name] = delta - sent
+        return sent
+
+    def _compute_step(self, name: str, delta: np.ndarray) -> np.ndarray:
+        optimizer = self._spec["optimizer"]
+        first, second = self._moments.get(name, (np.zeros_like(delta), np.zeros_like(delta)))
+        learning_rate = 1.0
+        if optimizer.get("name") == "fedavgm":
+            delta = first = 0.9 * first + delta
+        elif optimizer.get("name") == "fedadam":
+            first, second = 0.9 * first + 0.1 * delta, 0.99 * second + 0.01 * delta**2
+            learning_rate, delta = 0.01, first / (np.sqrt(second) + 1e-3)
+        self._moments[name] = (first, second)
+        return optimizer.get("learning_rate", learning_rate) * delta

@@ -1,0 +1,138 @@
+"""Runs one case on real nodes, gateways and agents, through the SDK."""
+
+import contextlib
+import json
+import time
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from itertools import product
+from pathlib import Path
+
+import msgspec
+from support.agents import run_agent
+from support.gateways import Gateway
+from support.policies import write_policy
+from support.waiting import wait_until
+
+from differential.record import Json, RunRecord, TaskRecord, VersionRecord
+from differential.trainer import get_marker_path
+from differential.workload import BOX_NAMES, SCALAR_NAMES, SITES, create_generator, create_model
+from lomara.client import Client, TaskSpec
+from lomara.deployment.local import LocalCluster
+
+# An event follows the start of a round's training by up to this, to meet updates in transit.
+MAX_EVENT_DELAY_SECONDS = 0.05
+
+Event = Callable[[LocalCluster, Client], None]
+
+
+@dataclass
+class Case:
+    """The settings of a run. Each feature changes some."""
+
+    seed: int
+    version_count: int = 8
+    task_names: tuple[str, ...] = ("first",)
+    keys: Json = field(default_factory=dict)  # Of each task, like `optimizer`.
+    optimizer: Json = field(default_factory=dict)
+    site_lags: dict[str, int] = field(default_factory=dict)  # The versions that a lease lasts.
+    node_count: int = 3
+    gateway_policies: dict[str, Json] = field(default_factory=dict)  # By site.
+    events: dict[int, Event] = field(default_factory=dict)  # By the first task's latest version.
+
+    def create_spec(self, name: str) -> Json:
+        spec = {
+            "name": name,
+            "tenant": "tenant",
+            "dataset": "data",
+            "trainer": "trainer",
+            "train_seconds": 1,
+            "round_seconds": 60,
+            "min_updates": len(BOX_NAMES),
+            "max_staleness": 0,
+            "max_versions": self.version_count,
+            "retain_versions": self.version_count + 1,
+            "best_metric": "loss",
+            "scalars": ["prevalence"],
+            "optimizer": {"buffer_tensors": ["codebook"], **self.optimizer},
+            "config": {"seed": self.seed},
+            **self.keys,
+        }
+        return spec | {"target_updates": spec["min_updates"]}
+
+
+def run_case(case: Case, directory: Path) -> RunRecord:
+    (marker_directory := directory / "markers").mkdir()
+    with contextlib.ExitStack() as stack:
+        cluster = stack.enter_context(LocalCluster.create(directory / "cluster", case.node_count))
+        client = stack.enter_context(cluster.create_client(retry_seconds=60))
+        gateways = []
+        for site, policy in case.gateway_policies.items():
+            gateways.append(Gateway(cluster, client, directory / f"{site}-gateway", site, **policy))
+            stack.callback(gateways[-1].kill)
+            gateways[-1].start()
+        for site, boxes in SITES.items():
+            token = client.admin.create_site_token(site).token
+            for box in boxes:
+                path = _write_box_policy(directory / box, marker_directory)
+                stack.enter_context(run_agent(path, token))
+        wait_until(lambda: client.get_status().online_box_count == len(BOX_NAMES))
+
+        specs = [msgspec.convert(case.create_spec(name), TaskSpec) for name in case.task_names]
+        client.submit_tasks([(spec, create_model(case.seed, spec.name)) for spec in specs])
+        _pace_training(case, cluster, client, marker_directory)
+        return RunRecord(
+            case.seed,
+            {name: _read_task(case, client, name) for name in case.task_names},
+            {lease for box in BOX_NAMES for lease in _read_receipts(directory / box)},
+            [boxes for gateway in gateways for boxes in gateway.list_sent_sums()],
+        )
+
+
+def _write_box_policy(directory: Path, marker_directory: Path) -> Path:
+    trainer = {"entry": "differential.trainer", "directory": str(Path(__file__).parents[1])}
+    return write_policy(
+        directory,
+        options={"box": directory.name, "marker_directory": str(marker_directory)},
+        trainers={"trainer": trainer},
+        scalars=SCALAR_NAMES,
+    )
+
+
+def _pace_training(case: Case, cluster: LocalCluster, client: Client, directory: Path) -> None:
+    """Trainers wait for a version's marker, so the tasks cannot end before their events."""
+    generator = create_generator(case.seed, "events")
+    for number in range(case.version_count + 1):
+        for name in case.task_names:
+            _wait_for_version(client, name, number)
+            for site, lag in case.site_lags.items():
+                get_marker_path(directory, name, site, number - lag).touch()
+        if number in case.site_lags.values():  # Later stale updates compete with the fresh ones.
+            wait_until(lambda: client.list_pending_leases(case.task_names[0]).leases, interval=0.02)
+        for name, site in product(case.task_names, SITES.keys() - case.site_lags.keys()):
+            get_marker_path(directory, name, site, number).touch()
+        if number in case.events:
+            time.sleep(generator.uniform(0, MAX_EVENT_DELAY_SECONDS))
+            case.events[number](cluster, client)
+
+
+def _wait_for_version(client: Client, task: str, number: int) -> None:
+    wait_until(lambda: client.get_version(task).number >= number, interval=0.02)
+
+
+def _read_task(case: Case, client: Client, task: str) -> TaskRecord:
+    spec, versions = case.create_spec(task), []
+    expected_count = spec.get("evaluation_box_count", 0)
+    wait_until(lambda: client.get_version(task).evaluation_count >= expected_count)
+    for info in client.list_versions(task):
+        manifest = client.get_manifest(task, info.number) if info.number else {"updates": []}
+        tensors = dict(client.pull_model(task, info.number).to_numpy())
+        versions.append(VersionRecord(*msgspec.to_builtins([info, manifest]), tensors))
+    pending_leases = list(client.list_pending_leases(task).leases)
+    return TaskRecord(spec, versions, pending_leases, client.get_version(task, "best").number)
+
+
+def _read_receipts(directory: Path) -> list[str]:
+    lines = (directory / "agent.log").read_text().splitlines(keepends=True)
+    entries = [json.loads(line) for line in lines if line.endswith("}\n")]
+    return [x["lease"] for x in entries if x["message"].startswith("update acknowledged")]

@@ -1,0 +1,28 @@
+"""Runs the workload on a real agent, at the pace that the test sets."""
+
+import time
+from pathlib import Path
+
+from differential.workload import compute_scalars, get_sample_count, train_tensor
+from lomara.trainer import EvaluationResult, Model, TaskContext, TrainResult
+
+
+def get_marker_path(directory: Path, task: str, site: str, version: int) -> Path:
+    """The test creates this file when the site may finish its training on the version."""
+    return directory / f"{task}-{site}-{version}"
+
+
+def train(model: Model, context: TaskContext) -> TrainResult:
+    box, version = context.data_options["box"], context.base_version
+    site = box.partition("-")[0]
+    directory = Path(context.data_options["marker_directory"])
+    while not get_marker_path(directory, context.task, site, version).exists():
+        time.sleep(0.01)
+    key = (context.config["seed"], context.task, box)
+    trained = {name: train_tensor(*key, version, name, base) for name, base in model.items()}
+    return TrainResult(trained, get_sample_count(*key), compute_scalars(*key, "train", model))
+
+
+def evaluate(model: Model, context: TaskContext) -> EvaluationResult:
+    key = (context.config["seed"], context.task, context.data_options["box"], "held-out")
+    return EvaluationResult(get_sample_count(*key), compute_scalars(*key, model))

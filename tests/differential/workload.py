@@ -1,0 +1,57 @@
+"""The boxes' local work, as seeded pure functions that the trainer and the reference both call."""
+
+import zlib
+
+import numpy as np
+
+SITES = {"north": ("north-0", "north-1", "north-2"), "south": ("south-0", "south-1")}
+BOX_NAMES = tuple(box for boxes in SITES.values() for box in boxes)
+SCALAR_NAMES = ("loss", "accuracy", "prevalence")
+
+Tensors = dict[str, np.ndarray]
+
+
+def create_generator(*key: object) -> np.random.Generator:
+    return np.random.default_rng(zlib.crc32(repr(key).encode()))
+
+
+def create_model(seed: int, task: str) -> Tensors:
+    """All tasks have the same trunk. `weight` spans two groups of the int8 encoding."""
+    trunk, head = create_generator(seed), create_generator(seed, task)
+    return {
+        "weight": trunk.standard_normal((30, 50), np.float32),
+        "bias": trunk.standard_normal(7),
+        "codebook": trunk.standard_normal(5, np.float32),
+        "norm.running_mean": np.zeros(16, np.float32),
+        "norm.running_var": np.ones(16, np.float32),
+        "norm.num_batches_tracked": np.array(0),
+        "head.weight": head.standard_normal(9, np.float32),
+        "head.running_mean": np.zeros(4, np.float32),
+        "head.count": np.zeros(2, np.int32),
+    }
+
+
+def get_sample_count(seed: int, task: str, box: str, split: str = "train") -> int:
+    return int(create_generator(seed, task, box, split).integers(20, 100))
+
+
+def train_tensor(
+    seed: int, task: str, box: str, version: int, name: str, base: np.ndarray
+) -> np.ndarray:
+    """The result depends on every argument, so a misattributed update changes a version."""
+    generator = create_generator(seed, task, box, version, name)
+    if base.dtype.kind == "i":
+        return np.asarray(base + generator.integers(5, 15, base.shape), base.dtype)
+    target = 1 + generator.standard_normal(base.shape)
+    if name.endswith("running_var"):
+        return np.maximum(target, 0).astype(base.dtype)  # Rounding can make a zero negative.
+    return (base + 0.3 * (target - base)).astype(base.dtype)
+
+
+def compute_scalars(seed: int, task: str, box: str, split: str, model: Tensors) -> dict[str, float]:
+    generator = create_generator(seed, task, box, split, "scalars")
+    values = np.concatenate([model["weight"][0], model["head.weight"]]).astype(np.float64)
+    return {
+        name: float(np.mean((values - generator.normal(1, 1, values.size)) ** 2))
+        for name in SCALAR_NAMES
+    }
