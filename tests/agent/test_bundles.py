@@ -177,6 +177,7 @@ def test_revoked_approval_stops_the_running_bundle(hospital):
     assert (detail.running_count, detail.error_counts) == (0, {"revoked": 1})
 
 
+@pytest.mark.slow
 def test_task_needs_a_bundle_of_its_own_tenant(hospital):
     code = write_code(hospital, "# Of another tenant.")
     digest = hospital.operator.bundles.push_bundle(code, "other").digest

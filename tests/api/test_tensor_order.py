@@ -63,6 +63,7 @@ async def test_submission_can_be_repeated_with_the_updated_tensor_order(api_clus
     assert reply.code == "ok"
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("metadata", "names", "is_state_dict", "code"),
     [

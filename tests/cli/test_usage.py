@@ -12,6 +12,8 @@ from lomara.client import Client
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tasks import PrivacySpec
 
+pytestmark = pytest.mark.slow
+
 USERS = {"maya": ("member", "tenant"), "omar": ("member", "other"), "sam": ("site_admin", "b")}
 
 
@@ -40,7 +42,6 @@ def list_rows(client, group_by=("task", "site")):
     return client.get_usage("2000-01", "2999-12", group_by).rows
 
 
-@pytest.mark.slow
 def test_each_role_sees_its_own_usage(clients):
     keys = {name: [(x.task, x.site) for x in list_rows(client)] for name, client in clients.items()}
 
@@ -101,7 +102,6 @@ def test_member_sets_only_the_weights_of_its_own_tasks(clients):
     assert [line.split()[0] for line in lines] == ["TENANT", "other", "tenant"]
 
 
-@pytest.mark.slow
 def test_usage_survives_a_deletion_and_a_restart_of_every_node(cluster, clients):
     operator = clients["operator"]
     expected = list_rows(operator)

@@ -62,6 +62,7 @@ def test_restored_cluster_keeps_versions_and_publishes_waiting_updates_once(
         assert waiting_leases <= set(leases)
 
 
+@pytest.mark.slow
 def test_restore_refuses_an_incomplete_or_corrupt_backup(
     backup: tuple[Path, dict[int, str], set[str]], tmp_path: Path
 ) -> None:
@@ -123,6 +124,7 @@ def test_backup_saves_the_other_tasks_and_names_the_one_with_a_lost_blob(tmp_pat
         assert list(create_backup(client, tmp_path / "later").tasks) == ["intact"]
 
 
+@pytest.mark.slow
 def test_corrupt_blob_can_be_accepted_as_missing(
     backup: tuple[Path, dict[int, str], set[str]], tmp_path: Path
 ) -> None:
@@ -146,6 +148,7 @@ def test_backup_that_got_no_snapshot_can_be_repeated_in_its_directory(tmp_path: 
             create_backup(client, tmp_path / "monday")
 
 
+@pytest.mark.slow
 def test_delayed_backup_keeps_another_that_has_filled_its_directory(backup, tmp_path: Path) -> None:
     def read_files(directory: Path) -> dict[str, bytes]:
         return {path.name: path.read_bytes() for path in directory.rglob("*") if path.is_file()}

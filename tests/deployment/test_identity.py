@@ -25,6 +25,8 @@ from lomara.protocol.errors import LomaraError
 from lomara.security.credentials import Credentials
 from lomara.security.identity import Identity
 
+pytestmark = pytest.mark.slow
+
 MODEL = {"weight": np.ones(LENGTH, np.float32)}
 
 
@@ -76,7 +78,6 @@ def private_cluster(tmp_path):
         yield cluster
 
 
-@pytest.mark.slow
 async def test_update_of_a_lost_history_enters_no_other_task(private_cluster, tmp_path):
     """The backup lacks the box, and its first lease in each history is for another task."""
     cluster, credentials = private_cluster, Credentials(tmp_path / "box")
@@ -101,7 +102,6 @@ async def test_update_of_a_lost_history_enters_no_other_task(private_cluster, tm
         assert [task.acknowledged_count for task in client.list_tasks()] == [0, 0, 1]
 
 
-@pytest.mark.slow
 def test_restore_to_an_earlier_version_keeps_the_trainer_state(private_cluster, tmp_path):
     cluster, directory = private_cluster, tmp_path / "box"
     with cluster.create_client() as client:
@@ -117,7 +117,6 @@ def test_restore_to_an_earlier_version_keeps_the_trainer_state(private_cluster, 
     assert read_base_versions(directory, "task") == [0, 1, 2, 0, 1, 2]
 
 
-@pytest.mark.slow
 @pytest.mark.parametrize("encoding", ["int8", "bfloat16"])
 def test_task_inherits_nothing_from_a_deleted_one_of_its_name(client, tmp_path, encoding):
     directory = tmp_path / f"box-{encoding}"

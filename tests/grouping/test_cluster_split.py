@@ -24,6 +24,7 @@ EXPECTED_GROUPS = {
 
 
 # At time_scale=10, the share also counts every delay that other tests' CPU and disk use would add.
+@pytest.mark.slow
 @pytest.mark.exclusive
 @pytest.mark.timeout(400)
 def test_each_model_type_splits_as_planted_when_the_leader_is_killed_at_the_split(tmp_path):

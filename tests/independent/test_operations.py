@@ -120,6 +120,7 @@ def test_promises_hold_through_operations(record: Record) -> None:
     }
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("damage", "check"),
     [

@@ -96,6 +96,7 @@ def test_promises_hold_through_faults(record: Record) -> None:
     assert {len(lease.tasks) for lease in record.leases.values() if lease.receipt_time} == {1, 2, 3}
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("damage", "check"),
     [

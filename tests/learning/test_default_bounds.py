@@ -38,6 +38,7 @@ def test_unequal_hospitals_get_the_weighted_mean(client, steps, counts):
     assert wait_for_steps(client, name) == pytest.approx([np.average(steps, weights=counts)] * 2)
 
 
+@pytest.mark.slow
 def test_learning_rate_may_jump_on_a_zero_model(client):
     config = create_config([0.001] * 3, jump_version=1, jump=100)
     client.submit_task(create_spec("jump", max_versions=3, config=config), ZERO_MODEL)

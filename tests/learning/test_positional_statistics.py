@@ -6,6 +6,8 @@ from support.three_sites import create_spec, run_three_sites
 
 from lomara.protocol.tasks import OptimizerSpec
 
+pytestmark = pytest.mark.slow
+
 pytest.importorskip("flwr")
 pytest.importorskip("torch")
 

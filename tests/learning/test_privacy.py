@@ -12,6 +12,8 @@ from lomara.coordinator.api.accountant import compute_epsilon
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tasks import OptimizerSpec, PrivacySpec
 
+pytestmark = pytest.mark.slow
+
 SIZE = 40_000
 MODEL = {"weight": np.zeros(SIZE, np.float32), "count": np.array(7)}
 # Steps far above the clip, and a sample count that must not be published.
@@ -51,7 +53,6 @@ def assert_clipped_and_noised_once(steps, clip_norm, noise_multiplier):
     assert abs(np.corrcoef(steps[:2])[0, 1]) < 0.035
 
 
-@pytest.mark.slow
 @pytest.mark.parametrize("encoding", ["native", "bfloat16", "int8"])
 def test_versions_are_clipped_and_noised(client, encoding):
     privacy = PrivacySpec(clip_norm=2.0, max_epsilon=300, noise_multiplier=0.15)
@@ -116,7 +117,6 @@ def test_site_leases_no_task_that_breaks_its_rules(client, name, fields, rule):
     assert detail.error_counts == {}
 
 
-@pytest.mark.slow
 def test_noise_is_added_once_through_a_failover(start_cluster, tmp_path):
     cluster = start_cluster().cluster
     privacy = PrivacySpec(clip_norm=2.0, max_epsilon=1000, noise_multiplier=0.3)
