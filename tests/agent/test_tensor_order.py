@@ -153,5 +153,5 @@ def test_trainer_gets_the_module_versions(tmp_path, entry, member_count):
 def test_names_of_a_wrapper_have_their_own_error(tmp_path):
     model = encode_model(torch_apps.SquareNetwork().state_dict())
 
-    with pytest.raises(WorkError, match="tensor_name_prefix"):
+    with pytest.raises(WorkError, match="tensor_names"):
         run_lease(tmp_path, "train_with_wrapper", model)

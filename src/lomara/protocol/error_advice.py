@@ -6,7 +6,7 @@ from lomara.protocol.tasks import ModelInfo, TaskSpec
 
 TENSOR_ORDER_ERROR = "tensor_order"
 INVALID_TENSOR_ORDER_ERROR = "invalid_tensor_order"
-NAME_PREFIX_ERROR = "tensor_name_prefix"
+TENSOR_NAMES_ERROR = "tensor_names"
 # What a private task and an earlier release's agent report instead of TENSOR_ORDER_ERROR.
 _UNSPECIFIC_ERRORS = ("trainer_failed", "LomaraError")
 
@@ -19,16 +19,13 @@ def list_error_advice(
         "set key `tensor_order` to every tensor name in the trainer's order, as in "
         f"""`lomara task update {spec.name} 'tensor_order=["first", "second"]'`"""
     )
-    order_cause = "the order was not declared"
-    if info.has_declared_order or spec.tensor_order:
-        order_cause = "that lease did not declare the trainer's order"
     advice = {
-        TENSOR_ORDER_ERROR: f"the trainer reads tensors by position, and {order_cause}; "
-        + order_remedy,
+        TENSOR_ORDER_ERROR: "the trainer reads tensors by position, and its order was not "
+        f"declared; {order_remedy}",
         INVALID_TENSOR_ORDER_ERROR: f"the listed names are not the model's; {order_remedy}",
-        NAME_PREFIX_ERROR: "the trainer's tensor names differ from the model's by a prefix, such "
-        "as `module.` of DataParallel or `_orig_mod.` of torch.compile; return and submit the "
-        "state_dict of the unwrapped network",
+        TENSOR_NAMES_ERROR: "the trainer's tensor names are not the model's, often because of a "
+        "prefix such as `module.` of DataParallel or `_orig_mod.` of torch.compile; submit and "
+        "return the state_dict of the same unwrapped network",
     }
     if info.has_declared_order is False and spec.tensor_order is None:
         text = f"if the trainer reads tensors by position, {order_remedy}"

@@ -4,7 +4,7 @@ from collections.abc import Collection, Mapping
 
 from lomara.agent.training.messages import WorkRequest
 from lomara.agent.work import WorkError
-from lomara.protocol.error_advice import INVALID_TENSOR_ORDER_ERROR, NAME_PREFIX_ERROR
+from lomara.protocol.error_advice import INVALID_TENSOR_ORDER_ERROR, TENSOR_NAMES_ERROR
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.tasks import Member
 from lomara.protocol.tensors import Array, Layout
@@ -37,7 +37,7 @@ def convert_trained_model(
     """Return the trained arrays without tied names. `stored` has those of the base version."""
     try:
         arrays = convert_tensors(trained)
-        _check_name_prefix(arrays, naming.names)
+        _check_renamed_tensors(arrays, naming)
         untied = drop_tied_tensors(arrays, naming)
     except LomaraError as error:
         raise WorkError("invalid_tensors") from error
@@ -45,15 +45,12 @@ def convert_trained_model(
     return untied
 
 
-def _check_name_prefix(trained_names: Collection[str], model_names: Collection[str]) -> None:
-    """Report a wrapper module, such as DataParallel, around only one of the two networks."""
-    unknown, missing = set(trained_names) - set(model_names), set(model_names) - set(trained_names)
-    if _has_prefixed_name(unknown, missing) or _has_prefixed_name(missing, unknown):
-        error = WorkError(NAME_PREFIX_ERROR)
+def _check_renamed_tensors(trained_names: Collection[str], naming: TensorNaming) -> None:
+    """Report a result that has other names in place of the model's, as that of a wrapper does."""
+    unknown = set(trained_names) - set(naming.names)
+    supplied = {naming.ties.get(name, name) for name in trained_names}
+    missing = set(naming.names) - naming.ties.keys() - supplied
+    if unknown and missing:
+        error = WorkError(TENSOR_NAMES_ERROR)
         error.add_note(f"the result has {format_names(unknown)}, and lacks {format_names(missing)}")
         raise error
-
-
-def _has_prefixed_name(long_names: set[str], short_names: set[str]) -> bool:
-    suffixes = tuple(f".{name}" for name in short_names)
-    return any(name.endswith(suffixes) for name in long_names)
