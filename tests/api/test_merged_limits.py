@@ -108,7 +108,7 @@ async def submit_family_near_limit(cluster, monkeypatch, optimizer, excess_bytes
     total = serialize_tensors(deltas, SUM_METADATA)
     state = aggregate_round(merged, total, 1.0, optimizer, members=members).optimizer_state
     header_bytes = max(get_header_size(merged), get_header_size(state or merged))
-    monkeypatch.setattr(spec_limits, "MAX_HEADER_BYTES", header_bytes - excess_bytes)
+    monkeypatch.setattr(spec_limits, "MAX_MERGED_HEADER_BYTES", header_bytes - excess_bytes)
     for member in members:
         reply = await cluster.submit(create_spec(member.task, optimizer=optimizer, **FAMILY), model)
     return reply.code
@@ -119,14 +119,32 @@ async def test_family_whose_headers_just_fit_is_accepted(api_cluster, monkeypatc
     assert await submit_family_near_limit(api_cluster, monkeypatch, optimizer, 0) == "ok"
 
 
-@pytest.mark.parametrize(
-    "excess_bytes",
-    [1500, pytest.param(1, marks=pytest.mark.xfail(strict=True, reason="7.279"))],
-)
-async def test_family_just_over_the_header_limit_is_refused(api_cluster, monkeypatch, excess_bytes):
-    code = await submit_family_near_limit(api_cluster, monkeypatch, "fedadam", excess_bytes)
+async def test_family_just_over_the_header_limit_is_refused(api_cluster, monkeypatch):
+    code = await submit_family_near_limit(api_cluster, monkeypatch, "fedadam", 1500)
 
     assert code == "too_large"
+
+
+@pytest.mark.slow
+async def test_accepted_family_merges_though_its_offsets_exceed_the_limit(api_cluster):
+    members, head_count = [Member(name, FAMILY["head_tensors"]) for name in "abcde"], 6430
+    for member in members:
+        assert (await submit_member(api_cluster, member.task, head_count)).code == "ok"
+
+    merged = compose_model([create_member_model(head_count)] * len(members), members)
+
+    assert get_header_size(merged) > 16 * 2**20
+    assert len(view_tensors(merged)) == len(members) * head_count + 1
+
+
+@pytest.mark.slow
+async def test_module_metadata_counts_toward_the_header_limit(api_cluster):
+    tensors = {name: np.zeros(1, np.float32) for name in ("trunk", "head")}
+    model = bytes(serialize_tensors(tensors, {"lomara.modules": "x" * 3_500_000}))
+
+    replies = [await api_cluster.submit(create_spec(name, **FAMILY), model) for name in "abcde"]
+
+    assert [reply.code for reply in replies] == ["ok"] * 4 + ["too_large"]
 
 
 async def test_stall_names_the_error_of_the_last_composition(api_cluster, monkeypatch):

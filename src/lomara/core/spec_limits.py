@@ -13,7 +13,7 @@ from lomara.protocol.api import TaskChange
 from lomara.protocol.errors import LomaraError
 from lomara.protocol.patches import apply_change
 from lomara.protocol.tasks import ModelInfo, TaskSpec, compute_names_digest
-from lomara.protocol.tensors.layout import MAX_HEADER_BYTES
+from lomara.protocol.tensors.layout import MAX_MERGED_HEADER_BYTES
 from lomara.protocol.tensors.normalization import needs_known_statistics
 
 # An agent reads a message of up to 4 MiB. A grant's other fields take less than 0.6 MB.
@@ -84,13 +84,13 @@ def _list_optimizers(task: Task) -> list[str]:
 def _check_header_size(task_name: str, infos: Sequence[ModelInfo], optimizer: str) -> None:
     byte_count = max(info.trunk_header_bytes.get(optimizer, 0) for info in infos)
     byte_count += sum(info.head_header_bytes.get(optimizer, 0) for info in infos)
-    if byte_count > MAX_HEADER_BYTES:
+    if byte_count > MAX_MERGED_HEADER_BYTES:
         subject = "model" if optimizer == "fedavg" else f"{optimizer} state"
         raise LomaraError(
             "too_large",
             f"task {task_name!r}: the header of the merged {subject} of {len(infos)} tasks takes "
-            f"at least {byte_count} bytes; the limit is {MAX_HEADER_BYTES}. Merge fewer tasks, or "
-            "use fewer head tensors",
+            f"at least {byte_count} bytes; the limit is {MAX_MERGED_HEADER_BYTES}. "
+            "Merge fewer tasks, or use fewer head tensors",
         )
 
 

@@ -6,7 +6,7 @@ from collections.abc import Collection, Sequence
 import msgspec
 
 from lomara.protocol.errors import LomaraError
-from lomara.protocol.tasks import MOMENT_NAMES, ModelInfo, TaskSpec, compute_names_digest
+from lomara.protocol.tasks import MOMENT_NAMES, Member, ModelInfo, TaskSpec, compute_names_digest
 from lomara.protocol.tensors.declaration import compute_content_digest, list_earlier_digests
 from lomara.protocol.tensors.digests import compute_digest
 from lomara.protocol.tensors.dtypes import get_sum_dtype, is_integer
@@ -22,7 +22,7 @@ from lomara.protocol.tensors.layout import (
     view_components,
 )
 from lomara.protocol.tensors.members import matches_any
-from lomara.protocol.tensors.naming import read_naming
+from lomara.protocol.tensors.naming import encode_member_naming, read_naming
 from lomara.protocol.tensors.normalization import find_unnamed_statistics, is_statistic
 from lomara.protocol.tensors.norms import (
     BLOCK_SIZE,
@@ -92,6 +92,8 @@ def describe_model(model: Buffer, spec: TaskSpec) -> ModelInfo:
         patterns = (*buffer_tensors, *info.mean_tensors, *info.variance_tensors)
         info.trunk_header_bytes = _measure_headers(trunk, "", patterns)
         info.head_header_bytes = _measure_headers(head, f"{spec.name}/", patterns)
+        member_entry = encode_member_naming(layout, Member(spec.name))
+        info.head_header_bytes["fedavg"] += len(msgspec.json.encode(member_entry)) - len("{}")
     return info
 
 

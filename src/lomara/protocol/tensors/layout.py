@@ -26,7 +26,9 @@ from lomara.protocol.tensors.dtypes import (
 Buffer = bytes | bytearray | memoryview | mmap.mmap
 Shape = tuple[int, ...]
 
-MAX_HEADER_BYTES = 16 << 20
+MAX_HEADER_BYTES = 32 << 20
+# For the sum of the members' own entries. The rest is for longer offsets and shared metadata.
+MAX_MERGED_HEADER_BYTES = 16 << 20
 MAX_NAME_LENGTH = 1024
 MAX_DIMENSION_COUNT = 32
 MAX_ELEMENT_COUNT = 1 << 40
