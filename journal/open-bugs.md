@@ -46,7 +46,6 @@ and "Proof" that the journal shows two cases that no rule can tell apart, or a b
 | 7.262 | `abort_seconds` costs versions or the share | `scheduling/test_aborts.py::test_box_without_suspension_waits_for_the_start_of_an_aborted_round`, `test_task_whose_leases_nearly_fill_abort_seconds_keeps_its_share` | Yes, for the share |
 | 7.274 | Suspensions cost the share at `max_leases` | `scheduling/test_known_misses.py::test_workload_keeps_the_share` | Yes |
 | 7.275 | A gateway's crash loses evaluations | `gateway/test_evaluation_forwarding.py::test_crash_keeps_an_evaluation_that_has_just_been_forwarded` | On paper |
-| 7.279 | An oversized family is accepted | `api/test_merged_limits.py::test_family_just_over_the_header_limit_is_refused` | No |
 | 7.291 | Changes of a task cost its share | `scheduling/test_aborts.py::test_changes_that_discard_little_of_the_fleets_time_are_repaid` | Yes |
 | 7.298, 7.313 | A worker's stop loses an evaluation that no box repeats | `aggregator/test_stop.py::test_stop_without_a_leader_keeps_an_evaluation` | No |
 | 7.299 | An uncommitted mean is lost | `gateway/test_evaluation_forwarding.py::test_uncommitted_mean_is_repeated_when_its_pool_is_due_again` | No |
