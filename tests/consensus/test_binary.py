@@ -9,8 +9,11 @@ from pathlib import Path
 
 import pytest
 
+from lomara.config import BOOTSTRAP_FILE_NAME, NodeSettings
 from lomara.consensus import binary
 from lomara.consensus.versions import EtcdVersion
+from lomara.deployment.initialize import create_cluster, plan_nodes
+from lomara.deployment.node import serve_node
 from lomara.protocol.errors import LomaraError
 
 
@@ -74,25 +77,34 @@ def test_unsafe_release_is_refused(tmp_path: Path, version: str) -> None:
         binary.find_etcd(write_etcd(tmp_path / "etcd", version))
 
 
-@pytest.mark.parametrize(
-    ("version", "expected_options"),
-    [
-        ("3.4.16", {"experimental-peer-skip-client-san-verification", "max-snapshots"}),
-        ("3.5.20", {"experimental-peer-skip-client-san-verification", "max-snapshots"}),
-        ("3.6.4", {"peer-skip-client-san-verification", "max-snapshots"}),
-        ("3.7.0-rc.0", {"peer-skip-client-san-verification", "max-snapshots"}),
-        ("3.8.0", {"peer-skip-client-san-verification"}),
-    ],
-)
-def test_options_follow_the_release(
-    tmp_path: Path, version: str, expected_options: set[str]
+@pytest.mark.parametrize("version", ["3.6.4", "3.7.0-rc.0", "3.8.0", "4.0.0"])
+def test_untested_series_is_refused(tmp_path: Path, version: str) -> None:
+    with pytest.raises(LomaraError, match=r"no series after 3\.5 is tested.* Install 3\.4\.16"):
+        binary.find_etcd(write_etcd(tmp_path / "etcd", version))
+
+
+async def test_node_refuses_its_etcd_before_it_changes_any_data(tmp_path: Path) -> None:
+    settings = NodeSettings(
+        etcd_binary=str(write_etcd(tmp_path / "etcd", "3.8.0")),
+        data_directory=str(tmp_path / "disk"),
+    )
+    directory = create_cluster(tmp_path / "cluster", plan_nodes(1), settings=settings)
+    staged_path = directory.get_node_directory("node0") / "data" / "seed"
+    staged_path.parent.mkdir()
+    staged_path.write_bytes(b"restored")
+
+    with pytest.raises(LomaraError, match=r"etcd 3\.8\.0"):
+        await serve_node(directory.get_node_directory("node0"))
+
+    assert staged_path.exists()
+    assert [path.name for path in (tmp_path / "disk").iterdir()] == [BOOTSTRAP_FILE_NAME]
+
+
+@pytest.mark.parametrize("version", ["3.5.16", "3.8.0"])
+def test_unsafe_release_on_path_is_skipped(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, version: str
 ) -> None:
-    found = binary.find_etcd(write_etcd(tmp_path / "etcd", version))
-    assert set(found.version.get_options()) == expected_options
-
-
-def test_unsafe_release_on_path_is_skipped(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
-    write_etcd(tmp_path / "etcd", "3.5.16")
+    write_etcd(tmp_path / "etcd", version)
     monkeypatch.setenv("PATH", str(tmp_path))
     monkeypatch.delenv(binary.ETCD_ENVIRONMENT_VARIABLE, raising=False)
     monkeypatch.setattr(binary, "install_etcd", lambda _: write_etcd(tmp_path / "pinned", "3.4.16"))

@@ -11,10 +11,23 @@ import msgspec
 import pytest
 from support.etcd import acquire_log, run_etcd_cluster, wait_until, write_etcd_wrapper
 
+from lomara.consensus.checksum_migration import add_missing_checksums
+from lomara.consensus.checksums import (
+    LogCorrupt,
+    extract_payload,
+    has_valid_checksum,
+    put_with_checksum,
+)
 from lomara.consensus.client import NO_OPERATION, EtcdError
-from lomara.consensus.corruption import LogCorrupt
 from lomara.consensus.endpoints import create_etcd_client, get_client_url
-from lomara.consensus.keys import AUDIT_PREFIX, CLUSTER_KEY
+from lomara.consensus.keys import (
+    AUDIT_PREFIX,
+    CLUSTER_KEY,
+    GENERATION_KEY,
+    HEAD_KEY,
+    MEMBERSHIP_LOCK_KEY,
+    get_serial_key,
+)
 from lomara.consensus.messages import Empty, KeyValue, TransactionResult, get_range, put_key
 from lomara.consensus.repair import MemberRepair
 from lomara.consensus.scrub import compare_members
@@ -64,7 +77,7 @@ async def write_records(etcd):
     for batch in (encode_batch([]), BATCH, FORMAT_2_BATCH):
         await retry_request(lambda batch=batch: etcd.commit("node0", batch))
     async with create_etcd_client(config) as client, etcd.open_log("node0") as log:
-        operation = put_key(CLUSTER_KEY, msgspec.json.encode(config.cluster))
+        operation = put_with_checksum(CLUSTER_KEY, msgspec.json.encode(config.cluster))
         await client.write([], [operation], timeout=60)
         await acquire_log(log)
         await retry_request(lambda: log.save_snapshot(1, SNAPSHOT))
@@ -84,11 +97,8 @@ async def call_member(etcd, name, method, request, response_type):
 
 
 async def is_corrupt(etcd, name, target):
-    request = {"success": [get_range(b"/", b"0", 1000), NO_OPERATION]}
-    result = await retry_request(
-        lambda: call_member(etcd, name, "kv/txn", request, TransactionResult)
-    )
-    return any(flip_last_bit(TARGETS[target]) in x.key + x.value for x in result.get_values(0))
+    values = await read_all_values(etcd, name)
+    return any(flip_last_bit(TARGETS[target]) in x.key + x.value for x in values)
 
 
 async def corrupt_first_member(etcd, target):
@@ -127,7 +137,7 @@ async def test_member_with_a_corrupt_node_list_is_replaced(etcd, target):
 
 async def store_audit_entry(etcd):
     entry = AuditEntry("", "operator", "remove_node", "node7", request_id="request")
-    operation = put_key(TARGETS["audit_key"], msgspec.json.encode(entry))
+    operation = put_with_checksum(TARGETS["audit_key"], msgspec.json.encode(entry))
     async with create_etcd_client(etcd.get_config("node0")) as client:
         await client.write([], [operation], timeout=60)
 
@@ -191,7 +201,7 @@ async def test_rejoined_node_does_not_keep_the_corruption_of_a_leader(etcd, tmp_
         etcd.kill(*etcd.names)
         etcd.start(*etcd.names)
         await etcd.wait_for_voters(*etcd.names)
-    await retry_request(lambda: etcd.commit("node2", LATER_BATCH))  # Now every WAL has it.
+    await retry_request(lambda: etcd.commit("node2", LATER_BATCH))
     assert not await is_corrupt(etcd, "node2", target)
     etcd.kill("node2")
     await transfer_leadership_to_first_member(etcd)
@@ -247,13 +257,67 @@ async def test_one_of_two_members_finds_its_corrupt_batch_and_stops_leading(etcd
     await wait_until(lambda: retry_request(is_intact_member_leader))
 
 
-@pytest.mark.xfail(strict=True, reason="2.7: a node without the batch in its WAL has no third copy")
-async def test_corrupt_one_of_two_members_is_identified_without_a_checksum(etcd):
+@pytest.mark.parametrize("target", [name for name in TARGETS if name != "later_format_2_batch"])
+async def test_corrupt_one_of_two_members_is_identified_without_a_third_copy(etcd, target):
     config, urls = etcd.get_config("node0"), [get_url(etcd, name) for name in etcd.names]
+    outdated_list = msgspec.structs.replace(config.cluster, group_commit=False)
+    await store_audit_entry(etcd)
     etcd.kill("node2")
-    await corrupt_first_member(etcd, "format_2_batch")
+    await corrupt_first_member(etcd, target)
 
     async with create_etcd_client(config) as client:
-        result = await compare_members(client, urls, config.cluster, include_log=True)
+        result = await compare_members(client, urls, outdated_list, include_log=True)
 
     assert result.corrupt_endpoints == urls[:1]
+
+
+async def store_plain_values(etcd):
+    """Store what an earlier release did, and return the payloads that a migration keeps."""
+    config = etcd.get_config("node0")
+    payloads = {
+        CLUSTER_KEY: msgspec.json.encode(config.cluster),
+        GENERATION_KEY: b"0",
+        MEMBERSHIP_LOCK_KEY: b'{"node":"","retired_ids":[]}',
+        get_serial_key("node0", "abc"): b"abc",
+    }
+    head = b'{"epoch":50,"leader":"node1","index":3,"token":""}'
+    operations = [put_key(key, value) for key, value in (payloads | {HEAD_KEY: head}).items()]
+    async with create_etcd_client(config) as client:
+        await client.write([], operations, timeout=60)
+    return payloads
+
+
+async def read_all_values(etcd, name):
+    request = {"success": [get_range(b"/", b"0", 1000), NO_OPERATION]}
+    result = await retry_request(
+        lambda: call_member(etcd, name, "kv/txn", request, TransactionResult)
+    )
+    return result.get_values(0)
+
+
+async def test_migration_adds_checksums_to_the_confirmed_values(etcd):
+    payloads = await store_plain_values(etcd)
+    await corrupt_first_member(etcd, "node_list")
+
+    async with etcd.open_log("node0") as log, etcd.open_log("node1") as follower:
+        await retry_request(follower.load)
+        await acquire_log(log)
+        assert (await retry_request(lambda: follower.read(2))).batches == [FORMAT_2_BATCH]
+    async with create_etcd_client(etcd.get_config("node0")) as client:
+        await retry_request(lambda: add_missing_checksums(client))
+
+    for name in etcd.names:
+        values = await read_all_values(etcd, name)
+        assert all(map(has_valid_checksum, values))
+        assert {x.key: extract_payload(x) for x in values if x.key in payloads} == payloads
+
+
+async def test_earlier_release_can_read_the_lock_until_the_first_takeover(etcd):
+    await store_plain_values(etcd)
+
+    etcd.kill("node2")
+    etcd.start("node2")
+    await etcd.wait_for_voters("node2")
+
+    stored_lock = (await etcd.read_membership("node0")).stored_lock
+    assert msgspec.json.decode(stored_lock.value)["node"] == "node2"

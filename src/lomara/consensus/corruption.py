@@ -13,6 +13,7 @@ from typing import TypeVar
 import msgspec
 
 from lomara.config import NodeConfig
+from lomara.consensus.checksums import LogCorrupt, extract_payload
 from lomara.consensus.client import NO_OPERATION, EtcdClient, EtcdError
 from lomara.consensus.history import ETCD_DIRECTORY_NAME
 from lomara.consensus.messages import KeyValue, MemberList, get_key
@@ -23,13 +24,6 @@ TIMEOUT_SECONDS = 1.0
 Value = TypeVar("Value")
 
 
-class LogCorrupt(LomaraError):
-    """The member that answered last has a corrupt copy of the log."""
-
-    def __init__(self, message: str) -> None:
-        super().__init__("corrupt", message)
-
-
 def get_corruption_marker_path(config: NodeConfig) -> Path:
     """The file names a node with an intact member, and is deleted with the corrupt database."""
     return config.data_directory / ETCD_DIRECTORY_NAME / "corrupt"
@@ -37,7 +31,7 @@ def get_corruption_marker_path(config: NodeConfig) -> Path:
 
 def decode_json_value(stored: KeyValue, value_type: type[Value]) -> Value:
     try:
-        return msgspec.json.decode(stored.value, type=value_type)
+        return msgspec.json.decode(extract_payload(stored), type=value_type)
     except (msgspec.DecodeError, UnicodeError) as error:
         raise LogCorrupt(f"cannot decode the value of {stored.key!r}: {error}") from error
 

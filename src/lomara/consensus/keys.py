@@ -1,8 +1,8 @@
 """The layout of Lomara's keys in etcd. The prefix carries the layout's version."""
 
-import zlib
-
 from msgspec import Struct, json
+
+from lomara.consensus.checksums import add_checksum
 
 PREFIX = b"/lomara/1/"
 HEAD_KEY = PREFIX + b"head"  # A Head. Every append compares and replaces it.
@@ -12,6 +12,7 @@ SNAPSHOT_KEY = PREFIX + b"snapshot"  # Names the chunks of the current snapshot.
 CLUSTER_KEY = PREFIX + b"cluster"  # The ClusterConfig, once nodes have been added or removed.
 MEMBERSHIP_LOCK_KEY = PREFIX + b"membership-lock"
 AUDIT_PREFIX = PREFIX + b"audit/"  # The AuditEntry of each node change, until a leader logs it.
+SERIAL_PREFIX = PREFIX + b"node-serials/"
 
 
 class Head(Struct, frozen=True):
@@ -22,13 +23,11 @@ class Head(Struct, frozen=True):
 
 
 def encode_head(head: Head) -> bytes:
-    """Return JSON with one more field, the CRC-32 of the JSON without it."""
-    content = json.encode(head)
-    return b'%s,"checksum":%d}' % (content[:-1], zlib.crc32(content))
+    return add_checksum(HEAD_KEY, json.encode(head))
 
 
 def get_serial_key(node: str, serial: str) -> bytes:
-    return PREFIX + f"node-serials/{node}/{serial}".encode()
+    return SERIAL_PREFIX + f"{node}/{serial}".encode()
 
 
 def get_batch_key(index: int, chunk_index: int = 0) -> bytes:

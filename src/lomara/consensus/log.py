@@ -4,13 +4,20 @@ import contextlib
 import logging
 import secrets
 import struct
+import zlib
 from typing import NamedTuple
 
 import msgspec
 
 from lomara.config import NodeConfig
-from lomara.consensus.corruption import (
+from lomara.consensus.checksums import (
     LogCorrupt,
+    extract_payload,
+    has_valid_checksum,
+    put_with_checksum,
+)
+from lomara.consensus.corruption import (
+    decode_json_value,
     get_corruption_marker_path,
     read_confirmed_values,
 )
@@ -25,6 +32,7 @@ from lomara.consensus.keys import (
     get_batch_key,
     parse_batch_key,
 )
+from lomara.consensus.membership import decode_generation
 from lomara.consensus.messages import (
     KeyValue,
     compare_same_value,
@@ -80,7 +88,7 @@ class ReplicatedLog:
         self._seed_error = ""
         self._client = create_etcd_client(node_config)
         self._snapshots = SnapshotStore(self._client)
-        self._generation: KeyValue | None = None
+        self._generation = 0  # At the last load.
         self._owned_head: Head | None = None
 
     async def close(self) -> None:
@@ -89,7 +97,7 @@ class ReplicatedLog:
     async def load(self) -> tuple[bytes | None, int]:
         """Return the latest snapshot and the index of the last batch in it, or (None, 0)."""
         await self._install_seed()
-        generation = await self._client.get(GENERATION_KEY, READ_TIMEOUT_SECONDS)
+        generation = decode_generation(await self._client.get(GENERATION_KEY, READ_TIMEOUT_SECONDS))
         snapshot = await self._snapshots.load()
         self._generation = generation
         return snapshot
@@ -165,8 +173,9 @@ class ReplicatedLog:
                 if (index, chunk_index) != (after_index + len(batches) + 1, len(chunks)):
                     continue
                 stored_chunks.append(item)
-                chunks.append(item.value[CHUNK_HEADER.size :])
-                if (len(chunks),) == CHUNK_HEADER.unpack_from(item.value):
+                payload = extract_payload(item)
+                chunks.append(payload[CHUNK_HEADER.size :])
+                if (len(chunks),) == CHUNK_HEADER.unpack_from(payload):
                     batches.append(b"".join(chunks))
                     chunks = []
             if batches:
@@ -189,7 +198,7 @@ class ReplicatedLog:
             get_range(get_batch_key(index, chunk_index), end_key, CHUNKS_PER_READ),
         ]
         result = await self._client.read(operations, READ_TIMEOUT_SECONDS)
-        if result.get_value(0) != self._generation:
+        if decode_generation(result.get_value(0)) != self._generation:
             raise LogCompacted("a forced recovery has replaced the log")
         return decode_head(result.get_value(1)), result.get_values(2)
 
@@ -199,17 +208,22 @@ class ReplicatedLog:
         After no_quorum the log may name this node as the leader, though it cannot append.
         """
         # A comparison with a corrupt value would succeed on its member alone, and fork the log.
-        stored_head, _ = await read_confirmed_values(self._client, [HEAD_KEY, GENERATION_KEY])
+        keys = [HEAD_KEY, GENERATION_KEY]
+        stored_head, stored_generation = await read_confirmed_values(self._client, keys)
         head = decode_head(stored_head)
-        if (head.epoch, head.index) != (expected_epoch, expected_head_index):
+        position = (decode_generation(stored_generation), head.epoch, head.index)
+        if position != (self._generation, expected_epoch, expected_head_index):
             return False
         new_head = Head(head.epoch + 1, self._node_name, head.index, secrets.token_hex(8))
+        operations = [put_key(HEAD_KEY, encode_head(new_head))]
+        if stored_generation and not has_valid_checksum(stored_generation):
+            operations.append(put_with_checksum(GENERATION_KEY, b"%d" % self._generation))
         result = await self._client.write(
             [
                 compare_unchanged(HEAD_KEY, stored_head),
-                compare_same_value(GENERATION_KEY, self._generation),
+                compare_same_value(GENERATION_KEY, stored_generation),
             ],
-            [put_key(HEAD_KEY, encode_head(new_head))],
+            operations,
             [get_key(HEAD_KEY)],
             timeout=WRITE_TIMEOUT_SECONDS,
         )
@@ -228,7 +242,9 @@ class ReplicatedLog:
         offsets = range(0, max(len(batch), 1), CHUNK_BYTES)
         header = CHUNK_HEADER.pack(len(offsets))
         operations = [
-            put_key(get_batch_key(index, chunk_index), header + batch[start : start + CHUNK_BYTES])
+            put_with_checksum(
+                get_batch_key(index, chunk_index), header + batch[start : start + CHUNK_BYTES]
+            )
             for chunk_index, start in enumerate(offsets)
         ]
         operations.append(put_key(HEAD_KEY, encode_head(new_head)))
@@ -257,11 +273,13 @@ def get_first_epoch(history_number: int, last_epoch: int) -> int:
 def decode_head(stored_head: KeyValue | None) -> Head:
     if stored_head is None:
         return Head()
-    with contextlib.suppress(msgspec.DecodeError, UnicodeError):
-        head = msgspec.json.decode(stored_head.value, type=Head)
-        # The head of an earlier release has no checksum.
-        if stored_head.value in (encode_head(head), msgspec.json.encode(head)):
-            return head
+    head = decode_json_value(stored_head, Head)
+    if has_valid_checksum(stored_head):
+        return head
+    # An earlier release stored plain JSON, from log format 3 on with its CRC-32 as one more field.
+    content = msgspec.json.encode(head)
+    if stored_head.value in (content, b'%s,"checksum":%d}' % (content[:-1], zlib.crc32(content))):
+        return head
     raise LogCorrupt(f"the head {stored_head.value!r} does not match its checksum")
 
 

@@ -63,7 +63,10 @@ _TUNING = {
     "auto-compaction-retention": "20s",
     "quota-backend-bytes": str(QUOTA_BYTES),
     "snapshot-count": "5000",
+    "max-snapshots": "2",
     "max-wals": "2",
+    # A node's certificate names its own address, which a NAT or a proxy hides from its peers.
+    "experimental-peer-skip-client-san-verification": "true",
     # The membership lock replaces this check, which delays a rejoin while any member is down.
     "strict-reconfig-check": "false",
     "logger": "zap",
@@ -297,8 +300,7 @@ class LocalMember:
         self._cached_log = None
         # The token determines etcd's IDs, so members of different histories refuse each other.
         token_suffix = f"-{self.history.id}" if self.history.id else ""
-        options = _TUNING | self.binary.version.get_options()
-        options |= {
+        options = _TUNING | {
             "name": config.name,
             "data-dir": str(self.directory),
             "listen-client-urls": self._get_listen_url(ETCD_CLIENT_PORT),

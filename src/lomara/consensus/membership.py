@@ -12,10 +12,11 @@ from typing import Any
 import msgspec
 
 from lomara.config import ClusterConfig, NodeSpec
+from lomara.consensus.checksums import has_valid_checksum, put_with_checksum
 from lomara.consensus.client import NO_OPERATION, EtcdClient
 from lomara.consensus.corruption import decode_json_value
 from lomara.consensus.endpoints import get_peer_url
-from lomara.consensus.keys import CLUSTER_KEY, GENERATION_KEY, MEMBERSHIP_LOCK_KEY
+from lomara.consensus.keys import CLUSTER_KEY, GENERATION_KEY, HEAD_KEY, MEMBERSHIP_LOCK_KEY
 from lomara.consensus.messages import (
     EtcdMember,
     KeyValue,
@@ -48,10 +49,17 @@ class Membership:
     members: list[EtcdMember]
     stored_lock: KeyValue | None
     stored_cluster: KeyValue | None
+    # False until a takeover by this release: an earlier one may still read what this one stores.
+    has_checksums: bool = True
 
     @property
     def voter_count(self) -> int:
         return MemberList(self.members).voter_count
+
+    def put_value(self, key: bytes, value: object) -> Operation:
+        """Return the operation that stores `value` as JSON."""
+        content = msgspec.json.encode(value)
+        return put_with_checksum(key, content) if self.has_checksums else put_key(key, content)
 
     def get_lock_holder(self) -> str | None:
         lock = decode_lock(self.stored_lock)
@@ -153,7 +161,7 @@ class Membership:
         listed_ids = {*lock.retired_ids, *decode_lock(self.stored_lock).retired_ids}
         # A learner can only be the remainder of an interrupted rejoin.
         lock.retired_ids = [m.id for m in self.members if m.is_learner or m.id in listed_ids]
-        await self.commit([put_key(MEMBERSHIP_LOCK_KEY, msgspec.json.encode(lock)), *operations])
+        await self.commit([self.put_value(MEMBERSHIP_LOCK_KEY, lock), *operations])
         for member_id in lock.retired_ids:
             await self._call_member_method("remove", {"ID": member_id})
 
@@ -170,12 +178,12 @@ async def read_membership(
     client: EtcdClient, endpoint: str, initial_cluster: ClusterConfig
 ) -> Membership:
     """initial_cluster applies until the first change of the node list. Raises EtcdError."""
-    reads = [get_key(MEMBERSHIP_LOCK_KEY), get_key(CLUSTER_KEY), get_key(GENERATION_KEY)]
+    reads = [get_key(key) for key in (MEMBERSHIP_LOCK_KEY, CLUSTER_KEY, GENERATION_KEY, HEAD_KEY)]
     request = {"success": [*reads, NO_OPERATION]}
     result = await client.call(endpoint, "kv/txn", request, TransactionResult, TIMEOUT_SECONDS)
     # The member list is read locally, so it is current only after that transaction.
     listing = await client.call(endpoint, "cluster/member/list", {}, MemberList, TIMEOUT_SECONDS)
-    stored_lock, stored_cluster, stored_generation = map(result.get_value, range(len(reads)))
+    stored_lock, stored_cluster, stored_generation, head = map(result.get_value, range(len(reads)))
     return Membership(
         client,
         endpoint,
@@ -184,6 +192,7 @@ async def read_membership(
         listing.members,
         stored_lock,
         stored_cluster,
+        has_checksums=head is None or has_valid_checksum(head),
     )
 
 

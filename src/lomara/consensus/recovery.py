@@ -13,7 +13,9 @@ import ssl
 import msgspec
 
 from lomara.config import ClusterConfig
+from lomara.consensus.checksums import LogCorrupt, add_checksum
 from lomara.consensus.client import EtcdClient
+from lomara.consensus.corruption import decode_json_value
 from lomara.consensus.history import History
 from lomara.consensus.keys import (
     CLUSTER_KEY,
@@ -26,7 +28,7 @@ from lomara.consensus.keys import (
 )
 from lomara.consensus.log import decode_head, get_first_epoch
 from lomara.consensus.member import LocalMember
-from lomara.consensus.messages import get_range, put_key
+from lomara.consensus.messages import KeyValue, get_range, put_key
 from lomara.consensus.peers import select_latest_cluster
 from lomara.consensus.snapshots import Seed, SnapshotStore
 from lomara.consensus.wal import commit_all_entries, list_segments
@@ -47,7 +49,7 @@ async def rebuild_as_sole_voter(
     head, values = await _read_member(member, ssl_context)
     seed = None
     # These fence the replicas of the old log, which may be ahead of the recovered one.
-    values[GENERATION_KEY] = b"%d" % history.generation
+    values[GENERATION_KEY] = add_checksum(GENERATION_KEY, b"%d" % history.generation)
     if HEAD_KEY not in values and member.history.id:  # The restored log has not begun.
         seed = _read_seed(member)
         seed.epoch = get_first_epoch(history.id, seed.epoch)
@@ -55,12 +57,14 @@ async def rebuild_as_sole_voter(
         new_head = Head(epoch=get_first_epoch(history.id, head.epoch), index=head.index)
         values[HEAD_KEY] = encode_head(new_head)
     values.pop(MEMBERSHIP_LOCK_KEY, None)
-    with contextlib.suppress(KeyError, msgspec.DecodeError, UnicodeError):
-        stored_cluster = msgspec.json.decode(values[CLUSTER_KEY], type=ClusterConfig)
+    with contextlib.suppress(KeyError, LogCorrupt):
+        stored_cluster = decode_json_value(
+            KeyValue(CLUSTER_KEY, values[CLUSTER_KEY]), ClusterConfig
+        )
         # A list without serials may precede a removal by the first release, which revoked none.
         is_ordered = bool(cluster.revoked_node_serials)
         cluster = select_latest_cluster(stored_cluster, cluster if is_ordered else None)
-    values[CLUSTER_KEY] = msgspec.json.encode(cluster)
+    values[CLUSTER_KEY] = add_checksum(CLUSTER_KEY, msgspec.json.encode(cluster))
 
     operations = [put_key(key, value) for key, value in values.items()]
     token = f"recovery-{secrets.token_hex(8)}"  # A new cluster ID shuts the old members out.

@@ -8,10 +8,9 @@ from lomara.config import NodeConfig
 from lomara.consensus.client import EtcdClient, EtcdError
 from lomara.consensus.corruption import TIMEOUT_SECONDS, get_corruption_marker_path
 from lomara.consensus.endpoints import get_client_url
-from lomara.consensus.history import ETCD_DIRECTORY_NAME
 from lomara.consensus.membership import Membership, read_membership
 from lomara.consensus.messages import Empty
-from lomara.consensus.scrub import ScrubResult, compare_members
+from lomara.consensus.scrub import compare_members
 
 # While a coordinator leads, each snapshot also supersedes the records that this scrub reads.
 LOG_SCRUB_INTERVAL_SECONDS = 600.0
@@ -33,8 +32,8 @@ class MemberRepair:
         names = {get_client_url(config, node): node.name for node in config.cluster.coordinators}
         own_url = get_client_url(config, config.spec)
         include_log = bool(self._intact_name) or time.monotonic() >= self._next_log_scrub_time
-        intact_urls, corrupt_urls = await self._compare_members(
-            [own_url, *names], include_log=include_log
+        intact_urls, corrupt_urls = await compare_members(
+            self._client, [own_url, *names], config.cluster, include_log=include_log
         )
         if own_url in corrupt_urls:
             self._intact_name = names[intact_urls[0]]
@@ -64,17 +63,11 @@ class MemberRepair:
         config, cluster = self._config, membership.cluster
         others = [node for node in cluster.coordinators if node.name != config.name]
         names = {get_client_url(config, node): node.name for node in others}
-        intact_urls, corrupt_urls = await self._compare_members(
-            [membership.endpoint, *names], include_log=True
+        intact_urls, corrupt_urls = await compare_members(
+            self._client, [membership.endpoint, *names], config.cluster, include_log=True
         )
         if corrupt_urls and intact_urls[0] in names:
             await self._transfer_leadership(membership, names[intact_urls[0]])
-
-    async def _compare_members(self, urls: list[str], *, include_log: bool) -> ScrubResult:
-        cluster, directory = self._config.cluster, self._config.data_directory / ETCD_DIRECTORY_NAME
-        return await compare_members(
-            self._client, urls, cluster, include_log=include_log, etcd_directory=directory
-        )
 
     async def _transfer_leadership(self, membership: Membership, name: str) -> None:
         method = "maintenance/transfer-leadership"

@@ -1,46 +1,38 @@
 """Compares the etcd members' databases, which finds corruption that no coordinator has read.
 
-Only records that do not change meanwhile are compared, so intact members never differ. Where
-members do, the copy with the fewest defects is preferred, and then the most frequent one. Between
-equal ranks, the local WAL decides on a batch: unlike the database, it has checksums.
+A member is corrupt if it has fewer values with a valid checksum than another. No checksum shows a
+changed revision or an outdated value, so among the remaining members the majority decides those.
+Only records that do not change meanwhile are compared, so intact members never differ.
 """
 
 import asyncio
 import contextlib
-import itertools
-import zlib
 from collections.abc import Awaitable, Callable, Iterable, Sequence
-from pathlib import Path
 from typing import NamedTuple, TypeVar
 
-import xxhash
-
 from lomara.config import ClusterConfig
+from lomara.consensus.checksums import LogCorrupt, has_valid_checksum
 from lomara.consensus.client import NO_OPERATION, EtcdClient, EtcdError
-from lomara.consensus.corruption import TIMEOUT_SECONDS, LogCorrupt, decode_json_value
+from lomara.consensus.corruption import TIMEOUT_SECONDS
 from lomara.consensus.keys import (
     AUDIT_PREFIX,
     CLUSTER_KEY,
     GENERATION_KEY,
     HEAD_KEY,
     MEMBERSHIP_LOCK_KEY,
+    SERIAL_PREFIX,
     SNAPSHOT_KEY,
-    encode_head,
     get_batch_key,
 )
-from lomara.consensus.log import CHUNK_HEADER, decode_head
-from lomara.consensus.membership import decode_cluster, decode_generation, decode_lock
+from lomara.consensus.log import decode_head
+from lomara.consensus.membership import decode_cluster
 from lomara.consensus.messages import KeyValue, TransactionResult, get_key, get_range
 from lomara.consensus.snapshots import SnapshotRecord, decode_record
-from lomara.consensus.wal import find_logged_puts
-from lomara.core.state import AuditEntry
-from lomara.leadership.checksums import extract_payload
-from lomara.protocol.errors import LomaraError
 
 PAGE_TIMEOUT_SECONDS = 5.0
 KEYS_PER_PAGE = 16  # This many snapshot chunks fit in one response.
-MAX_DISPUTED_CHUNK_COUNT = 16  # Of one member, that are searched for in the WAL.
 _KEYS = (HEAD_KEY, SNAPSHOT_KEY, CLUSTER_KEY, MEMBERSHIP_LOCK_KEY, GENERATION_KEY)
+_PREFIXES = (AUDIT_PREFIX, SERIAL_PREFIX)
 
 Result = TypeVar("Result")
 _Values = dict[bytes, KeyValue | None]
@@ -53,24 +45,16 @@ class ScrubResult(NamedTuple):
     corrupt_endpoints: list[str]
 
 
-class _Copy(NamedTuple):
-    content: object
-    defect_count: int
-    chunks: frozenset[tuple[bytes, bytes]] = frozenset()  # The keys and values of a log's batches.
-
-
 async def compare_members(
     client: EtcdClient,
     endpoints: Sequence[str],
     cluster: ClusterConfig,
     *,
     include_log: bool = False,
-    etcd_directory: Path | None = None,
 ) -> ScrubResult:
     """Compare the voters of endpoints[0]'s etcd cluster. `cluster` is the local cluster.toml.
 
-    With include_log, also transfer the snapshot and the batches after it. etcd_directory is the
-    local member's, which need not run.
+    With include_log, also transfer the snapshot and the batches after it.
     """
     first, second = await _read_keys_twice(client, list(dict.fromkeys(endpoints)))
     keys = [
@@ -78,25 +62,20 @@ async def compare_members(
         for key in sorted({key for values in second.values() for key in values})
         if all(first[url].get(key) == second[url].get(key) for url in second)
     ]
-    expected_keys = [key for key in keys if any(values.get(key) for values in second.values())]
+    copies = {url: [values.get(key) for key in keys] for url, values in second.items()}
     # The reads are linearizable, so a member below this position has skipped a committed append.
     min_position = max(filter(None, map(_get_position, first.values())), default=(0, 0))
-    result = _rank_copies(
-        {
-            url: _Copy(
-                [values.get(key) for key in keys],
-                sum(not _is_valid(key, values.get(key), cluster) for key in expected_keys)
-                + ((_get_position(values) or min_position) < min_position),
-            )
-            for url, values in second.items()
-        }
-    )
+
+    def rank_member(url: str) -> tuple[int, int, int]:
+        valid_count = sum(_is_valid(stored, cluster) for stored in copies[url] if stored)
+        is_current = (_get_position(second[url]) or (0, 0)) >= min_position
+        return is_current, valid_count, list(copies.values()).count(copies[url])
+
+    result = _select_members({url: rank_member(url) for url in second})
     if include_log and len(second) > 1 and not result.corrupt_endpoints:
         with contextlib.suppress(LogCorrupt):  # No member has a better head or snapshot record.
-            copies = await _read_logs(client, second)
-            result = _rank_copies(copies)
-            if etcd_directory:
-                result = await _prefer_logged_copies(result, copies, etcd_directory)
+            counts = await _count_valid_chunks(client, second)
+            result = _select_members({url: (count,) for url, count in counts.items()})
     return result
 
 
@@ -108,27 +87,9 @@ async def find_intact_endpoint(
     return next(iter(result.intact_endpoints), endpoints[0])
 
 
-def _rank_copies(copies: dict[str, _Copy]) -> ScrubResult:
-    ranks = {url: (-x.defect_count, list(copies.values()).count(x)) for url, x in copies.items()}
+def _select_members(ranks: dict[str, tuple[int, ...]]) -> ScrubResult:
     intact_endpoints = [url for url, rank in ranks.items() if rank == max(ranks.values())]
     return ScrubResult(intact_endpoints, [url for url in ranks if url not in intact_endpoints])
-
-
-async def _prefer_logged_copies(
-    result: ScrubResult, copies: dict[str, _Copy], etcd_directory: Path
-) -> ScrubResult:
-    """Decide between intact_endpoints whose batches differ, as those without a checksum can."""
-    chunks = {url: copies[url].chunks for url in result.intact_endpoints}
-    disputed = {
-        url: sorted(own - own.intersection(*chunks.values()))[:MAX_DISPUTED_CHUNK_COUNT]
-        for url, own in chunks.items()
-    }
-    if not (puts := set(itertools.chain(*disputed.values()))):
-        return result
-    logged_puts = await asyncio.to_thread(find_logged_puts, etcd_directory, puts)
-    counts = {url: len(own & logged_puts) for url, own in chunks.items()}
-    intact_endpoints = [url for url, count in counts.items() if count == max(counts.values())]
-    return ScrubResult(intact_endpoints, [url for url in copies if url not in intact_endpoints])
 
 
 async def _read_members(
@@ -145,15 +106,17 @@ async def _read_members(
 async def _read_keys_twice(
     client: EtcdClient, endpoints: list[str]
 ) -> tuple[dict[str, _Values], dict[str, _Values]]:
-    audit_range = get_range(AUDIT_PREFIX, AUDIT_PREFIX + b"\xff", limit=0)  # 0: no limit.
-    request = {"success": [*map(get_key, _KEYS), audit_range, NO_OPERATION]}
+    ranges = [get_range(prefix, prefix + b"\xff", limit=0) for prefix in _PREFIXES]  # 0: no limit.
+    request = {"success": [*map(get_key, _KEYS), *ranges, NO_OPERATION]}
     cluster_ids: dict[str, int] = {}
 
     async def read_keys(url: str) -> _Values:
         result = await client.call(url, "kv/txn", request, TransactionResult, TIMEOUT_SECONDS)
         if cluster_ids.setdefault(url, result.header.cluster_id) != result.header.cluster_id:
             raise EtcdError(f"{url} has joined another etcd cluster")
-        values: _Values = {item.key: item for item in result.get_values(len(_KEYS))}
+        values: _Values = {}
+        for index in range(len(ranges)):
+            values.update((item.key, item) for item in result.get_values(len(_KEYS) + index))
         return values | {key: result.get_value(index) for index, key in enumerate(_KEYS)}
 
     first = await _read_members(endpoints, read_keys)
@@ -163,38 +126,27 @@ async def _read_keys_twice(
 
 def _get_position(values: _Values) -> tuple[int, int] | None:
     """Return the head's epoch and index if a checksum confirms them."""
+    if (stored := values[HEAD_KEY]) is None or not has_valid_checksum(stored):
+        return None
+    head = decode_head(stored)
+    return head.epoch, head.index
+
+
+def _is_valid(stored: KeyValue, cluster: ClusterConfig) -> bool:
+    """Until the first takeover adds its checksum, the local copy confirms the node list."""
+    if has_valid_checksum(stored):
+        return True
     with contextlib.suppress(LogCorrupt):
-        head = decode_head(stored := values[HEAD_KEY])
-        if stored and stored.value == encode_head(head):
-            return head.epoch, head.index
-    return None
+        return stored.key == CLUSTER_KEY and decode_cluster(stored) == cluster
+    return False
 
 
-def _is_valid(key: bytes, stored: KeyValue | None, cluster: ClusterConfig) -> bool:
-    decoders: dict[bytes, Callable[[KeyValue], object]] = {
-        HEAD_KEY: decode_head,
-        SNAPSHOT_KEY: decode_record,
-        MEMBERSHIP_LOCK_KEY: decode_lock,
-        GENERATION_KEY: decode_generation,
-    }
-    if stored is None or stored.key != key:
-        return False
-    try:
-        if key == CLUSTER_KEY:
-            return decode_cluster(stored) == cluster
-        if key not in decoders:
-            return key == AUDIT_PREFIX + decode_json_value(stored, AuditEntry).request_id.encode()
-        decoders[key](stored)
-    except LogCorrupt:
-        return False
-    return True
-
-
-async def _read_logs(client: EtcdClient, members: dict[str, _Values]) -> dict[str, _Copy]:
+async def _count_valid_chunks(client: EtcdClient, members: dict[str, _Values]) -> dict[str, int]:
+    """Return how many chunks of its snapshot and its later batches each member has intact."""
     head = decode_head(next(iter(members.values()))[HEAD_KEY])
 
-    async def read_range(url: str, start_key: bytes, end_key: bytes) -> list[KeyValue]:
-        items: list[KeyValue] = []
+    async def count_range(url: str, start_key: bytes, end_key: bytes) -> int:
+        valid_count = 0
         while True:
             reads = [get_key(SNAPSHOT_KEY), get_range(start_key, end_key, KEYS_PER_PAGE)]
             request = {"success": [*reads, NO_OPERATION]}
@@ -203,46 +155,17 @@ async def _read_logs(client: EtcdClient, members: dict[str, _Values]) -> dict[st
             )
             if result.get_value(0) != members[url][SNAPSHOT_KEY]:
                 raise EtcdError(f"{url} has a later snapshot")
-            items += result.get_values(1)
-            if len(result.get_values(1)) < KEYS_PER_PAGE:
-                return items
-            start_key = items[-1].key + b"\0"
+            items = result.get_values(1)
+            valid_count += sum(map(has_valid_checksum, items))
+            if len(items) < KEYS_PER_PAGE:
+                return valid_count
+            start_key = max(item.key for item in items) + b"\0"  # The last key may be corrupt.
 
-    async def read_log(url: str) -> _Copy:
+    async def count_log(url: str) -> int:
         stored_record = members[url][SNAPSHOT_KEY]
         record = decode_record(stored_record) if stored_record else SnapshotRecord(0, "", 0)
-        snapshot = await read_range(url, *map(record.get_chunk_key, (0, record.chunk_count)))
-        batches = await read_range(url, *map(get_batch_key, (record.index + 1, head.index + 1)))
-        return await asyncio.to_thread(_check_log, record, snapshot, batches, head.index)
+        snapshot_keys = map(record.get_chunk_key, (0, record.chunk_count))
+        batch_keys = map(get_batch_key, (record.index + 1, head.index + 1))
+        return await count_range(url, *snapshot_keys) + await count_range(url, *batch_keys)
 
-    return await _read_members(members, read_log)
-
-
-def _check_log(
-    record: SnapshotRecord, snapshot: list[KeyValue], batches: list[KeyValue], head_index: int
-) -> _Copy:
-    hasher = xxhash.xxh3_128()
-    for chunk in snapshot + batches:
-        hasher.update(chunk.key + chunk.value)
-    groups = itertools.groupby(batches, key=lambda chunk: chunk.key.rpartition(b"/")[0])
-    valid_count = sum(_is_batch_valid(list(chunks)) for _, chunks in groups)
-    defect_count = abs(head_index - record.index - valid_count) + abs(
-        record.chunk_count - len(snapshot)
-    )
-    try:
-        zlib.decompress(b"".join(chunk.value for chunk in snapshot))
-    except zlib.error:  # Also on every member of a log without a snapshot.
-        defect_count += 1
-    return _Copy(hasher.digest(), defect_count, frozenset((x.key, x.value) for x in batches))
-
-
-def _is_batch_valid(chunks: list[KeyValue]) -> bool:
-    chunk_count = int.from_bytes(chunks[0].value[: CHUNK_HEADER.size], "little")
-    batch = b"".join(chunk.value[CHUNK_HEADER.size :] for chunk in chunks[:chunk_count])
-    if chunk_count > len(chunks):
-        return False
-    try:
-        extract_payload(batch)
-    except LomaraError:
-        return False
-    return True
+    return await _read_members(members, count_log)

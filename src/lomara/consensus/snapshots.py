@@ -8,8 +8,9 @@ from typing import Literal
 
 import msgspec
 
+from lomara.consensus.checksums import LogCorrupt, extract_payload, put_with_checksum
 from lomara.consensus.client import EtcdClient
-from lomara.consensus.corruption import LogCorrupt, decode_json_value
+from lomara.consensus.corruption import decode_json_value
 from lomara.consensus.keys import (
     GENERATION_KEY,
     HEAD_KEY,
@@ -20,6 +21,7 @@ from lomara.consensus.keys import (
     get_snapshot_chunk_key,
     parse_batch_key,
 )
+from lomara.consensus.membership import decode_generation
 from lomara.consensus.messages import (
     KeyValue,
     compare_same_value,
@@ -68,7 +70,7 @@ class SnapshotStore:
                 chunk = await self._client.get(record.get_chunk_key(chunk_index), TIMEOUT_SECONDS)
                 if chunk is None:
                     break
-                chunks.append(chunk.value)
+                chunks.append(extract_payload(chunk))
             else:
                 try:
                     return await asyncio.to_thread(zlib.decompress, b"".join(chunks)), record.index
@@ -78,26 +80,27 @@ class SnapshotStore:
                 raise LogCorrupt(f"chunk {len(chunks)} of {record} is missing")
         return None, 0
 
-    async def save(self, index: int, data: bytes, generation: KeyValue | None) -> None:
+    async def save(self, index: int, data: bytes, generation: int) -> None:
         previous = await self._client.get(SNAPSHOT_KEY, TIMEOUT_SECONDS)
         if previous and decode_record(previous).index >= index:
             return
         record = await self._upload(index, data)
         # The deletion also takes the chunks of earlier uploads that failed or lost a race.
         while not previous or decode_record(previous).index < index:
+            stored_generation = await self._client.get(GENERATION_KEY, TIMEOUT_SECONDS)
+            if decode_generation(stored_generation) != generation:
+                return
             await self._client.write(
                 [
                     compare_unchanged(SNAPSHOT_KEY, previous),
-                    compare_same_value(GENERATION_KEY, generation),
+                    compare_same_value(GENERATION_KEY, stored_generation),
                 ],
                 [
-                    put_key(SNAPSHOT_KEY, msgspec.json.encode(record)),
+                    put_with_checksum(SNAPSHOT_KEY, msgspec.json.encode(record)),
                     delete_range(get_snapshot_chunk_key(0), get_snapshot_chunk_key(index)),
                 ],
                 timeout=TIMEOUT_SECONDS,
             )
-            if await self._client.get(GENERATION_KEY, TIMEOUT_SECONDS) != generation:
-                return
             previous = await self._client.get(SNAPSHOT_KEY, TIMEOUT_SECONDS)
         await self._trim_log(index - RETAINED_BATCH_COUNT)
         # etcd's periodic compaction needs a leader that lasts a whole period, so repeated faults
@@ -113,7 +116,7 @@ class SnapshotStore:
         await self._client.write(
             [compare_unchanged(HEAD_KEY, None)],
             [
-                put_key(SNAPSHOT_KEY, msgspec.json.encode(record)),
+                put_with_checksum(SNAPSHOT_KEY, msgspec.json.encode(record)),
                 put_key(HEAD_KEY, encode_head(head)),
             ],
             timeout=TIMEOUT_SECONDS,
@@ -126,7 +129,7 @@ class SnapshotStore:
         for chunk_index, offset in enumerate(offsets):
             chunk = compressed[offset : offset + SNAPSHOT_CHUNK_BYTES]
             start_time = time.monotonic()
-            operation = put_key(record.get_chunk_key(chunk_index), chunk)
+            operation = put_with_checksum(record.get_chunk_key(chunk_index), chunk)
             await self._client.write([], [operation], timeout=TIMEOUT_SECONDS)
             # Half of etcd's time stays free for appends.
             await asyncio.sleep(min(time.monotonic() - start_time, 0.1))

@@ -1,4 +1,4 @@
-"""What depends on etcd's release: known defects, flag names and upgrade paths.
+"""What depends on etcd's release: known defects and upgrade paths.
 
 journal/etcd-versions.md gives the source of each fact.
 """
@@ -6,7 +6,7 @@ journal/etcd-versions.md gives the source of each fact.
 import re
 from typing import NamedTuple, Self
 
-SUPPORTED_RELEASES = "3.4.16 or later in 3.4, 3.5.20 or later in 3.5, or 3.6.4 or later"
+SUPPORTED_RELEASES = "3.4.16 or later in 3.4, or 3.5.20 or later in 3.5"
 
 
 class EtcdVersion(NamedTuple):
@@ -32,8 +32,11 @@ class EtcdVersion(NamedTuple):
             return "a crash can leave its members with different data"
         if (3, 5, 1) <= self < (3, 5, 20):
             return "it stores every restarted member as a learner (etcd issue 19557)"
-        if (3, 6, 0) <= self < (3, 6, 4):
-            return "it can fail to start when it replays a learner's promotion"
+        if self >= (3, 6, 0):
+            return (
+                "no series after 3.5 is tested with Lomara, whose restarts read etcd's own log "
+                "and snapshot files (3.8 no longer writes the latter)"
+            )
         return None
 
     @property
@@ -46,12 +49,3 @@ class EtcdVersion(NamedTuple):
         # A cluster reports 3.0.0 until its leader has reached every member once.
         is_undecided = cluster_version < (3, 4, 0)
         return is_undecided or self.minor - cluster_version.minor in (0, 1)
-
-    def get_options(self) -> dict[str, str]:
-        """Return the command-line options that not every release has."""
-        prefix = "experimental-" if self < (3, 6, 0) else ""
-        # A node's certificate names its own address, which a NAT or a proxy hides from its peers.
-        options = {f"{prefix}peer-skip-client-san-verification": "true"}
-        if self < (3, 8, 0):
-            options["max-snapshots"] = "2"
-        return options

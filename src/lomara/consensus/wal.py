@@ -3,7 +3,7 @@
 import contextlib
 import os
 import struct
-from collections.abc import Collection, Iterator
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from enum import IntEnum
 from pathlib import Path
@@ -124,19 +124,6 @@ def read_log_summary(etcd_directory: Path) -> LogSummary:
         configurations = _list_configurations(etcd_directory, log)
     write_time = paths[-1].stat().st_mtime if paths else 0.0
     return LogSummary(log.rank, log.member_id, configurations, write_time, log.cluster_id)
-
-
-def find_logged_puts(
-    etcd_directory: Path, puts: Collection[tuple[bytes, bytes]]
-) -> set[tuple[bytes, bytes]]:
-    """Return the (key, value) pairs that an entry with a valid checksum writes. etcd may run."""
-    requests = {encode_message({1: key, 2: value}): (key, value) for key, value in puts}
-    logged_puts: set[tuple[bytes, bytes]] = set()
-    with contextlib.suppress(OSError):  # A running etcd deletes old segments.
-        for path in reversed(list_segments(etcd_directory)):
-            for record in _read_records(path):
-                logged_puts |= {put for request, put in requests.items() if request in record.data}
-    return logged_puts
 
 
 def commit_all_entries(etcd_directory: Path) -> None:

@@ -9,7 +9,7 @@ from functools import partial
 from typing import TypeVar
 
 from lomara.config import NodeConfig
-from lomara.consensus.corruption import LogCorrupt
+from lomara.consensus.checksums import LogCorrupt
 from lomara.consensus.log import LeadershipLost, LogCompacted, LogTail, ReplicatedLog
 from lomara.coordinator.snapshots import SnapshotWriter
 from lomara.coordinator.takeover import MAX_TAKEOVER_SECONDS, TakeoverTimeout

@@ -37,7 +37,6 @@ from lomara.consensus.cold_start import ColdStart
 from lomara.consensus.endpoints import get_advertised_client_url
 from lomara.consensus.keys import AUDIT_PREFIX, CLUSTER_KEY
 from lomara.consensus.membership import Membership, read_membership
-from lomara.consensus.messages import Operation, put_key
 from lomara.consensus.peers import NodeList, SupervisorClient, SupervisorStatus, create_node_list
 from lomara.consensus.scrub import find_intact_endpoint
 from lomara.consensus.serials import read_node_serials, store_node_serial
@@ -300,21 +299,14 @@ class ClusterOperator:
         else:
             return  # `latest` may precede a removal by the first release, which revoked nothing.
         if latest.cluster and any(version < latest.version for version in versions):
-            await membership.commit([_put_cluster(latest.cluster)])
+            await membership.commit([membership.put_value(CLUSTER_KEY, latest.cluster)])
 
     async def _commit_removal(self, node: NodeSpec) -> None:
         membership, cluster = await self._plan_removal(node)
-        commit = (
-            partial(membership.remove_member, node) if node.is_coordinator else membership.commit
-        )
-        await self._commit_change(commit, cluster, "remove_node", node)
+        await self._commit_change(membership, cluster, "remove_node", node)
 
     async def _commit_change(
-        self,
-        commit: Callable[[Sequence[Operation]], Awaitable[None]],
-        cluster: ClusterConfig,
-        action: str,
-        node: NodeSpec,
+        self, membership: Membership, cluster: ClusterConfig, action: str, node: NodeSpec
     ) -> None:
         entry = AuditEntry(
             wall_time=datetime.now(UTC).isoformat(timespec="milliseconds"),
@@ -326,7 +318,12 @@ class ClusterOperator:
             request_id=secrets.token_hex(16),
         )
         self._audit_key = AUDIT_PREFIX + entry.request_id.encode()
-        await commit([_put_cluster(cluster), put_key(self._audit_key, msgspec.json.encode(entry))])
+        values = {CLUSTER_KEY: cluster, self._audit_key: entry}
+        operations = [membership.put_value(key, value) for key, value in values.items()]
+        if action == "remove_node" and node.is_coordinator:
+            await membership.remove_member(node, operations)
+        else:
+            await membership.commit(operations)
         self._save_cluster(cluster)
 
     async def _wait_for_audit(self) -> None:
@@ -384,7 +381,7 @@ class ClusterOperator:
             # A removed node of this name was drained. After the commit, `add` cannot be repeated.
             with self._open_client(membership.cluster) as client:
                 await asyncio.to_thread(client.admin.drain_node, node.name, draining=False)
-        await self._commit_change(membership.commit, cluster, action, node)
+        await self._commit_change(membership, cluster, action, node)
         node_directory = self._directory.create_node_directory(node.name, settings)
         cancel_bootstrap(node_directory)
         await self.store_serials([Credentials(node_directory).load_identity()])
@@ -562,7 +559,3 @@ def _raise_version(cluster: ClusterConfig) -> ClusterConfig:
     """Revoke an unused serial, which the version counts. An earlier release refuses a new key."""
     serials = (*(cluster.revoked_node_serials or ()), format_serial(x509.random_serial_number()))
     return msgspec.structs.replace(cluster, revoked_node_serials=tuple(sorted(serials)))
-
-
-def _put_cluster(cluster: ClusterConfig) -> Operation:
-    return put_key(CLUSTER_KEY, msgspec.json.encode(cluster))

@@ -15,6 +15,7 @@ from lomara.config import CLUSTER_FILE_NAME, SUPERVISOR_PORT, NodeConfig, load_n
 from lomara.consensus.binary import find_node_etcd
 from lomara.consensus.endpoints import create_etcd_client
 from lomara.consensus.keys import CLUSTER_KEY, GENERATION_KEY, get_serial_key
+from lomara.consensus.membership import decode_generation
 from lomara.consensus.messages import get_key
 from lomara.consensus.peers import SupervisorClient
 from lomara.consensus.serials import store_node_serial
@@ -40,6 +41,8 @@ async def serve_node(directory: Path) -> None:
     """Run until cancelled, or until the node is removed from the cluster."""
     config = load_node_config(directory)
     with _lock_node_directory(config.directory):
+        if config.spec.is_coordinator:  # A refused etcd leaves the data as it is.
+            await asyncio.to_thread(find_node_etcd, config)
         install_staged_data(config)
         config = load_node_config(directory)
         if listen_error := find_listen_error(config.listen_host, config.listen_ports):
@@ -48,7 +51,6 @@ async def serve_node(directory: Path) -> None:
         writer = NodeListWriter(config)
         supervisors, servers = [], []
         if config.spec.is_coordinator:
-            await asyncio.to_thread(find_node_etcd, config)
             supervisors.append(Service("lomara.consensus.supervisor", config.directory))
             servers.append(Service("lomara.coordinator.server", config.directory))
         for index in config.spec.worker_indexes:
@@ -84,7 +86,7 @@ async def _follow_cluster(
     serial = config.credentials.load_identity().serial
     keys = (CLUSTER_KEY, GENERATION_KEY, get_serial_key(config.name, serial))
     operations = list(map(get_key, keys))
-    previous, selector = None, NodeListSelector()
+    previous_generation, selector = None, NodeListSelector()
     supervisors = SupervisorClient(
         lambda node: config.get_address(node, SUPERVISOR_PORT),
         config.credentials.create_client_context(),
@@ -95,6 +97,7 @@ async def _follow_cluster(
             await asyncio.sleep(CLUSTER_POLL_SECONDS)
             try:
                 result = await client.read(operations, CLUSTER_POLL_SECONDS)
+                generation = decode_generation(result.get_value(1))
                 cluster = await confirm_node_list(client, config, result.get_value(0))
                 cluster = selector.select_list(config.cluster, cluster, time.monotonic())
                 if config.spec not in cluster.nodes:
@@ -105,10 +108,10 @@ async def _follow_cluster(
                 # etcd refuses a removed node without a reason.
                 await supervisors.get_statuses(config.cluster.coordinators)
                 continue
-            if previous and previous.get_value(1) != result.get_value(1):
+            if previous_generation not in (None, generation):
                 logger.warning("restarting the servers after a forced recovery")
                 await stop_children([item.process for item in servers], STOP_TIMEOUT_SECONDS)
-            previous = result
+            previous_generation = generation
             if result.get_value(2) is None:
                 with contextlib.suppress(LomaraError, OSError):  # The next iteration repeats it.
                     await store_node_serial(client, config.name, serial)
