@@ -1,6 +1,6 @@
 # K34 A coordinator that is not yet upgraded can exit
 
-The outage is fixed; the exit is open. Recorded by the developers, who are models.
+Closed: [mixed clusters are refused](log-format-4.md#mixed-clusters). Recorded by the developers, who are models.
 
 - **Symptom.** With one of three coordinators upgraded from 92ef98a, the other two coordinator processes were paused for
   3 s. The upgraded one led, and after it was killed no version appeared for 40 s, when the run ended.
@@ -13,6 +13,3 @@ The outage is fixed; the exit is open. Recorded by the developers, who are model
   first, and the leader last. No version changed or went back, and the API was silent for at most 3.2 s.
 - **Cost.** During an upgrade, a failover takes 15 s longer if no earlier coordinator can lead, and either one of them
   answers or no upgraded majority does.
-- **Still open.** Once an upgraded coordinator leads, an earlier one that returns exits and is restarted until it is
-  upgraded. Its etcd member and workers continue. The released code cannot change, and writing format 2 would bring
-  back that format's bugs. `test_earlier_release_can_follow_an_upgraded_leader` shows it.

@@ -96,9 +96,6 @@ def test_files_of_an_unlogged_version_are_kept_and_named():
     assert inventories.describe_unlogged_versions([]) == []
 
 
-@pytest.mark.xfail(strict=True, reason="only the missing frame had the version's blobs")
-def test_unlogged_version_keeps_its_model():
-    batches, snapshot = LOGS[0]
-    states = (start_leader(batches), decode_snapshot(snapshot)[0])
-    actual, expected = (state.tasks["a"].versions[2] for state in states)
-    assert (actual.digest, actual.model_id) == (expected.digest, expected.model_id)
+def test_unlogged_version_is_marked_as_lost():
+    """Only the missing frame had the version's blobs."""
+    assert start_leader(LOGS[0][0]).tasks["a"].versions[2].digest == LOST_DIGEST
