@@ -10,8 +10,7 @@ from lomara.client import Client
 parameters = [np.zeros(FEATURE_COUNT), np.zeros(1)]
 
 with Client() as client:
-    initial_model = {str(index): array for index, array in enumerate(parameters)}
-    client.submit_task(Path(__file__).with_name("task.toml"), initial_model)
+    client.submit_task(Path(__file__).with_name("task.toml"), parameters)
     for version in client.watch_task("flower-linear"):
         print(f"version {version.number}: {version.metrics}")
     model = client.pull_model("flower-linear").to_numpy()

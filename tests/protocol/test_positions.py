@@ -42,6 +42,7 @@ def loop_over_pairs(model):
         append_values,
         loop_over_pairs,
         lambda model: list(model.values()),
+        lambda model: list(reversed(model.values())),
         lambda model: [*model.values()],
         lambda model: dict(enumerate(model.values())),
         lambda model: [array.ravel() for array in model.values()],

@@ -49,6 +49,9 @@ class UnorderedValues(ValuesView[Any]):
             raise create_order_error("the trainer uses values() as a sequence")
         return self._iterate_values()
 
+    def __reversed__(self) -> Iterator[Any]:
+        raise create_order_error("the trainer reverses values()")
+
     def _iterate_values(self) -> Iterator[Any]:
         consumer = sys._getframe(1)
         if _is_building_list(consumer.f_code, consumer.f_lasti):

@@ -1,0 +1,60 @@
+# Tensor order and ties are declared
+
+## Problem
+
+Twenty open bugs had one cause. The SDK guessed from buffers and addresses whether a dictionary was in its network's order, and
+boxes guessed a Flower app's order from trial runs and PyTorch's error text. Each wrong guess swapped equal shapes without an
+error, and each fix broke another case (`bug-7.286-*`, `bug-7.304-*` to `bug-7.311-*`).
+
+## Decision
+
+An order comes only from a `state_dict`, a list, index names or `tensor_order`. It lives in the model's metadata, in the format that
+earlier releases wrote, so nothing is migrated. The old and new readers agree on the 95 stored tensor files of the three releases, and on
+3,000 generated families through a merge and an extraction.
+
+- **`task update`.** A version's bytes never change, so the grant carries the key, and the next aggregation writes it into the header.
+  Composing a new job model would have served earlier agents, but not an evaluation of a retained version. The grant has names,
+  not indices, because the leader lacks the names of an earlier release's task and only a box can then find a misspelling.
+- **A plain dictionary keeps its sequence,** undeclared. Sorting it would give a stable digest, but would silently change
+  `w, b = pulled.to_numpy().values()`. A repeated submission is compared by a digest without that sequence instead.
+- **Ties.** `save_model` and free-form text write the same entry. Ignoring all of them breaks every tied `save_model` file, so the key's
+  name decides once, at submission, with a warning. A slice and a tie give identical files, so that stays a warning too.
+
+## Telling a positional trainer from one that reads by name
+
+| Option | Result |
+| --- | --- |
+| Require a key for every model with two equal shapes | Breaks every trainer that loads a file by name. |
+| Refuse any `values()` without an order | Breaks `sum(x.size for x in model.values())`, and Flower's `arrays_size_mod` and `ArrayRecord(state_dict)`, which loop over it. |
+| Compare the reply's key order with the message's | A network that loads a file by name also replies in its own order, and an app that repeats the keys passes. |
+| Run twice, in two orders | Doubles the work, and random training has no equal results. |
+| **Allow a loop over `values()`, and refuse a sequence** | Chosen. It reads the caller's bytecode, because `for` and `zip` call the same `__iter__`. The tests pass on Python 3.11 to 3.14. |
+
+The first version allowed every `for` statement. `torch.nn.utils.parameters_to_vector` appends in one, and trained a scrambled
+vector, so a loop that builds a list is refused too.
+
+Positions taken from `keys()` or `items()` cannot be seen in any call, nor can a false declaration. A second check therefore
+correlates the result with the base version, by name and by position. Comparing distances was rejected: a BatchNorm mean that moves from 0 to 3,
+beside a variance that moves from 1 to 0, looks like a swap. With Adam on a small network, 20 seeds each:
+
+| Parameters | Swaps found after 20 steps | After 500 steps | False errors |
+| --- | --- | --- | --- |
+| 16 or 48 | 0 | 0 | 0 of 80 |
+| 160 | 20 | 0 | 0 of 40 |
+| 2,176 | 20 | 16 | 0 of 40 |
+
+It takes 26 ms for BERT-base, and is skipped if the result has the model's order. It sees neither an evaluation nor a reply
+that repeats the received keys. Those remain a stated limit.
+
+## Real checkpoints
+
+DistilGPT-2, T5-small and BERT-base, of 230 to 417 MiB, each trained one version on a real agent: as a sharded directory, as a
+`state_dict`, and as a `save_model` file with `tensor_order`. Submission took 1.2 to 3.9 s on three cores. Eight of the nine pulls loaded
+with `load_model`, `load_state_dict`, and `from_pretrained` of Transformers 4.46 and 5.27. The ninth did not train: BERT's directory has
+`gamma` and `beta` where its network has `weight` and `bias`. The error for renamed tensors had covered only prefixes until then.
+
+## The merged header's limit
+
+The leader adds up the members' own header entries, which is a lower bound. An upper bound refuses families that work, and an
+exact size needs every header in the replicated state. The parser now accepts twice the limit instead: longer offsets add at most 22 bytes
+to an entry of over 50. A box's update is still bounded by its model's header.
