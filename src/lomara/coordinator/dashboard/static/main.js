@@ -54,8 +54,6 @@ async function fetchJson(path) {
 
 async function fetchCluster() {
   const status = await fetchJson("status");
-  // During an upgrade, a coordinator of the previous release may answer.
-  status.caller ??= cluster?.status.caller ?? { name: "", role: "", scope: "" };
   const canListGateways = status.caller.role !== "member" && status.leader !== null;
   const listing = canListGateways ? await fetchJson("gateways").catch(() => null) : null;
   return { status, gateways: listing?.gateways ?? cluster?.gateways ?? [] };

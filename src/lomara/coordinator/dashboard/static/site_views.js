@@ -22,9 +22,7 @@ import { compareText, formatCount, formatPercent, formatPlural, formatRatio, for
 const SHORT_DIGEST_LENGTH = 12;
 
 const compareNames = (first, second) => compareText(first.name, second.name);
-// During an upgrade, a coordinator of the previous release answers without update_count.
-const countUpdates = (site) =>
-  site.update_count ?? Object.values(site.update_counts).reduce((total, count) => total + count, 0);
+const countUpdates = (site) => site.update_count;
 const formatList = (items) => items.join(", ") || MISSING;
 
 // `rules` has is_paused and is_outside_hours.

@@ -52,7 +52,6 @@ const getColorClass = (index) => `color-${index % COLOR_COUNT}`;
 
 // A tenant keeps its line after its last task is deleted.
 function createTenantLines(tenants, { times, tenant_series: series }) {
-  if (!series) return []; // During an upgrade, a coordinator of the previous release may answer.
   const counts = new Map(series.map((item) => [item.tenant, item.running_slot_counts]));
   return [...new Set([...tenants.map((tenant) => tenant.name), ...counts.keys()])].map((name, index) => ({
     label: name,
